@@ -8,8 +8,7 @@
 **Cause.** A repair ran only if a revision had the source fingerprint of the command, which covers its options.
 
 **Fix.** An upload with other options also first repairs the revisions from its video file, so the rule applies that a
-run which restored packs adds no revision. It succeeds if its chunks are those of the latest revision. If that is the
-only revision from the file, nothing can be undone, and the options apply at once.
+run which restored packs adds no revision. It succeeds if its chunks are those of the latest revision.
 
 **Cost.** New options for a title that needed a repair can take two runs, and the first says so. Rolling back to an
 export that has lost a track from another file needs that file or `--rotate-keys`.

@@ -543,9 +543,8 @@ fn first_command_repairs_a_title_that_was_renamed() {
     assert_eq!(get_title(&cluster)["name"], "Final");
 }
 
-#[test]
-fn repair_reproduces_subtitles_that_an_export_with_another_audio_lead_copied() {
-    let cluster = Cluster::start(1, 3);
+/// Writes `en.vtt`, and `a.mp4` and `b.mkv`, which differ in their keyframes and audio leads.
+fn generate_exports_with_other_leads(cluster: &Cluster) {
     let chapters = cluster.get_path("chapters.txt");
     let text =
         [0, 4].map(|start| format!("[CHAPTER]\nTIMEBASE=1/1\nSTART={start}\nEND={}\n", start + 4));
@@ -559,6 +558,25 @@ fn repair_reproduces_subtitles_that_an_export_with_another_audio_lead_copied() {
         run_program("ffmpeg", &options, &[&chapters, &cluster.get_path(name)]);
     }
     fs::write(cluster.get_path("en.vtt"), create_subtitles("Cue", &[1, 2])).unwrap();
+}
+
+#[test]
+fn repair_reproduces_copied_subtitles_whatever_the_export_s_options() {
+    let cluster = Cluster::start(1, 3);
+    generate_exports_with_other_leads(&cluster);
+    let (subtitle, encoding) = ("--subtitle=en=en.vtt", "--subtitle-encoding=de=latin1");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mp4"), &[subtitle]).title_id;
+    let revise = ["upload", "b.mkv", "--revision-of", title_id, encoding, subtitle];
+    let link = cluster.run_command(&revise[..5])["link"].clone();
+    let cluster = lose_all_packs(cluster);
+    cluster.assert_failure(&revise, "lost packs were restored");
+    cluster.download_link(link.as_str().unwrap(), "download.mp4");
+}
+
+#[test]
+fn repair_reproduces_subtitles_that_an_export_with_another_audio_lead_copied() {
+    let cluster = Cluster::start(1, 3);
+    generate_exports_with_other_leads(&cluster);
     let subtitle = "--subtitle=en=en.vtt";
     let first = cluster.run_command(&["upload", "a.mp4", subtitle]);
     let title_id = first["title_id"].as_str().unwrap();

@@ -62,11 +62,6 @@ impl Repair {
                 }
             }
         }
-        // New options for the latest revision alone undo nothing, and their upload heals its packs.
-        if source_indices.is_empty() && repair.revisions.len() == 1 && repair.has_latest_revision()
-        {
-            return Self::default();
-        }
         repair
     }
 
