@@ -6,7 +6,8 @@ use std::{
 };
 
 /// Below the ephemeral range, so that no outgoing connection takes the port of a stopped server.
-const SERVER_PORTS: Range<u16> = 10_000..32_000;
+/// Above 10080, the highest port to which browsers refuse to connect.
+const SERVER_PORTS: Range<u16> = 10_081..32_000;
 
 const MAX_ATTEMPT_COUNT: usize = 10_000;
 
@@ -55,6 +56,11 @@ pub fn find_free_ports(count: usize) -> anyhow::Result<Vec<u16>> {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn browsers_block_no_server_port() {
+        assert!(SERVER_PORTS.into_iter().all(|port| port > 10_080));
+    }
 
     #[test]
     fn returned_port_stays_reserved_while_unbound() {
