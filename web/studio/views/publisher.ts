@@ -208,7 +208,9 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
       currency: changes.currency,
       rental_period_s: changes.hours ? Math.round(Number(changes.hours) * HOUR_S) : undefined,
       offers: scopes
-        .filter((scope) => scope in changes)
+        .filter(
+          (scope) => scope in changes && (changes[scope] || scope in describeListing(film, latest)),
+        )
         .map((scope) => `${scope}=${changes[scope] ? Number(changes[scope]) : "none"}`),
       poster: draft.poster && new Uint8Array(await draft.poster.arrayBuffer()),
     }).catch((cause: unknown) => {

@@ -228,6 +228,21 @@ fn ends_access_by_expiry_revocation_and_takedown() {
 }
 
 #[test]
+fn named_offers_replace_those_of_an_unpublished_title() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = &*cluster.upload_film().1.title_id;
+    let count_offers = |options: &[&str]| {
+        let listing = cluster.run_command(&[&["publish", title_id], options].concat());
+        cluster.run_command(&["unpublish", title_id]);
+        listing["offers"].as_array().unwrap().len()
+    };
+    assert_eq!(count_offers(&["--offer=film=free", "--offer=chapter:1=free"]), 2);
+    assert_eq!(count_offers(&[]), 2);
+    assert_eq!(count_offers(&["--offer=chapters=2"]), 3);
+    assert_eq!(count_offers(&["--offer=film=2"]), 1);
+}
+
+#[test]
 fn refuses_other_owners_and_invalid_listings() {
     let cluster = Cluster::start(1, 3);
     let (_, upload) = cluster.upload_film();

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use blindcast_process::files::{record_backup_time, write_file_with};
+use blindcast_process::files::{record_backup_time, resolve_output_path, write_file_with};
 use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
 
@@ -32,7 +32,7 @@ pub(crate) fn create_backup(
     let seed = read_seed(&database).with_context(|| {
         format!("{path:?} is empty or damaged, so the previous backup was kept")
     })?;
-    let output = std::path::absolute(output)?;
+    let output = resolve_output_path(&output)?;
     let output_directory = output.parent().and_then(|parent| parent.canonicalize().ok());
     ensure!(
         output_directory != Some(data_dir.canonicalize()?),

@@ -117,6 +117,12 @@ impl ListingChanges {
         });
         let currency = self.currency.as_ref().unwrap_or(&current.currency).to_ascii_uppercase();
         let mut prices = expand_offers(self.offers, metadata);
+        // The withdrawal of a mistyped scope would leave the intended one on sale.
+        for (scope, _) in prices.iter().filter(|(_, price)| price.is_none()) {
+            if current.offers.iter().all(|offer| offer.scope != *scope) {
+                scope.select_grant(metadata).map_err(|error| error.to_string())?;
+            }
+        }
         for Offer { scope, price } in current.offers {
             if prices.contains_key(&scope) || scope.select_grant(metadata).is_err() {
                 continue;

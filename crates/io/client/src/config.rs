@@ -1,7 +1,7 @@
 //! The client configuration file.
 
 use std::{
-    env, fs, io,
+    fs, io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
@@ -10,6 +10,7 @@ use anyhow::{Context, anyhow, ensure};
 use blindcast_client_core::owner::OwnerClientConfig;
 use blindcast_keys::{DEFAULT_LINK_BASE, Link, RootSecret};
 use blindcast_native::{DriverConfig, parse_router_url};
+use blindcast_process::global::locate_client_config;
 use serde::{Deserialize, Serialize};
 
 use crate::{passphrase::LockedSecret, state::DeviceState};
@@ -36,13 +37,8 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
-    /// Returns `path`, or else `blindcast/client.toml` in the user's configuration directory.
     pub(crate) fn resolve_path(path: Option<&Path>) -> anyhow::Result<PathBuf> {
-        let directory = (env::var_os("XDG_CONFIG_HOME").filter(|value| !value.is_empty()))
-            .map(PathBuf::from)
-            .or_else(|| Some(env::home_dir()?.join(".config")));
-        (path.map(Path::to_owned))
-            .or_else(|| Some(directory?.join("blindcast/client.toml")))
+        locate_client_config(path)
             .context("no client configuration: set BLINDCAST_CONFIG or pass --config")
     }
 

@@ -1,8 +1,13 @@
 //! Small files that other processes read.
 
-use std::{fs, io::Write, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use blindcast_native::get_wall_time;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
@@ -28,6 +33,14 @@ pub fn write_file_with(
         anyhow::Ok(fs::File::open(directory)?.sync_all()?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Returns the absolute path to rename a file to, so that it replaces neither a symbolic link nor a device.
+pub fn resolve_output_path(path: &Path) -> anyhow::Result<PathBuf> {
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    ensure!(!path.is_symlink(), "output {path:?} is a symbolic link to a missing file");
+    ensure!(path.is_file() || !path.exists(), "output {path:?} is not a regular file");
+    Ok(path)
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {

@@ -1,6 +1,9 @@
 //! The options and the error output that every command has, in every program.
 
-use std::path::PathBuf;
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use blindcast_native::exit_process;
@@ -12,6 +15,14 @@ use tracing_subscriber::{
 };
 
 pub const DEFAULT_LOG_FILTER: &str = "warn,blindcast=info";
+
+/// Returns `path`, or else `blindcast/client.toml` in the user's configuration directory.
+pub fn locate_client_config(path: Option<&Path>) -> Option<PathBuf> {
+    let directory = (env::var_os("XDG_CONFIG_HOME").filter(|value| !value.is_empty()))
+        .map(PathBuf::from)
+        .or_else(|| Some(env::home_dir()?.join(".config")));
+    path.map(Path::to_owned).or_else(|| Some(directory?.join("blindcast/client.toml")))
+}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]

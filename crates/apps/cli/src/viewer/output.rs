@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use blindcast_media::WorkDirectory;
 use tempfile::TempDir;
 
@@ -18,9 +18,7 @@ pub(super) struct OutputFile {
 
 impl OutputFile {
     pub(super) fn create(path: &Path) -> anyhow::Result<Self> {
-        // Renaming would replace a symbolic link or a device instead of writing to it.
-        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        ensure!(path.is_file() || !path.exists(), "output {path:?} is not a regular file");
+        let path = blindcast_process::files::resolve_output_path(path)?;
         let directory = path.parent().expect("only the root directory has no parent");
         let name = path.file_name().unwrap_or_default().as_encoded_bytes();
         let (scratch, work) = WorkDirectory::open_in(directory, name)

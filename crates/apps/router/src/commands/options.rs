@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use blindcast_process::global::locate_client_config;
 
 use crate::{OperatorClient, OperatorConfig, config::load_toml};
 
@@ -27,9 +28,11 @@ pub struct OperatorOptions {
 
 impl OperatorOptions {
     pub(super) fn resolve_path(self, client_config_path: Option<&Path>) -> PathBuf {
-        self.operator_file
-            .or(client_config_path.map(|path| path.with_file_name(OPERATOR_FILE_NAME)))
-            .unwrap_or_else(|| SYSTEM_OPERATOR_FILE.into())
+        let system_path = PathBuf::from(SYSTEM_OPERATOR_FILE);
+        let user_path = locate_client_config(client_config_path)
+            .map(|path| path.with_file_name(OPERATOR_FILE_NAME))
+            .filter(|path| path.exists() || client_config_path.is_some() && !system_path.exists());
+        self.operator_file.or(user_path).unwrap_or(system_path)
     }
 }
 

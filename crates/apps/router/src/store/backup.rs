@@ -94,7 +94,7 @@ pub(crate) async fn write_atomically(
     write: impl AsyncFnOnce(&mut NamedTempFile) -> anyhow::Result<()>,
 ) -> anyhow::Result<u64> {
     let result = async {
-        let path = std::path::absolute(path)?;
+        let path = blindcast_process::files::resolve_output_path(path)?;
         let directory = path.parent().context("the path names no file")?;
         let mut file = NamedTempFile::new_in(directory)?;
         write(&mut file).await?;

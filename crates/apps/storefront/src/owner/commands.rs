@@ -98,14 +98,22 @@ pub(crate) fn publish_title(
     let TitleOptions { title_id, storefront } = options.title;
     let issuer = fetch_title(&config, title_id)?;
     let client = StorefrontClient::connect(&config, storefront)?;
-    let published_root = client.send_action(title_id, Action::GetSummary)?["merkle_root"].take();
+    let mut summary = client.send_action(title_id, Action::GetSummary)?;
+    let (published_root, mut changes) = (summary["merkle_root"].take(), options.changes);
+    // An owner who names offers after `unpublish` does not expect the withdrawn ones back.
+    if summary["is_listed"] == false && !changes.offers.is_empty() {
+        let withdrawals = ["film=none", "chapters=none", "subtitles=none"];
+        changes
+            .offers
+            .splice(..0, withdrawals.map(|text| text.parse().expect("the text is valid")));
+    }
     let is_latest_published = published_root == json!(issuer.header.get_root());
     // The storefront gets the key of a revision only when that revision goes on sale.
     let is_released = !is_latest_published && (options.latest || published_root.is_null());
     let owner = config.get_owner()?;
     let delegated =
         is_released.then(|| DelegatedTitle::create(owner, &issuer.header, client.public_key, None));
-    let publication = Box::new(Publication { delegated, changes: options.changes, poster });
+    let publication = Box::new(Publication { delegated, changes, poster });
     let mut json = client.send_action(title_id, Action::Publish(publication))?;
     let url = format!("{}?title={title_id}", client.url);
     json["url"] = json!(url);

@@ -216,3 +216,12 @@ fn paid_subtitles_end_with_the_film_of_their_cut() {
     publish_recut().unwrap();
     assert_eq!(fixture.list_refund_reasons(), ["unavailable"; 2]);
 }
+
+#[test]
+fn withdrawal_of_an_unknown_scope_is_refused() {
+    let fixture = Fixture::new();
+    for offer in ["subtitle:FR=none", "chapter:99=none"] {
+        let result = fixture.change_listing(change_offers(offer));
+        assert!(matches!(result, Err(ApiError::Invalid(_))), "{offer}: {result:?}");
+    }
+}
