@@ -76,3 +76,8 @@ The runs are simulated with `--large-units`, and alternate between a385bc8 and 5
 | | 0.3.0 | 14,043 | 10.3, 36.1 s | 1.005 | 562 ms | 1 |
 
 No run lost a chunk or had a seek over 2 s. The added challenges neither flood the routers nor slow repair. The one pack of seed 7 breaks P7, and was not traced.
+
+## Fuzzing
+
+`fuzz/run 120` ran all 18 targets near aa70630, each for 120 s under a limit of 1 GiB, without a failure. The least exercised, `layout`, had 85,649 inputs, and
+`router-sessions` had 576,384.
