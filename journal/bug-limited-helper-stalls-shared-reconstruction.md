@@ -6,8 +6,9 @@
 
 **Cause.** Every tab got an equal share, and a slow share could move only to a tab without one.
 
-**Fix.** The decoders that have finished start again by themselves if, at their measured rate, that is four times as fast as the rest of
-another share. Each restart has fewer decoders, so restarts end. This also covers undeclared limits.
+**Fix.** The decoders that have finished start again by themselves if, at their measured rate, that is twice as fast as the rest of
+each other share, by a report that followed the first finish. Each restart has fewer decoders, so restarts end.
+This also covers undeclared limits.
 
 **Wrong guess.** The first version took shares for equal. Most packs end before the last share, whose decoder therefore finished at
 once, and took over from seven healthy ones. Shares are now weighed by their bytes.

@@ -77,6 +77,7 @@ impl Tab {
         if self.decoding.as_ref().is_some_and(|decoding| decoding.expiry <= now) {
             self.cancel_decoding();
         }
+        self.advance_decoding(now);
         let mut expired = Vec::new();
         for (&serial, copy) in &mut self.copies {
             if let Stage::Fetching { download, expiry } = &mut copy.stage {

@@ -25,8 +25,11 @@ const BLOCKS_PER_SOURCE: u32 = 256;
 /// Failed fetches after which a row is replaced, which may take all other rows of the stripe.
 const MAX_ROW_FAILURE_COUNT: u8 = 2;
 
-/// A row that takes this many times as long as the mean of the finished ones is read from all sources.
+/// A row that takes this many times as long as the mean of the finished ones gets other sources.
 const MAX_ROW_SLOWDOWN_FACTOR: u32 = 4;
+
+/// Time for which a decoding, and each of its rows, relies on the sources' recorded uplinks.
+const UPLINK_TRUST_DURATION: Duration = Duration::from_secs(3);
 
 pub(crate) struct Decoding {
     request: RequestId,
@@ -59,6 +62,7 @@ struct Row {
     /// Those that its fetch reads.
     selected_sources: Vec<Source>,
     started: Timestamp,
+    has_moved: bool,
     failure_count: u8,
     /// Its fetch failed, and resumes when the order is repeated.
     is_suspended: bool,
@@ -71,6 +75,8 @@ pub(crate) struct RowFetches {
     fetches: BTreeMap<FetchId, usize>,
     max_fetch_count: usize,
     added_bytes: u64,
+    /// The time of the first fetch.
+    started: Option<Timestamp>,
     /// Of the rows that have arrived.
     row_durations: Vec<Duration>,
     is_block_repair: bool,
@@ -87,6 +93,7 @@ impl RowFetches {
             max_fetch_count: (MAX_FETCH_BYTES / (blocks.len() * BLOCK_LENGTH) as usize)
                 .min(MAX_FETCH_COUNT),
             added_bytes: 0,
+            started: None,
             row_durations: Vec::new(),
             is_block_repair: order.is_block_repair,
         })
@@ -103,8 +110,15 @@ impl RowFetches {
     }
 
     /// Returns the sources of `row` with the most uplink per row in progress, or all after a failure.
-    fn select_sources(&self, row: usize, blocks: BlockRange, endpoint: &Endpoint) -> Vec<Source> {
+    fn select_sources(
+        &self,
+        now: Timestamp,
+        row: usize,
+        blocks: BlockRange,
+        endpoint: &Endpoint,
+    ) -> Vec<Source> {
         let mut sources = self.rows[row].sources.clone();
+        let avoids_waiting = self.started.is_some_and(|time| now - time >= UPLINK_TRUST_DURATION);
         sources.sort_by_cached_key(|source| {
             let row_count = self.count_rows(source);
             let is_costly = !source.is_direct
@@ -113,6 +127,7 @@ impl RowFetches {
             (
                 source.is_fallback,
                 is_costly,
+                avoids_waiting && row_count >= MAX_SOURCE_ROW_COUNT,
                 std::cmp::Reverse(source.uplink_kbit_s / (row_count + 1)),
             )
         });
@@ -120,6 +135,28 @@ impl RowFetches {
             sources.truncate(blocks.len().div_ceil(BLOCKS_PER_SOURCE) as usize);
         }
         sources
+    }
+
+    /// Moves a slow row to its other holders, and then to all. A fetch would keep waiting for the
+    /// blocks that it has requested from a source that stays.
+    fn move_slow_rows(&mut self, now: Timestamp, endpoint: &mut Endpoint) {
+        let total: Duration = self.row_durations.iter().sum();
+        let Some(mean) = total.checked_div(self.row_durations.len() as u32) else { return };
+        let limit = UPLINK_TRUST_DURATION.max(MAX_ROW_SLOWDOWN_FACTOR * mean);
+        for (&fetch, &row) in &self.fetches {
+            let row = &mut self.rows[row];
+            if row.selected_sources.len() >= row.sources.len() || now - row.started <= limit {
+                continue;
+            }
+            let is_alternative = |source: &&Source| {
+                !(row.has_moved || source.is_fallback)
+                    && row.selected_sources.iter().all(|used| used.get_id() != source.get_id())
+            };
+            let others = Vec::from_iter(row.sources.iter().filter(is_alternative).copied());
+            row.selected_sources = if others.is_empty() { row.sources.clone() } else { others };
+            (row.started, row.has_moved) = (now, true);
+            endpoint.replace_sources(now, fetch, row.selected_sources.clone());
+        }
     }
 
     /// Returns the number of rows that have yet to arrive, or `None` if the available ones do not suffice.
@@ -141,7 +178,7 @@ impl RowFetches {
                 && !self.rows[row].is_suspended
                 && self.fetches.values().all(|started| *started != row)
             {
-                let sources = self.select_sources(row, blocks, endpoint);
+                let sources = self.select_sources(now, row, blocks, endpoint);
                 if self.count_rows(&sources[0]) >= MAX_SOURCE_ROW_COUNT {
                     continue;
                 }
@@ -164,17 +201,12 @@ impl Decoder for RowFetches {
         for (fetch, _) in self.fetches.extract_if(.., |_, row| self.rows[*row].sources.is_empty()) {
             endpoint.cancel_fetch(fetch);
         }
-        let total_duration: Duration = self.row_durations.iter().sum();
-        let mean_duration = total_duration.checked_div(self.row_durations.len() as u32);
         for (&fetch, &row) in &self.fetches {
             endpoint.set_fetch_priority(fetch, self.priority);
-            let Row { sources, selected_sources, started, .. } = &mut self.rows[row];
-            let is_slow = selected_sources.len() < sources.len()
-                && mean_duration
-                    .is_some_and(|mean| now - *started > MAX_ROW_SLOWDOWN_FACTOR * mean);
+            let Row { sources, selected_sources, .. } = &mut self.rows[row];
             let is_listed =
                 |used: &Source| sources.iter().any(|source| source.address == used.address);
-            if is_slow || !selected_sources.iter().all(is_listed) {
+            if !selected_sources.iter().all(is_listed) {
                 selected_sources.clone_from(sources);
                 endpoint.replace_sources(now, fetch, sources.clone());
             }
@@ -203,6 +235,8 @@ impl Decoder for RowFetches {
     }
 
     fn continue_reading(&mut self, now: Timestamp, endpoint: &mut Endpoint) -> bool {
+        self.started.get_or_insert(now);
+        self.move_slow_rows(now, endpoint);
         self.start_fetches(now, endpoint).is_some_and(|row_count| row_count > 0)
     }
 
@@ -262,7 +296,7 @@ impl Tab {
         parts.iter().find(|part| part.get_pack() == *pack)
     }
 
-    fn advance_decoding(&mut self, now: Timestamp) {
+    pub(crate) fn advance_decoding(&mut self, now: Timestamp) {
         let is_reading = |decoding: &mut Decoding| matches!(decoding.stage, Stage::Reading(_));
         let Some(Decoding { request, expiry, stage: Stage::Reading(mut rows) }) =
             self.decoding.take_if(is_reading)

@@ -142,23 +142,25 @@ fn slow_tab_does_not_delay_a_reconstruction_that_uses_every_tab() {
 
 #[test]
 fn source_with_an_overstated_uplink_does_not_delay_a_reconstruction() {
-    let mut cluster = Cluster::preload(1, 1, 240, 3 << 20);
-    let holders = [(); 3].map(|()| cluster.start_holder(get_link(), 0, |index| index == 20));
-    let slow_tab = cluster.start_holder(AccessLink::new(1.0, 30.0), 0, |index| index != 20);
-    cluster.world.intercept_sent(slow_tab, |_, message| {
-        let Message::Storage(StorageMessage::FromTab(sent)) = message else { return true };
-        if let TabMessage::Register(registration) = sent {
-            registration.uplink_kbit_s = Some(100_000);
+    for uplink_kbit_s in [100_000, 5_000_000] {
+        let mut cluster = Cluster::preload(1, 1, 240, 3 << 20);
+        let holders = [(); 3].map(|()| cluster.start_holder(get_link(), 0, |index| index == 20));
+        let slow_tab = cluster.start_holder(AccessLink::new(1.0, 30.0), 0, |index| index != 20);
+        cluster.world.intercept_sent(slow_tab, move |_, message| {
+            let Message::Storage(StorageMessage::FromTab(sent)) = message else { return true };
+            if let TabMessage::Register(registration) = sent {
+                registration.uplink_kbit_s = Some(uplink_kbit_s);
+            }
+            !matches!(sent, TabMessage::UplinkEstimated { .. })
+        });
+        for _ in 0..2 {
+            cluster.start_holder(AccessLink::new(100.0, 30.0), QUOTA_BYTES, |index| index != 20);
         }
-        !matches!(sent, TabMessage::UplinkEstimated { .. })
-    });
-    for _ in 0..2 {
-        cluster.start_holder(AccessLink::new(100.0, 30.0), QUOTA_BYTES, |index| index != 20);
+        cluster.world.start_tabs(8, AccessLink::new(400.0, 30.0), 0);
+        cluster.world.run_for(seconds(30));
+        cluster.close_tabs(&holders);
+        cluster.wait_until(seconds(30), |counts| counts[20] > 0);
     }
-    cluster.world.start_tabs(8, AccessLink::new(400.0, 30.0), 0);
-    cluster.world.run_for(seconds(30));
-    cluster.close_tabs(&holders);
-    cluster.wait_until(seconds(30), |counts| counts[20] > 0);
 }
 
 #[test]

@@ -26,6 +26,9 @@ use crate::storage::{
     sources::{is_lost, list_recoverable, may_repair_blocks},
 };
 
+/// Allows for the error in a share's remaining bytes: local parity needs only half of the rows.
+const MIN_RESTART_SPEEDUP: f64 = 2.0;
+
 struct Share {
     blocks: BlockRange,
     helper: TabSession,
@@ -229,8 +232,8 @@ impl Reconstruction {
         self.shares = ranges.zip(helpers).map(start_share).collect();
     }
 
-    /// Starts again with only the helpers that have finished, if they would decode all blocks many
-    /// times sooner than another its share. A tab keeps one share's parts, so it cannot take a second.
+    /// Starts again with only the helpers that have finished, if they would decode all blocks much
+    /// sooner than each other its share. A tab keeps one share's parts, so it cannot take a second.
     fn drop_slow_helpers(&mut self, scope: &mut Scope) {
         let finished =
             self.shares.iter().filter(|share| matches!(share.status, DecodingStatus::Finished(_)));
@@ -240,18 +243,23 @@ impl Reconstruction {
         let finished_bytes: u64 = finished.clone().map(|share| self.measure_input(share)).sum();
         let total_bytes: u64 = self.stripe.data.iter().map(|row| u64::from(row.length)).sum();
         let restart_s = duration.as_secs_f64() * total_bytes as f64 / finished_bytes.max(1) as f64;
-        let limit_s = restart_s * f64::from(scope.config.copy.max_slowdown_factor);
+        let get_report_time = |share: &Share| share.started + share.reported_duration;
+        let first_finish = finished.clone().map(get_report_time).min();
+        // An earlier report may show a delay that all helpers had.
         let is_slow = |share: &Share| {
             let DecodingStatus::Reading { byte_count } = share.status else { return false };
             let remaining_bytes = self.measure_input(share).saturating_sub(byte_count);
             let ratio = remaining_bytes as f64 / byte_count.max(1) as f64;
             share.reported_duration >= RENEWAL_INTERVAL
-                && share.reported_duration.as_secs_f64() * ratio > limit_s
+                && Some(get_report_time(share)) > first_finish
+                && share.reported_duration.as_secs_f64() * ratio > MIN_RESTART_SPEEDUP * restart_s
         };
-        if self.shares.iter().any(is_slow) {
+        let slow_count = self.shares.iter().filter(|share| is_slow(share)).count();
+        if slow_count > 0 && slow_count + finished.clone().count() == self.shares.len() {
             let helpers = finished.map(|share| share.helper).collect();
             self.release_helpers(scope);
             self.start_shares(scope, helpers);
+            self.shares.iter_mut().for_each(|share| share.has_moved = true);
         }
     }
 
