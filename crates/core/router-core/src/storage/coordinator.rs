@@ -717,8 +717,11 @@ impl Coordinator {
             |is_relay_only| has_fast_space(scope, pack, is_relay_only, filter.allows_shared_domain);
         let is_slow = !has_space(filter.is_relay_only);
         task.fast_shortage_start = is_slow.then(|| task.fast_shortage_start.unwrap_or(scope.now));
-        // Up to this count, a gateway may reject a copy although a tab has a free slot.
-        if !is_slow && task.rejection_count <= 2 * scope.config.queue.selective_rejection_count {
+        // Up to this count, a gateway may reject a copy although a tab has a free slot. The count of
+        // a lost pack includes its decoding requests.
+        let is_rejected = task.rank.risk != Risk::Lost
+            && task.rejection_count > 2 * scope.config.queue.selective_rejection_count;
+        if !is_slow && !is_rejected {
             return Some(filter);
         }
         let skips_slow_tabs = (task.fast_shortage_start)

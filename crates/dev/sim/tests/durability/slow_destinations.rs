@@ -1,0 +1,197 @@
+//! Urgent copies and uploads while the only direct tab with free space is slow.
+
+use blindcast_holder_core::TabLimits;
+use blindcast_protocol::{
+    Message,
+    storage::{StorageMessage, TabMessage},
+};
+use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification};
+use blindcast_testkit::plan::Behavior;
+
+use crate::{
+    fixture::{Cluster, seconds},
+    slow_tabs::get_asymmetric_link,
+};
+
+const QUOTA_BYTES: u64 = 5 << 30;
+
+#[derive(Clone, Copy, Debug)]
+enum Bottleneck {
+    /// In bytes per second.
+    DownloadLimit(u64),
+    Downlink,
+    HungWrites,
+}
+
+fn get_fast_link() -> AccessLink {
+    AccessLink::new(100.0, 30.0)
+}
+
+fn get_relayed_link() -> AccessLink {
+    AccessLink { is_relay_only: true, ..get_fast_link() }
+}
+
+fn limit_download(cluster: &mut Cluster, node: ActorId, bytes_per_s: u64) {
+    let (quota_bytes, download_bytes_per_s) = (QUOTA_BYTES, Some(bytes_per_s));
+    let limits = TabLimits { quota_bytes, download_bytes_per_s, ..TabLimits::default() };
+    cluster.world.run_for(seconds(1) / 1000);
+    cluster.world.call_tab(node, |tab, now| tab.set_limits(now, limits)).unwrap();
+}
+
+fn add_slow_tab(cluster: &mut Cluster, bottleneck: Bottleneck) {
+    let is_link_slow = matches!(bottleneck, Bottleneck::Downlink);
+    let link = if is_link_slow { get_asymmetric_link() } else { get_fast_link() };
+    let tab = cluster.world.start_tabs(1, link, QUOTA_BYTES)[0];
+    match bottleneck {
+        Bottleneck::DownloadLimit(bytes_per_s) => limit_download(cluster, tab, bytes_per_s),
+        Bottleneck::Downlink => {}
+        Bottleneck::HungWrites => {
+            cluster.world.run_for(seconds(1));
+            cluster.world.intercept_sent(tab, |_, message| {
+                let Message::Storage(StorageMessage::FromTab(sent)) = message else { return true };
+                !matches!(sent, TabMessage::Stored { .. } | TabMessage::CopyProgress { .. })
+            });
+        }
+    }
+    cluster.world.run_for(seconds(30));
+}
+
+/// Asserts that routers count two replicas of every pack within `timeout_s` after `tabs` close.
+#[track_caller]
+fn assert_second_replicas(cluster: &mut Cluster, tabs: &[ActorId], timeout_s: u64) {
+    cluster.close_tabs(tabs);
+    let mut counts = Vec::new();
+    for elapsed_s in 1..=timeout_s {
+        cluster.world.run_for(seconds(1));
+        let serials = cluster.serials.clone().into_iter();
+        counts = serials.map(|serial| cluster.get_pack_health(serial).replica_count).collect();
+        if counts.iter().all(|count| *count >= 2) {
+            return println!("repaired after {elapsed_s} s");
+        }
+    }
+    panic!("replica counts with {} routers: {counts:?}", cluster.routers.len());
+}
+
+fn assert_evictions_for_last_replicas(bottleneck: Bottleneck, title_mb: u32, pack_length: u32) {
+    for router_count in [1, 3] {
+        let mut cluster = Cluster::preload(router_count, 3, title_mb, pack_length);
+        let holders =
+            [(); 3].map(|()| cluster.start_holder(get_fast_link(), 0, |index| index % 3 == 0));
+        for _ in 0..3 {
+            cluster.start_holder(get_fast_link(), 0, |index| index % 3 != 0);
+        }
+        cluster.world.run_for(seconds(30));
+        add_slow_tab(&mut cluster, bottleneck);
+        assert_second_replicas(&mut cluster, &holders[..2], 80);
+    }
+}
+
+#[test]
+fn last_replicas_evict_beside_a_tab_with_a_download_limit() {
+    assert_evictions_for_last_replicas(Bottleneck::DownloadLimit(125_000), 32, 1 << 20);
+    assert_evictions_for_last_replicas(Bottleneck::DownloadLimit(125_000), 32, 4 << 20);
+}
+
+#[test]
+fn last_replicas_evict_beside_a_tab_with_an_undeclared_slow_downlink() {
+    assert_evictions_for_last_replicas(Bottleneck::Downlink, 32, 4 << 20);
+}
+
+#[test]
+fn last_replicas_evict_beside_a_tab_whose_writes_hang() {
+    assert_evictions_for_last_replicas(Bottleneck::HungWrites, 32, 4 << 20);
+}
+
+fn start_relayed_cluster(router_count: usize) -> (Cluster, [ActorId; 3]) {
+    let mut cluster = Cluster::preload(router_count, 1, 32, 4 << 20);
+    let holders = [(); 3].map(|()| cluster.start_holder(get_fast_link(), 0, |_| true));
+    cluster.world.run_for(seconds(30));
+    cluster.world.start_tabs(3, get_relayed_link(), QUOTA_BYTES);
+    cluster.world.run_for(seconds(30));
+    (cluster, holders)
+}
+
+#[test]
+fn last_replicas_go_to_relay_only_tabs_beside_a_slow_direct_tab() {
+    for (bottleneck, timeout_s) in [
+        (Bottleneck::DownloadLimit(125_000), 15),
+        (Bottleneck::Downlink, 40),
+        (Bottleneck::HungWrites, 40),
+    ] {
+        for router_count in [1, 3] {
+            let (mut cluster, holders) = start_relayed_cluster(router_count);
+            add_slow_tab(&mut cluster, bottleneck);
+            assert_second_replicas(&mut cluster, &holders[..2], timeout_s);
+        }
+    }
+}
+
+#[test]
+fn copies_to_a_relayed_archive_do_not_block_relay_only_tabs() {
+    let (mut cluster, holders) = start_relayed_cluster(1);
+    let archive = cluster.world.add_tab(TabSpecification {
+        index: None,
+        seed: [200; 32],
+        access_link: get_relayed_link(),
+        quota_bytes: QUOTA_BYTES,
+        behavior: Behavior::Honest,
+        packs: Vec::new(),
+    });
+    cluster.world.control(archive, Control::Start);
+    limit_download(&mut cluster, archive, 125_000);
+    // The first copies start before the archive's connectivity test ends.
+    (cluster.world)
+        .run_until(seconds(300), |world| {
+            (world.list_stored_packs(archive).len() >= 4).then_some(())
+        })
+        .unwrap();
+    cluster.world.run_for(seconds(2));
+    assert_second_replicas(&mut cluster, &holders[..2], 20);
+}
+
+#[test]
+fn copies_to_a_slow_relay_only_tab_do_not_block_those_of_last_replicas() {
+    let mut cluster = Cluster::preload(1, 2, 32, 4 << 20);
+    let holders = [0, 0, 0, 1, 1, 1]
+        .map(|residue| cluster.start_holder(get_fast_link(), 0, |index| index % 2 == residue));
+    cluster.world.run_for(seconds(30));
+    let slow_tab = cluster.world.start_tabs(1, get_relayed_link(), QUOTA_BYTES)[0];
+    limit_download(&mut cluster, slow_tab, 60_000);
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders[..1]);
+    cluster.world.run_for(seconds(2));
+    cluster.world.start_tabs(3, get_relayed_link(), QUOTA_BYTES);
+    cluster.world.run_for(seconds(20));
+    assert_second_replicas(&mut cluster, &holders[4..], 20);
+}
+
+fn assert_evictions_for_upload(bottleneck: Bottleneck, timeout_s: u64) {
+    for router_count in [1, 3] {
+        let mut cluster = Cluster::preload(router_count, 1, 100, 2 << 20);
+        for seed in [200, 201] {
+            cluster.start_enrolled_archive(seed);
+        }
+        for offset in 0..5 {
+            cluster.start_holder(get_fast_link(), 0, |index| (index + offset) % 5 < 3);
+        }
+        cluster.world.run_for(seconds(30));
+        add_slow_tab(&mut cluster, bottleneck);
+        let start = cluster.world.get_time();
+        let uploader = cluster
+            .start_configured_upload(1, 160, |config| config.target_pack_length = Some(2 << 20));
+        cluster.wait_for_upload(uploader).unwrap();
+        let elapsed = cluster.world.get_time() - start;
+        println!("saved after {elapsed:?}");
+        assert!(elapsed < seconds(timeout_s), "{router_count} routers");
+    }
+}
+
+#[test]
+fn upload_evicts_archived_packs_beside_a_tab_with_a_download_limit() {
+    assert_evictions_for_upload(Bottleneck::DownloadLimit(125_000), 40);
+}
+
+#[test]
+fn upload_evicts_archived_packs_beside_a_tab_whose_writes_hang() {
+    assert_evictions_for_upload(Bottleneck::HungWrites, 60);
+}
