@@ -12,7 +12,7 @@ repeated without new evidence.
 **Fix:** Every replica that gave way to others returns to the inventory, with its fault, and routers decide again.
 Discards of packs that the catalog has removed are still repeated.
 
-**Cost:** After such a failure the tab takes part in no deletion for 10 minutes, as after that of an intact replica.
+**Cost:** After such a failure the tab [keeps that replica](bug-undeletable-record-suspends-deletions.md) for 10 minutes.
 
 **Limit** (from the code): The tab remembers an order for at least 10 minutes. If the store reports the failure later, and
 another order has arrived since, the tab takes it for that of a discard.

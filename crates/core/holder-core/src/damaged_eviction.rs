@@ -67,7 +67,7 @@ impl Tab {
         self.evictions.retry_times.retain(|_, time| *time > now);
         if self.evictions.current.is_some()
             || self.evictions.retry_times.contains_key(&pack.serial)
-            || self.deletion_nonces.is_suspended(now)
+            || self.deletion_nonces.is_suspended(now, pack.serial)
             || !self.may_evict(&pack)
             || sources[0].get_id() == sources[1].get_id()
         {

@@ -1,6 +1,9 @@
 //! Nonces that keep a tab from acting on a deletion order whose evidence is out of date.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use blindcast_format::PackSerial;
 use blindcast_protocol::{Timestamp, storage::DeletionNonce};
@@ -10,8 +13,8 @@ use crate::inventory::Fault;
 /// Age up to which a nonce is honored.
 const NONCE_LIFETIME: Duration = Duration::from_secs(5);
 
-/// No nonce is issued for this long after the store has failed to delete a replica. It also bounds
-/// the time in which the store must report that.
+/// No nonce is issued for this long after the store has failed to delete a replica, or none for that
+/// pack if it was unreadable. It also bounds the time in which the store must report the failure.
 const FAILURE_DELAY: Duration = Duration::from_secs(600);
 
 pub(crate) struct DeletionNonces {
@@ -22,6 +25,9 @@ pub(crate) struct DeletionNonces {
     /// The replicas that were recently deleted on evidence of others, oldest first.
     deletions: VecDeque<(Timestamp, PackSerial, Option<Fault>)>,
     suspended_until: Timestamp,
+    /// The same per unreadable replica. Routers order its deletion again as soon as they can, so one
+    /// undeletable record would otherwise suspend the tab forever.
+    suspended_packs: BTreeMap<PackSerial, Timestamp>,
 }
 
 impl DeletionNonces {
@@ -31,11 +37,13 @@ impl DeletionNonces {
             new_replicas: VecDeque::new(),
             deletions: VecDeque::new(),
             suspended_until: Timestamp::default(),
+            suspended_packs: BTreeMap::new(),
         }
     }
 
-    pub(crate) fn is_suspended(&self, now: Timestamp) -> bool {
+    pub(crate) fn is_suspended(&self, now: Timestamp, serial: PackSerial) -> bool {
         now < self.suspended_until
+            || self.suspended_packs.get(&serial).is_some_and(|end| now < *end)
     }
 
     pub(crate) fn record_deletion(
@@ -55,8 +63,13 @@ impl DeletionNonces {
         serial: PackSerial,
     ) -> Option<Option<Fault>> {
         let index = self.deletions.iter().rposition(|(_, other, _)| *other == serial)?;
-        self.suspended_until = now + FAILURE_DELAY;
-        self.deletions.remove(index).map(|(.., fault)| fault)
+        let (.., fault) = self.deletions.remove(index)?;
+        self.suspended_packs.retain(|_, end| now < *end);
+        match fault {
+            Some(_) => _ = self.suspended_packs.insert(serial, now + FAILURE_DELAY),
+            None => self.suspended_until = now + FAILURE_DELAY,
+        }
+        Some(fault)
     }
 
     pub(crate) fn issue_nonce(&self, now: Timestamp) -> DeletionNonce {

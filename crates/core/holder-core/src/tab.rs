@@ -364,8 +364,8 @@ impl Tab {
             GatewayMessage::SignReceipt { request, pack, nonce } => {
                 self.request_receipt(now, request, pack, nonce);
             }
-            GatewayMessage::IssueDeletionNonce { is_eviction, .. }
-                if self.deletion_nonces.is_suspended(now)
+            GatewayMessage::IssueDeletionNonce { serial, is_eviction, .. }
+                if self.deletion_nonces.is_suspended(now, serial)
                     || (is_eviction && self.store_health.is_suspended()) => {}
             GatewayMessage::IssueDeletionNonce { request, .. } => {
                 self.send_to_gateway(TabMessage::DeletionNonce {

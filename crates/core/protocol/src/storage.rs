@@ -138,6 +138,7 @@ pub enum GatewayMessage {
     },
     IssueDeletionNonce {
         request: RequestId,
+        serial: PackSerial,
         /// The deletion makes room for a copy, so a tab that accepts none does not answer.
         is_eviction: bool,
     },

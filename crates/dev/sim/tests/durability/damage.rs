@@ -362,6 +362,25 @@ fn failed_deletion_of_a_damaged_replica_is_not_repeated_on_old_evidence() {
 }
 
 #[test]
+fn undeletable_damaged_replica_does_not_suspend_other_deletions() {
+    let (mut cluster, _) = start_cluster(3);
+    let (tab, serial) = (cluster.tabs[0], *cluster.serials.first().unwrap());
+    cluster.add_tabs(1, LARGE_QUOTA_BYTES);
+    cluster.world.run_for(seconds(10));
+    cluster.world.damage_blocks(tab, serial, &[0]);
+    cluster.world.make_read_only(tab);
+    cluster.close_tabs(&[tab]);
+    cluster.restore_tabs(&[tab], Control::Start);
+    cluster.world.run_for(seconds(60));
+    assert_eq!(cluster.sum_statistic(|repair| repair.deleted_replica_count), 1);
+    cluster.world.make_writable(tab);
+    cluster.delete_title(1);
+    cluster.world.run_for(seconds(60));
+    let packs = cluster.world.list_stored_packs(tab);
+    assert!(packs.iter().all(|pack| pack.serial == serial), "{packs:?}");
+}
+
+#[test]
 fn full_tabs_merge_their_replicas_although_one_is_read_only() {
     for read_only_index in 0..3 {
         let (mut cluster, revision) = start_cluster(3);

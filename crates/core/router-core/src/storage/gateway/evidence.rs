@@ -80,7 +80,14 @@ impl EvidenceRequests {
         let (message, expected_receipt) = match (kind, scope.network.get_cluster_id()) {
             (EvidenceKind::DeletionNonce(condition), _) => {
                 let is_eviction = condition.waiting_pack.is_some();
-                (GatewayMessage::IssueDeletionNonce { request, is_eviction }, None)
+                (
+                    GatewayMessage::IssueDeletionNonce {
+                        request,
+                        serial: pack.serial,
+                        is_eviction,
+                    },
+                    None,
+                )
             }
             (EvidenceKind::Receipt { nonce }, Some(cluster)) => (
                 GatewayMessage::SignReceipt { request, pack, nonce },
