@@ -21,6 +21,7 @@ mod history;
 mod key;
 mod leases;
 mod memory;
+mod merge;
 mod migration;
 mod notes;
 mod records;

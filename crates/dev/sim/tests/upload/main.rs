@@ -4,6 +4,7 @@ mod archives;
 mod exports;
 mod faults;
 mod keys;
+mod merge;
 mod model;
 mod receipts;
 mod repair;
