@@ -89,9 +89,6 @@ impl<T: WriteTables> Transaction<'_, T> {
                     self.check_space((owner, title), packs, planned_bytes, max_total_bytes)?;
                 return self.reserve(owner, lease, title, duration, packs, booked_bytes);
             }
-            Command::MergeDuplicates { title, ref confirmed_packs } => {
-                self.merge_duplicates(title, confirmed_packs)?
-            }
             Command::Release { owner, lease } => self.end_lease(owner, lease)?,
             Command::Commit { owner, lease, ref revision } => {
                 let outcome = self.commit(owner, revision, |this| this.check_parent(revision))?;

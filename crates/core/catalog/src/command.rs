@@ -253,11 +253,6 @@ pub enum Command {
         /// The length of all live and booked packs for which the proposer's tabs have space.
         max_total_bytes: u64,
     },
-    /// Moves chunks to their first location in `confirmed_packs`, and removes the emptied stripes.
-    MergeDuplicates {
-        title: TitleId,
-        confirmed_packs: Vec<PackRef>,
-    },
 }
 
 impl Command {

@@ -21,7 +21,6 @@ mod history;
 mod key;
 mod leases;
 mod memory;
-mod merge;
 mod migration;
 mod notes;
 mod records;

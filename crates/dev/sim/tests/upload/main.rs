@@ -4,7 +4,6 @@ mod archives;
 mod exports;
 mod faults;
 mod keys;
-mod merge;
 mod model;
 mod receipts;
 mod repair;

@@ -60,8 +60,6 @@ pub(super) struct Plan {
     pub(super) new_groups: Vec<PackGroup>,
     /// By leaf index: the saved pack and offset of a deduplicated chunk.
     saved_locations: Vec<Option<Location>>,
-    /// The leaves that a saved pack has, abandoned or not.
-    shared_leaves: BTreeSet<usize>,
     /// The saved packs of which the source has a chunk.
     pub(super) shared_packs: BTreeSet<PackSerial>,
     /// The saved revisions whose chunks leave abandoned packs.
@@ -92,7 +90,6 @@ impl Plan {
             healing_groups: Vec::new(),
             healed_packs: BTreeSet::new(),
             new_groups: Vec::new(),
-            shared_leaves: BTreeSet::new(),
             shared_packs: BTreeSet::new(),
             relocations: Vec::new(),
         };
@@ -105,7 +102,6 @@ impl Plan {
                 .collect();
             plan.add_healing_groups(revision, &shared_chunks, losses);
             for (leaf_index, (pack, offset)) in shared_chunks {
-                plan.shared_leaves.insert(leaf_index);
                 plan.shared_packs.insert(pack.serial);
                 let is_preferred =
                     plan.saved_locations[leaf_index].is_none() || !losses.is_lost(pack.serial);
@@ -226,18 +222,12 @@ impl Plan {
         target_pack_length: u32,
         geometry: StripeGeometry,
     ) {
-        // Duplicates get stripes of their own, which `Command::MergeDuplicates` can remove.
-        let (duplicates, others): (Vec<_>, Vec<_>) =
-            leaf_indices.iter().partition(|index| self.shared_leaves.contains(index));
-        for leaf_indices in [&others, &duplicates] {
-            let mut packs = self.plan_data_packs(leaf_indices, target_pack_length).into_iter();
-            for stripe in geometry.plan_stripes(packs.len()) {
-                let data = packs.by_ref().take(stripe.data.len()).collect();
-                self.new_groups.push(PackGroup { data, parity_count: stripe.parity_count });
-            }
-            self.new_groups
-                .extend(packs.map(|pack| PackGroup { data: vec![pack], parity_count: 0 }));
+        let mut packs = self.plan_data_packs(leaf_indices, target_pack_length).into_iter();
+        for stripe in geometry.plan_stripes(packs.len()) {
+            let data = packs.by_ref().take(stripe.data.len()).collect();
+            self.new_groups.push(PackGroup { data, parity_count: stripe.parity_count });
         }
+        self.new_groups.extend(packs.map(|pack| PackGroup { data: vec![pack], parity_count: 0 }));
     }
 
     /// Returns the leaves that the title does not have.
