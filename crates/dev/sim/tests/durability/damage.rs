@@ -403,3 +403,17 @@ fn full_tabs_merge_their_replicas_although_one_is_read_only() {
         assert!(damaged.iter().all(|(tab, _)| *tab == tabs[read_only_index]), "{damaged:?}");
     }
 }
+
+/// mergeable-pack-reported-lost
+#[test]
+#[should_panic(expected = "is reported as lost")]
+fn pack_whose_damaged_replicas_have_every_block_is_not_reported_as_lost() {
+    let (mut cluster, revision) = start_cluster(3);
+    cluster.tabs.iter().for_each(|tab| cluster.world.make_read_only(*tab));
+    damage_all_packs(&mut cluster, [&[0], &[1], &[2]]);
+    cluster.world.run_for(seconds(60));
+    let serial = revision.packs[0].serial;
+    let health = (cluster.world)
+        .call_router(cluster.routers[0], |router, _| router.get_readable_health(serial));
+    assert!(health.unwrap().replica_count > 0, "{serial:?} is reported as lost");
+}
