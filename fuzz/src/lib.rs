@@ -8,6 +8,7 @@ mod manifest;
 mod media;
 mod router;
 mod store;
+mod tab;
 mod title;
 mod wire;
 
@@ -19,10 +20,11 @@ pub struct Target {
     pub create_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 18] = [
+pub const TARGETS: [Target; 19] = [
     wire::MESSAGE,
     wire::OWNER_REQUEST,
     router::ROUTER_SESSIONS,
+    tab::TAB_SESSION,
     wire::FRAME,
     wire::DESCRIPTION,
     wire::SDP,

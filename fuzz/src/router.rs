@@ -1,7 +1,7 @@
 //! Sequences of well-formed messages from the sessions of one router.
 
 #[path = "../../crates/core/router-core/tests/support/mod.rs"]
-mod support;
+pub(crate) mod support;
 
 use std::{
     sync::{Arc, LazyLock},
@@ -33,7 +33,7 @@ type Step = (u8, u8, Message);
 const ROLES: [Role; 3] = [Role::Client, Role::Tab, Role::Tab];
 
 static OWNER: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed(&[2; 32]));
-static REVISION: LazyLock<Arc<Revision>> = LazyLock::new(|| create_revision(&OWNER, 2));
+pub(crate) static REVISION: LazyLock<Arc<Revision>> = LazyLock::new(|| create_revision(&OWNER, 2));
 
 fn create_seeds() -> Vec<Vec<u8>> {
     let status = TabStatus {
@@ -70,12 +70,16 @@ fn to_connection(index: usize) -> ConnectionId {
     ConnectionId(ConnectionId::FIRST_ACCEPTED.0 + (index % ROLES.len()) as u64)
 }
 
+pub(crate) fn create_router() -> (Router, Arc<MemoryCatalog>) {
+    let catalog = Arc::new(create_catalog(1, OWNER.get_public_key()));
+    catalog.write(|tables| preload_revision(tables, WallTime(START.0), &REVISION)).result.unwrap();
+    (Router::new(create_config(0), catalog.clone(), START), catalog)
+}
+
 /// The router does not panic, and peers can decode whatever it sends.
 fn check_steps(input: &[u8]) -> bool {
     let Ok(steps) = postcard::from_bytes::<Vec<Step>>(input) else { return false };
-    let catalog = Arc::new(create_catalog(1, OWNER.get_public_key()));
-    catalog.write(|tables| preload_revision(tables, WallTime(START.0), &REVISION)).result.unwrap();
-    let (mut router, mut now) = (Router::new(create_config(0), catalog.clone(), START), START);
+    let ((mut router, catalog), mut now) = (create_router(), START);
     for (index, role) in ROLES.into_iter().enumerate() {
         let remote_ip = [10, 0, index as u8, 1].into();
         open_session_as(role, &mut router, now, to_connection(index), remote_ip);
@@ -93,7 +97,7 @@ fn check_steps(input: &[u8]) -> bool {
     true
 }
 
-fn answer_events(router: &mut Router, catalog: &MemoryCatalog, now: Timestamp) {
+pub(crate) fn answer_events(router: &mut Router, catalog: &MemoryCatalog, now: Timestamp) {
     while let Some(event) = router.poll_event() {
         match event {
             RouterEvent::Propose { token, command } => {

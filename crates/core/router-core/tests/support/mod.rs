@@ -36,8 +36,8 @@ pub(crate) fn create_catalog(router_count: u16, operator: PublicKey) -> MemoryCa
     catalog
 }
 
-pub(crate) fn take_messages(router: &mut Router) -> Vec<(ConnectionId, Message)> {
-    let outputs = std::iter::from_fn(|| router.poll_output());
+pub(crate) fn take_messages(node: &mut impl Node) -> Vec<(ConnectionId, Message)> {
+    let outputs = std::iter::from_fn(|| node.poll_output());
     let messages = outputs.filter_map(|output| match output {
         Output::Send { connection, message, .. } => Some((connection, message)),
         _ => None,
