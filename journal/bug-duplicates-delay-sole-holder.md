@@ -46,6 +46,10 @@ arrives 0.2 s after the start, so at least one must be late; 11 were. With 16.2 
 That would take the whole uplink in the order of the seeks' age. The measurement suspends seeks for about 0.55 s, the pacer then uses 88% of the
 link, and the fills of later hot seeks go first.
 
+**Two more attempts.** With a downtime of 17.7 s, three bursts of the measurement suspended the waiting seeks from 0.4 s until after 1.7 s. Postponing the
+measurement by 4 s left 114 late seeks instead of 121 of 6,688, over 32 downtimes, and raised the stalls from 3.4 to 3.8%. Duplicates that yield for 300 ms, or
+not at all, left 67 and 72 instead of 59 of 3,344. Neither was adopted.
+
 **Tests.** `delivered_units_are_canceled_on_a_silent_path_except_its_last` and `proxy_cancels_blocks_upstream_when_no_reader_waits_for_them` cover the
 cancellation. A unit test in `recent_reads.rs` covers the deadlines. No small simulation isolated their effect, which the twelve downtimes show: 11 late
 seeks against 18, with a known uplink and an earlier form of the change.

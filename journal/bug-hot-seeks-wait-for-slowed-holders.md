@@ -7,7 +7,7 @@ viewers sought to one scene beside twelve idle tabs. In two runs 43 of 48 seeks 
 At 50d96b4, 0 and 1 did. None did if the holders were measured at 10 Mbit/s.
 
 **Cause:** A router bypassed its caches whenever the holders' recorded uplinks exceeded the lanes' rate, or the lanes needed
-over 600 ms, although they would have been in time. A tab's uplink is measured once, so one outdated record made all viewers late.
+over 600 ms, although they would have been in time. So one outdated record made all viewers late.
 
 **Fix:** The holders get a hot read only if the lanes would fail it. For a seek, that is a forecast over 1.4 s, the limit that
 pushes already use. For playback, it is also a lane that is slower than its viewers' bitrates together. The forecast now

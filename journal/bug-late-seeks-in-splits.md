@@ -38,6 +38,24 @@ two traced seeks the viewer had no channel to a holder, so its only working path
 from the start, and five or six of 32 KB arrived about 400 ms apart, at 70 to 90 kB/s. No available path could have been in time. The seed now has other
 timings and passes, which is no fix.
 
-**Tests.** `seek_after_its_deadline_leaves_no_unit_to_overdue_handshakes` covers the second cause; the first has no test of its own.
-`seeks_meet_their_deadline_under_repeated_router_pauses` is expected to fail. It has a bitrate of 5.5 Mbit/s, at which seeds 1 to 6 have 4 to 15 late
-seeks each, and seeds 1 to 3 none without the pauses.
+**Idle channels filled the tabs.** In seed 1 at 5.5 Mbit/s, tabs rejected about 4,100 of 13,000 offers. A viewer keeps up to four channels per holder for
+30 s, so the tabs were at their limit of 96, and the traced late seeks had few or no channels when a router paused. At the limit, an offer now displaces a
+channel that has been idle for 5 s if its peer has another.
+
+**Silent pushes.** A push whose router had just paused kept all its units for 550 to 715 ms beside open channels. From the seek's deadline, each idle
+channel to a holder now takes a unit of a push that has delivered nothing.
+
+| Seeds 101 to 122, before and after both | Over 2 s, of 21,930 | Slowest, ms | Duplicates |
+| --- | --- | --- | --- |
+| 4 Mbit/s | 38, 6 | 3,278, 2,256 | 17.5, 19.4% |
+| 5.5 Mbit/s | 127, 31 | 4,769, 2,719 | 17.9, 20.3% |
+
+At 5.5 Mbit/s the first change alone left 26 of 126 (seeds 1 to 22), and the second then 50 of 68 (seeds 1 to 44). Two more gained only without the first,
+and were not adopted: removing a dead router's paths from running fills (100 of 126, then 68 of 70), and holders that do not delay repeated reads (82 of
+126, then 61 of 68). The remaining traced seeks read 1.4 to 1.8 MB, lost their push, and got most channels after 1 s or waited for a slow last unit. No
+bound is shown for them.
+
+**Tests.** `offer_at_the_limit_displaces_only_an_idle_second_channel` and `idle_channel_takes_a_unit_of_a_silent_push_at_the_deadline` cover those two.
+`seek_after_its_deadline_leaves_no_unit_to_overdue_handshakes` covers the second cause; the first has no test of its own.
+`seeks_meet_their_deadline_under_repeated_router_pauses` is expected to fail. It has a bitrate of 5.5 Mbit/s, at which a seed has one or two late
+seeks on average, and seeds 1 to 3 none without the pauses.

@@ -39,7 +39,27 @@ That seed had 0.80% at e344238.
 
 **Without effect.** Giving routers' fills the viewer's rule for late units: 179 late seeks against 168 at 200 ms, and 7 against 6 at 1% loss.
 
-**Tests.** `slow_routers_read_both_sessions_of_a_holder_before_a_seek_is_late` covers the second sessions.
-`seeks_on_long_lossy_paths_meet_their_deadline` is expected to fail.
+**A working session was replaced.** In sweep seed 77100189 (2,114 ms), a new session started 67 ms after the viewer had pinged its gateway, 170 ms
+away. The unanswered ping counted as a failure, so the viewer closed the session that carried its push. A ping now counts only after one round trip.
 
-Of the 1,000 sweep seeds from 77100000 at d22ef7e, 77100189 (wide-area network) fails with one seek of 2,114 ms. It was not traced.
+**A busy standby was never asked again.** At 2% loss, a viewer without peers read one session for 7.9 s, because its second router had refused two optional
+reads. Its late reads of a cold pack are no longer optional. In seeds 1 to 32 the slowest seek fell from 6.6 to 4.5 s. Repeating optional reads gave 9.1 s.
+
+The table shows both changes with those for [router pauses](bug-late-seeks-in-splits.md), before and after, from seed 101, with 40 tabs for 60 s.
+
+| Scenario | Over 2 s | Slowest, ms |
+| --- | --- | --- |
+| 1% loss | 7, 6 of 5,805 | 2,644, 2,295 |
+| 2% loss | 121, 92 of 3,819 | 5,084, 3,328 |
+| 200 ms | 616, 551 of 3,819 | 3,150, 3,151 |
+| Downlinks of 7 Mbit/s | 581, 589 of 1,956 | 4,057, 4,276 |
+
+**Not adopted.** Giving every idle channel a late unit, whatever the forecasts, left 498 of 572 late seeks at 200 ms and 110 of 145 at 2% loss. But on
+downlinks of 7 Mbit/s, stalls rose from 6.3 to 6.8%. Late copies beyond the receive window gained nothing at 200 ms, and raised the late seeks on those
+downlinks from 300 to 405.
+
+**One bound.** A traced viewer without peers at 200 ms got about 80 kB/s on each of its two sessions. Its 1.1 MB needed 7 s at best, and took 10.
+
+**Tests.** `new_session_replaces_a_pinged_gateway_only_after_its_round_trip` and `late_cold_seek_without_peers_reads_from_a_busy_standby` cover the two changes.
+`slow_routers_read_both_sessions_of_a_holder_before_a_seek_is_late` covers the second sessions.
+`seeks_on_long_lossy_paths_meet_their_deadline` is expected to fail.

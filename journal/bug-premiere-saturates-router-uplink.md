@@ -52,6 +52,18 @@ and up to 2 others, and is at that bound. Seed 8 has only 9, so it is not: tabs 
 readers use the router until the handshakes time out after 4 s. Starving viewers also request blocks twice on one session; sending those last gained under
 0.1 points.
 
-**Tests.** `seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` (simulated; 11 late seeks without the fix), and a unit test in `budget.rs`.
+**Open caches were only preferred.** Once no open cache had room, such a viewer got restricted ones again. In seed 8, one lost about ten handshakes every 4 to 6 s, four
+times in a row. After six failed peers, a sole router now treats a restricted viewer as symmetric.
+
+| Simulated, before and after | Seeds over 1% | Mean stall | Worst stall | Over 2 s, of about 17,840 |
+| --- | --- | --- | --- | --- |
+| Seeds 1 to 96 | 15, 7 | 0.56, 0.35% | 5.1, 4.3% | 1, 3 |
+| Seeds 101 to 196 | 18, 14 | 0.50, 0.41% | 3.5, 2.9% | 2, 2 |
+
+Seed 47 has 14 viewers without UDP, who need 910 kB/s, so it is beyond the bound above. The other seeds were not shown to be. Reporting a handshake as failed
+1.2 s after its answer left 3 of those 7 seeds. It was not adopted, because slow handshakes then cause more handshakes: with 300 ms, one seed stalled for 66%.
+
+**Tests.** `viewer_with_many_failed_peers_gets_only_open_caches_from_a_sole_router` covers that. The earlier changes have
+`seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` (simulated; 11 late seeks without the fix), and a unit test in `budget.rs`.
 `viewers_behind_symmetric_nats_use_channels_with_one_router` covers the reachability test.
 `premiere_on_a_busy_router_plays_without_stalls` is expected to fail. The script passed in both runs on real processes, with 0.3 and 0.8% stalled.

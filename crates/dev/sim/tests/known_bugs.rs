@@ -40,7 +40,7 @@ fn seeks_on_long_lossy_paths_meet_their_deadline() {
     assert_eq!(report.seek.figures.over_2s_count, 0, "seeks are late: {report}");
 }
 
-/// late-seeks-in-splits. At 5.5 Mbit/s each seed has several late seeks, and none without the pauses.
+/// late-seeks-in-splits. At 5.5 Mbit/s a seed has one or two late seeks on average.
 #[test]
 #[should_panic(expected = "seeks are late")]
 fn seeks_meet_their_deadline_under_repeated_router_pauses() {
@@ -67,11 +67,11 @@ fn seeks_to_a_restarted_slow_archive_meet_their_deadline() {
     }
 }
 
-/// premiere-saturates-router-uplink. Seed 8 stalls for about three times the limit.
+/// premiere-saturates-router-uplink. About one seed in nine exceeds the limit.
 #[test]
 #[should_panic(expected = "playback stalls")]
 fn premiere_on_a_busy_router_plays_without_stalls() {
-    for seed in [5, 8, 1] {
+    for seed in [47, 5, 8, 1].into_iter().chain(100..140) {
         let overrides = [format!("seed={seed}")];
         let report =
             run_scenario(include_str!("busy-router-premiere.toml"), &overrides, Options::default());

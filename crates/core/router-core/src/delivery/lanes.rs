@@ -35,6 +35,10 @@ const SEEK_RTT_COUNT: f64 = 5.0;
 /// Lanes that the routers serve for a viewer without any cache. A cache also serves its empty neighbors.
 const MAX_EMPTY_LANE_COUNT: usize = LANE_COUNT / 3;
 
+/// Failed peers from which a viewer whose NAT may be symmetric gets only the caches that such a NAT
+/// reaches, even busy ones. Behind a restricted NAT, only a few lanes fail.
+const MIN_SYMMETRIC_FAILURE_COUNT: usize = LANE_COUNT / 2;
+
 /// Least interval between two checks of all of a title's caches. A premiere brings a router a
 /// request every millisecond, and hundreds of caches.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
@@ -204,6 +208,9 @@ impl Lanes {
             NatBehavior::Open | NatBehavior::Symmetric => false,
         };
         let strict = may_be_symmetric.then_some(LaneRequest { nat, ..*request });
+        let is_symmetric = request.nat.ipv4 == NatBehavior::Restricted
+            && request.failed_peers.len() >= MIN_SYMMETRIC_FAILURE_COUNT;
+        let request = strict.as_ref().filter(|_| is_symmetric).unwrap_or(request);
         let mut attempts: Vec<_> =
             strict.iter().chain([request]).map(|request| (request, None)).collect();
         let mut new_caches = [None; LANE_COUNT];

@@ -212,10 +212,14 @@ impl Relay {
                 }
             }
             FetchEvent::Late { fetch } => {
-                let Some((pack, origin @ ReadOrigin::Holders)) = self.proxy.get_fill(fetch) else {
+                let Some((pack, origin @ (ReadOrigin::Holders | ReadOrigin::Upstream))) =
+                    self.proxy.get_fill(fetch)
+                else {
                     return;
                 };
                 let mut paths = build_paths(context, &pack, origin, true);
+                // Every unit of a hot fill has an owner already, so the new paths take any late one.
+                paths.iter_mut().for_each(|path| path.affinity = None);
                 reserve_mesh_paths(context.now + LATE_FILL_DURATION, &mut paths);
                 self.fetcher.add_paths(context.now, fetch, paths, &mut self.outbox);
             }

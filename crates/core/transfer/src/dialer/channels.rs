@@ -292,7 +292,7 @@ impl Channels {
         }
     }
 
-    /// Returns the connection to close if `signal` rejects an offer.
+    /// Returns a connection to close: that of a rejected offer, or an idle one that an offer displaces.
     pub(crate) fn handle_signal(
         &mut self,
         now: Timestamp,
@@ -323,8 +323,10 @@ impl Channels {
                         SignalBody::Reject,
                         outbox,
                     );
+                    return None;
                 }
-                return None;
+                let is_over_limit = self.list_incoming().len() > self.max_incoming_count;
+                return is_over_limit.then(|| self.find_surplus_channel(now)).flatten();
             }
             SignalBody::Answer(description) => Some(description),
             SignalBody::Reject => None,
@@ -344,6 +346,18 @@ impl Channels {
         (*answered_at, *resend_at) = (answered_at.or(Some(now)), None);
         outbox.push(Output::AcceptAnswer { connection, answer });
         None
+    }
+
+    /// Returns the incoming channel that has been idle for longest, of those whose peer has another.
+    fn find_surplus_channel(&self, now: Timestamp) -> Option<ConnectionId> {
+        let mut open = Vec::from_iter(self.channels.iter().filter_map(|(&connection, channel)| {
+            let Kind::Incoming { peer, .. } = channel.kind else { return None };
+            channel.is_open.then_some((peer.id, channel.active_at, connection))
+        }));
+        open.sort_unstable();
+        let surplus = open.windows(2).filter(|pair| pair[0].0 == pair[1].0);
+        let (active_at, connection) = surplus.map(|pair| (pair[0].1, pair[0].2)).min()?;
+        (now - active_at >= self.config.surplus_idle_timeout).then_some(connection)
     }
 
     fn accept_offer(
@@ -368,7 +382,7 @@ impl Channels {
             }
             incoming_count += 1;
         }
-        if incoming_count >= self.max_incoming_count {
+        if incoming_count >= self.max_incoming_count && self.find_surplus_channel(now).is_none() {
             return false;
         }
         let connection = outbox.allocate_connection();
@@ -506,5 +520,47 @@ pub(crate) fn send_signal(
         (preferred.or_else(|| sessions.rank_for(&to).next()), sessions.get_address())
     {
         outbox.send_control(session.connection, SignalMessage { from, to, offer, body });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_format::SigningKey;
+    use blindcast_protocol::{RouterId, session::Role};
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn offer_at_the_limit_displaces_only_an_idle_second_channel() {
+        let mut channels = Channels::new(DialerConfig::for_role(Role::Tab));
+        channels.max_incoming_count = 3;
+        let (identity, rng) = (SigningKey::from_seed(&[1; 32]), StdRng::seed_from_u64(1));
+        let (sessions, outbox) =
+            (Sessions::new(Vec::new(), identity, Role::Tab, rng), &mut Outbox::default());
+        let offers: [(u64, u8, &[u8]); 6] = [
+            (0, 1, &[1]),
+            (1, 2, &[1, 2]),
+            (2, 2, &[1, 2, 2]),
+            (5, 3, &[1, 2, 2]),
+            (6, 3, &[1, 2, 3]),
+            (20, 4, &[1, 2, 3]),
+        ];
+        for (time_s, peer, expected_peers) in offers {
+            let now = Timestamp(time_s * 1_000_000);
+            let from = PeerAddress { id: PeerId([peer; 16]), gateway: RouterId(0), standby: None };
+            let body = SignalBody::Offer(SessionDescription(Default::default()));
+            let signal = SignalMessage { from, to: from, offer: OfferId(time_s), body };
+            let displaced =
+                channels.handle_signal(now, ConnectionId(0), signal, true, &sessions, outbox);
+            displaced.and_then(|connection| channels.remove(connection));
+            let connections = channels.list_incoming();
+            if channels.count_open() < connections.len() {
+                channels.handle_opened(now, connections[connections.len() - 1]);
+            }
+            let peers =
+                connections.iter().map(|connection| channels.get_peer(*connection).unwrap().0[0]);
+            assert_eq!(Vec::from_iter(peers), expected_peers, "time_s {time_s}");
+        }
     }
 }

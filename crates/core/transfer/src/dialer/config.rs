@@ -20,6 +20,8 @@ pub(super) struct DialerConfig {
     pub(super) outgoing_idle_timeout: Duration,
     /// Longer than any requester's timeout, so that the requester closes first.
     pub(super) incoming_idle_timeout: Duration,
+    /// At `max_incoming_count`, an offer displaces a peer's second channel that has been idle this long.
+    pub(super) surplus_idle_timeout: Duration,
     /// Browsers slow down with more than a few dozen connections.
     pub(super) max_incoming_count: usize,
     pub(super) max_idle_outgoing_count: usize,
@@ -48,6 +50,7 @@ const TAB: DialerConfig = DialerConfig {
     offer_lifetime: Duration::from_secs(120),
     outgoing_idle_timeout: Duration::from_secs(3),
     incoming_idle_timeout: Duration::from_secs(60),
+    surplus_idle_timeout: Duration::from_secs(5),
     max_incoming_count: 96,
     max_idle_outgoing_count: 24,
     max_outgoing_count: 64,

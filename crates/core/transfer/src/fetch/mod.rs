@@ -413,3 +413,59 @@ impl Fetcher {
 fn create_request_id(fetch: FetchId, path_index: usize) -> RequestId {
     RequestId(fetch.0 << PATH_INDEX_BIT_COUNT | path_index as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use blindcast_format::{PackId, PackSerial};
+    use blindcast_protocol::{Output, RouterId};
+
+    use super::*;
+
+    #[test]
+    fn idle_channel_takes_a_unit_of_a_silent_push_at_the_deadline() {
+        let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
+        let units = Vec::from_iter(pack.get_all_blocks().split_aligned(UNIT_BLOCK_COUNT));
+        let (start, deadline) = (Timestamp(0), Timestamp(400_000));
+        let channel = Path {
+            connection: ConnectionId(1),
+            origin: ReadOrigin::Store,
+            peer: Some(PeerId([1; 16])),
+            role: PathRole::Direct,
+            rtt: Duration::from_millis(120),
+            bytes_per_s: 3_000_000,
+            expected_open_at: None,
+            is_persistent: false,
+            affinity: None,
+        };
+        let session = Path {
+            connection: ConnectionId(2),
+            origin: ReadOrigin::Holders,
+            peer: None,
+            role: PathRole::Reserve { until: deadline },
+            rtt: 2 * channel.rtt,
+            ..channel.clone()
+        };
+        let push = Push {
+            router: RouterId(0),
+            request: RequestId(u64::MAX),
+            pack,
+            units: units.clone(),
+            origin: session.origin,
+            expected_duration: Duration::from_millis(900),
+        };
+        let spec = FetchSpec {
+            pack,
+            units,
+            priority: Priority::Seek,
+            is_interactive: true,
+            deadline: Some(deadline),
+            capability: None,
+        };
+        let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());
+        let fetch = fetcher.create_job(start, spec, vec![(session, push)]);
+        fetcher.add_paths(start, fetch, vec![channel], &mut outbox);
+        assert!(outbox.pop().is_none());
+        fetcher.handle_timeout(deadline, &mut outbox);
+        assert!(matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. })));
+    }
+}

@@ -2,12 +2,13 @@
 //!
 //! Every unit is planned on the path that is predicted to deliver it first. Only the start of each
 //! path's plan is requested, and planning stops once every pipeline is full, so a slow or silent
-//! path never holds many units. A unit is requested again in four cases:
+//! path never holds many units. A unit is requested again in five cases:
 //!
 //! - All of its paths have passed their probe timeout. Their number then doubles.
 //! - Another path is predicted to be clearly faster, and either the receive window has room, or the
 //!   unit is so far back in its queue that the end of the fetch will cancel it.
 //! - A viewer's seek would get the unit late, and another connection is predicted to be clearly faster.
+//! - Its push has delivered nothing by the seek's deadline, and a holder's channel is idle.
 //! - A seek has starved, and the receive window and a holder's pipeline have room.
 
 use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
@@ -120,6 +121,9 @@ pub(super) fn plan_requests(input: PlanInput) -> Vec<PlannedRequest> {
         planner.plan_duplicates();
         if planner.input.has_starved {
             planner.plan_holder_copies();
+        }
+        if planner.input.late_at.is_some() {
+            planner.plan_silent_push_copies();
         }
     }
     planner.requests
@@ -332,6 +336,12 @@ impl<'a> Planner<'a> {
             return false;
         }
         let current = &self.candidates[unit.earliest.candidate_index].state.path;
+        // The second router is all that a viewer without peers has. Viewers of a hot pack are late together.
+        let is_optional = current.origin != ReadOrigin::Holders
+            || self
+                .candidates
+                .iter()
+                .any(|candidate| candidate.state.path.role == PathRole::Direct);
         let request = self.plan_copy(unit.unit_index, Some(unit.earliest), |candidate| {
             let PathState { path, queue, busy_count, .. } = candidate.state;
             // After a refusal, all queued units of the path are requested again.
@@ -340,7 +350,7 @@ impl<'a> Planner<'a> {
                 && *busy_count < MAX_BUSY_COUNT
                 && (path.role == PathRole::Direct || queue.len() <= config.min_queue_length)
         });
-        request.map(|request| request.is_optional = true).is_some()
+        request.map(|request| request.is_optional = is_optional).is_some()
     }
 
     /// Caches and routers may all wait for one silent holder, which no forecast of their paths shows.
@@ -352,6 +362,25 @@ impl<'a> Planner<'a> {
                     candidate.is_open_holder() && candidate.can_request(config)
                 });
             }
+        }
+    }
+
+    /// Until its first slice, the forecast of a push rests only on its announcement, and its router may
+    /// have failed since. Its units fill the receive window without loading the downlink.
+    fn plan_silent_push_copies(&mut self) {
+        let mut outstanding = self.list_outstanding();
+        outstanding.retain(|unit| {
+            let state = self.candidates[unit.earliest.candidate_index].state;
+            state.is_pushed
+                && state.delivered_bytes == 0
+                && unit.live_count <= 1
+                && self.requests.iter().all(|request| request.unit_index != unit.unit_index)
+        });
+        outstanding.sort_by(|left, right| right.earliest.time_s.total_cmp(&left.earliest.time_s));
+        for unit in outstanding {
+            self.plan_copy(unit.unit_index, None, |candidate| {
+                candidate.is_open_holder() && candidate.planned_count == 0
+            });
         }
     }
 

@@ -342,7 +342,7 @@ impl Sessions {
             let is_useful = !session.partition_urls.is_empty()
                 && other.degraded_check_at.is_some()
                 && !other.is_pong_late(now);
-            other.is_overdue || (is_full && other.is_pinged() && !is_useful)
+            other.is_overdue || (is_full && other.is_pong_due(now) && !is_useful)
         };
         while let Some(overdue) = self.sessions.iter().find(|other| is_suspected(other)) {
             self.close(now, overdue.connection, "ping timed out", outbox);

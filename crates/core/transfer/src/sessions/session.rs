@@ -120,6 +120,11 @@ impl Session {
         self.pinged_at.is_some()
     }
 
+    /// Returns whether a ping has been unanswered for a round trip.
+    pub(super) fn is_pong_due(&self, now: Timestamp) -> bool {
+        self.pinged_at.is_some_and(|pinged_at| now - pinged_at >= self.rtt)
+    }
+
     /// Has no margin for the peer's access link, so it applies only after another router has answered.
     pub(super) fn is_pong_late(&self, now: Timestamp) -> bool {
         self.pinged_at.is_some_and(|pinged_at| now - pinged_at > 2 * self.rtt)

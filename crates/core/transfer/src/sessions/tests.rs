@@ -322,3 +322,19 @@ fn relays_a_heartbeat_only_from_a_router_connection() {
         assert_eq!(outbox.pop().is_some(), is_relayed);
     }
 }
+
+#[test]
+fn new_session_replaces_a_pinged_gateway_only_after_its_round_trip() {
+    for (elapsed_ms, expected) in [(70, [0, 2]), (180, [1, 2])] {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        let rtt = Duration::from_millis(170);
+        sessions.sessions[0].rtt = rtt;
+        sessions.sessions[0].send_ping(START, outbox);
+        sessions.sessions[1].degraded_check_at = Some(START);
+        let (now, url) = (START + Duration::from_millis(elapsed_ms), "ws://router2".to_owned());
+        let session = Session::new(now, outbox.allocate_connection(), RouterId(2), url, rtt);
+        assert!(sessions.add_session(now, session, outbox));
+        assert_eq!(sessions.list_router_ids(), expected);
+    }
+}

@@ -7,40 +7,46 @@ use std::{
 };
 
 use blindcast_client_core::reader::{EndpointConfig, ReadMode, Reader, ReaderEvent};
+use blindcast_format::PeerId;
 use blindcast_holder_core::TabLimits;
 use blindcast_protocol::{
     ConnectionId, Input, Message, Node, Output, Timestamp,
-    locate::LocateMessage,
+    locate::{LANE_COUNT, LocateMessage},
     session::Role,
     storage::{StorageMessage, TabMessage},
     transfer::{ReadOrigin, RefusalReason, TransferMessage},
 };
 use blindcast_sim::{AccessLink, Control, TabSpecification, WorldConfig};
-use blindcast_testkit::plan::Behavior;
+use blindcast_testkit::{network::Nat, plan::Behavior};
 
 use crate::fixture::{Cluster, TARGET};
+
+/// Limits the uplinks of all holders but the first `fast_holder_count`.
+fn start_archive_and_slow_holders(fast_holder_count: usize) -> Cluster {
+    let mut cluster = Cluster::start_with_overrides(3, &["catalog.video_mbit_s=6".into()]);
+    let link = AccessLink::new(30.0, 20.0);
+    let archive = cluster.world.add_tab(TabSpecification {
+        index: None,
+        seed: [255; 32],
+        access_link: link,
+        quota_bytes: u64::MAX,
+        behavior: Behavior::Honest,
+        packs: Vec::new(),
+    });
+    cluster.world.control(archive, Control::Start);
+    cluster.world.run_for(Duration::from_secs(30));
+    let upload_bytes_per_s = Some(150_000);
+    let limits = TabLimits { quota_bytes: 64 << 20, upload_bytes_per_s, ..TabLimits::default() };
+    for &holder in &cluster.holders[fast_holder_count..] {
+        cluster.world.call_tab(holder, |tab, now| tab.set_limits(now, limits));
+    }
+    cluster
+}
 
 #[test]
 fn slow_holders_do_not_hide_the_archive() {
     for is_relay_only in [false, true] {
-        let mut cluster = Cluster::start_with_overrides(3, &["catalog.video_mbit_s=6".into()]);
-        let link = AccessLink::new(30.0, 20.0);
-        let archive = cluster.world.add_tab(TabSpecification {
-            index: None,
-            seed: [255; 32],
-            access_link: link,
-            quota_bytes: u64::MAX,
-            behavior: Behavior::Honest,
-            packs: Vec::new(),
-        });
-        cluster.world.control(archive, Control::Start);
-        cluster.world.run_for(Duration::from_secs(30));
-        let upload_bytes_per_s = Some(150_000);
-        let limits =
-            TabLimits { quota_bytes: 64 << 20, upload_bytes_per_s, ..TabLimits::default() };
-        for &holder in &cluster.holders[1..] {
-            cluster.world.call_tab(holder, |tab, now| tab.set_limits(now, limits));
-        }
+        let mut cluster = start_archive_and_slow_holders(1);
         let viewer = cluster.start_reader(AccessLink::new(100.0, 20.0), is_relay_only);
         cluster.world.run_for(Duration::from_secs(5));
         cluster.world.control(cluster.holders[0], Control::Pause);
@@ -48,6 +54,33 @@ fn slow_holders_do_not_hide_the_archive() {
         let latency = cluster.finish_seek(viewer).unwrap();
         assert!(latency < Duration::from_secs(2), "{latency:?}, relay only: {is_relay_only}");
     }
+}
+
+#[test]
+fn slowed_holders_do_not_hide_the_archive_from_hot_seeks() {
+    let mut cluster = start_archive_and_slow_holders(0);
+    for router in cluster.world.list_routers() {
+        cluster.world.intercept_received(router, |_, message| {
+            match message {
+                Message::Storage(StorageMessage::FromTab(TabMessage::Status(status))) => {
+                    status.max_uplink_kbit_s = None
+                }
+                // The router would fill a push as a cold read.
+                Message::Locate(LocateMessage::Locate(locate)) => locate.urgent_percent = None,
+                _ => {}
+            }
+            true
+        });
+        cluster.world.intercept_sent(router, |_, message| {
+            mark_packs_hot(message);
+            true
+        });
+    }
+    let viewer = cluster.start_reader(AccessLink::new(100.0, 20.0), true);
+    cluster.world.run_for(Duration::from_secs(5));
+    cluster.start_seek(viewer);
+    let latency = cluster.finish_seek(viewer).unwrap();
+    assert!(latency < Duration::from_secs(2), "{latency:?}");
 }
 
 /// Starts one router, and three tabs that hold a title of 6 Mbit/s.
@@ -131,6 +164,41 @@ fn sharing_viewer_caches_a_hot_scene_beside_fast_holders() {
     }
     viewers.iter().for_each(|viewer| assert!(cluster.finish_seek(*viewer).is_ok()));
     assert!(prefetches.try_recv().is_ok(), "no viewer was assigned a lane");
+}
+
+#[test]
+fn viewer_with_many_failed_peers_gets_only_open_caches_from_a_sole_router() {
+    let mut cluster = start_three_holders(100.0, 10.0);
+    let create_link = |nat, mbit_s| AccessLink { nat, ..AccessLink::new(mbit_s, 20.0) };
+    cluster.world.start_tabs(24, create_link(Nat::PortRestricted, 40.0), 0);
+    // Each of these has room for one viewer.
+    cluster.world.start_tabs(14, create_link(Nat::Open, 2.5), 0);
+    let (sender, caches) = mpsc::channel();
+    let viewers = [(); 3].map(|_| {
+        let viewer = cluster.start_reader(create_link(Nat::Symmetric, 100.0), false);
+        cluster.world.intercept_sent(viewer.host, |_, message| {
+            if let Message::Locate(LocateMessage::Locate(locate)) = message {
+                locate.failed_peers = (0..6).map(|index| PeerId([index; 16])).collect();
+            }
+            true
+        });
+        let sender = sender.clone();
+        cluster.world.intercept_received(viewer.host, move |_, message| {
+            if let Message::Locate(LocateMessage::Located(located)) = message {
+                located.lanes.iter().flatten().for_each(|cache| sender.send(cache.nat).unwrap());
+            }
+            true
+        });
+        viewer
+    });
+    cluster.world.run_for(Duration::from_secs(60));
+    viewers.iter().for_each(|viewer| cluster.start_seek(*viewer));
+    cluster.world.run_for(Duration::from_millis(200));
+    let profiles = Vec::from_iter(caches.try_iter());
+    assert!(
+        profiles.len() > LANE_COUNT && profiles.iter().all(|nat| nat.is_open()),
+        "{profiles:?}"
+    );
 }
 
 /// Starts twelve slow routers, and leaves one holder of the target.
@@ -333,6 +401,18 @@ fn cold_seek_reads_from_the_standby_if_the_gateways_path_is_slow() {
 #[test]
 fn hot_seek_reads_from_the_standby_if_the_gateways_path_is_slow() {
     assert_standby_replaces_slow_gateway(true);
+}
+
+#[test]
+fn late_cold_seek_without_peers_reads_from_a_busy_standby() {
+    let seek = SlowGateway {
+        video_mbit_s: 4.0,
+        gateway_mbit_s: 2.0,
+        is_hot: false,
+        are_routers_busy: true,
+    };
+    let (latency, _) = seek.run_seek();
+    assert!(latency < Duration::from_secs(2), "{latency:?}");
 }
 
 #[test]
