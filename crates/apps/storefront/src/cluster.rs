@@ -9,6 +9,7 @@ use blindcast_client::send_request;
 use blindcast_client_core::reader::{Denial, EndpointConfig, ReadError, Reader, ReaderEvent};
 use blindcast_format::{SegmentIndex, SigningKey, TicketId, TicketInterval, TitleId, TrackIndex};
 use blindcast_keys::TrackSelection;
+use blindcast_listing::Scope;
 use blindcast_native::{Handle, get_time};
 use blindcast_protocol::{
     locate::ReadMode,
@@ -26,7 +27,7 @@ use crate::{
     clock::get_unix_seconds,
     error::{ApiError, ApiResult},
     revision::{Revision, RevisionId},
-    state::Storefront,
+    state::{Storefront, UnconfirmedPeriod},
     store::{DATA_LOSS_REASON, StoredTitle, TitleDenial},
 };
 
@@ -80,18 +81,20 @@ fn convert_denial(denial: &Denial) -> Option<TitleDenial> {
 
 type OpenReader = (Handle<Reader>, UnboundedReceiver<ReaderEvent>);
 
-/// Selects the first chapter of the sound, or that of the picture of a silent film.
-fn select_probed_range(revision: &Revision) -> Option<TrackSelection> {
+/// Selects the sound, or the picture of a silent film.
+fn select_probed_track(revision: &Revision) -> Option<TrackSelection> {
     let tracks = (0..).map(TrackIndex).zip(&revision.metadata.tracks);
     let (index, track) =
         tracks.min_by_key(|(_, track)| !matches!(track.kind, TrackKind::Audio { .. }))?;
-    Some(TrackSelection { track: index, name: track.name.clone(), range_indices: Some(vec![0]) })
+    Some(TrackSelection { track: index, name: track.name.clone(), range_indices: None })
 }
 
-/// Returns whether the first chunk of the probed range arrives.
-async fn read_first_chunk((handle, mut events): OpenReader, revision: &Revision) -> bool {
-    let Some(selection) = select_probed_range(revision) else { return true };
-    let chunks = [(selection.track, SegmentIndex(0))];
+/// Returns whether a chunk of the probed track arrives. A fixed one would come from a router's cache.
+async fn read_random_chunk((handle, mut events): OpenReader, revision: &Revision) -> bool {
+    let Some(selection) = select_probed_track(revision) else { return true };
+    let track = &revision.issuer.header.get_description().tracks[usize::from(selection.track.0)];
+    let segment_count: u32 = track.range_lengths.iter().sum();
+    let chunks = [(selection.track, SegmentIndex(rand::random_range(0..segment_count.max(1))))];
     let root = revision.issuer.header.get_root();
     handle.call(|reader, now| reader.read(now, root, &chunks, ReadMode::Playback));
     matches!(events.recv().await, Some(ReaderEvent::ReadCompleted { .. }))
@@ -135,7 +138,7 @@ impl Storefront {
             match self.open_revision(revision).await {
                 Ok(Ok(reader)) => {
                     unconfirmed = Ok(Answer::Undelivered);
-                    if read_first_chunk(reader, revision).await {
+                    if read_random_chunk(reader, revision).await {
                         unconfirmed = Ok(Answer::Unconfirmed(None));
                     }
                 }
@@ -171,9 +174,7 @@ impl Storefront {
         };
         match first_failure {
             Some((start, start_s)) if start.elapsed() >= MIN_OUTAGE_DURATION => {
-                // If the write fails, the heartbeat's age still shows the outage.
-                self.lock_status().is_outage_ended = false;
-                self.database.transact(move |store| store.start_outage(start_s)).await?;
+                self.start_outage(start_s).await?;
             }
             None if is_resuming => {
                 self.database.transact(|store| store.end_outage()).await?;
@@ -182,6 +183,12 @@ impl Storefront {
             _ => {}
         }
         Ok(())
+    }
+
+    async fn start_outage(&self, start_s: u64) -> ApiResult<()> {
+        // If the write fails, the heartbeat's age still shows the outage.
+        self.lock_status().is_outage_ended = false;
+        self.database.transact(move |store| store.start_outage(start_s)).await
     }
 
     async fn read_title(&self, title_id: TitleId) -> ApiResult<StoredTitle> {
@@ -200,7 +207,7 @@ impl Storefront {
     }
 
     async fn open_revision(&self, revision: &Revision) -> ApiResult<Result<OpenReader, String>> {
-        let selection = select_probed_range(revision);
+        let selection = select_probed_track(revision);
         let link = revision.issuer.issue_link(
             selection.as_slice(),
             TicketId::from_random_bits(rand::random()),
@@ -294,18 +301,28 @@ impl Storefront {
         let (question_time, question_s) = (Instant::now(), get_unix_seconds());
         let read_revisions = self.database.transact(move |store| {
             let ids = store.list_revisions_in_use(title_id)?.into_iter();
-            ids.map(|id| Ok((id, store.get_revision(id)?))).collect::<ApiResult<Vec<_>>>()
+            let has_loss =
+                |id| store.is_scope_available(id, &Scope::Film).map(|is_available| !is_available);
+            ids.map(|id| Ok((id, store.get_revision(id)?, has_loss(id)?)))
+                .collect::<ApiResult<Vec<_>>>()
         });
         let revisions = read_revisions.await?;
         let answers =
-            join_all(revisions.iter().map(|(_, revision)| self.ask_routers(revision))).await;
+            join_all(revisions.iter().map(|(_, revision, _)| self.ask_routers(revision))).await;
         let is_answered = answers.iter().any(Result::is_ok);
         let error =
             answers.iter().find_map(|answer| answer.as_ref().err()).filter(|_| !is_answered);
         let error = error.map(ApiError::to_string);
         let mut result = Ok(());
-        let is_resuming = is_answered && !self.lock_status().is_outage_ended;
-        if is_resuming {
+        let mut outage_start_s = None;
+        for ((_, _, has_loss), answer) in revisions.iter().zip(&answers) {
+            outage_start_s = self.track_unconfirmed_period(answer, *has_loss, question_s);
+        }
+        let is_resuming =
+            is_answered && outage_start_s.is_none() && !self.lock_status().is_outage_ended;
+        if let Some(start_s) = outage_start_s {
+            result = self.start_outage(start_s).await;
+        } else if is_resuming {
             let (file, min_duration_s) =
                 (self.database.get_heartbeat_file(), MIN_OUTAGE_DURATION.as_secs());
             result = self
@@ -313,7 +330,7 @@ impl Storefront {
                 .transact(move |store| store.record_downtime(&file, min_duration_s))
                 .await;
         }
-        for ((revision_id, _), answer) in revisions.into_iter().zip(answers) {
+        for ((revision_id, ..), answer) in revisions.into_iter().zip(answers) {
             if let Ok(answer) = answer {
                 self.record_answer((title_id, revision_id), answer, question_s).await?;
             }
@@ -329,31 +346,32 @@ impl Storefront {
         self.read_title(title_id).await
     }
 
-    /// Without a leader, only reads show whether a revision's data is reachable. Once they succeed
-    /// again, this compensates the time in which they failed.
-    async fn track_failed_reads(
+    /// Returns the start of the present period without a current answer, if it counts as an outage.
+    /// The reads are samples, so their failure counts for all titles and the whole period.
+    fn track_unconfirmed_period(
         &self,
-        key: (TitleId, RevisionId),
-        answer: &Answer,
+        answer: &ApiResult<Answer>,
+        has_loss: bool,
         question_s: u64,
-    ) -> ApiResult<()> {
-        let failures = self.lock_status().failed_reads.get(&key).copied();
-        let (start_s, end_s) = failures.unwrap_or((question_s, question_s));
-        if matches!(answer, Answer::Undelivered) {
-            self.lock_status().failed_reads.insert(key, (start_s, question_s));
-            return Ok(());
-        }
-        if end_s >= start_s + MIN_OUTAGE_DURATION.as_secs() {
-            let compensation =
-                self.database.transact(move |store| store.compensate_failed_reads(key, start_s));
-            match compensation.await {
-                // The next check repeats the write.
-                Err(ApiError::Storage(_)) => return Ok(()),
-                result => result?,
+    ) -> Option<u64> {
+        let period = &mut self.lock_status().unconfirmed_period;
+        match answer {
+            Ok(Answer::Current(_)) => *period = None,
+            // `track_outage` covers this time.
+            Err(_) => drop(period.take_if(|period| !period.is_outage)),
+            Ok(answer) => {
+                let period = period.get_or_insert(UnconfirmedPeriod {
+                    start_s: question_s,
+                    first_failed_read_s: None,
+                    is_outage: false,
+                });
+                if matches!(answer, Answer::Undelivered) && !has_loss {
+                    let first_s = *period.first_failed_read_s.get_or_insert(question_s);
+                    period.is_outage |= question_s >= first_s + MIN_OUTAGE_DURATION.as_secs();
+                }
             }
         }
-        self.lock_status().failed_reads.remove(&key);
-        Ok(())
+        period.as_ref().filter(|period| period.is_outage).map(|period| period.start_s)
     }
 
     async fn record_answer(
@@ -362,7 +380,6 @@ impl Storefront {
         answer: Answer,
         question_s: u64,
     ) -> ApiResult<()> {
-        self.track_failed_reads(key, &answer, question_s).await?;
         match answer {
             Answer::Current(denial) => {
                 let whole_denial = denial.as_ref().filter(|denial| denial.scopes.is_none());

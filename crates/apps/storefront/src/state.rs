@@ -42,11 +42,18 @@ pub(crate) struct Status {
     pub(crate) is_outage_ended: bool,
     /// Answers that the database lacks, because it refused them or they may be outdated.
     pub(crate) unsaved_denials: BTreeMap<(TitleId, RevisionId), Option<String>>,
-    /// The Unix times of the first and the last of consecutive checks that could only open a revision.
-    pub(crate) failed_reads: BTreeMap<(TitleId, RevisionId), (u64, u64)>,
+    pub(crate) unconfirmed_period: Option<UnconfirmedPeriod>,
     pub(crate) refund_error: Option<String>,
     pub(crate) reconciliation_error: Option<String>,
     pub(crate) clock: ClockMonitor,
+}
+
+/// Consecutive checks without a current answer, in which nothing tells which titles' data is reachable.
+pub(crate) struct UnconfirmedPeriod {
+    pub(crate) start_s: u64,
+    pub(crate) first_failed_read_s: Option<u64>,
+    /// Whether reads have failed for longer than a failover.
+    pub(crate) is_outage: bool,
 }
 
 impl Storefront {

@@ -270,21 +270,6 @@ impl Store<'_> {
         self.execute(&sql, (sequence, &title_id, revision_id, scope, start_s)).map(drop)
     }
 
-    /// Compensates the time since `start_s`, unless a denial or an ended outage covers it.
-    pub(crate) fn compensate_failed_reads(
-        &self,
-        (id, revision_id): (TitleId, RevisionId),
-        start_s: u64,
-    ) -> ApiResult<()> {
-        let sql =
-            "UPDATE revisions SET denied_at = min(max(?1, available_at), coalesce(denied_at, ?2))
-            WHERE id = ?3 AND denial IS NULL";
-        if self.execute(sql, (start_s, self.now_s, revision_id))? == 0 {
-            return Ok(());
-        }
-        self.end_loss(id, revision_id, self.now_s)
-    }
-
     /// Records that no rental has been usable since `start_s`.
     pub(crate) fn start_outage(&self, start_s: u64) -> ApiResult<()> {
         let sql = "UPDATE revisions SET denied_at = ?1 WHERE denied_at IS NULL OR denied_at > ?1";

@@ -1,0 +1,12 @@
+# Failed probes shortened a loss that the leader later confirmed
+
+**Found by** an independent model-run test of the first attempt at [another fix](bug-leaderless-outage-consumes-rentals.md).
+
+**Symptom.** Of five rentals that lost 35 of their 40 s, two were due a refund.
+
+**Cause.** Compensating failed reads marked the revision as available, so the denial that followed counted only from then.
+
+**Fix and cost.** Those of that fix's second attempt.
+
+**Test.** The finder's script on real processes, which fails with the first attempt and passes with the second. It is not in the suites,
+which have that fix's test with one title.
