@@ -94,8 +94,8 @@ export function createFileList(
       const warning =
         filmCount > 1 ? `It is removed from all ${filmCount} films that list it. ` : "";
       if (await confirmAction(`Delete ${name}?`, warning + RETENTION_TEXT, "Delete")) {
-        await session.studio.deleteTitle(id);
-        await refreshView();
+        const gaps = await session.studio.deleteTitle(id);
+        await refreshView(`The file is deleted.${gaps}`);
       }
     };
     return createBlock(
@@ -110,7 +110,7 @@ export function createFileList(
   return createBlock("list", ...rows);
 }
 
-async function deleteFilm({ session }: ViewContext, film: OwnedTitle): Promise<void> {
+async function deleteFilm({ session, refreshView }: ViewContext, film: OwnedTitle): Promise<void> {
   if (
     !(await confirmAction(
       `Delete ${film.name}?`,
@@ -128,11 +128,13 @@ async function deleteFilm({ session }: ViewContext, film: OwnedTitle): Promise<v
       `paid rentals are still running (${rentalCount}): unpublish the film, and wait until they end`,
     );
   }
-  await session.studio.deleteTitle(film.id);
+  const gaps = await session.studio.deleteTitle(film.id);
   await Promise.all(
     (["link", "draft", "thumbnail"] as const).map((kind) =>
       session.records.deleteAll(kind, film.id),
     ),
   );
-  location.hash = "films";
+  // A hashchange event would load the view again, without the confirmation.
+  history.pushState(null, "", "#films");
+  await refreshView(`The film is deleted.${gaps}`);
 }

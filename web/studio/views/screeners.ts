@@ -106,10 +106,8 @@ async function revokeTicket(
   film: OwnedTitle,
   ticketId: string,
 ): Promise<void> {
-  const isArchived = await session.studio.revokeTicket(film.id, ticketId);
-  await refreshView(
-    `The link no longer plays.${isArchived ? "" : " The archive has not recorded this yet."}`,
-  );
+  const gaps = await session.studio.revokeTicket(film.id, ticketId);
+  await refreshView(gaps ? `The link is revoked.${gaps}` : "The link no longer plays.");
 }
 
 function createLinkRow(

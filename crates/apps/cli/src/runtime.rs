@@ -1,6 +1,6 @@
 //! The runtime and the output of the commands that this crate implements.
 
-use std::{fmt::Display, io::Write};
+use std::fmt::Display;
 
 use serde::Serialize;
 
@@ -53,5 +53,5 @@ pub(crate) fn print_report(
     is_json: bool,
 ) -> anyhow::Result<()> {
     let text = if is_json { serde_json::to_string(report)? } else { report.to_string() };
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    blindcast_process::global::print_line(text)
 }

@@ -23,7 +23,7 @@ mod store;
 mod stripe;
 mod webhook;
 
-use std::{io::Write, path::Path};
+use std::path::Path;
 
 use crate::owner::commands;
 pub use crate::owner::commands::count_running_paid_rentals;
@@ -57,5 +57,5 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
         Command::Statement(options) => statement::create_statement(options)?,
     };
     let text = if is_json { report.json.to_string() } else { report.text };
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    blindcast_process::global::print_line(text)
 }

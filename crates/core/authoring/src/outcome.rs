@@ -1,10 +1,11 @@
-//! What an upload's result says is in effect.
+//! What the result of an upload or a withdrawal says is in effect.
 
 use std::fmt;
 
 use blindcast_client_core::owner::{CommitState, LostTracks, UploadError};
 use blindcast_format::TrackIndex;
 use blindcast_keys::RootSecret;
+use blindcast_protocol::RouterId;
 
 use crate::summary::read_saved_metadata;
 
@@ -18,6 +19,20 @@ impl fmt::Display for Unconfirmed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("the upload is in effect, but not confirmed; run it again to resume")
     }
+}
+
+/// Returns what a command that is in effect has not reached, with a line feed before each sentence.
+pub fn describe_gaps(is_archived: bool, skipped_routers: &[RouterId]) -> String {
+    let mut text = String::new();
+    if !is_archived {
+        text +=
+            "\nThis is in effect, but not archived yet: a restore of the catalog could undo it.";
+    }
+    if !skipped_routers.is_empty() {
+        let ids: Vec<_> = skipped_routers.iter().map(|id| id.0).collect();
+        text += &format!("\nRouters {ids:?} did not answer, and may deliver until they reconnect.");
+    }
+    text
 }
 
 /// Adds to the error of an upload whether it is saved, and which links stay dead.

@@ -95,8 +95,10 @@ impl RootSecret {
         code
     }
 
-    /// Ignores case, hyphens and white space, and reads `O` as `0` and `I` or `L` as `1`.
+    /// Ignores case, hyphens, white space and a byte order mark, and reads `O` as `0` and `I` or
+    /// `L` as `1`.
     pub fn from_recovery_code(code: &str) -> Result<Self, RecoveryCodeError> {
+        let code = code.trim_start_matches('\u{feff}');
         let bytes = create_base32().decode(code.as_bytes()).map(Zeroizing::new);
         let bytes = bytes.map_err(|_| RecoveryCodeError::Malformed)?;
         let Some((content @ [version, secret @ ..], checksum)) = bytes.split_first_chunk::<33>()

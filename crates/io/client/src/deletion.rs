@@ -165,12 +165,15 @@ pub(crate) fn undelete_title(
     let pending = config.state.open_title(title)?.value.pending_undeletion;
     let pending_root = (pending.filter(|pending| is_requested(pending.deleted_root)))
         .map(|pending| pending.restored_root);
-    let deletions = titles.into_iter().filter(|DeletedTitle { latest, .. }| {
+    let mut deletions = titles;
+    deletions.retain(|DeletedTitle { latest, .. }| {
         latest.get_title_id() == title && is_requested(latest.get_root())
     });
     // The latest deletion that is not lost, or else the latest.
-    let deleted = deletions.max_by_key(|deleted| !deleted.summary.is_lost);
-    let restored = match (live, deleted) {
+    let index = deletions.iter().rposition(|deleted| !deleted.summary.is_lost);
+    let skipped = index.map(|index| deletions.split_off(index + 1)).unwrap_or_default();
+    let skipped_roots: Vec<_> = skipped.iter().map(|deleted| deleted.latest.get_root()).collect();
+    let restored = match (live, deletions.pop()) {
         (Some(live), _) if Some(live.get_root()) == pending_root => live,
         (None, Some(deleted)) if deleted.summary.is_lost && !options.force => bail!(
             "title {title} is not among those that `undelete` lists, and stays deleted, because no node has some of its packs; upload the file again, or pass --force to return the rest to the catalog"
@@ -203,6 +206,13 @@ pub(crate) fn undelete_title(
         0,
         "Earlier links stay refused: run `grant`, and `publish --latest` for rentals.\n",
     );
+    for root in &skipped_roots {
+        write!(
+            report.text,
+            "\nSkipped the later deletion {root}, because no node has some of its packs."
+        )?;
+    }
+    report.json["skipped_roots"] = json!(skipped_roots);
     Ok(report)
 }
 

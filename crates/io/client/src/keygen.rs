@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use blindcast_keys::RootSecret;
-use blindcast_native::parse_router_url;
+use blindcast_native::{parse_router_url, parse_storefront_url};
 use blindcast_protocol::{invitation::InvitationLink, owner::Request};
 use serde_json::json;
 
@@ -29,7 +29,7 @@ pub struct KeygenOptions {
     #[arg(long = "router", value_name = "URL", value_delimiter = ',', value_parser = parse_router_url)]
     router_urls: Vec<String>,
     /// URL of the storefront, in whose player links open
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = parse_storefront_url)]
     storefront_url: Option<String>,
     /// Read a recovery code from standard input instead of creating a secret
     #[arg(long)]

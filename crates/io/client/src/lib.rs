@@ -102,5 +102,5 @@ pub fn run(
         Command::Announce { title_id } => titles::announce_title(&load_config()?, title_id)?,
     };
     let text = if is_json { report.json.to_string() } else { report.text };
-    Ok(std::io::Write::write_all(&mut std::io::stdout(), format!("{text}\n").as_bytes())?)
+    blindcast_process::global::print_line(text)
 }

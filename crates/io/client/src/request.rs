@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
-use blindcast_authoring::summary::{
-    REQUEST_TIMEOUT, create_mismatch_error, create_timeout_error, extract_summary,
-    open_deliverable_title,
+use blindcast_authoring::{
+    outcome::describe_gaps,
+    summary::{
+        REQUEST_TIMEOUT, create_mismatch_error, create_timeout_error, extract_summary,
+        open_deliverable_title,
+    },
 };
 use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
 use blindcast_format::{ClusterId, SigningKey, TitleId};
@@ -125,22 +128,8 @@ pub(crate) struct Receipt {
 }
 
 impl Receipt {
-    /// Returns the lines that a report adds, each after a line feed.
-    fn describe_gaps(&self) -> String {
-        let mut text = String::new();
-        if !self.is_archived {
-            text += "\nThis is in effect, but not archived yet: a restore of the catalog could undo it.";
-        }
-        if !self.skipped_routers.is_empty() {
-            let ids: Vec<_> = self.skipped_routers.iter().map(|id| id.0).collect();
-            text +=
-                &format!("\nRouters {ids:?} did not answer, and may deliver until they reconnect.");
-        }
-        text
-    }
-
     pub(crate) fn extend_report(&self, mut report: Report) -> Report {
-        report.text += &self.describe_gaps();
+        report.text += &describe_gaps(self.is_archived, &self.skipped_routers);
         report.json["is_archive_pending"] = (!self.is_archived).into();
         report.json["skipped_routers"] = json!(self.skipped_routers);
         report

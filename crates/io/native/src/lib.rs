@@ -24,6 +24,6 @@ pub use config::DriverConfig;
 pub use driver::{Driver, spawn};
 pub use handle::{Handle, has_several_cores};
 pub use pacing_limit::PacingLimit;
-pub use process::{exit_process, listen_for_termination, parse_router_url};
+pub use process::{exit_process, listen_for_termination, parse_router_url, parse_storefront_url};
 pub use webrtc::{bind_udp_socket, serve_stun};
 pub use websocket::{bind_listener, select_congestion_control, wait_for_shaped_path};

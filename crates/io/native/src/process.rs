@@ -19,9 +19,19 @@ pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
 
 /// Checks the URL of a router, which serves WebSockets and HTTP at the root of its host.
 pub fn parse_router_url(text: &str) -> Result<String, String> {
+    parse_origin(text, "router", ["ws", "wss"])
+}
+
+/// Checks the URL of a storefront, which serves its pages and its API at the root of its host.
+pub fn parse_storefront_url(text: &str) -> Result<String, String> {
+    parse_origin(text, "storefront", ["http", "https"])
+}
+
+fn parse_origin(text: &str, role: &str, schemes: [&str; 2]) -> Result<String, String> {
     let uri: Option<Uri> = text.parse().ok().filter(|_| !text.contains([',', '@', '#']));
     let uri = uri.filter(|uri| {
-        let (Some(authority), Some("ws" | "wss")) = (uri.authority(), uri.scheme_str()) else {
+        let has_valid_scheme = uri.scheme_str().is_some_and(|scheme| schemes.contains(&scheme));
+        let Some(authority) = uri.authority().filter(|_| has_valid_scheme) else {
             return false;
         };
         let has_valid_port = authority.port_u16().is_some_and(|port| port != 0);
@@ -29,10 +39,12 @@ pub fn parse_router_url(text: &str) -> Result<String, String> {
     });
     let cause = match uri {
         Some(uri) if uri.path() == "/" && uri.query().is_none() => return Ok(text.to_owned()),
-        Some(_) => "a router cannot have a path; give it a host name or port of its own",
-        None => "expected one ws://HOST[:PORT] or wss://HOST[:PORT]",
+        Some(_) => format!("a {role} cannot have a path; give it a host name or port of its own"),
+        None => {
+            format!("expected one {}://HOST[:PORT] or {}://HOST[:PORT]", schemes[0], schemes[1])
+        }
     };
-    Err(format!("invalid router URL {text:?}: {cause}"))
+    Err(format!("invalid {role} URL {text:?}: {cause}"))
 }
 
 /// Ends the process without running the destructors of C libraries. That of AWS-LC frees the random

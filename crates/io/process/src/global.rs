@@ -2,6 +2,8 @@
 
 use std::{
     env,
+    fmt::Display,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -62,7 +64,7 @@ impl GlobalOptions {
         let filter = self.log.as_deref().unwrap_or(default_filter);
         let targets: Targets =
             filter.parse().with_context(|| format!("invalid log filter {filter:?}"))?;
-        let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+        let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(io::stderr);
         let layer = match self.log_format {
             LogFormat::Text => layer.boxed(),
             LogFormat::Json => layer.json().boxed(),
@@ -76,19 +78,28 @@ impl GlobalOptions {
     }
 }
 
+/// Unlike `println!`, does not panic if standard output is full or closed.
+pub fn print_line(text: impl Display) -> anyhow::Result<()> {
+    // One write, which a reader such as `head -1` cannot interrupt.
+    io::stdout()
+        .write_all(format!("{text}\n").as_bytes())
+        .context("cannot write to standard output")
+}
+
 /// Prints a command's error, if any, and ends the process.
 fn exit_with_result(result: anyhow::Result<()>, is_json: bool, log_format: LogFormat) -> ! {
     let Err(error) = result else { exit_process(0) };
-    match log_format {
-        LogFormat::Text => eprintln!("error: {error:#}"),
+    let line = match log_format {
+        LogFormat::Text => format!("error: {error:#}"),
         // Not an event, which the log filter could drop, or whose subscriber may be the failure.
         LogFormat::Json => {
             let fields = serde_json::json!({ "message": format!("{error:#}") });
-            eprintln!("{}", serde_json::json!({ "level": "ERROR", "fields": fields }));
+            serde_json::json!({ "level": "ERROR", "fields": fields }).to_string()
         }
-    }
+    };
+    writeln!(io::stderr(), "{line}").ok();
     if is_json {
-        println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+        print_line(serde_json::json!({ "error": format!("{error:#}") })).ok();
     }
     exit_process(1)
 }

@@ -15,6 +15,7 @@ use anyhow::{Context, ensure};
 use blindcast_format::PublicKey;
 use blindcast_process::{
     files::write_json,
+    global::print_line,
     process_group::{Process, ProcessGroup},
 };
 use blindcast_router::{OperatorClient, retry_until_success};
@@ -193,25 +194,27 @@ impl Cluster {
 
     fn print_summary(&self, directory: &ClusterDirectory, is_json: bool) -> anyhow::Result<()> {
         if is_json {
-            println!("{}", serde_json::to_string(self)?);
-            return Ok(());
+            return print_line(serde_json::to_string(self)?);
         }
-        println!(
+        print_line(format!(
             "{} routers and {} tabs are ready. Stop them with Ctrl-C.",
             self.routers.len(),
             self.tabs.len()
-        );
-        println!("  BLINDCAST_CONFIG  {}", directory.get_client_config_path().display());
-        println!("  Processes         {}", directory.get_description_path().display());
+        ))?;
+        print_line(format!(
+            "  BLINDCAST_CONFIG  {}",
+            directory.get_client_config_path().display()
+        ))?;
+        print_line(format!("  Processes         {}", directory.get_description_path().display()))?;
         match &self.urls {
             Some(PageUrls { volunteer, storefront, dashboard, studio }) => {
-                println!("  Volunteer page    {volunteer}");
-                println!("  Storefront        {storefront}");
-                println!("  Studio            {studio}");
-                println!("  Dashboard         {dashboard}");
+                print_line(format!("  Volunteer page    {volunteer}"))?;
+                print_line(format!("  Storefront        {storefront}"))?;
+                print_line(format!("  Studio            {studio}"))?;
+                print_line(format!("  Dashboard         {dashboard}"))?;
             }
             None => {
-                println!("  No pages are served: run `cargo xtask build-web` or pass --web-dir.")
+                print_line("  No pages are served: run `cargo xtask build-web` or pass --web-dir.")?
             }
         }
         Ok(())

@@ -102,19 +102,27 @@ impl fmt::Display for DemoReport {
 
 pub(crate) async fn run_demo(options: DemoOptions, is_json: bool) -> anyhow::Result<()> {
     // With --json, standard output holds only the final object.
-    let print_step = |text: String| if is_json { eprintln!("{text}") } else { println!("{text}") };
+    let print_step = |text: String| {
+        if is_json {
+            eprintln!("{text}");
+            return Ok(());
+        }
+        blindcast_process::global::print_line(text)
+    };
     let directory = tempfile::Builder::new().prefix("blindcast-demo-").tempdir()?;
     let film = match &options.film {
         Some(path) => film::describe_film(path, directory.path()).await?,
         None => {
-            print_step("Generating a one-minute film with ffmpeg.".into());
+            print_step("Generating a one-minute film with ffmpeg.".into())?;
             film::generate_film(directory.path()).await?
         }
     };
     let started_at = Instant::now();
     let cluster = Cluster::start(&directory.path().join("cluster"), film.length).await?;
     let elapsed_s = started_at.elapsed().as_secs_f64();
-    print_step(format!("Started {ROUTER_COUNT} routers and {TAB_COUNT} tabs in {elapsed_s:.1} s."));
+    print_step(format!(
+        "Started {ROUTER_COUNT} routers and {TAB_COUNT} tabs in {elapsed_s:.1} s."
+    ))?;
 
     let started_at = Instant::now();
     let upload: Upload = cluster.run_command(&["upload"], &film.upload_arguments).await?;
@@ -124,17 +132,17 @@ pub(crate) async fn run_demo(options: DemoOptions, is_json: bool) -> anyhow::Res
         "Uploaded {} encrypted chunks in {elapsed_s:.1} s: {} packs, parity included, each on 3 tabs.",
         upload.chunk_count,
         packs.len()
-    ));
+    ))?;
     let seek = seek_film(&cluster, &upload.link, film.duration_s / 2.0, directory.path()).await?;
-    print_step(format!("Seek to the middle: {seek}."));
+    print_step(format!("Seek to the middle: {seek}."))?;
 
     let first_pack = packs.iter().find(|pack| !pack.is_parity).context("the title has no pack")?;
     let killed: Vec<_> = first_pack.holders.iter().take(KILLED_TAB_COUNT).collect();
     killed.iter().try_for_each(|tab_id| cluster.kill_tab(tab_id))?;
     let killed_at = Instant::now();
-    print_step(format!("Killed {} of the 3 tabs that hold the first scene.", killed.len()));
+    print_step(format!("Killed {} of the 3 tabs that hold the first scene.", killed.len()))?;
     let seek = seek_film(&cluster, &upload.link, 0.0, directory.path()).await?;
-    print_step(format!("Seek to the first scene: {seek}."));
+    print_step(format!("Seek to the first scene: {seek}."))?;
     let is_repaired =
         |pack: &Pack| pack.holders.iter().filter(|id| !killed.contains(id)).count() >= 3;
     while !cluster
@@ -148,7 +156,7 @@ pub(crate) async fn run_demo(options: DemoOptions, is_json: bool) -> anyhow::Res
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let repair_ms = killed_at.elapsed().as_millis();
-    print_step(format!("Every pack was on 3 live tabs again within {repair_ms} ms."));
+    print_step(format!("Every pack was on 3 live tabs again within {repair_ms} ms."))?;
 
     let offers = ["--offer=film=3.50", "--offer=chapters=free", "--offer=subtitles=free"];
     let command = [&["publish", title_id][..], &offers].concat();
@@ -167,7 +175,7 @@ pub(crate) async fn run_demo(options: DemoOptions, is_json: bool) -> anyhow::Res
         print_report(&report, is_json)?;
     }
     if !options.should_exit {
-        print_step("\nPress Ctrl-C to stop the cluster and delete its data.".into());
+        print_step("\nPress Ctrl-C to stop the cluster and delete its data.".into())?;
         std::future::pending::<()>().await;
     }
     Ok(())

@@ -108,10 +108,10 @@ fn undeletion_restores_the_listed_deletion_instead_of_a_later_lost_one() {
     blake3::Hasher::new().finalize_xof().fill(&mut content);
     let path = cluster.get_path("master.bin");
     fs::write(&path, &content).unwrap();
-    let [(title_id, first_paths), (_, all_paths)] = [(); 2].map(|()| {
-        let title_id = cluster.upload_file(&path, &["--raw"]).title_id;
-        cluster.run_command(&["delete", &title_id]);
-        (title_id, list_pack_paths(&cluster.get_path("first")))
+    let [(first, first_paths), (second, all_paths)] = [(); 2].map(|()| {
+        let upload = cluster.upload_file(&path, &["--raw"]);
+        cluster.run_command(&["delete", &upload.title_id]);
+        (upload, list_pack_paths(&cluster.get_path("first")))
     });
     wait_until("the tabs are empty", || {
         cluster.tabs.iter().all(|tab| list_pack_paths(&tab.data_dir).is_empty())
@@ -122,5 +122,6 @@ fn undeletion_restores_the_listed_deletion_instead_of_a_later_lost_one() {
     later_paths.skip(1).for_each(|path| fs::remove_file(path).unwrap());
     archive.start(&fixture);
     fixture.wait_for_complete_archives(1);
-    cluster.run_command(&["undelete", &title_id]);
+    let reply = cluster.run_command(&["undelete", &first.title_id]);
+    assert_eq!(reply["skipped_roots"], json!([second.merkle_root]));
 }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use blindcast_catalog::Command;
+use blindcast_catalog::{Command, MAX_TEXT_LENGTH};
 use blindcast_format::PublicKey;
+use blindcast_native::parse_storefront_url;
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -40,7 +41,7 @@ pub enum MemberCommand {
         #[arg(long, value_name = "URL", env = "BLINDCAST_STUDIO")]
         studio_url: Option<String>,
         /// The storefront that `join` writes to the client configuration
-        #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT")]
+        #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT", value_parser = parse_storefront_url)]
         storefront_url: Option<String>,
     },
     /// Freeze a member's titles: its links keep playing, and its key can make no new link or change
@@ -93,6 +94,11 @@ impl MemberCommand {
                 Ok(Report { text: format_member(&entry), json: json!(entry) }.add_receipt(receipt))
             }
             Self::Invite { name, quota, expires, studio_url, storefront_url } => {
+                ensure!(
+                    name.len() <= MAX_TEXT_LENGTH,
+                    "--name has {} bytes: expected at most {MAX_TEXT_LENGTH}",
+                    name.len()
+                );
                 let quota_bytes = quota.unwrap_or(DEFAULT_QUOTA).0;
                 let link = client.create_invitation(name, quota_bytes, expires, storefront_url);
                 let text = link.to_url(studio_url.as_deref().unwrap_or("blindcast://join"));

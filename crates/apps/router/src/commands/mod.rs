@@ -95,8 +95,11 @@ pub fn run(
     // A snapshot transfer may still block a thread, and leaves nothing that needs a flush.
     runtime.shutdown_timeout(Duration::from_secs(1));
     let report = result?;
-    println!("{}", if is_json { report.json.to_string() } else { report.text });
-    Ok(())
+    blindcast_process::global::print_line(if is_json {
+        report.json.to_string()
+    } else {
+        report.text
+    })
 }
 
 async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow::Result<Report> {

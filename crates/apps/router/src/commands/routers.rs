@@ -92,6 +92,18 @@ async fn check_voter_removal(
     bail!("only {informed_count} of the other voters report the change")
 }
 
+async fn wait_for_voter_removal(
+    client: &OperatorClient,
+    routers: &[RouterRecord],
+    id: u16,
+) -> anyhow::Result<()> {
+    let message =
+        format!("router {id} is removed, but may still be a voter; keep it running until it exits");
+    retry_until_success(VOTER_CHANGE_TIMEOUT, || check_voter_removal(client, routers, id))
+        .await
+        .context(message)
+}
+
 /// Time for a connected router to hear from a new leader.
 const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -137,15 +149,17 @@ impl RoutersCommand {
             }
             Self::Remove { id } => {
                 let routers = client.list_committed_routers().await?;
+                if routers.iter().all(|router| router.id.0 != id) {
+                    // An earlier removal may be committed, and its change of the voters pending.
+                    wait_for_voter_removal(client, &routers, id).await?;
+                }
                 let router = find_router(routers.clone(), id)?;
                 retry_until_success(LEADER_CONTACT_TIMEOUT, || {
                     check_leader_contact(client, &router)
                 })
                 .await?;
                 let receipt = client.execute(&Command::RemoveRouter { id: RouterId(id) }).await?;
-                retry_until_success(VOTER_CHANGE_TIMEOUT, || check_voter_removal(client, &routers, id))
-                    .await
-                    .with_context(|| format!("router {id} is removed, but may still be a voter; keep it running until it exits"))?;
+                wait_for_voter_removal(client, &routers, id).await?;
                 Ok(Report { text: format!("Removed router {id}."), json: json!({ "id": id }) }
                     .add_receipt(receipt))
             }
@@ -166,6 +180,29 @@ impl RoutersCommand {
 mod tests {
     use super::*;
     use crate::test_cluster::TestCluster;
+
+    #[test]
+    fn repeated_removal_waits_while_the_router_is_a_voter() {
+        let TestCluster { routers, client, runtime, .. } = &TestCluster::<3>::start();
+        let mut routers = routers.each_ref();
+        routers.sort_by_cached_key(|router| router.get_status().is_leader);
+        let [removed, silent, leader] = routers;
+        let (id, replica) = (removed.get_status().id, &leader.server.replica);
+        // As if `silent` had failed after the leader's check of the first removal.
+        silent.set_blocked(true, true);
+        runtime.block_on(async {
+            let removal = Command::RemoveRouter { id };
+            replica.append_command(replica.create_proposal_id(), removal).await.unwrap().1.unwrap();
+            let mut repetition = Box::pin(RoutersCommand::Remove { id: id.0 }.execute(client));
+            if let Ok(result) = tokio::time::timeout(Duration::from_secs(1), &mut repetition).await
+            {
+                panic!("the command ended while the router was a voter: {:?}", result.err());
+            }
+            silent.set_blocked(false, false);
+            let error = repetition.await.err().expect("the removal succeeded twice");
+            assert!(error.to_string().contains("not in the cluster"), "{error:#}");
+        });
+    }
 
     #[test]
     fn running_router_that_is_cut_off_is_not_removed() {

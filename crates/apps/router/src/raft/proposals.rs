@@ -22,7 +22,7 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Replica {
-    pub(super) fn create_proposal_id(&self) -> ProposalId {
+    pub(crate) fn create_proposal_id(&self) -> ProposalId {
         let last_applied = self.raft.metrics().borrow_watched().last_applied;
         ProposalId { base_index: last_applied.map_or(0, |id| id.index), nonce: rand::random() }
     }
@@ -193,7 +193,7 @@ impl Replica {
     }
 
     /// Returns the result of `command`, and the index of the log entry that decided it.
-    pub(super) async fn append_command(
+    pub(crate) async fn append_command(
         &self,
         id: ProposalId,
         command: Command,

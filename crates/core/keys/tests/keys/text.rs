@@ -73,6 +73,8 @@ fn recovery_code_tolerates_transcription_and_detects_every_wrong_character() {
     let code = create_owner().to_recovery_code();
     let transcribed = code.to_lowercase().replace('-', " ").replace('0', "O").replace('1', "l");
     assert_eq!(RootSecret::from_recovery_code(&transcribed), Ok(create_owner()));
+    let file_content = format!("\u{feff}{}\r\n", code.as_str());
+    assert_eq!(RootSecret::from_recovery_code(&file_content), Ok(create_owner()));
     for (index, original) in code.char_indices().filter(|(_, character)| *character != '-') {
         assert!(RootSecret::from_recovery_code(&code[..index]).is_err());
         for character in

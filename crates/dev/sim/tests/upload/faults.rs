@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use blindcast_catalog::{CatalogView, Command};
-use blindcast_client_core::owner::{UploadConfig, UploadError};
+use blindcast_client_core::owner::{CommitState, UploadConfig, UploadError};
 use blindcast_keys::RootSecret;
 use blindcast_protocol::{
     Message,
-    owner::{OwnerMessage, Part, PartAssembler, RequestError, RequestResult, Response},
+    owner::{
+        MAX_REVISION_COUNT, OwnerMessage, Part, PartAssembler, RequestError, RequestResult,
+        Response,
+    },
 };
 use blindcast_sim::{AccessLink, Control};
 use blindcast_testkit::scenario::Direction;
 
-use crate::{Cluster, Film};
+use crate::{Cluster, Film, SEGMENT_COUNT};
 
 const KILL: Control = Control::Stop { is_silent: false };
 
@@ -179,6 +182,26 @@ fn is_refused_without_space_quota_or_membership_and_leaves_nothing() {
     cluster.owner = RootSecret::from_bytes([2; 32]);
     assert!(expect_failure(&mut cluster).to_string().contains("not an enrolled member"));
     assert_eq!(cluster.assert_no_orphans(), [].into());
+}
+
+#[test]
+fn revision_beyond_the_limit_is_refused_before_any_pack_is_sent() {
+    let mut cluster = Cluster::start(3);
+    // No segment has these indices, so only the fingerprints differ.
+    let create_film = |index| Film::change_segments(&[SEGMENT_COUNT + index as u32]);
+    for index in 1..=MAX_REVISION_COUNT {
+        cluster.upload_film(&create_film(index));
+        // `client_count` is a `u8`.
+        cluster.client_count %= 128;
+    }
+    assert_eq!(cluster.list_roots().len(), MAX_REVISION_COUNT);
+    let replica_counts = cluster.count_replicas();
+    let outcome = cluster.upload_with(&Film::change_segments(&[0]), |_| {});
+    assert_eq!(outcome.commit_state, CommitState::Uncommitted);
+    assert!(outcome.result.unwrap_err().to_string().contains("limit of 256"));
+    assert_eq!(cluster.count_replicas(), replica_counts);
+    // A repeated upload adds no revision.
+    cluster.upload_film(&create_film(MAX_REVISION_COUNT));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration
 
 use anyhow::anyhow;
 use blindcast_authoring::{
+    outcome::describe_gaps,
     revision::TitleState,
     screener::{Screener, encode_chapter_link, extract_screeners},
     summary::{
@@ -216,37 +217,43 @@ impl Studio {
         Ok(link.ticket.get_unverified_claims().id.to_string())
     }
 
-    /// Returns whether an archive has recorded the revocation.
+    /// Returns the text of `describe_gaps`.
     #[wasm_bindgen(js_name = revokeTicket)]
-    pub async fn revoke_ticket(&self, title_id: &str, ticket_id: &str) -> StudioResult<bool> {
+    pub async fn revoke_ticket(&self, title_id: &str, ticket_id: &str) -> StudioResult<String> {
         let (title, ticket) = (title_id.parse()?, ticket_id.parse()?);
-        match self.send_request(Request::RevokeTicket { title, ticket, delegation: None }).await? {
-            Response::Withdrawn { is_archived, .. } => Ok(is_archived),
-            _ => Err(create_mismatch_error().into()),
-        }
+        Ok(self.send_withdrawal(Request::RevokeTicket { title, ticket, delegation: None }).await?)
     }
 
+    /// Returns the text of `describe_gaps`.
     #[wasm_bindgen(js_name = deleteTitle)]
-    pub async fn delete_title(&self, title_id: &str) -> StudioResult {
+    pub async fn delete_title(&self, title_id: &str) -> StudioResult<String> {
         let title = title_id.parse()?;
         let Some(summary) = accept_missing_title(self.fetch_summary(title).await)? else {
             // Waits until the routers enforce an earlier deletion. No later upload has this version.
             let request = Request::DeleteTitleVersion { title, updated: Default::default() };
-            self.send_request(request).await?;
-            return Ok(self
-                .update_title_state(title, |state| state.epochs.current_source = None)
-                .await?);
+            let gaps = self.send_withdrawal(request).await?;
+            self.update_title_state(title, |state| state.epochs.current_source = None).await?;
+            return Ok(gaps);
         };
         let header = open_title(&self.owner, &summary)?.header;
         let request = Request::DeleteTitleVersion { title, updated: summary.updated };
-        self.send_request(request).await?;
-        Ok(self
-            .update_title_state(title, |state| state.record_deletion(&header, &summary.roots))
-            .await?)
+        let gaps = self.send_withdrawal(request).await?;
+        self.update_title_state(title, |state| state.record_deletion(&header, &summary.roots))
+            .await?;
+        Ok(gaps)
     }
 }
 
 impl Studio {
+    async fn send_withdrawal(&self, request: Request) -> anyhow::Result<String> {
+        match self.send_request(request).await? {
+            Response::Withdrawn { is_archived, skipped_routers } => {
+                Ok(describe_gaps(is_archived, &skipped_routers))
+            }
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
     async fn send_request(&self, request: Request) -> anyhow::Result<Response> {
         let (known_cluster, (sender, receiver)) = (self.get_cluster_id(), oneshot::channel());
         self.driver.call(|client, now| {

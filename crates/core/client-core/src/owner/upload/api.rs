@@ -161,6 +161,8 @@ pub enum UploadError {
     Stalled { timeout: Duration, cause: String },
     #[error("quota exceeded: the upload needs {required_bytes} bytes and {free_bytes} are free")]
     QuotaExceeded { required_bytes: u64, free_bytes: u64 },
+    #[error("the title has reached the limit of {0} revisions")]
+    TooManyRevisions(usize),
     #[error("invalid source: {0}")]
     InvalidSource(SourceError),
     #[error("the source changed during the upload")]

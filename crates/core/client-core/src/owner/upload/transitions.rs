@@ -9,7 +9,7 @@ use std::{
 use blindcast_format::{Epoch, PackRef, Revision, TrackIndex};
 use blindcast_protocol::{
     Timestamp,
-    owner::{Request, RequestError, UploadContext},
+    owner::{MAX_REVISION_COUNT, Request, RequestError, UploadContext},
 };
 
 use super::{
@@ -227,6 +227,9 @@ impl Uploader {
             return Ok(());
         } else {
             self.refuse_revision_after_repair()?;
+            if history.0.revisions.len() >= MAX_REVISION_COUNT {
+                return Err(UploadError::TooManyRevisions(MAX_REVISION_COUNT));
+            }
             self.check_inherited_chunks(&plan)?;
             plan.list_new_leaves()
         };

@@ -1,0 +1,15 @@
+# `undelete` silently restored an earlier deletion
+
+**Found by** a model-run test, as a lead that the test below confirmed.
+
+**Symptom.** If a title's latest deletion had lost packs, `undelete` restored an earlier one, and the owner could take
+it for the latest.
+
+**Cause.** The report did not mention the choice.
+
+**Fix.** The report names each later deletion, in its text and in `skipped_roots`. A run that resumes an interrupted one
+may omit them, because the restored deletion is no longer listed.
+
+**Cost.** None.
+
+**Test.** `deleted_titles::undeletion_restores_the_listed_deletion_instead_of_a_later_lost_one`.
