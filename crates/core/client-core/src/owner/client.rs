@@ -83,7 +83,8 @@ pub struct OwnerClient {
     assembler: PartAssembler,
     pending: BTreeMap<RequestId, PendingRequest>,
     last_request: u64,
-    last_error: Option<RequestError>,
+    /// The latest transient error, with its request.
+    last_error: Option<(RequestId, RequestError)>,
     /// Other endpoints of this process that serve the packs of `ConfirmPack` requests.
     senders: Vec<PeerAddress>,
     events: VecDeque<ClientEvent>,
@@ -161,7 +162,7 @@ impl OwnerClient {
     /// Returns the known reason why requests are unanswered, for a timeout's message.
     pub fn describe_delay(&self) -> Option<String> {
         if self.gateway.is_some() {
-            return self.last_error.as_ref().map(RequestError::to_string);
+            return self.last_error.as_ref().map(|(_, error)| error.to_string());
         }
         let cause = self.endpoint.get_last_error().unwrap_or("no answer");
         Some(format!("no router is reachable: {cause}"))
@@ -230,12 +231,12 @@ impl OwnerClient {
                 {
                     self.endpoint.replace_gateway(now, &error.to_string());
                 }
-                self.last_error = Some(error.clone());
+                self.last_error = Some((id, error.clone()));
                 self.events.push_back(ClientEvent::Retrying { error });
             }
             result => {
                 self.pending.remove(&id);
-                self.last_error = None;
+                self.last_error.take_if(|(failed_id, _)| !self.pending.contains_key(failed_id));
                 self.events.push_back(ClientEvent::Response { id, result });
             }
         }

@@ -38,6 +38,18 @@ pub(super) fn enroll_archive_with(cluster: &mut Cluster, seed: [u8; 32], mbit_s:
 }
 
 #[test]
+fn stalled_upload_names_the_offline_archive_at_any_time_after_a_lease_renewal() {
+    let (mut cluster, film) = (Cluster::start(3), Film::default());
+    enroll_archive(&mut cluster);
+    for timeout_ms in (28_000..42_000).step_by(500) {
+        let timeout = Duration::from_millis(timeout_ms);
+        let outcome = cluster.upload_with(&film, |config| config.stall_timeout = timeout);
+        let error = outcome.result.unwrap_err().to_string();
+        assert!(error.contains("not archived"), "{error}");
+    }
+}
+
+#[test]
 fn rotation_is_unconfirmed_while_the_archive_is_offline_and_a_plain_upload_confirms_it() {
     let (mut cluster, film) = (Cluster::start(6), Film::default());
     cluster.upload_film(&film);
