@@ -43,6 +43,9 @@ pub(crate) struct RangeCache {
     batches: Mutex<VecDeque<Batch>>,
     /// The smoothed duration of a request.
     usual_duration: Mutex<Duration>,
+    /// Held during a repeated request. On a saturated link all requests are slow, and repeating each
+    /// would halve their rate.
+    hedge_lock: tokio::sync::Mutex<()>,
 }
 
 impl RangeCache {
@@ -75,6 +78,7 @@ impl RangeCache {
         let (start, delay) = (Instant::now(), MIN_HEDGE_DELAY.max(HEDGE_FACTOR * *lock_duration()));
         let repeat_request = async {
             tokio::time::sleep(delay).await;
+            let _guard = self.hedge_lock.lock().await;
             request().await
         };
         let output = tokio::select! {
@@ -99,7 +103,11 @@ impl RangeCache {
         let (mut batches, mut byte_count) = (self.lock_batches(), 0);
         batches.retain(|batch| {
             byte_count += batch.ranges.iter().map(|range| range.end - range.start).sum::<u64>();
-            batch.is_open || (batch.created.elapsed() < LIFETIME && byte_count <= CAPACITY)
+            // A reader's retry joins its pending request.
+            let is_pending = !batch.content.initialized() && Arc::strong_count(&batch.content) > 1;
+            batch.is_open
+                || is_pending
+                || (batch.created.elapsed() < LIFETIME && byte_count <= CAPACITY)
         });
         let has_range = |batch: &&Batch| {
             batch.pack == pack && batch.ranges.iter().any(|outer| contains_range(outer, &range))
@@ -174,6 +182,27 @@ mod tests {
 
         cache.forget_pack(pack);
         assert_eq!(cache.read_range(pack, 0..10, async |_| None).await, None);
+    }
+
+    #[tokio::test]
+    async fn slow_requests_are_not_multiplied_by_hedges_and_retries() {
+        let (cache, request_count) = (&RangeCache::default(), &Mutex::new(0));
+        let end = Instant::now() + 2 * LIFETIME;
+        let read_pack = async |(serial, delay)| {
+            tokio::time::sleep(delay).await;
+            let pack = PackRef { serial: PackSerial(serial), id: PackId([0; 32]), length: 1 };
+            let fetch = async |_| {
+                *request_count.lock().unwrap() += u32::from(Instant::now() < end);
+                tokio::time::sleep_until(end).await;
+                Some(Bytes::from_static(b"a"))
+            };
+            cache.read_range(pack, 0..1, fetch).await.unwrap()
+        };
+        let delays = [Duration::ZERO, LIFETIME * 5 / 4];
+        let reads = (0..8).flat_map(|serial| delays.map(|delay| (serial, delay)));
+        join_all(reads.map(read_pack)).await;
+        let request_count = *request_count.lock().unwrap();
+        assert!(request_count <= 9, "request_count={request_count}");
     }
 
     #[tokio::test]
