@@ -26,7 +26,7 @@ fn get_title(cluster: &Cluster) -> Value {
 fn download_subtitles(cluster: &Cluster, title_id: &str, track: &str) -> String {
     let link = cluster.grant_link(title_id, &["--track", track]);
     let path = cluster.download_link(&link, "download.vtt");
-    let text = fs::read_to_string(&path).unwrap();
+    let text = cluster.read_subtitles(&path);
     fs::remove_file(path).unwrap();
     text
 }

@@ -132,7 +132,7 @@ fn upload_subtitle_exports(cluster: &Cluster) -> String {
 
 fn download_subtitles(cluster: &Cluster, title_id: &str) -> String {
     let link = cluster.grant_link(title_id, &["--track=subtitle:en"]);
-    fs::read_to_string(cluster.download_link(&link, "download.vtt")).unwrap()
+    cluster.read_subtitles(cluster.download_link(&link, "download.vtt"))
 }
 
 #[test]
@@ -267,7 +267,7 @@ fn export_whose_keyframes_move_the_parts_keeps_added_subtitles() {
     let cluster = lose_all_packs(cluster);
     let repair = cluster.run_command(&[&revise[..], &["--subtitle=en=en.vtt"]].concat());
     assert_eq!(repair["new_chunk_count"], 0);
-    let part = fs::read_to_string(cluster.download_link(&part_link, "part.vtt")).unwrap();
+    let part = cluster.read_subtitles(cluster.download_link(&part_link, "part.vtt"));
     assert_eq!(part, "WEBVTT\n\n00:05:01.000 --> 00:05:03.000\nTwo\n");
     cluster.download_link(&part_link, "part.mp4");
 }
@@ -388,7 +388,7 @@ fn list_cue_texts(cluster: &Cluster, title_id: &str) -> Vec<String> {
     let names: Vec<String> = serde_json::from_value(get_title(cluster)["tracks"].clone()).unwrap();
     let read_text = |name: &String| {
         let link = cluster.grant_link(title_id, &["--track", name]);
-        let document = fs::read_to_string(cluster.download_link(&link, "download.vtt")).unwrap();
+        let document = cluster.read_subtitles(cluster.download_link(&link, "download.vtt"));
         document.lines().last().unwrap().to_owned()
     };
     names.iter().filter(|name| name.starts_with("subtitle:")).map(read_text).collect()
@@ -490,6 +490,100 @@ fn stream_replaces_an_added_dub_but_not_its_later_correction() {
 }
 
 #[test]
+fn subtitle_option_overrides_later_streams_only_if_it_replaced_one() {
+    for has_replaced_stream in [false, true] {
+        let cluster = Cluster::start(1, 3);
+        generate_export(&cluster, "a.mp4", "");
+        for (name, text) in [("b.mkv", "Second"), ("c.mkv", "Third")] {
+            generate_subtitled_export(&cluster, name, &[text], "-metadata:s:s language=fre");
+        }
+        write_cue(&cluster, "File");
+        let first = cluster.upload_file(&cluster.get_path("a.mp4"), &["--subtitle=fr=File.srt"]);
+        let revise = format!("--revision-of={}", first.title_id);
+        if has_replaced_stream {
+            cluster.run_command(&["upload", "b.mkv", &revise, "--subtitle=fre=File.srt"]);
+        }
+        cluster.run_command(&["upload", "c.mkv", &revise]);
+        let expected = if has_replaced_stream { "File" } else { "Third" };
+        assert_eq!(list_cue_texts(&cluster, &first.title_id), [expected]);
+    }
+}
+
+#[test]
+fn subtitle_file_does_not_replace_the_stream_of_another_track() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["A1", "B1"], "-metadata:s:s:1 title=B");
+    generate_subtitled_export(&cluster, "b.mkv", &["B2"], "-metadata:s:s:0 title=B");
+    write_cue(&cluster, "A2");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let revise = ["upload", "b.mkv", "--revision-of", title_id, "--subtitle=und=A2.srt"];
+    let root = cluster.run_command(&revise)["merkle_root"].clone();
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
+    let cluster = lose_all_packs(cluster);
+    // The first revision's packs hold the video.
+    cluster.run_command(&["upload", "a.mkv"]);
+    for _ in 0..2 {
+        assert_eq!(cluster.run_command(&revise)["merkle_root"], root);
+    }
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
+}
+
+#[test]
+fn downloaded_subtitles_keep_their_times_in_an_export_with_an_audio_lead() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["One"], "-metadata:s:s language=en");
+    let options = "-f lavfi -i sine=d=2 -vf trim=start=0.2 -fps_mode passthrough";
+    generate_export(&cluster, "b.mp4", options);
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let (expected, subtitle) =
+        (download_subtitles(&cluster, title_id), "--subtitle=en=download.vtt");
+    cluster.run_command(&["upload", "b.mp4", "--revision-of", title_id, subtitle]);
+    assert_eq!(download_subtitles(&cluster, title_id), expected);
+}
+
+/// Saves an English film with an added dub, and returns its title ID. Also writes `b.mp4` and
+/// `c.mp4`, whose default stream is French. Only `c.mp4` has other keyframes.
+fn upload_dubbed_film(cluster: &Cluster) -> String {
+    let streams = "-map 1 -metadata:s:a:0 language=fra";
+    for (name, streams, keyframe_s) in
+        [("a.mp4", "", 2.0), ("b.mp4", streams, 2.0), ("c.mp4", streams, 2.4)]
+    {
+        let options = format!(
+            "-f lavfi -i testsrc2=s=32x32:d=5 -f lavfi -i sine=d=5 -map 0 -map 1 \
+             -metadata:s:a language=eng {streams} -force_key_frames 0,{keyframe_s} {{}}"
+        );
+        run_program("ffmpeg", &options, &[&cluster.get_path(name)]);
+    }
+    run_program("ffmpeg", "-f lavfi -i sine=600:d=5 {}", &[&cluster.get_path("fr.wav")]);
+    let title_id = cluster.upload_file(&cluster.get_path("a.mp4"), &[]).title_id;
+    cluster.run_command(&["edit", &title_id, "--audio=fr=fr.wav"]);
+    title_id
+}
+
+#[test]
+fn default_stream_that_replaces_an_added_dub_becomes_the_default() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = upload_dubbed_film(&cluster);
+    for name in ["b.mp4", "a.mp4"] {
+        let link = cluster.upload_file(&cluster.get_path(name), &["--revision-of", &title_id]).link;
+        let path = cluster.download_link(&link, "download.mp4");
+        let options = "-select_streams a -show_entries stream_tags=language -of csv=p=0 {}";
+        assert_eq!(run_program("ffprobe", options, &[&path]), "fra\neng\n", "{name}");
+    }
+}
+
+#[test]
+fn export_with_other_keyframes_cannot_keep_a_corrected_dub() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = &*upload_dubbed_film(&cluster);
+    cluster.run_command(&["upload", "b.mp4", "--revision-of", title_id]);
+    cluster.run_command(&["edit", title_id, "--audio=fr=fr.wav"]);
+    let revise = ["upload", "c.mp4", "--revision-of", title_id, "--audio=fr=fr.wav"];
+    cluster.assert_failure(&revise[..4], "track audio:fr does not fit the new video's segments");
+    cluster.run_command(&revise);
+}
+
+#[test]
 fn repair_that_names_an_inherited_file_keeps_the_latest_revision() {
     let cluster = Cluster::start(1, 3);
     for (name, options) in [("a.mp4", ""), ("b.mp4", "-vf hflip"), ("c.mp4", "-t 1.6")] {
@@ -587,7 +681,7 @@ fn repair_reproduces_subtitles_that_an_export_with_another_audio_lead_copied() {
 
     let cluster = lose_all_packs(cluster);
     assert_ne!(cluster.run_command(&revise)["healed_pack_count"], 0);
-    assert_eq!(fs::read_to_string(cluster.download_link(&link, "copy.vtt")).unwrap(), expected);
+    assert_eq!(cluster.read_subtitles(cluster.download_link(&link, "copy.vtt")), expected);
     // The latest revision has the named file, shifted by the export's lead.
     assert_ne!(download_subtitles(&cluster, title_id), expected);
 }

@@ -144,7 +144,7 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
     let _storefront = restart_with_payments(&cluster, &free);
     let link = free.fetch_link().unwrap();
     assert_eq!(hash_frames("", &cluster.download_link(&link, "2.mp4")), film.get_frames(8, 16));
-    let subtitles = std::fs::read_to_string(cluster.download_link(&link, "only.vtt")).unwrap();
+    let subtitles = cluster.read_subtitles(cluster.download_link(&link, "only.vtt"));
     assert_eq!(subtitles, create_subtitles("fr", &[1, 2, 3]));
     assert_eq!(
         hash_frames("", &cluster.download_link(&gifted.fetch_link().unwrap(), "all.mp4")),

@@ -242,14 +242,11 @@ fn chapter_and_subtitle_links_open_exactly_their_part() {
     let (_player, [url, _]) = start_playback(&cluster, &[&chapter_link]);
     assert_eq!(hash_frames("", &url), film.get_frames(8, 16));
     cluster.run_command(&["download", &chapter_link, "--track", "subtitle:en", "-o", "2.vtt"]);
-    assert_eq!(
-        fs::read_to_string(cluster.get_path("2.vtt")).unwrap(),
-        create_subtitles("en", &[2])
-    );
+    assert_eq!(cluster.read_subtitles("2.vtt"), create_subtitles("en", &[2]));
     for (time, expected) in [("7.999", "chapter 1"), ("16", "chapter 3")] {
         cluster.assert_failure(&["seek", &chapter_link, "--time", time, "-o", "x.mp4"], expected);
     }
-    let subtitles = fs::read_to_string(cluster.download_link(&subtitle_link, "out.vtt")).unwrap();
+    let subtitles = cluster.read_subtitles(cluster.download_link(&subtitle_link, "out.vtt"));
     assert_eq!(subtitles, create_subtitles("fr", &[1, 2, 3]));
     cluster.assert_failure(&["download", &subtitle_link, "-o", "x.mp4"], "only subtitles");
     cluster.assert_failure(

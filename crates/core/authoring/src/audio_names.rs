@@ -125,7 +125,7 @@ pub(crate) fn choose_audio_names<'a>(
     }
 
     // 4. An export has the default track, unless its tags show that it has only others.
-    if let Some(default) = latest.tracks.iter().find(|track| is_embedded(track))
+    if let Some(default) = latest.tracks.iter().find(|track| is_stream(track))
         && !names.contains(&default.name)
     {
         let is_compatible = |index: usize| {
@@ -135,8 +135,11 @@ pub(crate) fn choose_audio_names<'a>(
                 .zip(default.language.as_ref())
                 .is_none_or(|(new, old)| new == old)
         };
-        let unnamed = (0..names.len())
-            .find(|&index| names[index].is_empty() && (index == 0 || is_compatible(index)));
+        // The name of a track from `--audio` fits no other language.
+        let unnamed = (0..names.len()).find(|&index| {
+            names[index].is_empty()
+                && ((index == 0 && is_embedded(default)) || is_compatible(index))
+        });
         if let Some(index) = unnamed.or((!is_identified[0] && is_compatible(0)).then_some(0)) {
             names[index].clone_from(&default.name);
         }
@@ -197,10 +200,12 @@ pub(crate) fn choose_audio_names<'a>(
 /// Players select the first audio track. If `film` replaces that one, moves the track of its first
 /// stream that `tracks` have before it.
 pub(crate) fn move_default_audio(tracks: &mut [Track], film: &Metadata) {
-    let mut streams = film.tracks.iter().filter(|track| is_embedded(track));
+    let is_stream =
+        |track: &Track| is_embedded(track) || get_audio_names(film).contains(&track.name);
+    let mut streams = film.tracks.iter().filter(|track| is_stream(track));
     let new_index =
         streams.find_map(|stream| tracks.iter().position(|track| track.name == stream.name));
-    if let Some((old_index, new_index)) = tracks.iter().position(is_embedded).zip(new_index)
+    if let Some((old_index, new_index)) = tracks.iter().position(is_stream).zip(new_index)
         && film.find_track(&tracks[old_index].name).is_some()
     {
         tracks[old_index..=new_index].rotate_right(1);

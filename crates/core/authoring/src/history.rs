@@ -25,7 +25,7 @@ use crate::{
     source::{
         PackagedTracks, SubtitledFilm, create_partial_source, create_source, list_cut_end_segments,
     },
-    subtitle_names::choose_subtitle_names,
+    subtitle_names::{choose_subtitle_names, list_other_labels},
     summary::read_saved_metadata,
 };
 
@@ -45,6 +45,13 @@ impl SavedRevision {
 
     fn has_override(&self, name: &str) -> bool {
         self.metadata.origin.as_ref().is_some_and(|origin| origin.overridden_tracks.contains(name))
+    }
+
+    /// Returns whether the video file may have a stream for the track `name`.
+    fn may_have_stream(&self, name: &str) -> bool {
+        self.metadata.origin.as_ref().map_or(self.metadata.find_track(name).is_some(), |origin| {
+            origin.subtitle_streams.iter().chain(&origin.audio_names).any(|stream| stream == name)
+        })
     }
 
     fn get_main_segments(&self) -> &[Segment] {
@@ -220,12 +227,20 @@ impl TitleHistory {
 
     /// Returns whether the command that first saved a video file overrode its track `name`, and no
     /// video file has changed that track since. No revision shows what the file itself has.
+    /// An option overrides nothing unless its own or an earlier video file has such a stream.
     fn has_unsaved_original(&self, name: &str) -> bool {
-        (self.revisions.array_windows().rev())
-            .filter(|[before, after]| before.find_segments(name) != after.find_segments(name))
-            .find(|pair| !is_edit(pair))
-            .map_or(self.revisions.first(), |[_, after]| Some(after))
-            .is_some_and(|saved| saved.has_override(name))
+        let is_change_by_upload = |pair @ [before, after]: &RevisionPair| {
+            before.find_segments(name) != after.find_segments(name) && !is_edit(pair)
+        };
+        let change_index = self
+            .revisions
+            .array_windows()
+            .rposition(is_change_by_upload)
+            .map_or(0, |index| index + 1);
+        self.revisions.get(change_index).is_some_and(|saved| saved.has_override(name))
+            && self.revisions.iter().enumerate().any(|(index, saved)| {
+                saved.may_have_stream(name) && (index <= change_index || saved.has_override(name))
+            })
     }
 
     /// `kept_names` are the tracks that the revision inherits although `film` has them.
@@ -391,17 +406,17 @@ impl TitleHistory {
         let removals = self.list_pending_removals(&changes.removed_tracks, &[&tracks, &added]);
         metadata.tracks = merge_tracks(tracks, &added, &removals)?;
         move_default_audio(&mut metadata.tracks, packaged);
-        for track in metadata.tracks.iter().filter(|track| track.is_audio()) {
-            ensure!(
-                packaged.find_track(&track.name).is_some() || latest.timeline == packaged.timeline,
-                "track {} does not fit the new video's segments: add it again with --audio, or drop it with --remove-track",
-                track.name
-            );
-        }
         let is_inherited = |track: &&Track| {
             packaged.find_track(&track.name).is_none() || kept_names.contains(&track.name)
         };
         let inherited: Vec<_> = metadata.tracks.iter().filter(is_inherited).collect();
+        for track in inherited.iter().filter(|track| track.is_audio()) {
+            ensure!(
+                latest.timeline == packaged.timeline,
+                "track {} does not fit the new video's segments: add it again with --audio, or drop it with --remove-track",
+                track.name
+            );
+        }
         if let (None, lead_ms @ 1..) = (&latest.origin, packaged.get_audio_lead_ms()) {
             notes.extend(inherited.iter().map(|Track { name, .. }| {
                 format!("{name}: an earlier release may have saved it {lead_ms} ms late; add its file again")
@@ -474,6 +489,11 @@ impl TitleHistory {
             self.is_latest_from_file(changes.file),
             |stream, track| self.has_same_content(film, stream, track),
         )
+    }
+
+    /// Returns the labels that only other complete subtitle tracks than `name` have had.
+    pub fn list_other_subtitle_labels(&self, name: &str) -> BTreeSet<String> {
+        list_other_labels(self.revisions.iter().flat_map(|saved| &saved.metadata.tracks), name)
     }
 
     /// Returns whether `stream` of `film` is known to yield the chunks that `track` last had.

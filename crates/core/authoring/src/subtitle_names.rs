@@ -1,6 +1,6 @@
 //! Which saved subtitle track a video file's stream, or an added file, replaces.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindcast_packaging::language::{convert_to_bcp47, create_label};
 use blindcast_title::{Metadata, Track};
@@ -42,6 +42,20 @@ pub fn resolve_file_name(name: &str, tracks: &[Track], excluded_names: &[String]
         }
         _ => name.into(),
     }
+}
+
+/// Returns the labels that identify a complete track in the language of `name`, other than `name`.
+pub(crate) fn list_other_labels<'a>(
+    versions: impl Iterator<Item = &'a Track> + Clone,
+    name: &str,
+) -> BTreeSet<String> {
+    let get_language = |name: &str| convert_to_bcp47(split_name(name).0);
+    let is_other = |track: &&Track| {
+        (track.is_subtitle() && !is_forced(&track.name) && !is_untitled(track))
+            && get_language(&track.name) == get_language(name)
+            && !versions.clone().any(|own| own.name == name && own.label == track.label)
+    };
+    versions.clone().filter(is_other).map(|track| track.label.clone()).collect()
 }
 
 /// Applies [`resolve_file_name`] to the tracks of an edit, and returns a note for each change.
@@ -164,6 +178,10 @@ pub(crate) fn choose_subtitle_names(
             };
             let are_untitled =
                 |track: &Track| is_untitled(stream) && has_version(track, &is_untitled);
+            let may_have_lost_flag = siblings.clone().all(|other| !is_forced(&other.name))
+                && versions
+                    .iter()
+                    .any(|track| is_forced(&track.name) && track.label == stream.label);
             let is_match = |track: &Track| match rule {
                 MatchRule::SameFile => {
                     let origin = revisions.last().and_then(|latest| latest.origin.as_ref());
@@ -174,11 +192,11 @@ pub(crate) fn choose_subtitle_names(
                     let name = find_stream_name(track).unwrap_or(&track.name);
                     !is_untitled(stream)
                         && has_version(track, &|version| version.label == stream.label)
-                        && (!is_forced(&stream.name) || is_forced(name) || may_be_forced(track))
+                        && (is_forced(&stream.name) == is_forced(name) || may_be_forced(track))
                 }
                 MatchRule::Content => has_same_content(stream, track),
                 MatchRule::Order => is_same_kind(track) && are_untitled(track),
-                MatchRule::Count => is_same_kind(track),
+                MatchRule::Count => is_same_kind(track) && !may_have_lost_flag,
                 MatchRule::File => {
                     (suffix.is_empty() && split_name(&track.name).1.is_empty())
                         && (is_file(track) || (is_live(track) && !is_same_file))
@@ -216,7 +234,9 @@ pub(crate) fn choose_subtitle_names(
             (split_name(&stream.name).0, is_forced(&stream.name).then_some(":forced"));
         let numbered =
             (2..).map(|number| format!("subtitle:{tag}{}:{number}", infix.unwrap_or("")));
-        let unused = std::iter::once(stream.name.clone()).chain(numbered).find(|name| {
+        // The number 1 only distinguishes a stream from a file while they are packaged.
+        let own_name = (!stream.name.ends_with(":1")).then(|| stream.name.clone());
+        let unused = own_name.into_iter().chain(numbered).find(|name| {
             versions.iter().map(|track| &track.name).chain(names.values()).all(|used| used != name)
         });
         names.entry(stream.name.clone()).or_insert(unused.expect("the numbers are unbounded"));
@@ -258,6 +278,10 @@ mod tests {
             (3, "", "eng eng:2 eng:forced", "eng eng:2 eng:forced"),
             (3, "eng", "eng:forced", "eng:forced"),
             (3, "eng:forced", "eng", "eng"),
+            (3, "eng:forced/A", "eng/A", "eng"),
+            (3, "eng:forced/A", "eng/A eng:forced/A", "eng eng:forced"),
+            (3, "eng eng:forced/A", "eng/A", "eng:2"),
+            (3, "eng eng:forced/A", "eng/A eng:forced/A", "eng eng:forced"),
             (3, "fra fra:2 fra:forced", "fre fre:2 fre:forced", "fra fra:2 fra:forced"),
             (3, "eng/A eng:2/B", "eng/B", "eng:2"),
             (3, "eng/A !eng:2/B", "eng/B eng:2/A", "eng:2 eng"),

@@ -63,6 +63,8 @@ pub struct FilmOrigin {
     pub audio_names: Vec<String>,
     /// By packaged name, the track name of each subtitle stream of the file that has another.
     pub subtitle_names: BTreeMap<String, String>,
+    /// The track names of the file's subtitle streams, including those that were not saved.
+    pub subtitle_streams: BTreeSet<String>,
     /// The file's audio and subtitle streams that this upload removed.
     pub removed_streams: Vec<Track>,
     /// By track name, the audio lead with which kept subtitles were added, if it was another.

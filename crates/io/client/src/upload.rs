@@ -319,12 +319,17 @@ impl Upload {
             );
         }
         let mut origin = saved.origin.clone().unwrap_or_default();
-        let mut file_names = Vec::new();
+        let (mut file_names, mut distinct_streams) = (Vec::new(), BTreeMap::new());
         for TrackFile { language, .. } in &self.options.package.subtitles {
             let (name, saved_name) =
                 (format!("subtitle:{language}"), self.resolve_subtitle_name(language, saved));
             origin.subtitle_leads_ms.insert(name.clone(), saved.get_subtitle_lead_ms(&saved_name));
-            origin.subtitle_names.remove(&name);
+            if let Some(track_name) = origin.subtitle_names.remove(&name)
+                && track_name != saved_name
+            {
+                origin.subtitle_names.insert(format!("{name}:1"), track_name);
+                distinct_streams.insert(name.clone(), None);
+            }
             file_names.push((name, saved_name));
         }
         let package = PackageOptions {
@@ -333,6 +338,7 @@ impl Upload {
             packaging_version: Some(saved.packaging_version),
             audio_lead_ms: Some(saved.get_audio_lead_ms()),
             subtitle_leads_ms: origin.subtitle_leads_ms,
+            distinct_streams,
             ..self.options.package.clone()
         };
         let mut film = self.package_film(&package, work)?;
@@ -396,6 +402,11 @@ impl Upload {
             options.packaging_version =
                 (revision_of.is_none() && !rotate_keys).then_some(latest.packaging_version);
         }
+        for TrackFile { language, .. } in &package.subtitles {
+            let name = format!("subtitle:{language}");
+            let labels = history.list_other_subtitle_labels(&name);
+            options.distinct_streams.insert(name, Some(labels));
+        }
         let videos = package.renditions.iter().map(|size| format!("video:{}p", size.short_side));
         let mut changes = FilmChanges {
             file,
@@ -449,8 +460,15 @@ impl Upload {
         let mut notes = rename_audio_tracks(&mut film.metadata, audio_names);
         notes.extend(rename_subtitle_tracks(&mut film.metadata, &subtitle_names));
         notes.extend(film.remove_replaced_streams(&is_file));
+        let origin = film.metadata.origin.get_or_insert_default();
+        origin.subtitle_streams = (origin.subtitle_streams.iter())
+            .map(|name| subtitle_names.get(name).unwrap_or(name).clone())
+            .collect();
         subtitle_names.retain(|name, _| !file_names.contains(name));
-        film.metadata.origin.get_or_insert_default().subtitle_names = subtitle_names;
+        // The origin has the packaged names of a command without files.
+        origin.subtitle_names = (subtitle_names.into_iter())
+            .map(|(name, new_name)| (name.strip_suffix(":1").unwrap_or(&name).into(), new_name))
+            .collect();
         notes
     }
 

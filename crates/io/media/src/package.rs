@@ -130,7 +130,13 @@ fn package_source(
     let audio_lead_ms =
         options.audio_lead_ms.unwrap_or_else(|| source.measure_audio_lead_ms(&film));
     notes.extend(describe_audio_lead("audio", audio_lead_ms));
-    add_embedded_tracks(&mut files.subtitles, &source, film.container_origin, options, &mut notes)?;
+    let subtitle_streams = add_embedded_tracks(
+        &mut files.subtitles,
+        &source,
+        film.container_origin,
+        options,
+        &mut notes,
+    )?;
     notes.extend(source.list_other_streams());
     let chapters = source.list_chapters(film.packaging_version, &mut notes)?;
     let chapter_count = chapters.len();
@@ -193,7 +199,7 @@ fn package_source(
     let metadata = Metadata {
         name: name.unwrap_or(&file_stem).into(),
         packaging_version: options.get_packaging_version(),
-        origin: Some(FilmOrigin::from_audio_lead(audio_lead_ms)),
+        origin: Some(FilmOrigin { subtitle_streams, ..FilmOrigin::from_audio_lead(audio_lead_ms) }),
         chapter_sources: Vec::new(),
         timeline: plan.to_timeline(),
         chapters: plan.chapters,

@@ -1,9 +1,16 @@
 //! Reads subtitle files and embedded text streams, and names their tracks.
 
-use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::Read,
+    path::Path,
+};
 
 use blindcast_packaging::{
-    PackagingError, SECOND, rescale,
+    PackagingError, SECOND,
+    language::create_label,
+    rescale,
     subtitles::{
         Cue, ParsedSubtitles, ShiftedExtraction, has_film_times, parse_extracted_subtitles,
         parse_subtitles, shift_cues,
@@ -147,13 +154,15 @@ fn describe_unreadable(stream: &Stream) -> String {
 }
 
 /// Adds the source's text streams to `tracks`. A file replaces the stream that has its name.
+/// Returns the names of the streams, including the replaced ones.
 pub(crate) fn add_embedded_tracks(
     tracks: &mut SubtitleTracks,
     source: &Source,
     origin: i64,
     options: &PackageOptions,
     notes: &mut Vec<String>,
-) -> Result<(), MediaError> {
+) -> Result<BTreeSet<String>, MediaError> {
+    let mut stream_names = BTreeSet::new();
     let mut streams = source.probe.list_streams("subtitle");
     // The plain name goes to a complete track rather than one with only the forced cues.
     streams.sort_by_key(|stream| stream.has_disposition("forced"));
@@ -179,6 +188,13 @@ pub(crate) fn add_embedded_tracks(
         if *count > 1 {
             name = format!("{name}:{count}");
         }
+        let label = create_label(language, stream.tags.get_text("title"), "Subtitles");
+        if let Some(labels) = options.distinct_streams.get(&name)
+            && labels.as_ref().is_none_or(|labels| labels.contains(&label))
+        {
+            name += ":1";
+        }
+        stream_names.insert(name.clone());
         if tracks.contains_key(&name) {
             notes.push(stream.describe_omission(&format!("a file provides {name}")));
             continue;
@@ -218,5 +234,5 @@ pub(crate) fn add_embedded_tracks(
         track.title = stream.tags.get_text("title").or(default_title).map(Into::into);
         tracks.insert(name, track);
     }
-    Ok(())
+    Ok(stream_names)
 }

@@ -176,12 +176,11 @@ impl Download<'_> {
 
     async fn write_subtitles(&self, tracks: &[IndexedTrack<'_>]) -> anyhow::Result<u64> {
         match tracks {
-            [(_, track)] => {
+            [_] => {
                 let segments = self.collect_chunks(&self.list_positions(tracks)).await?;
                 let mut document = join_subtitle_segments(&segments)?;
-                let metadata = self.session.title.get_metadata();
-                if metadata.get_audio_lead_ms().max(metadata.get_subtitle_lead_ms(&track.name)) > 0
-                {
+                // Releases that recorded no origin saved an added file's times unchanged.
+                if self.session.title.get_metadata().origin.is_some() {
                     document = mark_film_times(&document);
                 }
                 self.output.commit_bytes(document.as_bytes())

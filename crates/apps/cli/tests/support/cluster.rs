@@ -166,6 +166,14 @@ impl Cluster {
         self.get_path(name)
     }
 
+    /// Returns the downloaded WebVTT file `name` without its comment, which it must have.
+    #[track_caller]
+    pub(crate) fn read_subtitles(&self, name: impl AsRef<Path>) -> String {
+        let document = fs::read_to_string(self.get_path("").join(name)).unwrap();
+        let header = "WEBVTT\n\nNOTE Blindcast: times count from the film's first frame\n";
+        format!("WEBVTT\n{}", document.strip_prefix(header).expect(&document))
+    }
+
     /// Returns the counted holders of each data pack of a title.
     pub(crate) fn list_holders(&self, title_id: &str) -> Vec<Vec<&Node>> {
         let status = self.run_command(&["status", title_id]);

@@ -8,7 +8,9 @@ use std::{
 use bytes::Buf;
 use serde::Serialize;
 
-use super::read::{create_malformed_error, find_box, get_versioned_field, parse_first_run};
+use super::read::{
+    create_malformed_error, find_box, get_versioned_field, parse_decode_time, parse_first_run,
+};
 use crate::{PackagingError, SECOND, check_limit, matroska::Crop, rescale};
 
 /// Bytes. The index of a film of 24 hours fits.
@@ -127,7 +129,10 @@ pub fn read_first_fragment_time(
         let position = file.stream_position()?;
         let fragments = read_next_box(file, position, "moof")?;
         if let Some(fragment) = iter_boxes(&fragments, "traf").find(is_of_track) {
-            let ticks = parse_first_run(0, fragment)?[0].get_presentation_time();
+            // Without a `tfdt` box, as in Smooth Streaming, a track starts at time 0.
+            let is_implicit = index == 0 && find_box(fragment, "tfdt").is_err();
+            let decode_time = if is_implicit { 0 } else { parse_decode_time(fragment)? };
+            let ticks = parse_first_run(decode_time, fragment)?[0].get_presentation_time();
             let time = rescale(ticks, SECOND, timescale.into()).saturating_add(offset);
             return Ok(find_box(fragment, "trun")?
                 .starts_with(&[1])

@@ -106,12 +106,19 @@ pub(crate) fn parse_samples(media_time: i64, bytes: &[u8]) -> Result<Vec<Sample>
     if find_box(fragment, "tfhd")?.try_get_u32()? & 0x01 != 0 {
         return Err(create_malformed_error("a fragment has an absolute data offset"));
     }
-    parse_first_run(media_time, fragment)
+    parse_first_run(parse_decode_time(fragment)?.saturating_sub(media_time), fragment)
+}
+
+/// Returns the time in the `tfdt` box of `fragment`, which is the body of a `traf` box.
+pub(super) fn parse_decode_time(fragment: &[u8]) -> Result<i64, PackagingError> {
+    let mut tfdt = find_box(fragment, "tfdt")?;
+    let version = tfdt.try_get_u32()?;
+    get_versioned_field(&mut tfdt, version)
 }
 
 /// Returns the samples of the first `trun` box in `fragment`, which is the body of a `traf` box.
 pub(super) fn parse_first_run(
-    media_time: i64,
+    mut decode_time: i64,
     fragment: &[u8],
 ) -> Result<Vec<Sample>, PackagingError> {
     let mut tfhd = find_box(fragment, "tfhd")?;
@@ -121,10 +128,6 @@ pub(super) fn parse_first_run(
     let default_duration = get_optional_field(&mut tfhd, flags, 0x08)?.unwrap_or(0);
     let default_length = get_optional_field(&mut tfhd, flags, 0x10)?.unwrap_or(0);
     let default_flags = get_optional_field(&mut tfhd, flags, 0x20)?.unwrap_or(0);
-
-    let mut tfdt = find_box(fragment, "tfdt")?;
-    let version = tfdt.try_get_u32()?;
-    let mut decode_time = get_versioned_field(&mut tfdt, version)?.saturating_sub(media_time);
 
     let mut trun = find_box(fragment, "trun")?;
     let (flags, sample_count) = (trun.try_get_u32()?, trun.try_get_u32()?);

@@ -204,7 +204,9 @@ fn keeps_cues_and_sound_in_sync_with_fragments_that_have_negative_offsets() {
     workspace.write_file("a.srt", "1\n00:00:03,000 --> 00:00:04,500\nOne\n");
     let tone = r"-f lavfi -i aevalsrc=sin(3000*t)*gte(t\,3):d=7 -c:a alac";
     // Without `empty_moov`, the first 25 frames are in the movie box, and a gap follows them.
-    for flags in ["cmaf", "cmaf+delay_moov", "negative_cts_offsets", "empty_moov"] {
+    for flags in
+        ["cmaf", "cmaf+delay_moov", "negative_cts_offsets", "empty_moov", "empty_moov -f ismv"]
+    {
         let options =
             format!("{VIDEO} -i a.srt {tone} -g 25 -c:s mov_text -movflags frag_keyframe+{flags}");
         let source = workspace.generate_source("a.mp4", &options);
