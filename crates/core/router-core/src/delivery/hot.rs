@@ -62,6 +62,8 @@ impl Delivery {
                 ReadMode::Seek => self.config.max_peer_duration,
                 _ => Duration::from_millis(located.chunks[0].leaf.duration_ms.into()),
             },
+            serial: pack.serial,
+            units: &units,
             lane_bytes: lane_units.each_ref().map(count_lane_bytes),
             is_seek: locate.mode == ReadMode::Seek,
             is_reading,

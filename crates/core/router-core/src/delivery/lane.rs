@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::{MerkleRoot, PeerId, TitleId};
+use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
 use blindcast_protocol::{
     ConnectionId, Timestamp,
     locate::{CacheParent, LANE_COUNT, LocateMessage},
@@ -48,6 +48,9 @@ pub(super) struct LaneRequest<'a> {
     pub(super) holder_bytes_per_s: f64,
     /// Lanes that deliver within this time are used even if the holders are faster.
     pub(super) deadline: Duration,
+    /// The hot pack, and its units that the viewer reads now.
+    pub(super) serial: PackSerial,
+    pub(super) units: &'a [BlockRange],
     /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
     pub(super) lane_bytes: [u64; LANE_COUNT],
     pub(super) is_seek: bool,

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     DeliveryConfig,
-    budget::PAYLOAD_SHARE,
+    fill_forecast::FillForecast,
     lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
     lane_roots::RemoteRoots,
     locate::broadcast,
@@ -83,13 +83,12 @@ impl TitleLanes {
         now: Timestamp,
         request: &LaneRequest,
         shares: &[CacheShare],
-        fill_bytes_per_s: f64,
+        fill_duration: Duration,
     ) -> bool {
         if !request.is_reading || request.holder_bytes_per_s == 0.0 {
             return false;
         }
         let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
-        let fill_duration = Duration::from_secs_f64(byte_count / fill_bytes_per_s);
         let mut duration = fill_duration;
         for share in shares {
             let Some(index) = share.cache_index else { continue };
@@ -122,6 +121,9 @@ pub(super) struct Lanes {
     uplink_bytes_per_s: f64,
     /// When this router would finish filling the caches that it has allocated for seeks.
     fills_until: Timestamp,
+    /// The fills that a seek waits for, and those that playback waits for, which include the former.
+    seek_fills: FillForecast,
+    all_fills: FillForecast,
 
     titles: BTreeMap<MerkleRoot, TitleLanes>,
     /// Peers that are not available as new caches: those in use, and retired ones until a time.
@@ -136,6 +138,8 @@ impl Lanes {
             config,
             uplink_bytes_per_s: uplink_bytes_per_s as f64,
             fills_until: Timestamp::default(),
+            seek_fills: FillForecast::new(uplink_bytes_per_s),
+            all_fills: FillForecast::new(uplink_bytes_per_s),
 
             titles: BTreeMap::new(),
             unavailable: FxHashMap::default(),
@@ -263,13 +267,16 @@ impl Lanes {
                 neighbor.byte_count += request.lane_bytes[lane] as f64;
             }
         }
+        let fills = if request.is_seek { &self.seek_fills } else { &self.all_fills };
+        let fill_duration = fills.predict_duration(now, request.serial, request.units);
         let uses_lanes = (!shares.is_empty() || empty_lanes.len() <= MAX_EMPTY_LANE_COUNT)
-            && !title.try_assign_holders(
-                now,
-                request,
-                &shares,
-                PAYLOAD_SHARE * self.uplink_bytes_per_s,
-            );
+            && !title.try_assign_holders(now, request, &shares, fill_duration);
+        if uses_lanes {
+            self.all_fills.record_fill(now, request.serial, request.units);
+            if request.is_seek {
+                self.seek_fills.record_fill(now, request.serial, request.units);
+            }
+        }
         // The holders' viewers count too, so that the lanes grow until they are the faster source.
         for CacheShare { lane, cache_index, byte_count, .. } in shares {
             if let Some(index) = cache_index {
@@ -413,6 +420,8 @@ impl Lanes {
     }
 
     pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        self.seek_fills.remove_expired(now, VIEWER_TIMEOUT);
+        self.all_fills.remove_expired(now, VIEWER_TIMEOUT);
         self.unavailable.retain(|_, until| until.is_none_or(|until| until > now));
         for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
             caches.retain_mut(|cache| {

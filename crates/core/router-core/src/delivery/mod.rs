@@ -8,6 +8,7 @@ mod budget;
 mod chunk_trees;
 mod config;
 mod demand;
+mod fill_forecast;
 mod holder_paths;
 mod hot;
 mod lane;

@@ -118,6 +118,35 @@ fn hot_seeks_read_fast_holders_instead_of_slow_lanes() {
 }
 
 #[test]
+fn hot_seeks_to_different_segments_do_not_wait_for_the_router_uplink() {
+    let mut late_cases = Vec::new();
+    for case @ (router_mbit_s, cache_count) in [(14.0, 12), (20.0, 8), (30.0, 12), (50.0, 8)] {
+        let mut cluster = start_three_holders(router_mbit_s, 200.0);
+        cluster.world.start_tabs(cache_count, AccessLink::new(50.0, 20.0), 0);
+        // The second seek to a segment makes its pack hot.
+        let positions = cluster.list_video_positions().into_iter();
+        let seeks: Vec<_> = positions
+            .flat_map(|position| [position; 2])
+            .map(|position| (cluster.start_reader(AccessLink::new(100.0, 20.0), false), [position]))
+            .collect();
+        cluster.world.run_for(Duration::from_secs(30));
+        let root = cluster.title.link.get_root();
+        for (viewer, target) in &seeks {
+            cluster
+                .world
+                .call(*viewer, |reader, now| reader.read(now, root, target, ReadMode::Seek));
+        }
+        let latencies =
+            seeks.iter().map(|(viewer, target)| cluster.finish_read(*viewer, target).unwrap());
+        let max_latency = latencies.max().unwrap();
+        if max_latency > Duration::from_secs(2) {
+            late_cases.push((case, max_latency));
+        }
+    }
+    assert_eq!(late_cases, []);
+}
+
+#[test]
 fn hot_seeks_use_idle_caches_although_the_holders_were_measured_faster() {
     for router_mbit_s in [14.0, 50.0] {
         let mut cluster = start_three_holders(router_mbit_s, 10.0);
