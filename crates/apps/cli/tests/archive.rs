@@ -143,6 +143,20 @@ fn repair_stops_at_the_daily_refill_limit_and_viewers_do_not() {
     assert_eq!(count_refilled_packs(), 1);
 }
 
+#[test]
+fn ticket_revocations_wait_for_an_offline_archive_together() {
+    let cluster = Cluster::start_with(&["--routers=1", "--tabs=3", "--archive=archive"], &[]);
+    let uploads = Vec::from_iter((0..10).map(|index| {
+        fs::write(cluster.get_path("master.bin"), [index]).unwrap();
+        cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"])
+    }));
+    get_archive(&cluster).send_signal(Signal::KILL);
+    let start = Instant::now();
+    let reply = cluster.run_command(&["revoke", &uploads[0].title_id, "--ticket=0123456789abcdef"]);
+    assert_eq!(reply["is_archive_pending"], true);
+    assert!(start.elapsed().as_secs() < 30, "each title's request waited 4 s in turn");
+}
+
 fn create_s3_environment(endpoint: &str) -> [(&str, &str); 4] {
     [
         ("AWS_ENDPOINT", endpoint),

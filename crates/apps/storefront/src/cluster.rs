@@ -188,7 +188,14 @@ impl Storefront {
     async fn start_outage(&self, start_s: u64) -> ApiResult<()> {
         // If the write fails, the heartbeat's age still shows the outage.
         self.lock_status().is_outage_ended = false;
-        self.database.transact(move |store| store.start_outage(start_s)).await
+        let file = self.database.get_heartbeat_file();
+        let record = self.database.transact(move |store| {
+            if let Err(error) = file.record_outage_time(store.now_s) {
+                tracing::debug!("{error:#}");
+            }
+            store.start_outage(start_s)
+        });
+        record.await
     }
 
     async fn read_title(&self, title_id: TitleId) -> ApiResult<StoredTitle> {

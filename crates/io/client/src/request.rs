@@ -25,6 +25,9 @@ use crate::{ClientConfig, Report};
 /// Covers a new session, and the 4 s for which a router waits for an archive.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// Each waits for an offline archive, so they would take long in sequence.
+const MAX_CONCURRENT_WITHDRAWAL_COUNT: usize = 8;
+
 /// Times without progress after which a request fails.
 #[derive(Clone, Copy)]
 pub(crate) struct Timeouts {
@@ -149,14 +152,26 @@ pub(crate) fn execute_withdrawal(
     }
 }
 
-/// Sends `requests` in order, and returns a receipt with the gaps of all.
+/// Sends `requests`, and returns a receipt with the gaps of all.
 pub(crate) fn execute_withdrawals(
     config: &ClientConfig,
     requests: Vec<Request>,
 ) -> anyhow::Result<Receipt> {
     let mut total = Receipt { is_archived: true, skipped_routers: Vec::new() };
-    for request in requests {
-        let receipt = execute_withdrawal(config, request)?;
+    let batches = requests.chunks(MAX_CONCURRENT_WITHDRAWAL_COUNT).flat_map(|batch| {
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter(
+                batch
+                    .iter()
+                    .map(|request| scope.spawn(|| execute_withdrawal(config, request.clone()))),
+            );
+            Vec::from_iter(
+                threads.into_iter().map(|thread| thread.join().expect("a request does not panic")),
+            )
+        })
+    });
+    for receipt in batches {
+        let receipt = receipt?;
         total.is_archived &= receipt.is_archived;
         total.skipped_routers.extend(receipt.skipped_routers);
     }

@@ -181,16 +181,30 @@ impl Store<'_> {
         let mut rentals = self.list_rental_states(0)?;
         rentals.retain(|rental| !rental.record.is_revoked);
         let (mut denials, mut common_s) = (BTreeMap::new(), 0);
+        let (return_s, mut return_expiries_s) =
+            (last_s.max(file.read_outage_time_s()), BTreeMap::new());
         for rental in &mut rentals {
-            let (stored, stored_expiry_s) = (rental.record, rental.get_expiry_s());
+            let mut is_in_last_period = false;
+            let (mut stored, stored_expiry_s) = (rental.record, rental.get_expiry_s());
             rental.known_at = known_at;
             for period in &periods {
                 if let Some(record) = period.find_record(rental.index, rental.record.tag) {
                     common_s = rental.created_at;
+                    is_in_last_period |= period.end_s == last_s;
                     rental.apply_period(period, record);
                 }
             }
             if is_live {
+                // A loss that was open at the return ends there, unless the database continues it.
+                if is_in_last_period {
+                    let previous_expiry_s =
+                        return_expiries_s.entry(rental.first_rental_id).or_default();
+                    rental.known_at = last_s;
+                    rental.compensate_loss(return_s, *previous_expiry_s);
+                    (*previous_expiry_s, rental.known_at) =
+                        (rental.get_expiry_s(), known_at.max(return_s));
+                    stored.denied_at = stored.denied_at.map(|time_s| time_s.max(return_s));
+                }
                 rental.known_at = rental.known_at.max(stored_expiry_s.min(end_s));
                 rental.keep_later_loss(stored);
             }

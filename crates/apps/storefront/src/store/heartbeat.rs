@@ -15,6 +15,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use blindcast_process::files::{read_json, write_json};
+
 use super::{
     compensation::{Compensation, RentalRecord},
     database::Database,
@@ -23,6 +25,10 @@ use super::{
 use crate::error::{ApiError, ApiResult};
 
 const FILE_NAME: &str = "heartbeat";
+
+/// Has the latest time at which the storefront ran in an outage. After a return to the earlier
+/// release, nothing else tells that time from that release's service.
+const OUTAGE_FILE_NAME: &str = "outage-time-v1.json";
 
 /// Divides the length of a sector, so that a record is written completely or not at all.
 const RECORD_LENGTH: u64 = 64;
@@ -135,6 +141,14 @@ impl HeartbeatFile {
 
     pub(super) fn exists(&self) -> bool {
         self.0.exists()
+    }
+
+    pub(crate) fn record_outage_time(&self, time_s: u64) -> anyhow::Result<()> {
+        write_json(&self.0.with_file_name(OUTAGE_FILE_NAME), &time_s)
+    }
+
+    pub(super) fn read_outage_time_s(&self) -> u64 {
+        read_json(&self.0.with_file_name(OUTAGE_FILE_NAME)).unwrap_or(0)
     }
 
     fn read_heartbeat(&self) -> Option<Heartbeat> {

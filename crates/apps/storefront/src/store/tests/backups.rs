@@ -283,6 +283,25 @@ fn second_upgrade_keeps_the_losses_that_the_earlier_release_recorded() {
 }
 
 #[test]
+fn loss_that_is_open_at_a_return_to_the_earlier_release_is_compensated_up_to_it() {
+    for is_outage in [false, true] {
+        let start_s = crate::clock::get_unix_seconds() - 1000;
+        let fixture = Fixture::upgrade_database(start_s);
+        fixture.record_heartbeat(start_s + 10, Ok(()));
+        if is_outage {
+            fixture.database.get_heartbeat_file().record_outage_time(start_s + 200).unwrap();
+        } else {
+            let deny_title = |store: &Store| store.set_denial(TITLE_ID, 1, Some("taken down"));
+            fixture.database.transact_at(start_s + 10, deny_title).unwrap();
+            fixture.record_heartbeat(start_s + 200, Ok(()));
+        }
+        let fixture = fixture.repeat_upgrade();
+        assert_eq!(fixture.list_refund_reasons(), ["unavailable"], "{is_outage}");
+        assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + 190, "{is_outage}");
+    }
+}
+
+#[test]
 fn every_return_to_the_earlier_release_counts_as_service() {
     let start_s = crate::clock::get_unix_seconds() - 1000;
     let fixture = Fixture::upgrade_database(start_s);
