@@ -81,3 +81,6 @@ No run lost a chunk or had a seek over 2 s. The added challenges neither flood t
 
 `fuzz/run 120` ran all 18 targets near aa70630, each for 120 s under a limit of 1 GiB, without a failure. The least exercised, `layout`, had 85,649 inputs, and
 `router-sessions` had 576,384.
+
+At bc3770c, `message`, `metadata` and the new `tab-session` ran for 300 s without a failure. `tab-session` had 913,146 inputs. Its messages arrive on the router's
+connection, and none on a data channel.
