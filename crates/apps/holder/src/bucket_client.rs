@@ -20,8 +20,8 @@ pub(crate) const MAX_WRITE_COUNT: usize = 8;
 /// Silence after which a request has failed.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The slowest rate at which a request body may be sent: one write's share of 1 Mbit/s.
-const MIN_BYTES_PER_S: f64 = 1e6 / 8.0 / MAX_WRITE_COUNT as f64;
+/// The slowest rate at which a body may be transferred: one write's share of 1 Mbit/s.
+pub(crate) const MIN_BYTES_PER_S: f64 = 1e6 / 8.0 / MAX_WRITE_COUNT as f64;
 
 #[derive(Debug)]
 pub(crate) struct BucketConnector;

@@ -25,17 +25,19 @@ use blindcast_holder_core::store::{
 };
 use blindcast_holder_core::{TabConfig, TabLimits, Usage};
 use bytes::Bytes;
-use futures_util::{FutureExt, TryStreamExt};
-use object_store::{ObjectStoreExt, PutPayload, path::Path};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
+use object_store::{GetOptions, ObjectStoreExt, PutPayload, path::Path};
 use rustix::fs::StatVfsMountFlags;
 use tokio::{
     sync::{OnceCell, Semaphore},
     task::spawn_blocking,
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use crate::{
-    Location, Store, StoreError, bucket_client::MAX_WRITE_COUNT, range_cache::RangeCache,
+    Location, Store, StoreError,
+    bucket_client::{MAX_WRITE_COUNT, MIN_BYTES_PER_S},
+    range_cache::RangeCache,
     store::STORE_TIMEOUT,
 };
 
@@ -349,6 +351,27 @@ impl PackStore {
         cell.get_or_try_init(recompute_prefix).await.ok()?.clone()
     }
 
+    /// Fails after `STORE_TIMEOUT`, unless the read is slow only because it shares a bucket's link:
+    /// bytes of its record arrive, and all reads together reach `MIN_BYTES_PER_S`.
+    async fn read_with_timeout(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> Result<Slice, StoreError> {
+        let mut read = pin!(self.read_blocks(pack, blocks));
+        loop {
+            let (start, start_bytes) = (Instant::now(), self.range_cache.get_downloaded_bytes());
+            if let Ok(result) = timeout(STORE_TIMEOUT, &mut read).await {
+                return result;
+            }
+            let byte_count = self.range_cache.get_downloaded_bytes() - start_bytes;
+            let bytes_per_s = byte_count as f64 / STORE_TIMEOUT.as_secs_f64();
+            if bytes_per_s < MIN_BYTES_PER_S || !self.has_downloaded_since(pack, start) {
+                return Err(StoreError::TimedOut(STORE_TIMEOUT));
+            }
+        }
+    }
+
     async fn read_blocks(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
         let plan = SlicePlan::new(pack, blocks)?;
         let read_with_restored_prefix = async {
@@ -376,7 +399,12 @@ impl PackStore {
         let path = Path::from(format_record_name(&pack));
         let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
         if self.get_directory().is_none() {
-            let fetch = |range| self.location.objects.get_range(&path, range).map(Result::ok);
+            let fetch = |range: std::ops::Range<u64>| {
+                let (objects, path) = (self.location.objects.clone(), path.clone());
+                let options = GetOptions { range: Some(range.into()), ..Default::default() };
+                let response = async move { objects.get_opts(&path, options).await };
+                response.map_ok(|response| response.into_stream()).try_flatten_stream().boxed()
+            };
             let [prefix, payload] =
                 ranges.clone().map(|range| self.range_cache.read_range(pack, range, fetch));
             // After a failure, the direct read below finds the cause.
@@ -460,7 +488,7 @@ impl Store for PackStore {
 
     async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
         let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
-        let mut read = pin!(timeout(STORE_TIMEOUT, self.read_blocks(pack, blocks)));
+        let mut read = pin!(self.read_with_timeout(pack, blocks));
         let result = match timeout(SLOW_READ_DURATION, &mut read).await {
             Ok(result) => result,
             Err(_) => {
@@ -468,9 +496,13 @@ impl Store for PackStore {
                 read.await
             }
         };
-        result.unwrap_or(Err(StoreError::TimedOut(STORE_TIMEOUT))).inspect_err(|error| {
+        result.inspect_err(|error| {
             *lock_failure() = ReadFailure { message: Some(error.to_string()), is_new: true };
         })
+    }
+
+    fn has_downloaded_since(&self, pack: PackRef, start: Instant) -> bool {
+        self.range_cache.get_arrival_time(pack).is_some_and(|time| time > start)
     }
 
     async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {
@@ -480,5 +512,61 @@ impl Store for PackStore {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_format::{PackSerial, encode_pack};
+    use object_store::{
+        chunked::ChunkedStore,
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+
+    use super::*;
+
+    /// Returns a bucket with one pack of 1 MB, each of whose responses has `bytes_per_s`.
+    async fn create_slow_bucket(bytes_per_s: u32) -> (PackStore, PackRef) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut location = Location::open_directory(directory.path()).unwrap();
+        let wait_get_per_byte = Duration::from_secs(1) / bytes_per_s;
+        location.directory = None;
+        location.objects = Arc::new(ThrottledStore::new(
+            ChunkedStore::new(Arc::new(InMemory::new()), 1000),
+            ThrottleConfig { wait_get_per_byte, ..Default::default() },
+        ));
+        let (store, _) = PackStore::open(location, InventoryCheck::Length, [1; 32]).await.unwrap();
+        let encoded = encode_pack(&[vec![1; 1_000_000]]);
+        let length = encoded.bytes.len() as u32;
+        let pack = PackRef { serial: PackSerial(1), id: encoded.id, length };
+        store.write_pack(pack, encoded.bytes).await.unwrap();
+        (store, pack)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bucket_read_times_out_only_below_the_minimum_rate() {
+        let (store, pack) = create_slow_bucket(20_000).await;
+        store.read_slice(pack, pack.get_all_blocks()).await.unwrap();
+        let (store, pack) = create_slow_bucket(1000).await;
+        let result = store.read_slice(pack, pack.get_all_blocks()).await;
+        assert!(matches!(result, Err(StoreError::TimedOut(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_share_a_slow_request_and_wait_only_for_their_own_blocks() {
+        let (store, pack) = create_slow_bucket(100_000).await;
+        let start = tokio::time::Instant::now();
+        let measure_read = async |delay_s, blocks| {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+            store.read_slice(pack, blocks).await.unwrap();
+            start.elapsed().as_secs()
+        };
+        let (first_block_s, whole_pack_s, retry_s) = tokio::join!(
+            measure_read(0, BlockRange { start: 0, end: 1 }),
+            measure_read(0, pack.get_all_blocks()),
+            measure_read(5, pack.get_all_blocks()),
+        );
+        assert_eq!((first_block_s, retry_s), (0, whole_pack_s));
     }
 }

@@ -2,32 +2,86 @@
 //! each request and takes tens of milliseconds to answer.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
     time::Duration,
 };
 
 use blindcast_format::PackRef;
 use bytes::Bytes;
-use futures_util::future::join_all;
-use tokio::{sync::OnceCell, time::Instant};
+use futures_util::{StreamExt, future::select_all, stream::BoxStream};
+use tokio::{
+    sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard, watch},
+    time::{Instant, sleep_until},
+};
+
+use crate::store::STORE_TIMEOUT;
 
 /// Time for which a batch collects further reads. The reads of one message arrive together.
 const BATCH_DELAY: Duration = Duration::from_millis(2);
 
-/// Covers one seek. Longer would let challenges pass after the bucket has lost the record.
+/// Time for which a batch outlives its latest bytes. It covers one seek. Longer would let challenges
+/// pass after the bucket has lost the record.
 const LIFETIME: Duration = Duration::from_secs(2);
 
-/// A request is repeated once it has taken this multiple of the usual duration, or `MIN_HEDGE_DELAY`.
+/// A request is repeated after a silence of this multiple of the usual duration, or `MIN_HEDGE_DELAY`.
 const HEDGE_FACTOR: u32 = 4;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
 
 /// Bytes of the batches, beyond which the oldest are forgotten.
 const CAPACITY: u64 = 256 << 20;
 
-/// The ranges that were read, with their bytes.
-type Content = Arc<OnceCell<Vec<(Range<u64>, Bytes)>>>;
+/// One download for each range of a closed batch.
+type Content = Arc<OnceCell<Vec<RangeDownload>>>;
+
+type ResponseBody = BoxStream<'static, object_store::Result<Bytes>>;
+
+struct RangeDownload {
+    range: Range<u64>,
+    progress: watch::Sender<DownloadProgress>,
+    /// The waiting readers own the requests, which are therefore aborted when the last one leaves.
+    requests: Mutex<Weak<AsyncMutex<ActiveRequests>>>,
+}
+
+struct DownloadProgress {
+    /// A prefix of the range.
+    bytes: Vec<u8>,
+    updated_at: Instant,
+    has_failed: bool,
+}
+
+/// The requests for the remainder of a range.
+struct ActiveRequests {
+    bodies: Vec<ResponseBody>,
+    silent_since: Instant,
+    has_response: bool,
+    is_hedged: bool,
+    hedge_guard: Option<OwnedMutexGuard<()>>,
+}
+
+impl RangeDownload {
+    fn new(range: Range<u64>) -> Self {
+        let bytes = Vec::with_capacity((range.end - range.start) as usize);
+        let progress = DownloadProgress { bytes, updated_at: Instant::now(), has_failed: false };
+        Self { range, progress: watch::Sender::new(progress), requests: Mutex::default() }
+    }
+
+    fn share_requests(&self) -> Arc<AsyncMutex<ActiveRequests>> {
+        let mut shared = self.requests.lock().expect("no holder of the lock panics");
+        let requests = shared.upgrade().unwrap_or_else(|| {
+            Arc::new(AsyncMutex::new(ActiveRequests {
+                bodies: Vec::new(),
+                silent_since: Instant::now(),
+                has_response: false,
+                is_hedged: false,
+                hedge_guard: None,
+            }))
+        });
+        *shared = Arc::downgrade(&requests);
+        requests
+    }
+}
 
 struct Batch {
     pack: PackRef,
@@ -38,56 +92,131 @@ struct Batch {
     content: Content,
 }
 
+impl Batch {
+    fn is_expired(&self) -> bool {
+        let downloads = self.content.get().into_iter().flatten();
+        let updated_at = downloads.map(|download| download.progress.borrow().updated_at).max();
+        updated_at.unwrap_or(self.created).elapsed() >= LIFETIME
+    }
+}
+
+#[derive(Default)]
+struct DownloadStatistics {
+    /// The smoothed time to the first bytes of a response.
+    usual_duration: Duration,
+    byte_count: u64,
+    /// When bytes of each record last arrived. An entry stays for at least `STORE_TIMEOUT`.
+    arrival_times: BTreeMap<PackRef, Instant>,
+}
+
 #[derive(Default)]
 pub(crate) struct RangeCache {
     batches: Mutex<VecDeque<Batch>>,
-    /// The smoothed duration of a request.
-    usual_duration: Mutex<Duration>,
-    /// Held during a repeated request. On a saturated link all requests are slow, and repeating each
-    /// would halve their rate.
-    hedge_lock: tokio::sync::Mutex<()>,
+    statistics: Mutex<DownloadStatistics>,
+    /// Held while a range has two requests. On a saturated link many requests are silent at once.
+    hedge_lock: Arc<AsyncMutex<()>>,
 }
 
 impl RangeCache {
-    /// Returns `range` of the record of `pack`, or `None` if `fetch` failed for it.
-    pub(crate) async fn read_range<F: Future<Output = Option<Bytes>>>(
+    /// Returns `range` of the record of `pack` once it has arrived, or `None` if `fetch` failed for it.
+    pub(crate) async fn read_range(
         &self,
         pack: PackRef,
         range: Range<u64>,
-        fetch: impl Fn(Range<u64>) -> F,
+        fetch: impl Fn(Range<u64>) -> ResponseBody,
     ) -> Option<Bytes> {
         let content = self.join_batch(pack, range.clone());
-        let fetch_batch = async || {
+        let create_downloads = async || {
             tokio::time::sleep(BATCH_DELAY).await;
-            let ranges = self.close_batch(&content);
-            let requests = ranges.iter().map(|range| self.hedge_request(|| fetch(range.clone())));
-            let results = join_all(requests).await;
-            let parts =
-                ranges.into_iter().zip(results).filter_map(|(range, bytes)| Some((range, bytes?)));
-            parts.filter(|(range, bytes)| bytes.len() as u64 == range.end - range.start).collect()
+            self.lock_statistics().arrival_times.retain(|_, time| time.elapsed() <= STORE_TIMEOUT);
+            self.close_batch(&content).into_iter().map(RangeDownload::new).collect()
         };
-        let parts = content.get_or_init(fetch_batch).await;
-        let (outer, bytes) = parts.iter().find(|(outer, _)| contains_range(outer, &range))?;
-        Some(bytes.slice((range.start - outer.start) as usize..(range.end - outer.start) as usize))
+        let downloads = content.get_or_init(create_downloads).await;
+        let download = downloads.iter().find(|download| contains_range(&download.range, &range))?;
+        let [start, end] =
+            [range.start, range.end].map(|offset| (offset - download.range.start) as usize);
+        let (requests, mut receiver) = (download.share_requests(), download.progress.subscribe());
+        tokio::select! {
+            biased;
+            _ = receiver.wait_for(|progress| progress.has_failed || progress.bytes.len() >= end) => {}
+            () = self.drive_download(pack, download, &requests, fetch) => {}
+        }
+        download.progress.borrow().bytes.get(start..end).map(Bytes::copy_from_slice)
     }
 
-    /// Returns the first answer to `request`, which is repeated once if it is slow, because every
-    /// reader of its range waits for it.
-    async fn hedge_request<F: Future>(&self, request: impl Fn() -> F) -> F::Output {
-        let lock_duration = || self.usual_duration.lock().expect("no holder of the lock panics");
-        let (start, delay) = (Instant::now(), MIN_HEDGE_DELAY.max(HEDGE_FACTOR * *lock_duration()));
-        let repeat_request = async {
-            tokio::time::sleep(delay).await;
-            let _guard = self.hedge_lock.lock().await;
-            request().await
-        };
-        let output = tokio::select! {
-            output = request() => output,
-            output = repeat_request => output,
-        };
-        let mut usual_duration = lock_duration();
-        *usual_duration = (7 * *usual_duration + start.elapsed()) / 8;
-        output
+    /// Receives bytes until `download` is complete or has failed. If this future is dropped, that of
+    /// another reader continues. A silent request is repeated once, because every reader of its range
+    /// waits for it, and only the first of the two that delivers bytes is kept.
+    async fn drive_download(
+        &self,
+        pack: PackRef,
+        download: &RangeDownload,
+        requests: &AsyncMutex<ActiveRequests>,
+        fetch: impl Fn(Range<u64>) -> ResponseBody,
+    ) {
+        let RangeDownload { range, progress, .. } = download;
+        let ActiveRequests { bodies, silent_since, has_response, is_hedged, hedge_guard } =
+            &mut *requests.lock().await;
+        loop {
+            let remainder = range.start + progress.borrow().bytes.len() as u64..range.end;
+            if remainder.is_empty() || progress.borrow().has_failed {
+                return;
+            }
+            if bodies.is_empty() {
+                bodies.push(fetch(remainder.clone()));
+            }
+            let delay = MIN_HEDGE_DELAY.max(HEDGE_FACTOR * self.lock_statistics().usual_duration);
+            let acquire_hedge_lock = async {
+                sleep_until(*silent_since + delay).await;
+                *hedge_guard = Some(self.hedge_lock.clone().lock_owned().await);
+            };
+            let received = tokio::select! {
+                biased;
+                (item, index, _) = select_all(bodies.iter_mut().map(StreamExt::next)) => Some((item, index)),
+                () = acquire_hedge_lock, if !*is_hedged => None,
+            };
+            let Some((item, index)) = received else {
+                *is_hedged = true;
+                bodies.push(fetch(remainder));
+                continue;
+            };
+            *hedge_guard = None;
+            let Some(Ok(bytes)) = item else {
+                return progress.send_modify(|progress| progress.has_failed = true);
+            };
+            bodies.swap(0, index);
+            bodies.truncate(1);
+            let latency = (!std::mem::replace(has_response, true)).then(|| silent_since.elapsed());
+            self.record_arrival(pack, bytes.len(), latency);
+            *silent_since = Instant::now();
+            progress.send_modify(|progress| {
+                progress.bytes.extend_from_slice(&bytes);
+                progress.updated_at = *silent_since;
+            });
+        }
+    }
+
+    /// `latency` is `Some` for the first bytes of a response.
+    fn record_arrival(&self, pack: PackRef, byte_count: usize, latency: Option<Duration>) {
+        let mut statistics = self.lock_statistics();
+        statistics.byte_count += byte_count as u64;
+        statistics.arrival_times.insert(pack, Instant::now());
+        if let Some(latency) = latency {
+            statistics.usual_duration = (7 * statistics.usual_duration + latency) / 8;
+        }
+    }
+
+    pub(crate) fn get_downloaded_bytes(&self) -> u64 {
+        self.lock_statistics().byte_count
+    }
+
+    /// Returns when bytes of the record of `pack` last arrived, if that was recently.
+    pub(crate) fn get_arrival_time(&self, pack: PackRef) -> Option<Instant> {
+        self.lock_statistics().arrival_times.get(&pack).copied()
+    }
+
+    fn lock_statistics(&self) -> MutexGuard<'_, DownloadStatistics> {
+        self.statistics.lock().expect("no holder of the lock panics")
     }
 
     /// Drops the bytes of a record that was deleted.
@@ -104,10 +233,8 @@ impl RangeCache {
         batches.retain(|batch| {
             byte_count += batch.ranges.iter().map(|range| range.end - range.start).sum::<u64>();
             // A reader's retry joins its pending request.
-            let is_pending = !batch.content.initialized() && Arc::strong_count(&batch.content) > 1;
-            batch.is_open
-                || is_pending
-                || (batch.created.elapsed() < LIFETIME && byte_count <= CAPACITY)
+            let is_pending = Arc::strong_count(&batch.content) > 1;
+            batch.is_open || is_pending || (!batch.is_expired() && byte_count <= CAPACITY)
         });
         let has_range = |batch: &&Batch| {
             batch.pack == pack && batch.ranges.iter().any(|outer| contains_range(outer, &range))
@@ -160,6 +287,7 @@ fn contains_range(outer: &Range<u64>, inner: &Range<u64>) -> bool {
 #[cfg(test)]
 mod tests {
     use blindcast_format::{PackId, PackSerial};
+    use futures_util::{future::join_all, stream};
 
     use super::*;
 
@@ -169,9 +297,9 @@ mod tests {
         let pack = PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 };
         let (cache, requests) = (RangeCache::default(), Mutex::new(Vec::new()));
         let get_bytes = |range: &Range<u64>| record.slice(range.start as usize..range.end as usize);
-        let fetch = async |range: Range<u64>| {
+        let fetch = |range: Range<u64>| {
             requests.lock().unwrap().push(range.clone());
-            Some(get_bytes(&range))
+            stream::iter([Ok(get_bytes(&range))]).boxed()
         };
         let starts = (0..40).map(|index| 500_000 + index * 7 % 40 * 30_000);
         let ranges: Vec<_> = starts.flat_map(|start| [0..65_000, start..start + 30_000]).collect();
@@ -181,7 +309,27 @@ mod tests {
         assert_eq!(*requests.lock().unwrap(), [0..65_000, 500_000..1_700_000]);
 
         cache.forget_pack(pack);
-        assert_eq!(cache.read_range(pack, 0..10, async |_| None).await, None);
+        assert_eq!(cache.read_range(pack, 0..10, |_| stream::empty().boxed()).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_is_aborted_with_its_last_reader_and_resumed_by_the_next() {
+        let pack = PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 2 };
+        let (cache, offsets) = (RangeCache::default(), Arc::new(Mutex::new(Vec::new())));
+        // Each body delivers one byte, and owns a reference to `offsets` until it is dropped.
+        let fetch = |range: Range<u64>| {
+            let offsets = offsets.clone();
+            let create_item = move |offset| {
+                offsets.lock().unwrap().push(offset);
+                Ok(Bytes::from(vec![offset as u8]))
+            };
+            stream::iter([range.start]).chain(stream::pending()).map(create_item).boxed()
+        };
+        let read = tokio::time::timeout(MIN_HEDGE_DELAY / 2, cache.read_range(pack, 0..2, fetch));
+        assert!(read.await.is_err());
+        assert_eq!(Arc::strong_count(&offsets), 1);
+        assert_eq!(cache.read_range(pack, 0..2, fetch).await, Some(vec![0, 1].into()));
+        assert_eq!(*offsets.lock().unwrap(), [0, 1]);
     }
 
     #[tokio::test]
@@ -191,10 +339,9 @@ mod tests {
         let read_pack = async |(serial, delay)| {
             tokio::time::sleep(delay).await;
             let pack = PackRef { serial: PackSerial(serial), id: PackId([0; 32]), length: 1 };
-            let fetch = async |_| {
+            let fetch = |_| {
                 *request_count.lock().unwrap() += u32::from(Instant::now() < end);
-                tokio::time::sleep_until(end).await;
-                Some(Bytes::from_static(b"a"))
+                stream::once(sleep_until(end)).map(|()| Ok(Bytes::from_static(b"a"))).boxed()
             };
             cache.read_range(pack, 0..1, fetch).await.unwrap()
         };
@@ -209,11 +356,11 @@ mod tests {
     async fn request_that_never_ends_is_repeated() {
         let pack = PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 };
         let (cache, is_first) = (RangeCache::default(), Mutex::new(true));
-        let fetch = async |_| {
+        let fetch = |_| {
             if std::mem::take(&mut *is_first.lock().unwrap()) {
-                std::future::pending::<()>().await;
+                return stream::pending().boxed();
             }
-            Some(Bytes::from_static(b"a"))
+            stream::iter([Ok(Bytes::from_static(b"a"))]).boxed()
         };
         let read =
             tokio::time::timeout(Duration::from_secs(30), cache.read_range(pack, 0..1, fetch));

@@ -10,10 +10,14 @@ use bytes::Bytes;
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver},
     task::JoinSet,
+    time::{Instant, sleep},
 };
 
 /// A read or check that takes longer has failed, as on a network volume whose server is down.
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Interval at which a pending read checks whether its reader has cancelled it.
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -70,6 +74,11 @@ pub trait Store: Send + Sync + 'static {
         pack: PackRef,
         blocks: BlockRange,
     ) -> impl Future<Output = Result<Slice, StoreError>> + Send;
+
+    /// Returns whether bytes of the record of `pack` have arrived over a network since `start`.
+    fn has_downloaded_since(&self, _pack: PackRef, _start: Instant) -> bool {
+        false
+    }
 
     /// Succeeds if the pack is not stored.
     fn delete_pack(&self, pack: PackRef) -> impl Future<Output = Result<(), StoreError>> + Send;
@@ -135,7 +144,20 @@ async fn answer_read(
     pack: PackRef,
     blocks: BlockRange,
 ) {
-    let result = store.read_slice(pack, blocks).await;
+    let start = Instant::now();
+    // A read of a silent record uses no bandwidth, and continues so that its timeout is reported.
+    let wait_for_cancellation = async {
+        sleep(CANCELLATION_INTERVAL).await;
+        while !(store.has_downloaded_since(pack, start)
+            && tab.call(|tab, _| tab.abort_cancelled_read(token)))
+        {
+            sleep(CANCELLATION_INTERVAL).await;
+        }
+    };
+    let result = tokio::select! {
+        result = store.read_slice(pack, blocks) => result,
+        () = wait_for_cancellation => return,
+    };
     if let Err(error) = &result {
         tracing::debug!(serial = pack.serial.0, %error, "cannot read a pack");
     }

@@ -169,6 +169,16 @@ impl Tab {
         self.finish_read(now, token, None);
     }
 
+    /// Ends a pending read if its reader has cancelled it, and returns whether it did.
+    pub fn abort_cancelled_read(&mut self, token: StoreToken) -> bool {
+        let ReadPurpose::Peer(token) = token.purpose else { return false };
+        let is_cancelled = self.endpoint.is_read_cancelled(token);
+        if is_cancelled {
+            self.endpoint.abort_read(token);
+        }
+        is_cancelled
+    }
+
     fn finish_read(
         &mut self,
         now: Timestamp,

@@ -181,6 +181,7 @@ pub struct Endpoint {
     /// Blocks of the `ReadRequested` events that have not been answered.
     pending_block_count: u64,
     reply_order: ReplyOrder<(ReadToken, Option<Slice>)>,
+    uncancelled_reads: serving::StoreReads,
     recent_reads: RecentReads,
     /// The cache from which this one is filled, if not from a router.
     parent: Option<CacheParent>,
@@ -222,6 +223,7 @@ impl Endpoint {
             capabilities: CapabilityStore::default(),
             pending_block_count: 0,
             reply_order: ReplyOrder::new(),
+            uncancelled_reads: Default::default(),
             recent_reads: RecentReads::default(),
             parent: None,
             fetches: BTreeMap::new(),

@@ -1,5 +1,7 @@
 //! Answers reads from the owner's store or from the memory cache.
 
+use std::collections::BTreeMap;
+
 use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkTree, MAX_CHUNK_LENGTH, Slice};
 use blindcast_protocol::{
     ConnectionId, Output, Priority, RequestId, Timestamp,
@@ -16,6 +18,9 @@ const MAX_FILL_COUNT: usize = 256;
 /// limit their own reads, which wait behind these blocks, and are the fallback of a refused reader.
 const MAX_PENDING_BLOCK_COUNT: u64 = (32 << 20) / BLOCK_LENGTH as u64;
 
+/// The blocks of each read that waits for the store.
+pub(super) type StoreReads = BTreeMap<ReplyKey, BlockRange>;
+
 /// Identifies the reader of one [`EndpointEvent::ReadRequested`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadToken {
@@ -26,6 +31,7 @@ pub struct ReadToken {
     block_count: u32,
     /// The offset in the slice, and the length, of a chunk whose tree is sent instead of the slice.
     chunk: Option<(u32, u32)>,
+    is_aborted: bool,
 }
 
 impl ReadToken {
@@ -42,9 +48,21 @@ impl Endpoint {
         }
     }
 
+    /// Returns whether the reader has cancelled the pending read or has disconnected.
+    pub fn is_read_cancelled(&self, token: ReadToken) -> bool {
+        token.chunk.is_none() && !self.uncancelled_reads.contains_key(&token.key)
+    }
+
+    /// Ends a cancelled read without a reply.
+    pub fn abort_read(&mut self, token: ReadToken) {
+        self.complete_read(ReadToken { is_aborted: true, ..token }, None);
+    }
+
     fn send_reply(&mut self, token: ReadToken, slice: Option<Slice>) {
-        let ReadToken { key: (connection, request, _), priority, deadline, block_count, chunk } =
-            token;
+        self.uncancelled_reads.remove(&token.key);
+        let ReadToken {
+            key: (connection, request, _), priority, deadline, block_count, chunk, ..
+        } = token;
         self.pending_block_count -= u64::from(block_count);
         match (slice, chunk) {
             (Some(slice), Some((offset, length))) => {
@@ -57,6 +75,7 @@ impl Endpoint {
                 let message = TransferMessage::Data { request, slice }.into();
                 self.outbox.push(Output::Send { connection, priority, deadline, message });
             }
+            (None, None) if token.is_aborted => {}
             (None, None) => self.refuse_read(connection, request, RefusalReason::Missing),
         }
     }
@@ -110,7 +129,9 @@ impl Endpoint {
                         priority,
                         block_count: blocks.len(),
                         chunk: None,
+                        is_aborted: false,
                     };
+                    self.uncancelled_reads.insert(token.key, blocks);
                     EndpointEvent::ReadRequested { token, pack, blocks }
                 };
                 self.events.extend(read.slices.into_iter().map(create_event));
@@ -168,6 +189,7 @@ impl Endpoint {
                 deadline: None,
                 block_count: blocks.len(),
                 chunk: Some((offset % BLOCK_LENGTH, length)),
+                is_aborted: false,
             };
             self.events.push_back(EndpointEvent::ReadRequested { token, pack, blocks });
         }
@@ -184,6 +206,9 @@ impl Endpoint {
     }
 
     pub(super) fn cancel_reads(&mut self, connection: ConnectionId, request: Option<RequestId>) {
+        let (first, last) = (request.unwrap_or(RequestId(0)), request.unwrap_or(RequestId(!0)));
+        let keys = (connection, first, 0)..(connection, last, u64::MAX);
+        self.uncancelled_reads.extract_if(keys, |_, _| true).for_each(drop);
         let fills = self.proxy.cancel_reads(connection, request, &mut self.outbox);
         fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
     }
@@ -194,6 +219,8 @@ impl Endpoint {
         request: RequestId,
         blocks: BlockRange,
     ) {
+        let keys = (connection, request, 0)..(connection, request, u64::MAX);
+        self.uncancelled_reads.extract_if(keys, |_, read| blocks.contains(*read)).for_each(drop);
         let fills = self.proxy.cancel_blocks(
             connection,
             request,
@@ -206,5 +233,50 @@ impl Endpoint {
 
     fn refuse_read(&mut self, connection: ConnectionId, request: RequestId, reason: RefusalReason) {
         self.outbox.send_control(connection, TransferMessage::Refuse { request, reason });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_format::{PackId, PackRef, PackSerial, SigningKey};
+
+    use super::{
+        super::{EndpointConfig, Role},
+        *,
+    };
+
+    #[test]
+    fn cancellation_marks_only_the_store_reads_that_it_names() {
+        let urls = vec!["ws://127.0.0.1:1".to_owned()];
+        let config = EndpointConfig::new(urls, SigningKey::from_seed(&[1; 32]), Role::Tab, 1);
+        let mut endpoint = Endpoint::new(config, Timestamp(0));
+        let slices = [0, 1].map(|start| BlockRange { start, end: start + 1 });
+        for (connection, request) in [(1, 1), (1, 2), (2, 1)] {
+            let read = Read {
+                deadline: None,
+                request: RequestId(request),
+                pack: PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 << 20 },
+                slices: slices.to_vec(),
+                priority: Priority::Seek,
+                origin: ReadOrigin::Store,
+                capability: None,
+            };
+            endpoint.handle_read(Timestamp(0), ConnectionId(connection), read);
+        }
+        let list_cancelled = |endpoint: &Endpoint| {
+            let states = endpoint.events.iter().filter_map(|event| match event {
+                EndpointEvent::ReadRequested { token, .. } => {
+                    Some(endpoint.is_read_cancelled(*token))
+                }
+                _ => None,
+            });
+            states.map(u8::from).collect::<Vec<_>>()
+        };
+        endpoint.cancel_blocks(ConnectionId(1), RequestId(1), slices[1]);
+        assert_eq!(list_cancelled(&endpoint), [0, 1, 0, 0, 0, 0]);
+        endpoint.cancel_reads(ConnectionId(1), Some(RequestId(2)));
+        assert_eq!(list_cancelled(&endpoint), [0, 1, 1, 1, 0, 0]);
+        endpoint.cancel_reads(ConnectionId(1), None);
+        assert_eq!(list_cancelled(&endpoint), [1, 1, 1, 1, 0, 0]);
     }
 }
