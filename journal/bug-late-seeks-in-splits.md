@@ -38,6 +38,8 @@ two traced seeks the viewer had no channel to a holder, so its only working path
 from the start, and five or six of 32 KB arrived about 400 ms apart, at 70 to 90 kB/s. No available path could have been in time. The seed now has other
 timings and passes, which is no fix.
 
+In sweep seed 84000343, a seek began 28 ms after three killed routers restarted, and was located only after 1,985 of its 2,142 ms. That wait was not traced.
+
 **Idle channels filled the tabs.** In seed 1 at 5.5 Mbit/s, tabs rejected about 4,100 of 13,000 offers. A viewer keeps up to four channels per holder for
 30 s, so the tabs were at their limit of 96, and the traced late seeks had few or no channels when a router paused. At the limit, an offer now displaces a
 channel that has been idle for 5 s if its peer has another.

@@ -41,6 +41,7 @@ That seed had 0.80% at e344238.
 
 **A working session was replaced.** In sweep seed 77100189 (2,114 ms), a new session started 67 ms after the viewer had pinged its gateway, 170 ms
 away. The unanswered ping counted as a failure, so the viewer closed the session that carried its push. A ping now counts only after one round trip.
+With that change alone, the same seek starts at the same instant with the same paths, and takes 921 ms.
 
 **A busy standby was never asked again.** At 2% loss, a viewer without peers read one session for 7.9 s, because its second router had refused two optional
 reads. Its late reads of a cold pack are no longer optional. In seeds 1 to 32 the slowest seek fell from 6.6 to 4.5 s. Repeating optional reads gave 9.1 s.
@@ -58,8 +59,17 @@ The table shows both changes with those for [router pauses](bug-late-seeks-in-sp
 downlinks of 7 Mbit/s, stalls rose from 6.3 to 6.8%. Late copies beyond the receive window gained nothing at 200 ms, and raised the late seeks on those
 downlinks from 300 to 405.
 
+**Silent routers and caches.** In sweep seed 83000637, a push stopped at 556 ms, and an open channel got its first request at 1,325 ms. In 83000093, a unit
+waited 1.5 s for a cache beside an idle router. Once a seek is late, idle paths now take the units of a router or cache that has been silent for a round trip,
+if the receive window has room. Of 1,000 wide-area seeds, those with a late seek fell from 8 to 5. The lossy scenarios did not
+change. Ignoring the window left 258 of 297 late seeks at 200 ms, but failed the test of a slow downlink.
+
+The five are 83004669, 83006941, 83015069, 83023261 and 83029373, with 2.1 to 3.6 s. In the first two, a distant router was silent, the others answered
+`Missing`, and a channel, if any, got one unit at a time. The others were not traced.
+
 **One bound.** A traced viewer without peers at 200 ms got about 80 kB/s on each of its two sessions. Its 1.1 MB needed 7 s at best, and took 10.
 
-**Tests.** `new_session_replaces_a_pinged_gateway_only_after_its_round_trip` and `late_cold_seek_without_peers_reads_from_a_busy_standby` cover the two changes.
+**Tests.** `new_session_replaces_a_pinged_gateway_only_after_its_round_trip` and `late_cold_seek_without_peers_reads_from_a_busy_standby` cover the first two changes, and
+`late_seek_requests_the_unit_of_a_silent_cache_on_an_idle_path` the third.
 `slow_routers_read_both_sessions_of_a_holder_before_a_seek_is_late` covers the second sessions.
 `seeks_on_long_lossy_paths_meet_their_deadline` is expected to fail.

@@ -8,7 +8,7 @@ use blindcast_protocol::{
     transfer::{Read, ReadOrigin, TransferMessage},
 };
 use blindcast_testkit::modeled::model_slice;
-use blindcast_transfer::{FetchId, FetchSpec, Fetcher, Path, PathRole, Proxy};
+use blindcast_transfer::{Affinity, FetchId, FetchSpec, Fetcher, Path, PathRole, Proxy};
 
 const NOW: Timestamp = Timestamp(1_000_000_000);
 const ROUTER_CONNECTION: ConnectionId = ConnectionId(100);
@@ -148,6 +148,29 @@ fn seek_after_its_deadline_leaves_no_unit_to_overdue_handshakes() {
     Fetcher::new(true).start(NOW + Duration::from_millis(100), spec, paths, &mut outbox);
     let requests = drain_requests(&mut outbox).into_iter();
     assert_eq!(Vec::from_iter(requests.flat_map(|(_, read)| read.unwrap().slices)), expected);
+}
+
+#[test]
+fn late_seek_requests_the_unit_of_a_silent_cache_on_an_idle_path() {
+    let rtt = Duration::from_millis(300);
+    let affinity = Some(Affinity { period: 1, residues: 0..1, exclusive_until: NOW });
+    let cache = Path { origin: ReadOrigin::Upstream, rtt, affinity, ..create_channel(1) };
+    for (idle_path, expected_origin) in [
+        (create_channel(2), ReadOrigin::Store),
+        (create_router_path(ReadOrigin::Upstream), ReadOrigin::UpstreamIfIdle),
+    ] {
+        let mut spec = FetchSpec { deadline: Some(NOW), ..create_spec(Priority::Seek) };
+        spec.units.truncate(1);
+        let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());
+        fetcher.start(NOW, spec, vec![cache.clone(), Path { rtt, ..idle_path }], &mut outbox);
+        let origins = [400, 500].map(|elapsed_ms| {
+            fetcher.handle_timeout(NOW + Duration::from_millis(elapsed_ms), &mut outbox);
+            Vec::from_iter(
+                drain_requests(&mut outbox).into_iter().map(|(_, read)| read.unwrap().origin),
+            )
+        });
+        assert_eq!(origins, [[ReadOrigin::Upstream], [expected_origin]]);
+    }
 }
 
 fn drain_canceled_blocks(outbox: &mut Outbox) -> Vec<(ConnectionId, BlockRange)> {

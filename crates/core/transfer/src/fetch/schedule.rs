@@ -8,7 +8,7 @@
 //! - Another path is predicted to be clearly faster, and either the receive window has room, or the
 //!   unit is so far back in its queue that the end of the fetch will cancel it.
 //! - A viewer's seek would get the unit late, and another connection is predicted to be clearly faster.
-//! - Its push has delivered nothing by the seek's deadline, and a holder's channel is idle.
+//! - Its router or cache is silent after the seek's deadline, and another path is idle.
 //! - A seek has starved, and the receive window and a holder's pipeline have room.
 
 use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
@@ -122,8 +122,8 @@ pub(super) fn plan_requests(input: PlanInput) -> Vec<PlannedRequest> {
         if planner.input.has_starved {
             planner.plan_holder_copies();
         }
-        if planner.input.late_at.is_some() {
-            planner.plan_silent_push_copies();
+        if let Some(late_at) = planner.input.late_at {
+            planner.plan_silent_path_copies(late_at);
         }
     }
     planner.requests
@@ -365,22 +365,39 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Until its first slice, the forecast of a push rests only on its announcement, and its router may
-    /// have failed since. Its units fill the receive window without loading the downlink.
-    fn plan_silent_push_copies(&mut self) {
+    /// The forecast of a router's or a cache's path does not show that the server has failed, or waits
+    /// for its own source.
+    fn plan_silent_path_copies(&mut self, late_at: Timestamp) {
+        let now = self.input.now;
         let mut outstanding = self.list_outstanding();
         outstanding.retain(|unit| {
             let state = self.candidates[unit.earliest.candidate_index].state;
-            state.is_pushed
-                && state.delivered_bytes == 0
+            let is_silent = state.path.origin != ReadOrigin::Store
+                && (now - state.progress_at).as_secs_f64() > state.estimator.rtt_s;
+            ((state.is_pushed && state.delivered_bytes == 0) || (is_silent && late_at <= now))
                 && unit.live_count <= 1
                 && self.requests.iter().all(|request| request.unit_index != unit.unit_index)
         });
         outstanding.sort_by(|left, right| right.earliest.time_s.total_cmp(&left.earliest.time_s));
         for unit in outstanding {
-            self.plan_copy(unit.unit_index, None, |candidate| {
-                candidate.is_open_holder() && candidate.planned_count == 0
+            let state = self.candidates[unit.earliest.candidate_index].state;
+            // A full downlink causes gaps too, but a push that never started does not load it.
+            let is_unstarted_push = state.is_pushed && state.delivered_bytes == 0;
+            if !is_unstarted_push && self.input.downlink.backlog_s > self.min_rtt_s {
+                continue;
+            }
+            let is_cache = state.path.affinity.is_some();
+            let request = self.plan_copy(unit.unit_index, None, |candidate| {
+                let PathState { path, busy_count, .. } = candidate.state;
+                let is_router_cache = path.role != PathRole::Direct
+                    && path.origin == ReadOrigin::Upstream
+                    && *busy_count < MAX_BUSY_COUNT;
+                (candidate.is_open_holder() || (is_cache && is_router_cache))
+                    && candidate.planned_count == 0
             });
+            if let Some(request) = request {
+                request.is_optional = is_cache;
+            }
         }
     }
 
