@@ -19,7 +19,7 @@ use blindcast_client_core::owner::{
 };
 use blindcast_format::{Revision, SegmentIndex, TrackIndex};
 use blindcast_sim::AccessLink;
-use blindcast_title::{Chapter, Metadata, Track, TrackKind};
+use blindcast_title::{Chapter, FilmOrigin, Metadata, Track, TrackKind};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{Cluster, Film, TITLE};
@@ -201,8 +201,11 @@ impl Model {
             ..self.cluster.create_upload_config(&Film::default())
         };
         let (export, added) = (EXPORTS[upload.export_index], upload.subtitles.flatten());
-        let film =
-            Arc::new(Content { subtitles: added.or(export.subtitles), ..export }.package_tracks());
+        let mut film = Content { subtitles: added.or(export.subtitles), ..export }.package_tracks();
+        // The packager records the video file's subtitle streams, even those that an option replaces.
+        let subtitle_streams = export.subtitles.iter().map(|_| SUBTITLES.to_owned()).collect();
+        film.1.origin = Some(FilmOrigin { subtitle_streams, ..FilmOrigin::default() });
+        let film = Arc::new(film);
         let [named_tracks, removed_tracks] = [added.is_some(), upload.subtitles == Some(None)]
             .map(|is_listed| Vec::from_iter(is_listed.then(|| SUBTITLES.to_owned())));
         let changes =
