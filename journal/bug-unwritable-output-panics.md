@@ -4,10 +4,9 @@
 
 **Symptom.** `member list > /dev/full` panicked, with exit status 101.
 
-**Cause.** The operator's commands, `cluster`, `demo` and every error under `--json` used `println!`.
+**Cause.** The operator's commands, `cluster`, `demo`, `sim`, `sweep`, `bench` and every error under `--json` used `println!`.
 
-**Fix.** They use `print_line`, which returns an error. A failure to print the error itself is ignored. The reports of
-`sim`, `sweep` and `bench` still use `println!`.
+**Fix.** They use `print_line`, which returns an error. A failure to print the error itself is ignored.
 
 **Cost.** None.
 

@@ -17,7 +17,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use blindcast_holder::create_runtime;
-use blindcast_process::process_group;
+use blindcast_process::{global::print_line, process_group};
 
 use crate::arguments::{BenchArguments, BenchCommand};
 pub use crate::usage::{ProcessUsage, read_process_usage};
@@ -48,14 +48,16 @@ pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
 fn run_bench(arguments: BenchArguments, is_json: bool) -> anyhow::Result<()> {
     if let Some(BenchCommand::Merge { histories, failed_machines, report }) = arguments.command {
         let merged = merge::merge_files(&histories, &failed_machines)?;
-        return Ok(merged.publish(report.as_deref(), is_json)?);
+        return merged.publish(report.as_deref(), is_json, print_line);
     }
     let scenario_arguments = arguments.scenario.context("expected a scenario FILE")?;
     let run = coordinator::run_machine(scenario_arguments.load_scenario()?, &arguments.run);
     match create_runtime()?.block_on(run)? {
-        Some(report) => report.publish(scenario_arguments.report.as_deref(), is_json)?,
-        None if is_json => println!("{}", serde_json::json!({ "history": arguments.run.history })),
-        None => println!("Pass every machine's history to `blindcast bench merge`."),
+        Some(report) => {
+            report.publish(scenario_arguments.report.as_deref(), is_json, print_line)?
+        }
+        None if is_json => print_line(serde_json::json!({ "history": arguments.run.history }))?,
+        None => print_line("Pass every machine's history to `blindcast bench merge`.")?,
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The `sim` and `sweep` commands.
 
 use anyhow::ensure;
+use blindcast_process::global::print_line;
 use blindcast_testkit::ScenarioArguments;
 
 use crate::{FaultProfile, Options, generate_scenario, run_sweep, simulate};
@@ -61,11 +62,14 @@ pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
                 has_large_units: large_units,
                 prints_progress: progress,
             };
-            simulate(&arguments.load_scenario()?, options)?
-                .publish(arguments.report.as_deref(), is_json)?;
+            simulate(&arguments.load_scenario()?, options)?.publish(
+                arguments.report.as_deref(),
+                is_json,
+                print_line,
+            )?;
         }
         Command::Sweep { print: Some(seed), .. } => {
-            print!("{}", toml::to_string(&generate_scenario(seed.into()))?)
+            print_line(toml::to_string(&generate_scenario(seed.into()))?.trim_end())?
         }
         Command::Sweep { first_seed, count, profile, print: None } => {
             let seeds = first_seed.into()..u64::from(first_seed) + u64::from(count);
@@ -76,9 +80,9 @@ pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
             ensure!(report.seed_count > 0, "the options select no seed in {seeds:?}");
             // With `--json`, the error is the only object on standard output.
             match (is_json, report.failures.is_empty()) {
-                (true, true) => println!("{}", serde_json::to_string(&report)?),
+                (true, true) => print_line(serde_json::to_string(&report)?)?,
                 (true, false) => eprint!("{report}"),
-                (false, _) => print!("{report}"),
+                (false, _) => print_line(report.to_string().trim_end())?,
             }
             ensure!(
                 report.failures.is_empty(),

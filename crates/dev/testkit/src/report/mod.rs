@@ -42,15 +42,24 @@ pub struct Report {
 
 impl Report {
     /// Writes the report to `path`, if there is one, and prints it as JSON or as a summary.
-    pub fn publish(&self, path: Option<&Path>, is_json: bool) -> io::Result<()> {
+    pub fn publish<E: From<io::Error>>(
+        &self,
+        path: Option<&Path>,
+        is_json: bool,
+        print_line: impl FnOnce(String) -> Result<(), E>,
+    ) -> Result<(), E> {
         let result = path.map_or(Ok(()), |path| self.write_file(path));
-        match (is_json, &result) {
-            (true, Ok(())) => println!("{}", serde_json::to_string(self)?),
+        let print_result = match (is_json, &result) {
+            (true, Ok(())) => print_line(serde_json::to_string(self).map_err(io::Error::from)?),
             // The error must be the only object on standard output.
-            (true, Err(_)) => eprint!("{self}"),
-            (false, _) => print!("{self}"),
-        }
-        result
+            (true, Err(_)) => {
+                eprint!("{self}");
+                Ok(())
+            }
+            (false, _) => print_line(self.to_string().trim_end().to_owned()),
+        };
+        result?;
+        print_result
     }
 
     fn write_file(&self, path: &Path) -> io::Result<()> {
