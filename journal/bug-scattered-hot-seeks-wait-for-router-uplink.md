@@ -17,7 +17,7 @@ of 20 and 100 Mbit/s, nor two runs of the earlier fix's script.
 
 **Limit** (simulated, seeds 1 to 8): Up to 24 viewers played different parts of an announced film of 4 Mbit/s behind one router of
 30 Mbit/s, with 15 tabs of 50 Mbit/s. Their mean stall was 21% before the earlier fix and 38% after it, and is now 4.8%. Without the
-announcement it is 0. The remainder was not traced. Probably the fills saturate the uplink before their queue reaches a segment's duration.
+announcement it is 0. The remainder is [an open bug](bug-announced-playback-stalls-on-router-uplink.md).
 
 **Cost:** Up to three hash lookups for each unit of a hot read. The simulated stalls and late seeks are unchanged in
 `premiere-few-caches.toml` (seeds 1 to 24, with 9 and 15 tabs) and `internet.toml` (seed 1).

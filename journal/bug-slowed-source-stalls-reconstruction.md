@@ -1,5 +1,7 @@
 # One slowed holder stalled a reconstruction
 
+**Open.** The fix below is partial: one of 7 runs after it exceeded the script's 30 s.
+
 **Found by** an independent model-run test of the core.
 
 **Symptom.** One of three holders fell to 1 Mbit/s after its measurement. A lost pack took 36 to 53 s, against 11 s if that holder closed.
@@ -16,9 +18,13 @@ times the mean of the finished ones moves to its other holders, and later to all
 | Only add holders to slow rows, at each repetition of the order | 18 to 104 s: no row finished, so there was no mean |
 | Also stop waiting for a busy holder, without a timer | 39 to over 180 s: each step took 10 s, and restarts repeated them |
 | The fix | 24, 24, 25 and 37 s |
+| The fix, three runs at once on a loaded machine | 27 s each |
 
 The first three read the stripe twice, because the slowed tab had a share. The fourth read it once, and so probably waited for that share.
+That was not traced. The last three read it twice.
 
 **Cost.** Up to two more handshakes for a slow row.
 
 **Test** (simulated). `slow_tabs::source_with_an_overstated_uplink_does_not_delay_a_reconstruction`: 45 s before, 24 s now.
+
+**Expected failure.** `tests/known-bugs/history/slowed-source-stalls-reconstruction.py`, on real processes. Most runs pass.

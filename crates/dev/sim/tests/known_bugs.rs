@@ -78,3 +78,20 @@ fn premiere_on_a_busy_router_plays_without_stalls() {
         assert!(report.playback.stall_ratio <= MAX_STALL_RATIO, "playback stalls: {report}");
     }
 }
+
+/// announced-playback-stalls-on-router-uplink. The run without the announcement is the control.
+#[test]
+#[should_panic(expected = "playback stalls with announced=true")]
+fn different_parts_of_an_announced_title_play_without_stalls() {
+    for seed in 1..=8 {
+        for is_announced in [false, true] {
+            let overrides = [format!("seed={seed}"), format!("loads.0.announced={is_announced}")];
+            let text = include_str!("announced-playback.toml");
+            let report = run_scenario(text, &overrides, Options::default());
+            assert!(
+                report.playback.stall_ratio <= MAX_STALL_RATIO,
+                "playback stalls with announced={is_announced}: {report}"
+            );
+        }
+    }
+}
