@@ -50,6 +50,8 @@ pub struct Evaluator<'a> {
     start: Option<Timestamp>,
     /// The state at the end of the settling period. Repair continues during the final read.
     settled: Option<DurabilityReport>,
+    /// Uploads that had not ended when `settled` was recorded.
+    unfinished_upload_count: usize,
     replicas: Replicas,
     traffic: Traffic,
     seeks: Vec<SeekSample>,
@@ -72,6 +74,7 @@ impl<'a> Evaluator<'a> {
             plan,
             start: None,
             settled: None,
+            unfinished_upload_count: 0,
             replicas: Replicas::new(scenario, plan),
             traffic: Traffic::new(plan.tabs.len(), scenario.routers.count),
             seeks: Vec::new(),
@@ -95,6 +98,8 @@ impl<'a> Evaluator<'a> {
         if self.settled.is_none() && end.is_some_and(|end| now > end + SETTLE_DURATION) {
             self.replicas.mark_absent_packs();
             self.settled = Some(self.replicas.summarize_durability());
+            self.unfinished_upload_count =
+                self.uploads.iter().filter(|upload| upload.is_none()).count();
         }
         if let Some(middle) = self.start.map(|start| start + self.plan.duration / 2)
             && self.late_traffic.is_none()
@@ -237,9 +242,13 @@ impl<'a> Evaluator<'a> {
             2.0.. => absent + single,
             _ => 0,
         };
+        let orphan_subject = match self.unfinished_upload_count {
+            0 => "stored chunks are unreferenced",
+            _ => "stored chunks are unreferenced, and an upload is still running",
+        };
         for (promise, count, subject) in [
             (Promise::P2, durability.lost_chunk_count, "saved chunks are lost"),
-            (Promise::P6, durability.orphan_chunk_count, "stored chunks are unreferenced"),
+            (Promise::P6, durability.orphan_chunk_count, orphan_subject),
             (Promise::P7, repairable_count, "saved packs lack a replica"),
             (
                 Promise::P7,
