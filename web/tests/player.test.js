@@ -310,18 +310,20 @@ test("a reload for a later wire version keeps relay-only mode", async (testConte
   );
   const page = await startWatching(profile, url);
   const assertRelayOnly = async () => {
-    await waitForPlayback(page);
     assert.ok(await page.getByLabel("Relay only").isChecked());
     assert.equal(await page.evaluate(() => window.connections.length), 0);
   };
   await page.waitForFunction(() => window.connections.length > 0);
   await routeToNewerRouter(testContext, profile);
   await Promise.all([page.waitForEvent("load"), page.getByLabel("Relay only").click()]);
+  await waitForPlayback(page);
   await assertRelayOnly();
 
   // The pages of 0.2.0 pass no mode.
   await page.evaluate(() => history.replaceState({ isPlaying: true }, ""));
   await page.reload();
+  // Unlike a page's own reload, this one keeps no user activation, so the browser may block autoplay.
+  await page.waitForFunction(() => document.querySelector("video").buffered.length > 0);
   await assertRelayOnly();
 });
 
