@@ -437,18 +437,16 @@ fn rental_is_extended_only_for_the_leaderless_time_without_data() {
         cluster.run_command(&["rentals", title_id])["rentals"][0]["expires_at"].as_u64().unwrap()
     };
     let expiry_s = get_expiry_s();
-    let pause_nodes = |tabs: &[support::Node], duration_s| {
-        let nodes = || cluster.routers[1..].iter().chain(tabs);
-        nodes().for_each(|node| node.send_signal(Signal::STOP));
-        std::thread::sleep(std::time::Duration::from_secs(duration_s));
-        nodes().for_each(|node| node.send_signal(Signal::CONT));
-    };
-    pause_nodes(&cluster.tabs, 30);
+    let nodes = || cluster.routers[1..].iter().chain(&cluster.tabs);
+    nodes().for_each(|node| node.send_signal(Signal::STOP));
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::CONT));
     wait_until("the rental is extended", || get_expiry_s() >= expiry_s + 20);
 
     cluster.run_command(&["seek", &upload.link, "--time", "9", "-o", "clip.mp4"]);
     let expiry_s = get_expiry_s();
-    pause_nodes(&[], 20);
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    nodes().for_each(|node| node.send_signal(Signal::CONT));
     cluster.run_command(&["publish", title_id]);
     assert_eq!(get_expiry_s(), expiry_s);
 }

@@ -54,8 +54,8 @@ enum Answer {
     Current(Option<TitleDenial>),
     /// From a router that could not reach the catalog's leader.
     Unconfirmed(Option<String>),
-    /// Such a router has opened the revision, but delivered no chunk in time.
-    Undelivered,
+    /// Such a router has opened the revision, but not delivered this segment in time.
+    Undelivered(SegmentIndex),
 }
 
 #[derive(Clone, Copy)]
@@ -89,14 +89,21 @@ fn select_probed_track(revision: &Revision) -> Option<TrackSelection> {
     Some(TrackSelection { track: index, name: track.name.clone(), range_indices: None })
 }
 
-/// Returns whether a chunk of the probed track arrives. A fixed one would come from a router's cache.
-async fn read_random_chunk((handle, mut events): OpenReader, revision: &Revision) -> bool {
-    let Some(selection) = select_probed_track(revision) else { return true };
-    let track = &revision.issuer.header.get_description().tracks[usize::from(selection.track.0)];
-    let segment_count: u32 = track.range_lengths.iter().sum();
-    let chunks = [(selection.track, SegmentIndex(rand::random_range(0..segment_count.max(1))))];
+/// Selects a chunk of the probed track. A fixed one would come from a router's cache.
+fn select_random_chunk(revision: &Revision) -> (TrackIndex, SegmentIndex) {
+    let index = select_probed_track(revision).map_or(TrackIndex(0), |selection| selection.track);
+    let track = revision.issuer.header.get_description().tracks.get(usize::from(index.0));
+    let segment_count: u32 = track.map_or(0, |track| track.range_lengths.iter().sum());
+    (index, SegmentIndex(rand::random_range(0..segment_count.max(1))))
+}
+
+async fn can_read_chunk(
+    (handle, mut events): OpenReader,
+    revision: &Revision,
+    chunk: (TrackIndex, SegmentIndex),
+) -> bool {
     let root = revision.issuer.header.get_root();
-    handle.call(|reader, now| reader.read(now, root, &chunks, ReadMode::Playback));
+    handle.call(|reader, now| reader.read(now, root, &[chunk], ReadMode::Playback));
     matches!(events.recv().await, Some(ReaderEvent::ReadCompleted { .. }))
 }
 
@@ -130,15 +137,19 @@ impl Storefront {
     }
 
     /// Routers without a leader give no current answer, but still deliver titles.
-    async fn ask_routers(&self, revision: &Revision) -> ApiResult<Answer> {
+    async fn ask_routers(&self, id: RevisionId, revision: &Revision) -> ApiResult<Answer> {
         let mut unconfirmed =
             Err(ApiError::ClusterUnreachable(format!("no answer within {CHECK_TIMEOUT:?}")));
         let probe = async {
             sleep(PROBE_DELAY).await;
             match self.open_revision(revision).await {
                 Ok(Ok(reader)) => {
-                    unconfirmed = Ok(Answer::Undelivered);
-                    if read_random_chunk(reader, revision).await {
+                    let (track, segment) = select_random_chunk(revision);
+                    let segment = (self.lock_status().unconfirmed_period.as_ref())
+                        .and_then(|period| period.failing_revisions.get(&id).copied())
+                        .unwrap_or(segment);
+                    unconfirmed = Ok(Answer::Undelivered(segment));
+                    if can_read_chunk(reader, revision, (track, segment)).await {
                         unconfirmed = Ok(Answer::Unconfirmed(None));
                     }
                 }
@@ -315,15 +326,16 @@ impl Storefront {
         });
         let revisions = read_revisions.await?;
         let answers =
-            join_all(revisions.iter().map(|(_, revision, _)| self.ask_routers(revision))).await;
+            join_all(revisions.iter().map(|(id, revision, _)| self.ask_routers(*id, revision)))
+                .await;
         let is_answered = answers.iter().any(Result::is_ok);
         let error =
             answers.iter().find_map(|answer| answer.as_ref().err()).filter(|_| !is_answered);
         let error = error.map(ApiError::to_string);
         let mut result = Ok(());
         let mut outage_start_s = None;
-        for ((_, _, has_loss), answer) in revisions.iter().zip(&answers) {
-            outage_start_s = self.track_unconfirmed_period(answer, *has_loss, question_s);
+        for ((id, _, has_loss), answer) in revisions.iter().zip(&answers) {
+            outage_start_s = self.track_unconfirmed_period(answer, (*id, *has_loss), question_s);
         }
         let is_resuming =
             is_answered && outage_start_s.is_none() && !self.lock_status().is_outage_ended;
@@ -358,7 +370,7 @@ impl Storefront {
     fn track_unconfirmed_period(
         &self,
         answer: &ApiResult<Answer>,
-        has_loss: bool,
+        (revision_id, has_loss): (RevisionId, bool),
         question_s: u64,
     ) -> Option<u64> {
         let period = &mut self.lock_status().unconfirmed_period;
@@ -367,14 +379,16 @@ impl Storefront {
             // `track_outage` covers this time.
             Err(_) => drop(period.take_if(|period| !period.is_outage)),
             Ok(answer) => {
-                let period = period.get_or_insert(UnconfirmedPeriod {
-                    start_s: question_s,
-                    first_failed_read_s: None,
-                    is_outage: false,
-                });
-                if matches!(answer, Answer::Undelivered) && !has_loss {
-                    let first_s = *period.first_failed_read_s.get_or_insert(question_s);
-                    period.is_outage |= question_s >= first_s + MIN_OUTAGE_DURATION.as_secs();
+                let current = period
+                    .get_or_insert(UnconfirmedPeriod { start_s: question_s, ..Default::default() });
+                if let (Answer::Undelivered(segment), false) = (answer, has_loss) {
+                    current.failing_revisions.insert(revision_id, *segment);
+                    let first_s = *current.first_failed_read_s.get_or_insert(question_s);
+                    current.is_outage |= question_s >= first_s + MIN_OUTAGE_DURATION.as_secs();
+                } else if current.failing_revisions.remove(&revision_id).is_some()
+                    && current.failing_revisions.is_empty()
+                {
+                    *period = None;
                 }
             }
         }
@@ -407,7 +421,7 @@ impl Storefront {
             Answer::Unconfirmed(denial @ Some(_)) => {
                 self.lock_status().unsaved_denials.insert(key, denial);
             }
-            Answer::Unconfirmed(None) | Answer::Undelivered => {}
+            Answer::Unconfirmed(None) | Answer::Undelivered(_) => {}
         }
         Ok(())
     }

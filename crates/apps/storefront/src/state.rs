@@ -8,7 +8,7 @@ use std::{
 };
 
 use blindcast_client::ClientConfig;
-use blindcast_format::TitleId;
+use blindcast_format::{SegmentIndex, TitleId};
 use reqwest::Url;
 
 use crate::{
@@ -49,9 +49,13 @@ pub(crate) struct Status {
 }
 
 /// Consecutive checks without a current answer, in which nothing tells which titles' data is reachable.
+#[derive(Default)]
 pub(crate) struct UnconfirmedPeriod {
     pub(crate) start_s: u64,
     pub(crate) first_failed_read_s: Option<u64>,
+    /// The revisions whose latest read has failed, with its segment. The next read repeats it,
+    /// because another could succeed from a cache.
+    pub(crate) failing_revisions: BTreeMap<RevisionId, SegmentIndex>,
     /// Whether reads have failed for longer than a failover.
     pub(crate) is_outage: bool,
 }

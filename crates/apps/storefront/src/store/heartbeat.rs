@@ -144,6 +144,10 @@ impl HeartbeatFile {
     }
 
     pub(crate) fn record_outage_time(&self, time_s: u64) -> anyhow::Result<()> {
+        // The outage counts from the last heartbeat, which must not be that of an earlier period.
+        if self.read_heartbeat().is_none() {
+            return Ok(());
+        }
         write_json(&self.0.with_file_name(OUTAGE_FILE_NAME), &time_s)
     }
 

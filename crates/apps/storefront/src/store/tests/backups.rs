@@ -306,7 +306,10 @@ fn every_return_to_the_earlier_release_counts_as_service() {
     let start_s = crate::clock::get_unix_seconds() - 1000;
     let fixture = Fixture::upgrade_database(start_s);
     fixture.record_heartbeat(start_s + 10, Ok(()));
-    let fixture = fixture.repeat_upgrade().restore_backup();
+    let fixture = fixture.repeat_upgrade();
+    // No router has started in this attempt.
+    fixture.database.get_heartbeat_file().record_outage_time(start_s + 1000).unwrap();
+    let fixture = fixture.restore_backup();
     fixture.resume_service(start_s + 1000);
     assert_eq!(fixture.list_refund_reasons(), [""; 0]);
 }
