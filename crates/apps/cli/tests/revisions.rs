@@ -529,6 +529,40 @@ fn subtitle_file_does_not_replace_the_stream_of_another_track() {
 }
 
 #[test]
+fn replaced_stream_does_not_overwrite_a_track_with_the_same_title() {
+    let cluster = Cluster::start(1, 3);
+    for (name, texts) in [("a.mkv", ["A1", "B1"]), ("b.mkv", ["A1", "B2"])] {
+        generate_subtitled_export(&cluster, name, &texts, "-metadata:s:s title=Cinema");
+    }
+    write_cue(&cluster, "A2");
+    let subtitle = "--subtitle=und=A2.srt";
+    let first = cluster.run_command(&["upload", "a.mkv", subtitle]);
+    let title_id = first["title_id"].as_str().unwrap();
+    let repeat = cluster.run_command(&["upload", "a.mkv", "--revision-of", title_id, subtitle]);
+    assert_eq!(repeat["merkle_root"], first["merkle_root"]);
+    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id, subtitle]);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
+}
+
+#[test]
+fn stream_with_a_restored_forced_flag_replaces_its_track() {
+    for [original, changed] in [["0", "forced"], ["forced", "0"]] {
+        let cluster = Cluster::start(1, 3);
+        for (name, text, disposition) in
+            [("a.mkv", "A1", original), ("b.mkv", "A1", changed), ("c.mkv", "A2", original)]
+        {
+            let options = format!("-metadata:s:s title=Cinema -disposition:s {disposition}");
+            generate_subtitled_export(&cluster, name, &[text], &options);
+        }
+        let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+        for name in ["b.mkv", "c.mkv"] {
+            cluster.run_command(&["upload", name, "--revision-of", title_id]);
+        }
+        assert_eq!(list_cue_texts(&cluster, title_id), ["A2"], "disposition {original}");
+    }
+}
+
+#[test]
 fn downloaded_subtitles_keep_their_times_in_an_export_with_an_audio_lead() {
     let cluster = Cluster::start(1, 3);
     generate_subtitled_export(&cluster, "a.mkv", &["One"], "-metadata:s:s language=en");
@@ -569,6 +603,19 @@ fn default_stream_that_replaces_an_added_dub_becomes_the_default() {
         let path = cluster.download_link(&link, "download.mp4");
         let options = "-select_streams a -show_entries stream_tags=language -of csv=p=0 {}";
         assert_eq!(run_program("ffprobe", options, &[&path]), "fra\neng\n", "{name}");
+    }
+}
+
+#[test]
+fn audio_file_that_replaces_the_default_stream_stays_the_default() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = &*upload_dubbed_film(&cluster);
+    cluster.run_command(&["upload", "b.mp4", "--revision-of", title_id]);
+    let expected = get_title(&cluster)["tracks"].clone();
+    assert_eq!(expected[1], "audio:fr");
+    for name in ["b.mp4", "c.mp4"] {
+        cluster.run_command(&["upload", name, "--revision-of", title_id, "--audio=fr=fr.wav"]);
+        assert_eq!(get_title(&cluster)["tracks"], expected, "{name}");
     }
 }
 

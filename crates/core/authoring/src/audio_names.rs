@@ -202,9 +202,10 @@ pub(crate) fn choose_audio_names<'a>(
 pub(crate) fn move_default_audio(tracks: &mut [Track], film: &Metadata) {
     let is_stream =
         |track: &Track| is_embedded(track) || get_audio_names(film).contains(&track.name);
-    let mut streams = film.tracks.iter().filter(|track| is_stream(track));
-    let new_index =
-        streams.find_map(|stream| tracks.iter().position(|track| track.name == stream.name));
+    // Only the recorded names keep the position of a stream that `--audio` replaced.
+    let embedded = film.tracks.iter().filter(|track| is_embedded(track));
+    let mut names = get_audio_names(film).iter().chain(embedded.map(|track| &track.name));
+    let new_index = names.find_map(|name| tracks.iter().position(|track| track.name == *name));
     if let Some((old_index, new_index)) = tracks.iter().position(is_stream).zip(new_index)
         && film.find_track(&tracks[old_index].name).is_some()
     {

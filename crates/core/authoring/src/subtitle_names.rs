@@ -190,9 +190,10 @@ pub(crate) fn choose_subtitle_names(
                 }
                 MatchRule::Title => {
                     let name = find_stream_name(track).unwrap_or(&track.name);
+                    let forced_flags = [is_forced(&track.name), is_forced(name)];
                     !is_untitled(stream)
                         && has_version(track, &|version| version.label == stream.label)
-                        && (is_forced(&stream.name) == is_forced(name) || may_be_forced(track))
+                        && (forced_flags.contains(&is_forced(&stream.name)) || may_be_forced(track))
                 }
                 MatchRule::Content => has_same_content(stream, track),
                 MatchRule::Order => is_same_kind(track) && are_untitled(track),

@@ -168,6 +168,16 @@ pub(crate) fn add_embedded_tracks(
     streams.sort_by_key(|stream| stream.has_disposition("forced"));
     let is_marked_forced =
         |stream: &Stream| stream.has_disposition("forced") && options.get_packaging_version() >= 3;
+    let create_stream_label = |stream: &Stream| {
+        create_label(stream.get_language(), stream.tags.get_text("title"), "Subtitles")
+    };
+    let is_readable = |stream: &Stream| {
+        get_extraction_options(stream).is_some() || stream.codec_name == "mov_text"
+    };
+    let complete_labels: Vec<_> = (streams.iter().copied())
+        .filter(|stream| is_readable(stream) && !is_marked_forced(stream))
+        .map(create_stream_label)
+        .collect();
     let directory = source.input.work.create_scratch()?;
     let mut invocation = source.input.add_to(Invocation::new_ffmpeg().add_options("-copyts"));
     // ASS has centiseconds, so the film's start is moved onto a whole second.
@@ -176,7 +186,7 @@ pub(crate) fn add_embedded_tracks(
     for stream in streams {
         let (index, language) = (stream.index, stream.get_language());
         let copy_options = get_extraction_options(stream);
-        if copy_options.is_none() && stream.codec_name != "mov_text" {
+        if !is_readable(stream) {
             notes.push(stream.describe_omission(&describe_unreadable(stream)));
             continue;
         }
@@ -188,9 +198,11 @@ pub(crate) fn add_embedded_tracks(
         if *count > 1 {
             name = format!("{name}:{count}");
         }
-        let label = create_label(language, stream.tags.get_text("title"), "Subtitles");
+        let label = create_stream_label(stream);
+        // A label that several streams share identifies no track.
+        let is_unique = complete_labels.iter().filter(|other| **other == label).count() == 1;
         if let Some(labels) = options.distinct_streams.get(&name)
-            && labels.as_ref().is_none_or(|labels| labels.contains(&label))
+            && labels.as_ref().is_none_or(|labels| is_unique && labels.contains(&label))
         {
             name += ":1";
         }
