@@ -15,3 +15,5 @@ as slow by the catalog's mean pack length, not by that of the waiting pack.
 tab's backlog, passed the existing tests of `slow_destinations`. It is not applied, because the other tests have not run with it.
 
 **Expected failure.** `tests/known-bugs/history/last-replica-waits-for-impossible-eviction.py`, on real processes.
+
+[One patch](slow-destinations-attempt.patch) has the attempts at both regressions of that fix.

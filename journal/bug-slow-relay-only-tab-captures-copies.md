@@ -15,3 +15,5 @@ to a fast tab, and the limited tabs do not qualify.
 finish first cut the repair from 117 to 57 s with one router. With three it still took over 75 s, against 89 s. It is not applied.
 
 **Expected failure.** `tests/known-bugs/history/slow-relay-only-tab-captures-copies.py`, on real processes.
+
+[One patch](slow-destinations-attempt.patch) has the attempts at both regressions of that fix. The figures with this attempt include the other one.

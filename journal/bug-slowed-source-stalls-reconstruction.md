@@ -28,3 +28,5 @@ That was not traced. The last three read it twice.
 **Test** (simulated). `slow_tabs::source_with_an_overstated_uplink_does_not_delay_a_reconstruction`: 45 s before, 24 s now.
 
 **Expected failure.** `tests/known-bugs/history/slowed-source-stalls-reconstruction.py`, on real processes. Most runs pass.
+
+A later run at abf3f05 took 52 s.

@@ -59,3 +59,20 @@ The same comparison of 0.2.0 with b1bf216.
 
 No seek failed or took over 2 s, and no chunk was lost or wrong. The median p99 is 23% above 0.2.0's, and no higher than that of
 7bb6668. The checker reported stalls above 1% in one run of 0.2.0, and nothing in b1bf216.
+
+## After the fixes of hot seeks and slow destinations
+
+The same comparison of 0.2.0 with 57e6101. These runs recorded each load's figures, and none over all seeks.
+
+| | 0.2.0 | 57e6101 |
+| --- | --- | --- |
+| Cold seeks, p50 | 380, 381, 366 | 364, 370, 355 |
+| Cold seeks, p99 | 775, 821, 799 | 776, 854, 805 |
+| Premiere, connected viewers, p99 | 574, 659, 546 | 517, 686, 496 |
+| Premiere, new viewers, p50 | 579, 719, 531 | 733, 798, 674 |
+| Premiere, new viewers, p99 | 933, 1,323, 1,251 | 1,118, 1,257, 1,240 |
+| Slowest | 1,326, 1,498, 1,604 | 1,142, 1,274, 1,366 |
+| Stalled share of all playback | 0.65%, 1.01%, 0.34% | 0.00%, 0.04%, 0.02% |
+| CPU seconds of the machine | 2,294, 2,238, 2,251 | 2,276, 2,327, 2,292 |
+
+No seek failed or took over 2 s, and no chunk was lost or wrong. Five of the six runs warned that the machine ran out of CPU.
