@@ -193,6 +193,12 @@ pub struct Space {
     pub emptiest_tabs: [(u32, u64); REPLICA_COUNT],
     /// The same without the tabs that a download limit or a measured copy shows to be slow.
     pub emptiest_fast_tabs: [(u32, u64); REPLICA_COUNT],
+    /// The same for the tabs that only a download limit makes slow, with the free bytes that fit
+    /// into their backlog.
+    pub emptiest_limited_tabs: [(u32, u64); REPLICA_COUNT],
+    /// The fullest tabs that hold packs and are not known to be slow, with the bytes that they lack
+    /// for a pack of `MAX_PACK_LENGTH`.
+    pub fullest_fast_tabs: [(u32, u64); REPLICA_COUNT],
     /// Packs of the catalog's mean length that fit.
     pub free_pack_count: u64,
     /// Tabs in which one such pack fits.

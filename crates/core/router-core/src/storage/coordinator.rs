@@ -34,7 +34,7 @@ use super::{
         DECODED_VALUE, ENDANGERED_VALUE, ESSENTIAL_VALUE, Risk, SINGLE_DISK_VALUE, assess_risk,
         compute_exposure,
     },
-    scheduler::{GatewayScheduler, has_fast_space},
+    scheduler::{GatewayScheduler, fits_limited_backlog, has_fast_space, has_full_fast_tab},
     scope::{SCAN_INTERVAL, Scope},
     sources::{
         SourceChoice, Sources, count_corrupt_replicas, is_fallback_only, is_lost,
@@ -744,7 +744,11 @@ impl Coordinator {
         let can_evict = usize::from(task.health.replica_count) < REPLICA_COUNT
             && (self.has_evictable_replica
                 || (is_endangered && saved.counts_by_replica_count[REPLICA_COUNT] > 0));
-        if skips_slow_tabs && can_evict {
+        if skips_slow_tabs
+            && can_evict
+            && has_full_fast_tab(scope, pack, filter)
+            && !fits_limited_backlog(scope, pack, filter)
+        {
             task.rejection_count = 0;
             return None;
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::PackRef;
+use blindcast_format::{MAX_PACK_LENGTH, PackRef};
 use blindcast_protocol::{
     RouterId,
     mesh::{GatewayLoad, TabFilter},
@@ -156,6 +156,24 @@ pub(super) fn has_fast_space(
     scope.list_loads().any(|load| {
         let space = if is_relay_only { &load.relay_only } else { &load.direct };
         can_store_pack(scope, &space.emptiest_fast_tabs, pack, allows_shared_domain)
+    })
+}
+
+/// Returns whether a tab that is not known to be slow lacks space for `pack`, and is in a domain
+/// that `filter` allows. Only a tab without space evicts.
+pub(super) fn has_full_fast_tab(scope: &Scope, pack: PackRef, filter: TabFilter) -> bool {
+    let spaces = scope.list_loads().flat_map(|load| [&load.direct, &load.relay_only]);
+    spaces.flat_map(|space| space.fullest_fast_tabs).any(|(domain, missing_bytes)| {
+        missing_bytes + u64::from(pack.length) > MAX_PACK_LENGTH.into()
+            && (filter.allows_shared_domain || !scope.directory.has_replica_in(pack.serial, domain))
+    })
+}
+
+/// Returns whether `pack` is short enough for a tab whose download limit is slow for a mean pack.
+pub(super) fn fits_limited_backlog(scope: &Scope, pack: PackRef, filter: TabFilter) -> bool {
+    scope.list_loads().any(|load| {
+        let space = if filter.is_relay_only { &load.relay_only } else { &load.direct };
+        can_store_pack(scope, &space.emptiest_limited_tabs, pack, filter.allows_shared_domain)
     })
 }
 

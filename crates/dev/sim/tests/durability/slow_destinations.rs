@@ -195,3 +195,73 @@ fn upload_evicts_archived_packs_beside_a_tab_with_a_download_limit() {
 fn upload_evicts_archived_packs_beside_a_tab_whose_writes_hang() {
     assert_evictions_for_upload(Bottleneck::HungWrites, 60);
 }
+
+/// Starts `count` empty tabs with a download limit of 1 Mbit/s.
+fn add_limited_tabs(cluster: &mut Cluster, count: usize) {
+    for tab in cluster.add_tabs(count, QUOTA_BYTES) {
+        limit_download(cluster, tab, 125_000);
+    }
+    cluster.world.run_for(seconds(30));
+}
+
+/// Returns three holders that each have `free_bytes`, beside eight tabs with a download limit.
+fn start_limited_cluster(router_count: usize, free_bytes: u64) -> (Cluster, [ActorId; 3]) {
+    let mut cluster = Cluster::preload(router_count, 2, 32, 4 << 20);
+    let holders = [0, 0, 0, 1, 1, 1].map(|residue| {
+        let free_bytes = if residue == 0 { free_bytes } else { 0 };
+        let holder =
+            cluster.start_holder(get_fast_link(), free_bytes, |index| index % 2 == residue);
+        if residue == 1 {
+            limit_download(&mut cluster, holder, 125_000);
+        }
+        holder
+    });
+    cluster.world.run_for(seconds(30));
+    add_limited_tabs(&mut cluster, 8);
+    (cluster, [holders[0], holders[1], holders[2]])
+}
+
+#[test]
+fn last_replicas_do_not_wait_for_an_eviction_that_no_fast_tab_can_make() {
+    for (router_count, free_bytes) in [(1, QUOTA_BYTES), (1, 0), (3, QUOTA_BYTES), (3, 0)] {
+        let (mut cluster, holders) = start_limited_cluster(router_count, free_bytes);
+        cluster.close_tabs(&holders[..2]);
+        cluster.world.run_for(seconds(2));
+        let byte_count = cluster.sum_received_bytes();
+        assert!(byte_count > 100_000, "{byte_count} bytes with {router_count} routers");
+    }
+}
+
+#[test]
+fn short_packs_do_not_wait_for_an_eviction_beside_tabs_with_a_download_limit() {
+    for router_count in [1, 3] {
+        let mut cluster = Cluster::preload(router_count, 1, 32, 4 << 20);
+        for _ in 0..3 {
+            cluster.start_holder(get_fast_link(), 0, |_| true);
+        }
+        cluster.world.run_for(seconds(30));
+        add_limited_tabs(&mut cluster, 6);
+        cluster.serials.clear();
+        cluster.save_title(1, 1);
+        let serial = *cluster.serials.first().unwrap();
+        let holders = cluster.list_holders().remove(&serial).unwrap();
+        cluster.serials = [serial].into();
+        assert_second_replicas(&mut cluster, &holders[..2], 3);
+    }
+}
+
+#[test]
+fn short_upload_does_not_wait_for_an_eviction_beside_tabs_with_a_download_limit() {
+    let mut cluster = Cluster::preload(1, 1, 32, 4 << 20);
+    cluster.start_enrolled_archive(200);
+    for _ in 0..3 {
+        let holder = cluster.start_holder(get_fast_link(), QUOTA_BYTES, |_| true);
+        limit_download(&mut cluster, holder, 125_000);
+    }
+    cluster.world.run_for(seconds(30));
+    add_limited_tabs(&mut cluster, 6);
+    let start = cluster.world.get_time();
+    cluster.save_title(1, 1);
+    let elapsed = cluster.world.get_time() - start;
+    assert!(elapsed < seconds(10), "saved after {elapsed:?}");
+}

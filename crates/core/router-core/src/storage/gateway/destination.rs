@@ -85,8 +85,9 @@ impl Destinations {
             let space = if tab.record.is_direct { &mut load.direct } else { &mut load.relay_only };
             // A quota that neither free space nor packs account for would make space seem short.
             let entry = scope.directory.get_tab(tab.session.peer);
-            let pack_count = tab.orders.get_count()
-                + entry.map_or(0, |entry| entry.packs.len() + entry.excluded_packs.len());
+            let held_count =
+                entry.map_or(0, |entry| entry.packs.len() + entry.excluded_packs.len());
+            let pack_count = tab.orders.get_count() + held_count;
             let free_bytes = tab.get_free_bytes();
             let quota_bytes = tab
                 .get_quota_bytes()
@@ -96,6 +97,13 @@ impl Destinations {
             record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
             if !tab.is_known_slow(&scope.config.copy, mean_pack_length) {
                 record_free_space(&mut space.emptiest_fast_tabs, tab.record.domain, free_bytes);
+                if held_count > 0 {
+                    let byte_count = u64::from(MAX_PACK_LENGTH).saturating_sub(free_bytes);
+                    record_free_space(&mut space.fullest_fast_tabs, tab.record.domain, byte_count);
+                }
+            } else if !tab.orders.is_slow() {
+                let byte_count = free_bytes.min(tab.get_free_backlog_bytes(&scope.config.copy));
+                record_free_space(&mut space.emptiest_limited_tabs, tab.record.domain, byte_count);
             }
             space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
             space.free_pack_count += free_bytes / u64::from(mean_pack_length);

@@ -158,7 +158,7 @@ impl LocalTab {
 
     /// Returns the free space less the copies in progress.
     pub(super) fn get_free_bytes(&self) -> u64 {
-        let reserved_bytes = self.orders.list_unwritten().map(|pack| u64::from(pack.length)).sum();
+        let reserved_bytes = self.get_unwritten_bytes();
         self.status.capacity.free_bytes.min(MAX_QUOTA_BYTES).saturating_sub(reserved_bytes)
     }
 
@@ -189,12 +189,21 @@ impl LocalTab {
         kbit_s: Option<u32>,
         added_bytes: u32,
     ) -> bool {
-        let lengths = self.orders.list_unwritten().map(|pack| pack.length).chain([added_bytes]);
         kbit_s.is_some_and(|kbit_s| {
-            let bytes_per_s = u64::from(kbit_s) * BYTES_PER_KBIT;
-            lengths.map(u64::from).sum::<u64>()
-                > bytes_per_s * config.max_backlog_duration.as_secs()
+            self.get_unwritten_bytes() + u64::from(added_bytes)
+                > compute_max_backlog(config, kbit_s)
         })
+    }
+
+    /// Returns the length of the longest further copy that the download limit does not make slow.
+    pub(super) fn get_free_backlog_bytes(&self, config: &CopyConfig) -> u64 {
+        self.status.max_downlink_kbit_s.map_or(u64::MAX, |kbit_s| {
+            compute_max_backlog(config, kbit_s).saturating_sub(self.get_unwritten_bytes())
+        })
+    }
+
+    fn get_unwritten_bytes(&self) -> u64 {
+        self.orders.list_unwritten().map(|pack| u64::from(pack.length)).sum()
     }
 
     pub(super) fn get_quota_bytes(&self) -> u64 {
@@ -584,6 +593,11 @@ impl LocalTab {
         self.auditor.send_queued_challenges(scope);
         self.challenge_claims(scope);
     }
+}
+
+/// Returns the bytes that a downlink of `kbit_s` receives in `max_backlog_duration`.
+fn compute_max_backlog(config: &CopyConfig, kbit_s: u32) -> u64 {
+    u64::from(kbit_s) * BYTES_PER_KBIT * config.max_backlog_duration.as_secs()
 }
 
 /// Returns the failure domain of a tab: its /24 or /48 network. A tab on the router's own machine,
