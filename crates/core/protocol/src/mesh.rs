@@ -180,6 +180,11 @@ pub struct GatewayLoad {
     pub tab_count: u32,
     /// Like `Space::emptiest_tabs`, of the direct tabs that have a free slot and a fast downlink.
     pub fast_tabs: [(u32, u64); REPLICA_COUNT],
+    /// Failure domain and bytes per second for a further copy, of the fastest direct tabs that have
+    /// a download limit, a free slot and space for a pack of the mean length.
+    pub fastest_limited_tabs: [(u32, u64); REPLICA_COUNT],
+    /// Like `Space::emptiest_fast_tabs`, of the relay-only tabs that a finished copy has shown to be fast.
+    pub proven_relay_only_tabs: [(u32, u64); REPLICA_COUNT],
     pub median_quota_bytes: u64,
     pub direct: Space,
     pub relay_only: Space,

@@ -724,8 +724,11 @@ impl Coordinator {
         if !is_slow && !is_rejected {
             return Some(filter);
         }
-        let skips_slow_tabs = (task.fast_shortage_start)
-            .is_some_and(|start| scope.now - start < scope.config.copy.max_backlog_duration);
+        // A limited tab finishes such a pack sooner than a wait for an eviction or a relay's slot may end.
+        let is_short = fits_limited_backlog(scope, pack, filter);
+        let skips_slow_tabs = !(is_short && is_rejected)
+            && (task.fast_shortage_start)
+                .is_some_and(|start| scope.now - start < scope.config.copy.max_backlog_duration);
         let is_endangered = task.rank.value.0 == ENDANGERED_VALUE;
         let can_relay = (is_slow || is_endangered) && has_space(true);
         if !(can_relay && skips_slow_tabs) {
@@ -744,11 +747,7 @@ impl Coordinator {
         let can_evict = usize::from(task.health.replica_count) < REPLICA_COUNT
             && (self.has_evictable_replica
                 || (is_endangered && saved.counts_by_replica_count[REPLICA_COUNT] > 0));
-        if skips_slow_tabs
-            && can_evict
-            && has_full_fast_tab(scope, pack, filter)
-            && !fits_limited_backlog(scope, pack, filter)
-        {
+        if skips_slow_tabs && can_evict && !is_short && has_full_fast_tab(scope, pack, filter) {
             task.rejection_count = 0;
             return None;
         }

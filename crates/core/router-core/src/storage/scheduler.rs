@@ -177,10 +177,26 @@ pub(super) fn fits_limited_backlog(scope: &Scope, pack: PackRef, filter: TabFilt
     })
 }
 
+/// Returns whether a direct tab with a download limit could receive `pack` within `duration_s`.
+pub(super) fn has_limited_tab(scope: &Scope, pack: PackRef, duration_s: f64) -> bool {
+    scope.list_loads().any(|load| {
+        let tabs = (load.fastest_limited_tabs)
+            .map(|(domain, bytes_per_s)| (domain, (bytes_per_s as f64 * duration_s) as u64));
+        can_store_pack(scope, &tabs, pack, false)
+            && can_store_pack(scope, &load.direct.emptiest_tabs, pack, false)
+    })
+}
+
 /// Returns whether `pack` is unarchived or unsaved, and the only fast tabs with space for it are relay-only.
-pub(super) fn is_relay_faster(scope: &Scope, pack: PackRef) -> bool {
-    let [has_direct_space, has_relayed_space] =
-        [false, true].map(|is_relay_only| has_fast_space(scope, pack, is_relay_only, false));
+pub(super) fn is_relay_faster(scope: &Scope, pack: PackRef, requires_proof: bool) -> bool {
+    let has_direct_space = has_fast_space(scope, pack, false, false);
+    let has_relayed_space = scope.list_loads().any(|load| {
+        let tabs = match requires_proof {
+            true => &load.proven_relay_only_tabs,
+            false => &load.relay_only.emptiest_fast_tabs,
+        };
+        can_store_pack(scope, tabs, pack, false)
+    });
     let entry = scope.directory.get_pack(pack.serial);
     (entry.health.archive_count == 0 || entry.state == PackState::Unsaved)
         && has_relayed_space

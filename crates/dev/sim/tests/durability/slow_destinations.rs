@@ -232,6 +232,13 @@ fn last_replicas_do_not_wait_for_an_eviction_that_no_fast_tab_can_make() {
     }
 }
 
+/// Saves a title with one data pack, makes that the only one of `serials`, and returns its holders.
+fn save_short_pack(cluster: &mut Cluster) -> Vec<ActorId> {
+    let serial = cluster.save_title(1, 1).packs[0].serial;
+    cluster.serials = [serial].into();
+    cluster.list_holders().remove(&serial).unwrap()
+}
+
 #[test]
 fn short_packs_do_not_wait_for_an_eviction_beside_tabs_with_a_download_limit() {
     for router_count in [1, 3] {
@@ -241,11 +248,7 @@ fn short_packs_do_not_wait_for_an_eviction_beside_tabs_with_a_download_limit() {
         }
         cluster.world.run_for(seconds(30));
         add_limited_tabs(&mut cluster, 6);
-        cluster.serials.clear();
-        cluster.save_title(1, 1);
-        let serial = *cluster.serials.first().unwrap();
-        let holders = cluster.list_holders().remove(&serial).unwrap();
-        cluster.serials = [serial].into();
+        let holders = save_short_pack(&mut cluster);
         assert_second_replicas(&mut cluster, &holders[..2], 3);
     }
 }
@@ -264,4 +267,59 @@ fn short_upload_does_not_wait_for_an_eviction_beside_tabs_with_a_download_limit(
     cluster.save_title(1, 1);
     let elapsed = cluster.world.get_time() - start;
     assert!(elapsed < seconds(10), "saved after {elapsed:?}");
+}
+
+/// Returns the three holders of a title whose packs have up to 4 MiB.
+fn start_long_pack_cluster(router_count: usize) -> (Cluster, [ActorId; 3]) {
+    let mut cluster = Cluster::preload(router_count, 1, 100, 16 << 20);
+    let holders = [(); 3].map(|()| cluster.start_holder(get_fast_link(), 0, |_| true));
+    cluster.world.run_for(seconds(30));
+    (cluster, holders)
+}
+
+fn add_slow_relay_only_tab(cluster: &mut Cluster, downlink_bytes_per_s: f64) {
+    let link = AccessLink { downlink_bytes_per_s, ..get_relayed_link() };
+    cluster.world.start_tabs(1, link, QUOTA_BYTES);
+    cluster.world.run_for(seconds(30));
+}
+
+/// Without the relay-only tab, the repair takes about 130 s.
+#[test]
+fn slow_relay_only_tab_does_not_take_last_replicas_from_tabs_with_a_download_limit() {
+    for router_count in [1, 3] {
+        for downlink_bytes_per_s in [15_000.0, 31_250.0, 62_500.0, 200_000.0] {
+            let (mut cluster, holders) = start_long_pack_cluster(router_count);
+            for tab in cluster.world.start_tabs(8, get_fast_link(), QUOTA_BYTES) {
+                limit_download(&mut cluster, tab, 125_000);
+            }
+            add_slow_relay_only_tab(&mut cluster, downlink_bytes_per_s);
+            assert_second_replicas(&mut cluster, &holders[..2], 165);
+        }
+    }
+}
+
+#[test]
+fn last_replicas_leave_a_tab_with_a_download_limit_for_a_new_relay_only_tab() {
+    let mut cluster = Cluster::preload(1, 1, 8, 4 << 20);
+    let holders = [(); 3].map(|()| cluster.start_holder(get_fast_link(), QUOTA_BYTES, |_| true));
+    cluster.world.run_for(seconds(30));
+    for tab in cluster.world.start_tabs(8, get_fast_link(), QUOTA_BYTES) {
+        limit_download(&mut cluster, tab, 4_000);
+    }
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders[..2]);
+    cluster.world.run_for(seconds(5));
+    cluster.world.start_tabs(1, get_relayed_link(), QUOTA_BYTES);
+    assert_second_replicas(&mut cluster, &[], 40);
+}
+
+#[test]
+fn short_pack_does_not_wait_for_the_slots_of_a_slow_relay_only_tab() {
+    let (mut cluster, holders) = start_long_pack_cluster(1);
+    add_limited_tabs(&mut cluster, 12);
+    let short_pack_holders = save_short_pack(&mut cluster);
+    add_slow_relay_only_tab(&mut cluster, 62_500.0);
+    cluster.close_tabs(&holders[..2]);
+    cluster.world.run_for(seconds(2));
+    assert_second_replicas(&mut cluster, &short_pack_holders[..2], 6);
 }

@@ -97,6 +97,15 @@ impl Destinations {
             record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
             if !tab.is_known_slow(&scope.config.copy, mean_pack_length) {
                 record_free_space(&mut space.emptiest_fast_tabs, tab.record.domain, free_bytes);
+                if !tab.record.is_direct
+                    && tab.orders.is_proven_fast(&scope.config.copy, mean_pack_length)
+                {
+                    record_free_space(
+                        &mut load.proven_relay_only_tabs,
+                        tab.record.domain,
+                        free_bytes,
+                    );
+                }
                 if held_count > 0 {
                     let byte_count = u64::from(MAX_PACK_LENGTH).saturating_sub(free_bytes);
                     record_free_space(&mut space.fullest_fast_tabs, tab.record.domain, byte_count);
@@ -108,12 +117,14 @@ impl Destinations {
             space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
             space.free_pack_count += free_bytes / u64::from(mean_pack_length);
             quotas.push(quota_bytes);
-            if tab.record.is_direct
-                && tab.accepts_orders()
-                && tab.count_free_slots() > 0
-                && !tab.is_downlink_slow(&scope.config.copy, mean_pack_length)
-            {
-                record_free_space(&mut load.fast_tabs, tab.record.domain, free_bytes);
+            if tab.record.is_direct && tab.accepts_orders() && tab.count_free_slots() > 0 {
+                if !tab.is_downlink_slow(&scope.config.copy, mean_pack_length) {
+                    record_free_space(&mut load.fast_tabs, tab.record.domain, free_bytes);
+                } else if let Some(rate) = tab.get_limited_copy_rate()
+                    && free_bytes >= mean_pack_length.into()
+                {
+                    record_free_space(&mut load.fastest_limited_tabs, tab.record.domain, rate);
+                }
             }
             if tab.record.is_direct && tab.record.uplink_kbit_s > 0 {
                 uplinks.push((tab.record.uplink_kbit_s, quota_bytes));

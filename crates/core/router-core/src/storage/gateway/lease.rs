@@ -72,10 +72,9 @@ impl Lease {
         failure_count: u8,
     ) -> bool {
         self.max_expected_s = self.max_expected_s.max(expected_s);
-        let exceeds_limit = |[(start, start_bytes), (end, end_bytes)]: [(Timestamp, u64); 2]| {
+        let exceeds_limit = |reports @ [(start, _), (end, _)]: [(Timestamp, u64); 2]| {
             let elapsed_s = (end - start).as_secs_f64();
-            let remaining_s = elapsed_s * (self.total_bytes - end_bytes) as f64
-                / end_bytes.saturating_sub(start_bytes).max(1) as f64;
+            let remaining_s = self.extrapolate_reports(reports);
             let limit_s = (self.max_expected_s * f64::from(config.max_slowdown_factor))
                 .max(config.max_backlog_duration.as_secs_f64());
             // A source sends its copies in turn, so one may get nothing for `max_expected_s`.
@@ -85,6 +84,20 @@ impl Lease {
         };
         failure_count < config.max_backoff_exponent
             && (self.unanswered_count > 1 || self.reports.is_some_and(exceeds_limit))
+    }
+
+    /// Returns the seconds that the remaining bytes take at the measured rate: infinity if the tab
+    /// has stopped answering or receives nothing.
+    pub(super) fn estimate_remaining_s(&self) -> f64 {
+        let reports =
+            self.reports.filter(|[start, end]| self.unanswered_count <= 1 && end.1 > start.1);
+        reports.map_or(f64::INFINITY, |reports| self.extrapolate_reports(reports))
+    }
+
+    fn extrapolate_reports(&self, reports: [(Timestamp, u64); 2]) -> f64 {
+        let [(start, start_bytes), (end, end_bytes)] = reports;
+        (end - start).as_secs_f64() * (self.total_bytes - end_bytes) as f64
+            / end_bytes.saturating_sub(start_bytes).max(1) as f64
     }
 
     /// Restarts the current step, because its sources were reserved for other copies.

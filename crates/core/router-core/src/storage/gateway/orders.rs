@@ -10,12 +10,24 @@ use blindcast_protocol::{
 };
 
 use super::lease::Lease;
-use crate::storage::{
-    pack_table::PackState,
-    scheduler::{has_fast_tab, is_relay_faster},
-    scope::{SCAN_INTERVAL, Scope, TabSession},
-    sources::{is_fallback_only, is_lost, list_recoverable},
+use crate::{
+    storage::{
+        pack_table::PackState,
+        scheduler::{has_fast_tab, has_limited_tab, is_relay_faster},
+        scope::{SCAN_INTERVAL, Scope, TabSession},
+        sources::{is_fallback_only, is_lost, list_recoverable},
+    },
+    storage_config::CopyConfig,
 };
+
+/// The properties of a tab that decide where its slow copies may move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TabKind {
+    Direct,
+    /// A direct tab whose download limit is too low for its copies.
+    Limited,
+    RelayOnly,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -102,6 +114,19 @@ impl Order {
         self.lease.check_slowdown(&scope.config.copy, expected_s, placement.failure_count)
     }
 
+    /// Returns whether this slow copy, on a tab of `kind`, is worth starting again on another tab.
+    fn has_faster_tab(&self, scope: &Scope, kind: TabKind) -> bool {
+        let (config, remaining_s) = (&scope.config.copy, self.lease.estimate_remaining_s());
+        // A coordinator prefers relay-only tabs to a limited one, so they have had the chance to
+        // prove their rate. A move to a slow one loses the progress, and a wait for its slots.
+        let max_loss = scope.now - self.started + config.max_backlog_duration;
+        let requires_proof = kind == TabKind::Limited
+            && remaining_s <= (max_loss * config.max_slowdown_factor).as_secs_f64();
+        scope.list_loads().any(|load| has_fast_tab(scope, load, self.pack))
+            || is_relay_faster(scope, self.pack, requires_proof)
+            || (kind == TabKind::RelayOnly && has_limited_tab(scope, self.pack, remaining_s))
+    }
+
     fn send_to_tab(&self, scope: &mut Scope, session: TabSession) {
         let (Some((_, placement)), Stage::Copying) = (&self.placement, self.stage) else { return };
         let priority = if placement.is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
@@ -124,6 +149,8 @@ pub(super) struct Orders {
     consecutive_failure_count: u8,
     /// The period in which the tab counts as slow, because a copy was far slower than its sources.
     slow_period: Option<std::ops::Range<Timestamp>>,
+    /// The highest rate of the copies that the tab has finished since it last had a slow one.
+    proven_bytes_per_s: f64,
 }
 
 impl Orders {
@@ -136,6 +163,7 @@ impl Orders {
             suspension_end: None,
             consecutive_failure_count: 0,
             slow_period: None,
+            proven_bytes_per_s: 0.0,
         }
     }
 
@@ -174,6 +202,11 @@ impl Orders {
 
     pub(super) fn is_slow(&self) -> bool {
         self.slow_period.is_some()
+    }
+
+    /// Returns whether a finished copy shows that `pack_length` bytes take at most `max_backlog_duration`.
+    pub(super) fn is_proven_fast(&self, config: &CopyConfig, pack_length: u32) -> bool {
+        self.proven_bytes_per_s * config.max_backlog_duration.as_secs_f64() >= pack_length.into()
     }
 
     pub(super) fn is_suspended(&self) -> bool {
@@ -269,7 +302,7 @@ impl Orders {
     }
 
     /// Repeats the orders that are due, or ends them if they have not advanced.
-    pub(super) fn renew_orders(&mut self, scope: &mut Scope) {
+    pub(super) fn renew_orders(&mut self, scope: &mut Scope, kind: TabKind) {
         let (now, mut expired) = (scope.now, Vec::new());
         self.suspension_end.take_if(|end| *end <= now);
         for order in self.orders.iter_mut().filter(|order| order.lease.is_due(now)) {
@@ -285,24 +318,22 @@ impl Orders {
             }
         }
         expired.into_iter().for_each(|serial| self.expire_order(scope, serial));
-        self.end_slow_orders(scope);
+        self.end_slow_orders(scope, kind);
     }
 
-    /// Ends the orders that are too slow and that a fast tab can take. The gateway's load may name
+    /// Ends the orders that are too slow and that a faster tab can take. The gateway's load may name
     /// this tab as fast until two scans after it began to count as slow.
-    fn end_slow_orders(&mut self, scope: &mut Scope) {
+    fn end_slow_orders(&mut self, scope: &mut Scope, kind: TabKind) {
         let now = scope.now;
         self.slow_period.take_if(|period| period.end <= now);
-        let slow_packs = self
-            .orders
-            .iter_mut()
-            .filter_map(|order| order.check_slowdown(scope).then_some(order.pack));
-        for pack in Vec::from_iter(slow_packs) {
+        let slow_packs = self.orders.iter_mut().filter_map(|order| {
+            order.check_slowdown(scope).then(|| (order.pack, order.has_faster_tab(scope, kind)))
+        });
+        for (pack, has_faster_tab) in Vec::from_iter(slow_packs) {
+            self.proven_bytes_per_s = 0.0;
             let period = self.slow_period.get_or_insert(now..now);
             period.end = now + scope.config.copy.lease_step_timeout;
-            if !scope.list_loads().any(|load| has_fast_tab(scope, load, pack))
-                && !is_relay_faster(scope, pack)
-            {
+            if !has_faster_tab {
                 let order = self.find_index(pack.serial).map(|index| &self.orders[index]);
                 if let Some(Order { placement: Some((coordinator, placement)), .. }) = order {
                     send_outcome(scope, *coordinator, placement, PlacementOutcome::NoFastSpace);
@@ -330,6 +361,11 @@ impl Orders {
         let order = &mut self.orders[index];
         let is_new = order.stage == Stage::Copying;
         if is_new {
+            if order.placement.is_some() {
+                let bytes_per_s =
+                    f64::from(pack.length) / (scope.now - order.started).as_secs_f64();
+                self.proven_bytes_per_s = self.proven_bytes_per_s.max(bytes_per_s);
+            }
             (order.stage, self.consecutive_failure_count) = (Stage::Written, 0);
             order.lease = Lease::new(scope.now, scope.config.copy.lease_step_timeout, 0, 1);
         }

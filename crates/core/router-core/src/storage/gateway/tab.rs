@@ -23,7 +23,7 @@ use super::{
     evidence::{EvidenceRequests, Requester, send_evidence},
     inventory::Inventory,
     measurement::Measurement,
-    orders::Orders,
+    orders::{Orders, TabKind},
 };
 use crate::{
     storage::{
@@ -202,6 +202,12 @@ impl LocalTab {
         })
     }
 
+    /// Returns a further copy's share of the download limit, in bytes per second.
+    pub(super) fn get_limited_copy_rate(&self) -> Option<u64> {
+        let copy_count = self.orders.list_unwritten().count() as u64 + 1;
+        Some(u64::from(self.status.max_downlink_kbit_s?) * BYTES_PER_KBIT / copy_count)
+    }
+
     fn get_unwritten_bytes(&self) -> u64 {
         self.orders.list_unwritten().map(|pack| u64::from(pack.length)).sum()
     }
@@ -289,7 +295,14 @@ impl LocalTab {
         self.claim_replicas(scope, serials);
         self.inventory.move_excess_replicas(scope, excess_bytes);
         self.inventory.answer_count_request(scope);
-        self.orders.renew_orders(scope);
+        let kind = if !self.record.is_direct {
+            TabKind::RelayOnly
+        } else if self.exceeds_backlog(&scope.config.copy, self.status.max_downlink_kbit_s, 0) {
+            TabKind::Limited
+        } else {
+            TabKind::Direct
+        };
+        self.orders.renew_orders(scope, kind);
         for challenge in self.auditor.take_expired(scope) {
             self.conclude_challenge(scope, challenge, Verdict::Unanswered);
         }
