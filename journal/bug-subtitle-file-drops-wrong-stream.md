@@ -10,7 +10,7 @@ eng=DIALOGUE`, kept the old SDH track (2 of 2).
 **Fix.** A stream with the title of another track is packaged beside the file, and then matched. A repair follows the
 name that the origin records.
 
-**Cost.** None. An untitled stream in the file's position is still replaced, with a note, because only its unread cues
+**Cost.** None. An untitled, unflagged stream in the file's position is still replaced, with a note, because only its unread cues
 could identify it.
 
 **Test.** `subtitle_file_does_not_replace_the_stream_of_another_track`.

@@ -1,13 +1,14 @@
 // What Studio shows and returns after a title or the stored key has changed.
 
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
-import { generateFilm } from "./support/film.js";
+import { generateFilm, generateSubtitles } from "./support/film.js";
+import { runProgram } from "./support/fixture.js";
 import {
   chooseFile,
   clickButton,
@@ -15,6 +16,7 @@ import {
   getStudioUrl,
   openOwnerStudio,
   unlockStudio,
+  uploadFilm,
 } from "./support/studio.js";
 import { waitUntil } from "./support/wait.js";
 
@@ -158,6 +160,35 @@ test("a replaced subtitle track keeps its label", async () => {
   await page.getByText("Changes saved").waitFor();
   await saveSubtitles("Hello");
   assert.equal(await page.getByLabel(/^Subtitles: /).inputValue(), "English SDH");
+});
+
+test("an export keeps a subtitle file only if Studio left out a stream", async () => {
+  const streamPath = await writeInput("stream.srt", "1\n00:00:00,000 --> 00:00:01,000\nStream\n");
+  const generateExport = async (name, hasStream) => {
+    const path = join(cluster.directory, `${name}.mkv`);
+    const input = "-v error -f lavfi -i testsrc2=s=160x96:d=2 -i".split(" ");
+    const output = `-metadata title=${name} -metadata:s:s language=eng${hasStream ? "" : " -sn"}`;
+    await runProgram("ffmpeg", [...input, streamPath, ...output.split(" "), path]);
+    return path;
+  };
+  for (const [name, hasStream, expected] of [
+    ["embedded", true, /File/],
+    ["plain", false, /Stream/],
+  ]) {
+    await page.getByRole("link", { name: "Films", exact: true }).click();
+    assert.match(await uploadFilm(page, await generateExport(name, hasStream)), /Saved/);
+    const { titles } = await cluster.runCommand("list");
+    const { title_id: titleId } = titles.find((title) => title.name === name);
+    const uploadExport = (path, ...options) =>
+      cluster.runCommand("upload", path, "--revision-of", titleId, ...options);
+    const subtitles = await generateSubtitles(cluster.directory, "en", "File");
+    await uploadExport(await generateExport(`${name}-2`, false), ...subtitles);
+    await uploadExport(await generateExport(`${name}-3`, true));
+    const { link } = await cluster.runCommand("grant", titleId, "--track=subtitle:en");
+    const outputPath = join(cluster.directory, `${name}.vtt`);
+    await cluster.runCommand("download", link, "--output", outputPath);
+    assert.match(await readFile(outputPath, "utf8"), expected);
+  }
 });
 
 test("a film that was deleted and uploaded again is on sale only once it is published", async () => {

@@ -187,6 +187,7 @@ export async function packageFilm(
       size: video.size,
       chapters: container.chapters,
       packaging_version: packagingVersion,
+      has_subtitle_streams: container.subtitle_count > 0,
     },
     spool.file,
   );

@@ -545,6 +545,57 @@ fn replaced_stream_does_not_overwrite_a_track_with_the_same_title() {
 }
 
 #[test]
+fn subtitle_file_does_not_replace_an_untitled_hearing_impaired_stream() {
+    for is_edit in [false, true] {
+        let cluster = Cluster::start(1, 3);
+        let options = "-metadata:s:s language=eng -disposition:s hearing_impaired";
+        generate_subtitled_export(&cluster, "a.mkv", &["Sounds"], options);
+        write_cue(&cluster, "Dialogue");
+        let subtitle = "--subtitle=en=Dialogue.srt";
+        let upload = &["upload", "a.mkv", subtitle][..if is_edit { 2 } else { 3 }];
+        let first = cluster.run_command(upload);
+        let title_id = first["title_id"].as_str().unwrap();
+        let cluster = lose_all_packs(cluster);
+        cluster.run_command(upload);
+        if is_edit {
+            cluster.run_command(&["edit", title_id, subtitle]);
+        }
+        let mut texts = list_cue_texts(&cluster, title_id);
+        texts.sort();
+        assert_eq!(texts, ["Dialogue", "Sounds"], "is_edit {is_edit}");
+    }
+}
+
+#[test]
+fn untitled_hearing_impaired_stream_replaces_its_own_track() {
+    let cluster = Cluster::start(1, 3);
+    let flag = |index| format!("-disposition:s:{index} hearing_impaired");
+    generate_subtitled_export(&cluster, "a.mkv", &["A1", "B1"], &flag(1));
+    generate_subtitled_export(&cluster, "b.mkv", &["B2"], &flag(0));
+    generate_subtitled_export(&cluster, "c.mkv", &["B3"], &flag(0));
+    write_cue(&cluster, "A2");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A1", "B2"]);
+    cluster.run_command(&["upload", "c.mkv", "--revision-of", title_id, "--subtitle=und=A2.srt"]);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B3"]);
+}
+
+#[test]
+fn forced_track_that_is_titled_with_its_language_does_not_resemble_an_untitled_stream() {
+    let cluster = Cluster::start(1, 3);
+    let language = "-metadata:s:s language=eng";
+    let options = format!(
+        "{language} -metadata:s:s:0 title=Dialogue -metadata:s:s:1 title=English -disposition:s:1 forced"
+    );
+    generate_subtitled_export(&cluster, "a.mkv", &["A1", "B1"], &options);
+    generate_subtitled_export(&cluster, "b.mkv", &["A2"], language);
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B1"]);
+}
+
+#[test]
 fn stream_with_a_restored_forced_flag_replaces_its_track() {
     for [original, changed] in [["0", "forced"], ["forced", "0"]] {
         let cluster = Cluster::start(1, 3);
@@ -731,6 +782,33 @@ fn repair_reproduces_subtitles_that_an_export_with_another_audio_lead_copied() {
     assert_eq!(cluster.read_subtitles(cluster.download_link(&link, "copy.vtt")), expected);
     // The latest revision has the named file, shifted by the export's lead.
     assert_ne!(download_subtitles(&cluster, title_id), expected);
+}
+
+#[test]
+fn repair_copies_subtitle_streams_from_the_earlier_revision_again() {
+    let cluster = Cluster::start(1, 3);
+    let texts = ["First", "Second", "Forced"];
+    let inputs: String = texts.iter().map(|text| write_cue(&cluster, text)).collect();
+    let streams = format!("{inputs} -map 0 -map 1 -map 2 -map 3 -disposition:s:2 forced");
+    generate_export(&cluster, "a.mkv", &streams);
+    // Each export ends 20 ms before its predecessor, so each copies the subtitles.
+    generate_export(&cluster, "b.mp4", "-vf fps=50 -t 1.98");
+    generate_export(&cluster, "c.mp4", "-vf fps=50 -t 1.96");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let [second, third] =
+        ["b.mp4", "c.mp4"].map(|name| ["upload", name, "--revision-of", title_id]);
+    let link = cluster.run_command(&second)["link"].clone();
+    cluster.run_command(&["edit", title_id, "--name=Final"]);
+    cluster.run_command(&third);
+    let expected = get_title(&cluster);
+
+    let cluster = lose_all_packs(cluster);
+    cluster.run_command(&["upload", "a.mkv"]);
+    cluster.assert_failure(&second, "a repair never changes the latest revision");
+    cluster.download_link(link.as_str().unwrap(), "download.mkv");
+    cluster.run_command(&third);
+    assert_eq!(get_title(&cluster), expected);
+    assert_eq!(list_cue_texts(&cluster, title_id), texts);
 }
 
 #[test]

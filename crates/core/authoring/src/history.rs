@@ -47,10 +47,19 @@ impl SavedRevision {
         self.metadata.origin.as_ref().is_some_and(|origin| origin.overridden_tracks.contains(name))
     }
 
+    /// Returns whether the upload left out a stream that may be for the track `name`.
+    fn has_unknown_stream(&self, name: &str) -> bool {
+        name.starts_with("subtitle:")
+            && self.metadata.origin.as_ref().is_some_and(|origin| {
+                origin.subtitle_streams.contains(FilmOrigin::UNKNOWN_SUBTITLE_STREAM)
+            })
+    }
+
     /// Returns whether the video file may have a stream for the track `name`.
     fn may_have_stream(&self, name: &str) -> bool {
         self.metadata.origin.as_ref().map_or(self.metadata.find_track(name).is_some(), |origin| {
             origin.subtitle_streams.iter().chain(&origin.audio_names).any(|stream| stream == name)
+                || self.has_unknown_stream(name)
         })
     }
 
@@ -125,6 +134,8 @@ pub struct FilmChanges {
     /// The tracks that its options add or replace.
     pub named_tracks: Vec<String>,
     pub removed_tracks: Vec<String>,
+    /// The packaged names of the subtitle tracks that have no title.
+    pub untitled_subtitles: Vec<String>,
     /// The command also replaces what earlier packaging rules made of the same file.
     pub is_replacement: bool,
 }
@@ -225,8 +236,8 @@ impl TitleHistory {
             .any(|saved| saved.has_override(name))
     }
 
-    /// Returns whether the command that first saved a video file overrode its track `name`, and no
-    /// video file has changed that track since. No revision shows what the file itself has.
+    /// Returns whether the command that first saved a video file overrode or left out its track
+    /// `name`, and no video file has changed that track since. No revision shows what the file has.
     /// An option overrides nothing unless its own or an earlier video file has such a stream.
     fn has_unsaved_original(&self, name: &str) -> bool {
         let is_change_by_upload = |pair @ [before, after]: &RevisionPair| {
@@ -237,7 +248,9 @@ impl TitleHistory {
             .array_windows()
             .rposition(is_change_by_upload)
             .map_or(0, |index| index + 1);
-        self.revisions.get(change_index).is_some_and(|saved| saved.has_override(name))
+        self.revisions
+            .get(change_index)
+            .is_some_and(|saved| saved.has_override(name) || saved.has_unknown_stream(name))
             && self.revisions.iter().enumerate().any(|(index, saved)| {
                 saved.may_have_stream(name) && (index <= change_index || saved.has_override(name))
             })
@@ -450,6 +463,20 @@ impl TitleHistory {
         }
         metadata.origin = Some(origin);
         Ok((create_partial_source(&metadata, Some(Arc::new(subtitled)), &kept_names)?, notes))
+    }
+
+    /// Returns the number and the revision from which [`Self::merge_film`] may have copied the
+    /// subtitle track `name` that `healed` has.
+    pub fn find_copy_source(&self, healed: &Revision, name: &str) -> Option<(usize, &Revision)> {
+        let healed =
+            self.revisions.iter().find(|saved| saved.revision.get_root() == healed.get_root())?;
+        let segments = Some(healed.find_segments(name)?);
+        let index =
+            self.revisions.iter().position(|saved| saved.find_segments(name) == segments)?;
+        let (before, copy) = (self.revisions[..index].last()?, &self.revisions[index]);
+        let is_copy = (copy.get_file().is_some() && before.find_segments(name).is_some())
+            && before.metadata.differs_by_keyframes(&copy.metadata);
+        is_copy.then_some((index, &before.revision))
     }
 
     fn list_track_edits(&self, name: &str) -> Vec<&RevisionPair> {

@@ -32,19 +32,19 @@ pub trait PackagedTracks: Send + Sync + 'static {
 }
 
 /// A film with further subtitle tracks, which replace its own of the same names.
-pub(crate) struct SubtitledFilm<T> {
+pub struct SubtitledFilm<T> {
     film: Arc<T>,
     metadata: Metadata,
     subtitles: BTreeMap<TrackIndex, Vec<Vec<u8>>>,
 }
 
 impl<T: PackagedTracks> SubtitledFilm<T> {
-    pub(crate) fn new(film: Arc<T>) -> Self {
+    pub fn new(film: Arc<T>) -> Self {
         Self { metadata: film.get_metadata().clone(), film, subtitles: BTreeMap::new() }
     }
 
     /// Cuts the WebVTT `document` at the film's chapters.
-    pub(crate) fn add_track(&mut self, track: &Track, document: &str) -> anyhow::Result<()> {
+    pub fn add_track(&mut self, track: &Track, document: &str) -> anyhow::Result<()> {
         let cues = parse_segment(document.as_bytes())?;
         let index = self.metadata.find_track(&track.name).unwrap_or_else(|| {
             self.metadata.tracks.push(track.clone());

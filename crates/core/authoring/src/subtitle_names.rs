@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindcast_packaging::language::{convert_to_bcp47, create_label};
+use blindcast_packaging::language::{HEARING_IMPAIRED_TITLE, convert_to_bcp47, create_label};
 use blindcast_title::{Metadata, Track};
 
 use crate::history::FilmChanges;
@@ -19,7 +19,17 @@ fn is_forced(name: &str) -> bool {
 
 /// Returns whether the label of `track` is generated from its language.
 fn is_untitled(track: &Track) -> bool {
-    let label = create_label(track.language.as_deref(), None, "Subtitles");
+    has_title(track, None)
+}
+
+/// Returns whether the label of `track` is generated from its language and its flags.
+fn is_untitled_or_hearing_impaired(track: &Track) -> bool {
+    is_untitled(track) || has_title(track, Some(HEARING_IMPAIRED_TITLE))
+}
+
+/// Ignores the number that distinguishes equal labels.
+fn has_title(track: &Track, title: Option<&str>) -> bool {
+    let label = create_label(track.language.as_deref(), title, "Subtitles");
     let suffix = track.label.strip_prefix(&label);
     suffix.is_some_and(|suffix| suffix.trim().bytes().all(|byte| byte.is_ascii_digit()))
 }
@@ -98,6 +108,8 @@ enum MatchRule {
     SameFile,
     Title,
     Content,
+    /// The untitled streams are as many as such tracks, so only a hearing-impaired flag has changed.
+    ChangedFlag,
     /// Both are untitled.
     Order,
     /// The streams are at least as many as the tracks, so a title has changed.
@@ -151,6 +163,7 @@ pub(crate) fn choose_subtitle_names(
         MatchRule::SameFile,
         MatchRule::Title,
         MatchRule::Content,
+        MatchRule::ChangedFlag,
         MatchRule::Order,
         MatchRule::Count,
         MatchRule::File,
@@ -178,7 +191,9 @@ pub(crate) fn choose_subtitle_names(
             };
             let are_untitled =
                 |track: &Track| is_untitled(stream) && has_version(track, &is_untitled);
-            let may_have_lost_flag = siblings.clone().all(|other| !is_forced(&other.name))
+            // Without a title, a stream has the label of a track that is titled with its language.
+            let may_have_lost_flag = !changes.untitled_subtitles.contains(&stream.name)
+                && siblings.clone().all(|other| !is_forced(&other.name))
                 && versions
                     .iter()
                     .any(|track| is_forced(&track.name) && track.label == stream.label);
@@ -196,6 +211,10 @@ pub(crate) fn choose_subtitle_names(
                         && (forced_flags.contains(&is_forced(&stream.name)) || may_be_forced(track))
                 }
                 MatchRule::Content => has_same_content(stream, track),
+                MatchRule::ChangedFlag => {
+                    (is_same_kind(track) && is_untitled_or_hearing_impaired(stream))
+                        && has_version(track, &is_untitled_or_hearing_impaired)
+                }
                 MatchRule::Order => is_same_kind(track) && are_untitled(track),
                 MatchRule::Count => is_same_kind(track) && !may_have_lost_flag,
                 MatchRule::File => {
@@ -221,7 +240,12 @@ pub(crate) fn choose_subtitle_names(
             let forced_count = (unnamed.count() - unnamed_count)
                 .min(live.iter().filter(|track| may_be_forced(track)).count());
             let track = match rule {
-                MatchRule::Count if unnamed_count + forced_count < live.len() => None,
+                MatchRule::Count | MatchRule::ChangedFlag
+                    if unnamed_count + forced_count < live.len() =>
+                {
+                    None
+                }
+                MatchRule::ChangedFlag if unnamed_count > live.len() => None,
                 // An export may omit the streams that were removed from the title.
                 _ if unnamed_count <= live.len() => live.first(),
                 _ => candidates.first(),
@@ -256,6 +280,7 @@ mod tests {
     use crate::history::FilmFile;
 
     /// `words` has each track's name without `subtitle:`, and optionally `/` and its title.
+    /// The title `~` is that of an untitled hearing-impaired stream.
     fn create_film<'a>(words: impl Iterator<Item = &'a str>, packaging_version: u32) -> Metadata {
         let create_track = |word: &str| {
             let mut parts = word.trim_start_matches(['!', '+']).split('/');
@@ -263,7 +288,7 @@ mod tests {
             describe_track(
                 name.clone(),
                 Some(split_name(&name).0),
-                parts.next(),
+                parts.next().map(|title| if title == "~" { HEARING_IMPAIRED_TITLE } else { title }),
                 TrackKind::Subtitle,
             )
         };
@@ -283,6 +308,24 @@ mod tests {
             (3, "eng:forced/A", "eng/A eng:forced/A", "eng eng:forced"),
             (3, "eng eng:forced/A", "eng/A", "eng:2"),
             (3, "eng eng:forced/A", "eng/A eng:forced/A", "eng eng:forced"),
+            (3, "eng/A eng:forced/English", "eng", "eng"),
+            (3, "eng/A eng:forced/English", "eng/B", "eng"),
+            (3, "eng/A eng:forced/English", "eng/English", "eng:2"),
+            (3, "eng eng:2/~", "eng/~", "eng:2"),
+            (3, "eng/~ eng:2", "eng", "eng:2"),
+            (3, "eng/~ eng:2", "eng eng:2/~", "eng:2 eng"),
+            (3, "eng/~ eng:2", "eng eng:2", "eng eng:2"),
+            (3, "eng eng:2/~", "eng eng:2", "eng eng:2"),
+            (3, "eng eng:2", "eng/~ eng:2", "eng eng:2"),
+            (3, "eng eng:2 eng:3/A", "eng/A eng:2/~ eng:3", "eng:3 eng eng:2"),
+            (2, "eng eng:2", "eng/~ eng:2", "eng eng:2"),
+            (2, "eng eng:2", "eng eng:2/~", "eng eng:2"),
+            (2, "eng eng:2 eng:3", "eng/~ eng:2 eng:forced", "eng eng:2 eng:3"),
+            (3, "eng", "eng/~ eng:2", "eng:2 eng"),
+            (3, "eng/~", "eng", "eng"),
+            (3, "", "+en eng/~", "en eng"),
+            (3, "en", "eng/~", "eng"),
+            (3, "en eng/~", "+en eng", "en eng"),
             (3, "fra fra:2 fra:forced", "fre fre:2 fre:forced", "fra fra:2 fra:forced"),
             (3, "eng/A eng:2/B", "eng/B", "eng:2"),
             (3, "eng/A !eng:2/B", "eng/B eng:2/A", "eng:2 eng"),
@@ -316,6 +359,9 @@ mod tests {
                 file: FilmFile { plain_fingerprint, source_fingerprint, is_first: false },
                 named_tracks: files.map(|tag| format!("subtitle:{tag}")).collect(),
                 removed_tracks: Vec::new(),
+                untitled_subtitles: (export.split(' ').filter(|word| !word.contains('/')))
+                    .map(|word| format!("subtitle:{}", word.trim_start_matches('+')))
+                    .collect(),
                 is_replacement: true,
             };
             let mut film = create_film(export.split(' '), 3);

@@ -9,6 +9,9 @@ use isolang::Language;
 const BIBLIOGRAPHIC_CODES: &str = "alb=sq arm=hy baq=eu bur=my chi=zh cze=cs dut=nl fre=fr geo=ka \
     ger=de gre=el ice=is mac=mk mao=mi may=ms per=fa rum=ro slo=sk tib=bo wel=cy";
 
+/// The title of an untitled subtitle stream that is flagged as for the hearing impaired.
+pub const HEARING_IMPAIRED_TITLE: &str = "Hearing impaired";
+
 fn look_up_code(table: &'static str, key: &str) -> Option<&'static str> {
     table.split(' ').find_map(|pair| pair.strip_prefix(key)?.strip_prefix('='))
 }

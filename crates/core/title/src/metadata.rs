@@ -64,6 +64,7 @@ pub struct FilmOrigin {
     /// By packaged name, the track name of each subtitle stream of the file that has another.
     pub subtitle_names: BTreeMap<String, String>,
     /// The track names of the file's subtitle streams, including those that were not saved.
+    /// Studio reads no languages, so it records [`Self::UNKNOWN_SUBTITLE_STREAM`] for all of them.
     pub subtitle_streams: BTreeSet<String>,
     /// The file's audio and subtitle streams that this upload removed.
     pub removed_streams: Vec<Track>,
@@ -72,6 +73,9 @@ pub struct FilmOrigin {
 }
 
 impl FilmOrigin {
+    /// Stands for streams that were left out, and may have the name of any subtitle track.
+    pub const UNKNOWN_SUBTITLE_STREAM: &str = "subtitle:*";
+
     /// Returns the origin of a packaged film. The upload that saves it sets the other fields.
     pub fn from_audio_lead(audio_lead_ms: u32) -> Self {
         Self { audio_lead_ms, ..Self::default() }

@@ -12,8 +12,9 @@ use blindcast_authoring::{
     history::{FilmChanges, FilmFile, TitleHistory, create_film_matcher},
     identity::{InputKind, UploadInputs},
     outcome::{NOT_SAVED, Unconfirmed, is_latest_unrestored},
+    source::{PackagedTracks, SubtitledFilm, create_source},
     subtitle_names::{rename_subtitle_tracks, resolve_file_name},
-    summary::{issue_link, read_saved_metadata},
+    summary::{create_mismatch_error, issue_link, read_saved_metadata},
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
 use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
@@ -22,15 +23,17 @@ use blindcast_media::{
     PackageOptions, PackagedFilm, Rendition, TrackFile, WorkDirectory, package_film,
 };
 use blindcast_packaging::PACKAGING_VERSION;
-use blindcast_title::Metadata;
+use blindcast_protocol::owner::{Request, Response};
+use blindcast_title::{Metadata, Track};
 
 use crate::{
     ClientConfig, Report,
     input::{InputFile, TrackFiles},
     latest::{TrackRemovals, save_on_latest},
     progress::ProgressDisplay,
+    request::execute_request,
     save::{create_report, create_upload_config, save_revision},
-    source::{FilmTracks, create_raw_source, create_source},
+    source::{FilmTracks, create_raw_source},
 };
 
 #[derive(clap::Args)]
@@ -348,19 +351,59 @@ impl Upload {
         });
         origin.subtitle_names.extend(file_names);
         self.rename_tracks(&mut film, get_audio_names(saved), origin.subtitle_names);
+        let mut film = SubtitledFilm::new(Arc::new(FilmTracks(film)));
+        let history = TitleHistory::open(&self.owner, &request.revisions)?;
+        for track @ Track { name, .. } in saved.tracks.iter().filter(|track| track.is_subtitle()) {
+            if film.get_metadata().find_track(name).is_none()
+                && let Some(healed) = &request.healed
+                && let Some((number, earlier)) = history.find_copy_source(healed, name)
+                && let Err(error) = (self.check_track_holders(earlier, name))
+                    .and_then(|()| self.download_subtitle_track(earlier, name))
+                    .and_then(|document| film.add_track(track, &document))
+            {
+                self.display.print_note(&format!(
+                    "{name}: cannot be copied from revision {number}: {error:#}"
+                ));
+            }
+        }
+        let packaged = film.get_metadata();
         for (tracks, other, note) in [
-            (
-                &saved.tracks,
-                &film.metadata,
-                "not restored, because this command has no source for it",
-            ),
-            (&film.metadata.tracks, saved, "left out, because the repaired revision lacks it"),
+            (&saved.tracks, packaged, "not restored, because this command has no source for it"),
+            (&packaged.tracks, saved, "left out, because the repaired revision lacks it"),
         ] {
             for track in tracks.iter().filter(|track| other.find_track(&track.name).is_none()) {
                 self.display.print_note(&format!("{}: {note}", track.name));
             }
         }
-        create_source(saved, Some(film))
+        create_source(saved, Some(Arc::new(film)))
+    }
+
+    /// Fails if a pack of the track `name` has no holder, so that no download waits for its timeout.
+    fn check_track_holders(&self, saved: &Revision, name: &str) -> anyhow::Result<()> {
+        let header = saved.get_header();
+        let track = read_saved_metadata(&self.owner, header)?.find_track(name);
+        let leaves = header.get_leaf_range(track.context("that revision lacks the track")?);
+        let pack_ids: BTreeSet<_> =
+            leaves.filter_map(|leaf| Some(saved.get_location(leaf)?.0.id)).collect();
+        let request = Request::GetStatus { title: Some(self.title_id) };
+        let Response::Status(status) = execute_request(&self.config, request)? else {
+            return Err(create_mismatch_error());
+        };
+        ensure!(
+            status
+                .packs
+                .iter()
+                .all(|pack| !pack.holders.is_empty() || !pack_ids.contains(&pack.id)),
+            "it is lost there too, so repair that revision and repeat this command"
+        );
+        Ok(())
+    }
+
+    /// Returns the track `name` of `saved` as one WebVTT document.
+    fn download_subtitle_track(&self, saved: &Revision, name: &str) -> anyhow::Result<String> {
+        let issuer = LinkIssuer::for_owner(&self.owner, saved.get_header().clone());
+        let link = issue_link(&issuer, &[name.into()], &[], TicketId(rand::random()), None)?;
+        (self.download_subtitles)(&self.config, link)
     }
 
     fn create_new_source(
@@ -408,13 +451,14 @@ impl Upload {
             options.distinct_streams.insert(name, Some(labels));
         }
         let videos = package.renditions.iter().map(|size| format!("video:{}p", size.short_side));
+        let film = Arc::new(FilmTracks(self.package_film(&options, work)?));
         let mut changes = FilmChanges {
             file,
             named_tracks: self.iter_file_names().chain(videos).collect(),
             removed_tracks: removals.names.clone(),
+            untitled_subtitles: film.0.untitled_subtitles.clone(),
             is_replacement: revision_of.is_some(),
         };
-        let film = Arc::new(FilmTracks(self.package_film(&options, work)?));
         let audio_names =
             history.match_audio_tracks(&film, &changes).inspect_err(|_| work.remove())?;
         let subtitle_names = history.match_subtitle_tracks(&film, &changes);
@@ -423,11 +467,8 @@ impl Upload {
         }
         let FilmTracks(mut film) = Arc::into_inner(film).expect("no source refers to the film");
         let renamings = self.rename_tracks(&mut film, &audio_names, subtitle_names);
-        let download_subtitles = |saved: &Revision, name: &str| {
-            let issuer = LinkIssuer::for_owner(&self.owner, saved.get_header().clone());
-            let link = issue_link(&issuer, &[name.into()], &[], TicketId(rand::random()), None)?;
-            (self.download_subtitles)(&self.config, link)
-        };
+        let download_subtitles =
+            |saved: &Revision, name: &str| self.download_subtitle_track(saved, name);
         let (source, notes) =
             history.merge_film(Arc::new(FilmTracks(film)), &changes, download_subtitles)?;
         renamings.iter().chain(&notes).for_each(|note| self.display.print_note(note));

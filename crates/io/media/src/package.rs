@@ -37,6 +37,8 @@ pub struct PackagedFilm {
     pub metadata: Metadata,
     /// One line for the uploader about each stream: copied, re-encoded or left out, and why.
     pub notes: Vec<String>,
+    /// The names of the subtitle tracks that have no title, which a label does not tell.
+    pub untitled_subtitles: Vec<String>,
     tracks: Vec<TrackContent>,
     /// Holds the encoded samples of `tracks`.
     _work: WorkDirectory,
@@ -84,7 +86,8 @@ pub fn package_tracks(
     let work = WorkDirectory::create_temporary()?;
     let files = TrackFiles::read(options, &work)?;
     let metadata = Metadata { tracks: Vec::new(), ..metadata.clone() };
-    PackagedFilm { metadata, notes: Vec::new(), tracks: Vec::new(), _work: work }.add_track_files(
+    let (notes, untitled_subtitles, tracks) = Default::default();
+    PackagedFilm { metadata, notes, untitled_subtitles, tracks, _work: work }.add_track_files(
         files,
         options,
         &|_| (),
@@ -205,8 +208,13 @@ fn package_source(
         chapters: plan.chapters,
         tracks: Vec::new(),
     };
-    let mut output =
-        PackagedFilm { metadata, notes, tracks: Vec::new(), _work: film.input.work.clone() };
+    let mut output = PackagedFilm {
+        metadata,
+        notes,
+        untitled_subtitles: Vec::new(),
+        tracks: Vec::new(),
+        _work: film.input.work.clone(),
+    };
     let main_track = video_tracks.next().expect("the main track is copied or encoded");
     output.add_video_track("video".into(), main.size, main_track)?;
     for (index, (audio, track)) in film.audio.iter().zip(audio_tracks?).enumerate() {
@@ -376,6 +384,7 @@ impl PackagedFilm {
             }
             self.notes.push(note);
             let (language, title) = (track.language.as_deref(), track.title.as_deref());
+            self.untitled_subtitles.extend(title.is_none().then(|| name.clone()));
             self.metadata.tracks.push(describe_track(name, language, title, TrackKind::Subtitle));
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::{
 
 use blindcast_packaging::{
     PackagingError, SECOND,
-    language::create_label,
+    language::{HEARING_IMPAIRED_TITLE, create_label},
     rescale,
     subtitles::{
         Cue, ParsedSubtitles, ShiftedExtraction, has_film_times, parse_extracted_subtitles,
@@ -168,8 +168,16 @@ pub(crate) fn add_embedded_tracks(
     streams.sort_by_key(|stream| stream.has_disposition("forced"));
     let is_marked_forced =
         |stream: &Stream| stream.has_disposition("forced") && options.get_packaging_version() >= 3;
+    let get_title = |stream: &Stream| {
+        let is_hearing_impaired =
+            stream.has_disposition("hearing_impaired") && options.get_packaging_version() >= 3;
+        (stream.tags.get_text("title"))
+            .or(is_marked_forced(stream).then_some("Forced"))
+            .or(is_hearing_impaired.then_some(HEARING_IMPAIRED_TITLE))
+            .map(String::from)
+    };
     let create_stream_label = |stream: &Stream| {
-        create_label(stream.get_language(), stream.tags.get_text("title"), "Subtitles")
+        create_label(stream.get_language(), get_title(stream).as_deref(), "Subtitles")
     };
     let is_readable = |stream: &Stream| {
         get_extraction_options(stream).is_some() || stream.codec_name == "mov_text"
@@ -242,8 +250,7 @@ pub(crate) fn add_embedded_tracks(
             }
             None => shift_cues(track.cues, -to_ms(origin + offset)),
         };
-        let default_title = is_marked_forced(stream).then_some("Forced");
-        track.title = stream.tags.get_text("title").or(default_title).map(Into::into);
+        track.title = get_title(stream);
         tracks.insert(name, track);
     }
     Ok(stream_names)

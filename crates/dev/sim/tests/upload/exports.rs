@@ -36,12 +36,15 @@ struct Content {
 }
 
 const FIRST: Content = Content { cut: 0, sound: 0, subtitles: Some(0), title: 0 };
-const EXPORTS: [Content; 5] = [
+/// Random sequences use the exports before this one, which has no subtitles.
+const UNSUBTITLED_INDEX: usize = 5;
+const EXPORTS: [Content; 6] = [
     FIRST,
     Content { sound: 1, ..FIRST },
     Content { subtitles: Some(1), ..FIRST },
     Content { title: 1, ..FIRST },
     Content { cut: 1, subtitles: Some(2), ..FIRST },
+    Content { sound: 2, subtitles: None, ..FIRST },
 ];
 
 struct Package(Content, Metadata);
@@ -102,6 +105,8 @@ struct Upload {
     /// The subtitles that an option sets or removes.
     subtitles: Option<Option<u8>>,
     is_rotating_keys: bool,
+    /// Leaves out the export's subtitles, and records only that it has some.
+    is_from_studio: bool,
 }
 
 /// The values of a property that the owner has replaced since an export last changed it.
@@ -137,19 +142,18 @@ struct Model {
 
 impl Model {
     fn start(is_legacy: bool) -> Self {
-        Self::start_with(is_legacy, None)
+        Self::start_with(is_legacy, Upload::default())
     }
 
-    /// `subtitles` is the option of the first upload.
-    fn start_with(is_legacy: bool, subtitles: Option<Option<u8>>) -> Self {
+    fn start_with(is_legacy: bool, first: Upload) -> Self {
         let (revisions, replaced_titles, replaced_subtitles, notes) = Default::default();
         let cluster = Cluster::start(3);
         let mut model =
             Self { cluster, revisions, replaced_titles, replaced_subtitles, is_legacy, notes };
-        model.run_upload(Upload { subtitles, ..Upload::default() }, false).unwrap();
-        model
-            .revisions
-            .push((Content { subtitles: subtitles.unwrap_or(FIRST.subtitles), ..FIRST }, 0));
+        model.run_upload(first, false).unwrap();
+        let subtitles =
+            first.subtitles.unwrap_or(FIRST.subtitles).filter(|_| !first.is_from_studio);
+        model.revisions.push((Content { subtitles, ..FIRST }, 0));
         model
     }
 
@@ -201,15 +205,23 @@ impl Model {
             ..self.cluster.create_upload_config(&Film::default())
         };
         let (export, added) = (EXPORTS[upload.export_index], upload.subtitles.flatten());
-        let mut film = Content { subtitles: added.or(export.subtitles), ..export }.package_tracks();
+        let subtitles = added.or(export.subtitles).filter(|_| !upload.is_from_studio);
+        let mut film = Content { subtitles, ..export }.package_tracks();
         // The packager records the video file's subtitle streams, even those that an option replaces.
-        let subtitle_streams = export.subtitles.iter().map(|_| SUBTITLES.to_owned()).collect();
+        let name =
+            if upload.is_from_studio { FilmOrigin::UNKNOWN_SUBTITLE_STREAM } else { SUBTITLES };
+        let subtitle_streams = export.subtitles.iter().map(|_| name.to_owned()).collect();
         film.1.origin = Some(FilmOrigin { subtitle_streams, ..FilmOrigin::default() });
         let film = Arc::new(film);
         let [named_tracks, removed_tracks] = [added.is_some(), upload.subtitles == Some(None)]
             .map(|is_listed| Vec::from_iter(is_listed.then(|| SUBTITLES.to_owned())));
-        let changes =
-            FilmChanges { file, named_tracks, removed_tracks, is_replacement: is_revision };
+        let changes = FilmChanges {
+            file,
+            named_tracks,
+            removed_tracks,
+            untitled_subtitles: Vec::new(),
+            is_replacement: is_revision,
+        };
         self.notes.lock().unwrap().clear();
         let latest_notes = self.notes.clone();
         self.run_uploader(config, move |request| {
@@ -339,9 +351,10 @@ fn exports_replace_each_other_and_undo_no_edit() {
             let subtitles =
                 [Some(Some(version)), Some(Some(version)), Some(None)][rng.random_range(0..3)];
             let upload = Upload {
-                export_index: rng.random_range(0..=EXPORTS.len()) % EXPORTS.len(),
+                export_index: rng.random_range(0..=UNSUBTITLED_INDEX) % UNSUBTITLED_INDEX,
                 subtitles: subtitles.filter(|_| rng.random_bool(0.25)),
                 is_rotating_keys: rng.random_bool(0.2),
+                is_from_studio: false,
             };
             let choice = rng.random_range(0..7);
             println!("seed {seed}, choice {choice}: {subtitles:?}, {upload:?}");
@@ -370,16 +383,47 @@ fn revision_without_an_origin_is_an_edit_unless_its_sound_differs() {
 #[test]
 fn repair_covers_a_rotation_with_options_and_without_an_origin() {
     let mut model = Model::start(true);
-    model.upload_export(Upload { export_index: 0, subtitles: Some(None), is_rotating_keys: true });
+    model.upload_export(Upload {
+        subtitles: Some(None),
+        is_rotating_keys: true,
+        ..Upload::default()
+    });
     model.repair_total_loss();
 }
 
 #[test]
 fn export_keeps_what_the_first_upload_s_options_changed() {
     for subtitles in [None, Some(10)] {
-        let mut model = Model::start_with(false, Some(subtitles));
+        let mut model =
+            Model::start_with(false, Upload { subtitles: Some(subtitles), ..Upload::default() });
         model.run_upload(Upload { export_index: 1, ..Upload::default() }, true).unwrap();
         model.record_latest(Content { subtitles, ..EXPORTS[1] }, 1);
+    }
+}
+
+#[test]
+fn export_keeps_a_file_that_may_replace_a_stream_that_studio_left_out() {
+    for export_index in [Some(UNSUBTITLED_INDEX), Some(0), None] {
+        let mut model =
+            Model::start_with(false, Upload { is_from_studio: true, ..Upload::default() });
+        let subtitles = Some(Some(10));
+        match export_index {
+            Some(export_index) => {
+                model.upload_export(Upload { export_index, subtitles, ..Upload::default() });
+            }
+            None => model.edit_title(None, subtitles),
+        }
+        model.run_upload(Upload { export_index: 1, ..Upload::default() }, true).unwrap();
+        model.record_latest(Content { subtitles: Some(10), ..EXPORTS[1] }, 1);
+    }
+}
+
+#[test]
+fn exports_add_and_replace_a_stream_that_studio_left_out() {
+    let mut model = Model::start_with(false, Upload { is_from_studio: true, ..Upload::default() });
+    for export_index in [1, 2] {
+        model.run_upload(Upload { export_index, ..Upload::default() }, true).unwrap();
+        model.record_latest(EXPORTS[export_index], export_index);
     }
 }
 
@@ -405,7 +449,7 @@ fn repair_that_restores_nothing_does_not_make_a_superseded_export_the_latest() {
 fn repair_moves_a_track_also_in_the_exports_that_inherit_it() {
     let first = Upload { subtitles: Some(Some(10)), ..Upload::default() };
     let second = Upload { export_index: 1, ..Upload::default() };
-    let mut model = Model::start_with(false, first.subtitles);
+    let mut model = Model::start_with(false, first);
     model.run_upload(second, true).unwrap();
     model.record_latest(Content { subtitles: Some(10), ..EXPORTS[1] }, 1);
     model.cluster.lose_all_packs();

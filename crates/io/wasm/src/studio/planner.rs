@@ -41,6 +41,7 @@ pub struct FilmDescription {
     size: [u32; 2],
     chapters: Vec<ChapterStart>,
     packaging_version: u32,
+    has_subtitle_streams: bool,
 }
 
 #[derive(Serialize, Deserialize, Tsify)]
@@ -211,10 +212,14 @@ impl FilmPlanner {
     fn create_track_set(&self, plan: Result<Plan, String>) -> StudioResult<TrackSet> {
         let plan = plan.map_err(anyhow::Error::msg)?;
         let lead_ms = compute_audio_lead_ms(self.film.origin, self.film.audio_start);
+        let mut origin = FilmOrigin::from_audio_lead(lead_ms);
+        if self.film.has_subtitle_streams {
+            origin.subtitle_streams.insert(FilmOrigin::UNKNOWN_SUBTITLE_STREAM.into());
+        }
         let metadata = Metadata {
             name: self.film.name.clone(),
             packaging_version: self.film.packaging_version,
-            origin: Some(FilmOrigin::from_audio_lead(lead_ms)),
+            origin: Some(origin),
             chapter_sources: Vec::new(),
             timeline: plan.to_timeline(),
             chapters: plan.chapters.clone(),

@@ -332,8 +332,13 @@ impl Upload {
         let describe_removal =
             |name| format!("{name}: left out, because it is lost; add it again under Edit");
         self.notes.borrow_mut().extend(removed_tracks.iter().map(describe_removal));
-        let changes =
-            FilmChanges { file, named_tracks: Vec::new(), removed_tracks, is_replacement: false };
+        let changes = FilmChanges {
+            file,
+            named_tracks: Vec::new(),
+            removed_tracks,
+            untitled_subtitles: Vec::new(),
+            is_replacement: false,
+        };
         let (source, notes) = history.merge_film(film.clone(), &changes, |_, _| {
             bail!("the new version has other chapter times")
         })?;
