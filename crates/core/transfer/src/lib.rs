@@ -16,6 +16,7 @@ mod sessions;
 
 pub use access_link::{DownloadStatus, RateLimits};
 pub use authorization::{Issuers, ReadAuthorizer};
+pub use cache::CacheModel;
 pub use endpoint::{
     Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, ReadToken, SeekRequest,
     TransferTotals, list_seek_units,

@@ -82,10 +82,14 @@ fn premiere_on_a_busy_router_plays_without_stalls() {
 /// announced-playback-stalls-on-router-uplink. The run without the announcement is the control.
 #[test]
 #[should_panic(expected = "playback stalls with announced=true")]
-fn different_parts_of_an_announced_title_play_without_stalls() {
+fn different_parts_of_an_announced_title_play_without_stalls_behind_slow_routers() {
     for seed in 1..=8 {
         for is_announced in [false, true] {
-            let overrides = [format!("seed={seed}"), format!("loads.0.announced={is_announced}")];
+            let mut overrides =
+                vec![format!("seed={seed}"), format!("loads.0.announced={is_announced}")];
+            overrides.extend(
+                ["routers.count=3", "routers.uplink_mbit_s=10", "tabs.count=45"].map(String::from),
+            );
             let text = include_str!("announced-playback.toml");
             let report = run_scenario(text, &overrides, Options::default());
             assert!(

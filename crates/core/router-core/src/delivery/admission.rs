@@ -82,8 +82,11 @@ impl Delivery {
                 // The router reads upstream in its own name, for all readers together.
                 read.capability = None;
                 self.admit_session_read(context, connection, read)?;
-                if !is_hedge && read.origin == ReadOrigin::Upstream && self.lanes.is_cache(peer) {
-                    self.promote_fill(read);
+                if read.origin == ReadOrigin::Upstream && self.lanes.is_cache(peer) {
+                    self.lanes.record_fill(peer, read);
+                    if !is_hedge {
+                        self.promote_fill(read);
+                    }
                 }
             }
             // A read passes through at most two routers, so it cannot loop.

@@ -28,28 +28,40 @@ impl FillForecast {
         Duration::from_secs_f64(f64::from(unit.len() * BLOCK_LENGTH) / self.payload_bytes_per_s)
     }
 
-    /// Returns the time until the caches have `units`. It is at least the duration of one fill, because
-    /// the viewer's caches may be new.
+    pub(super) fn has_backlog(&self, now: Timestamp) -> bool {
+        self.busy_until > now
+    }
+
+    /// Returns whether `unit` is queued or was filled recently.
+    pub(super) fn contains(&self, serial: PackSerial, unit: BlockRange) -> bool {
+        self.filled_at.contains_key(&(serial, unit))
+    }
+
+    pub(super) fn is_queued(&self, now: Timestamp, serial: PackSerial, unit: BlockRange) -> bool {
+        self.filled_at.get(&(serial, unit)).is_some_and(|filled_at| *filled_at > now)
+    }
+
+    /// Returns the time until the caches have `units`, of which they lack `uncached_units`. It is at least
+    /// the duration of one fill, because the viewer's caches may be new.
     pub(super) fn predict_duration(
         &self,
         now: Timestamp,
         serial: PackSerial,
         units: &[BlockRange],
+        uncached_units: &[BlockRange],
     ) -> Duration {
         let mut backlog = self.busy_until - now;
-        let (mut queued_duration, mut send_duration) = (Duration::ZERO, Duration::ZERO);
-        for &unit in units {
-            let unit_duration = self.get_send_duration(unit);
-            send_duration += unit_duration;
+        let mut queued_duration = Duration::ZERO;
+        for &unit in uncached_units {
             queued_duration = queued_duration.max(match self.filled_at.get(&(serial, unit)) {
                 Some(&filled_at) => filled_at - now,
                 None => {
-                    backlog += unit_duration;
+                    backlog += self.get_send_duration(unit);
                     backlog
                 }
             });
         }
-        queued_duration.max(send_duration)
+        queued_duration.max(units.iter().map(|unit| self.get_send_duration(*unit)).sum())
     }
 
     /// Queues those of `units` that are neither queued nor filled.

@@ -43,9 +43,13 @@ impl Delivery {
         };
         let (holders, nat) =
             (&located.packs[hot_index].holders, context.network.get_nat(connection));
-        let reachable = holders.iter().filter(|holder| locate.can_connect(nat, holder));
-        let holder_bytes_per_s = reachable.map(Source::get_payload_bytes_per_s).sum::<u64>() as f64
+        let reachable = Vec::from_iter(
+            holders.iter().copied().filter(|holder| locate.can_connect(nat, holder)),
+        );
+        let holder_bytes_per_s = reachable.iter().map(Source::get_payload_bytes_per_s).sum::<u64>()
+            as f64
             / context.network.list_live_routers().count().max(1) as f64;
+        let is_in_demand = self.demand.is_hot(context.now, pack.serial);
         let request = LaneRequest {
             title_id: revision.get_header().get_title_id(),
             root: locate.root,
@@ -57,15 +61,17 @@ impl Delivery {
             current_lanes: &locate.lanes,
             failed_peers: &locate.failed_peers,
             holders,
+            reachable_holders: &reachable,
             holder_bytes_per_s,
             deadline: match locate.mode {
                 ReadMode::Seek => self.config.max_peer_duration,
                 _ => Duration::from_millis(located.chunks[0].leaf.duration_ms.into()),
             },
-            serial: pack.serial,
+            pack,
             units: &units,
             lane_bytes: lane_units.each_ref().map(count_lane_bytes),
             is_seek: locate.mode == ReadMode::Seek,
+            is_in_demand,
             is_reading,
             playback_bytes_per_s: estimate_bytes_per_s(revision),
         };
@@ -83,14 +89,13 @@ impl Delivery {
             // Handshakes are half of a seek's time.
             located.seek_deadline /= 2;
         }
-        // The caches of a waiting audience have their viewers already, so they all need its scene.
-        let is_premiere = self.demand.is_hot(context.now, pack.serial);
         let mut caches: Vec<_> = new_caches
             .iter()
             .enumerate()
             .filter_map(|(lane, cache)| Some((lane, (*cache)?)))
             .collect();
-        if is_premiere
+        // The caches of a waiting audience have their viewers already, so they all need its scene.
+        if is_in_demand
             && let Some(all) = self.lanes.start_scene(context.now, locate.root, pack.serial, blocks)
         {
             caches = all;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
+use blindcast_format::{BlockRange, MerkleRoot, PackRef, PeerId, TitleId};
 use blindcast_protocol::{
     ConnectionId, Timestamp,
     locate::{CacheParent, LANE_COUNT, LocateMessage},
@@ -44,16 +44,19 @@ pub(super) struct LaneRequest<'a> {
     pub(super) failed_peers: &'a [PeerId],
     /// Holders of the hot pack. Their uplinks are needed to fill the caches.
     pub(super) holders: &'a [Source],
-    /// This router's share of the uplinks of the holders that the viewer can connect to.
+    /// The holders that the viewer can connect to, and this router's share of their uplinks.
+    pub(super) reachable_holders: &'a [Source],
     pub(super) holder_bytes_per_s: f64,
     /// Lanes that deliver within this time are used even if the holders are faster.
     pub(super) deadline: Duration,
     /// The hot pack, and its units that the viewer reads now.
-    pub(super) serial: PackSerial,
+    pub(super) pack: PackRef,
     pub(super) units: &'a [BlockRange],
     /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
     pub(super) lane_bytes: [u64; LANE_COUNT],
     pub(super) is_seek: bool,
+    /// False if the pack is hot only because its title is announced or awaited.
+    pub(super) is_in_demand: bool,
     /// False if the viewer only connects.
     pub(super) is_reading: bool,
     pub(super) playback_bytes_per_s: u64,

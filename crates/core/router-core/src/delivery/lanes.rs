@@ -12,7 +12,9 @@ use blindcast_protocol::{
     locate::{LANE_COUNT, LaneRoots, LocateMessage},
     nat::{NatBehavior, NatProfile},
     signal::Source,
+    transfer::Read,
 };
+use blindcast_transfer::{Affinity, CacheModel};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -61,8 +63,10 @@ struct TitleLanes {
     waiting_until: Timestamp,
     /// The latest scene that every cache was told to fill.
     scene: Option<(PackSerial, BlockRange)>,
-    /// When the holders would finish the reads that they got because the lanes would have been late.
-    holders_until: Timestamp,
+    /// When each holder would finish the reads that it got instead of the lanes.
+    holders_until: FxHashMap<PeerId, Timestamp>,
+    /// The latest viewer that read each segment from the holders, by the segment's first unit.
+    holder_reads: FxHashMap<(PackSerial, BlockRange), (PeerId, Timestamp)>,
 }
 
 /// The part of a viewer's read that one cache serves: its own lane, and the empty ones next to it.
@@ -76,14 +80,16 @@ struct CacheShare {
 
 impl TitleLanes {
     /// Returns whether the holders serve `request` instead of the caches of `shares`: if the caches would be
-    /// late or cannot sustain their viewers' playback, and the holders are faster. Speed alone does not
-    /// suffice, because one outdated measurement of a holder's uplink would then make every viewer late.
+    /// late, cannot sustain their viewers' playback or need an avoidable fill, and the holders are faster.
+    /// Speed alone does not suffice, because one outdated measurement of a holder's uplink would then make
+    /// every viewer late.
     fn try_assign_holders(
         &mut self,
         now: Timestamp,
         request: &LaneRequest,
         shares: &[CacheShare],
         fill_duration: Duration,
+        is_fill_avoidable: bool,
     ) -> bool {
         if !request.is_reading || request.holder_bytes_per_s == 0.0 {
             return false;
@@ -106,13 +112,25 @@ impl TitleLanes {
             duration =
                 duration.max(caches[index].predict_duration(now, fill_duration, share.byte_count));
         }
-        let holders_until = self.holders_until.max(now)
-            + Duration::from_secs_f64(byte_count / request.holder_bytes_per_s);
-        let is_assigned = duration > request.deadline.max(holders_until - now);
-        if is_assigned {
-            self.holders_until = holders_until;
+        let send_duration = Duration::from_secs_f64(byte_count / request.holder_bytes_per_s);
+        let holders = request.reachable_holders;
+        let is_assigned = (is_fill_avoidable || duration > request.deadline)
+            && duration > self.get_holder_backlog(now, holders) + send_duration;
+        for holder in holders.iter().filter(|_| is_assigned) {
+            let busy_until = self.holders_until.entry(holder.get_id()).or_default();
+            *busy_until = now.max(*busy_until) + send_duration;
         }
         is_assigned
+    }
+
+    /// Returns the mean backlog of `holders`, weighted by their uplinks.
+    fn get_holder_backlog(&self, now: Timestamp, holders: &[Source]) -> Duration {
+        let total_bytes_per_s: u64 = holders.iter().map(Source::get_payload_bytes_per_s).sum();
+        let backlogs = holders.iter().filter_map(|holder| {
+            let share = holder.get_payload_bytes_per_s() as f64 / total_bytes_per_s as f64;
+            Some((*self.holders_until.get(&holder.get_id())? - now).mul_f64(share))
+        });
+        backlogs.sum()
     }
 }
 
@@ -124,6 +142,8 @@ pub(super) struct Lanes {
     /// The fills that a seek waits for, and those that playback waits for, which include the former.
     seek_fills: FillForecast,
     all_fills: FillForecast,
+    /// What each peer has cached of this router's fills. It keeps them while it is not allocated.
+    cache_models: FxHashMap<PeerId, CacheModel>,
 
     titles: BTreeMap<MerkleRoot, TitleLanes>,
     /// Peers that are not available as new caches: those in use, and retired ones until a time.
@@ -140,6 +160,7 @@ impl Lanes {
             fills_until: Timestamp::default(),
             seek_fills: FillForecast::new(uplink_bytes_per_s),
             all_fills: FillForecast::new(uplink_bytes_per_s),
+            cache_models: FxHashMap::default(),
 
             titles: BTreeMap::new(),
             unavailable: FxHashMap::default(),
@@ -170,8 +191,9 @@ impl Lanes {
         self.sharers.contains_key(&id)
     }
 
-    pub(super) fn remove_sharer(&mut self, id: PeerId) {
+    pub(super) fn remove_peer(&mut self, id: PeerId) {
         self.sharers.remove(&id);
+        self.cache_models.remove(&id);
     }
 
     /// Returns each lane's cache if it is new to the viewer, or `None` if it gets no cache and needs
@@ -189,7 +211,8 @@ impl Lanes {
             refresh_at: now,
             waiting_until: now,
             scene: None,
-            holders_until: now,
+            holders_until: FxHashMap::default(),
+            holder_reads: FxHashMap::default(),
         });
 
         if !request.is_reading {
@@ -260,22 +283,58 @@ impl Lanes {
             shares.push(CacheShare { cache_index: Some(index), ..share });
             new_caches[lane] = current_index.is_none().then_some(caches[index].source);
         }
+        // A lane's fills pass through its first cache.
+        let mut first_caches = [None; LANE_COUNT];
+        for share in shares.iter().filter(|share| share.cache_index.is_some()) {
+            first_caches[share.lane] = Some(title.lanes[share.lane][0].source.get_id());
+        }
         for &lane in &empty_lanes {
             let index = shares.partition_point(|share| share.lane < lane).saturating_sub(1);
             if let Some(neighbor) = shares.get_mut(index) {
+                first_caches[lane] = first_caches[neighbor.lane];
                 neighbor.lane_count += 1;
                 neighbor.byte_count += request.lane_bytes[lane] as f64;
             }
         }
+        let get_first_cache =
+            |unit| first_caches[Affinity::get_residue(unit, LANE_COUNT as u32) as usize];
+        let LaneRequest { pack, units, .. } = *request;
+        let is_cached = |unit| {
+            let model = get_first_cache(unit).and_then(|peer| self.cache_models.get(&peer));
+            model.is_some_and(|model| model.has_unit(pack, unit))
+                && !self.all_fills.is_queued(now, pack.serial, unit)
+        };
+        let uncached_units = Vec::from_iter(units.iter().copied().filter(|unit| !is_cached(*unit)));
         let fills = if request.is_seek { &self.seek_fills } else { &self.all_fills };
-        let fill_duration = fills.predict_duration(now, request.serial, request.units);
+        let fill_duration = fills.predict_duration(now, pack.serial, units, &uncached_units);
+        // A fill for one viewer relieves no holder, so it is not worth a share of a busy uplink.
+        // Adjacent segments share a unit, so a segment with mostly new units counts as new.
+        let new_units =
+            uncached_units.iter().filter(|unit| !self.all_fills.contains(pack.serial, **unit));
+        let segment = units.first().map(|unit| (pack.serial, *unit));
+        let last_read = segment.and_then(|segment| title.holder_reads.get(&segment));
+        let is_fill_avoidable = !request.is_seek
+            && !request.is_in_demand
+            && 2 * new_units.count() > units.len()
+            && last_read.is_none_or(|(viewer, _)| *viewer == request.viewer)
+            && (self.all_fills.has_backlog(now)
+                || title.holders_until.values().any(|until| *until > now));
         let uses_lanes = (!shares.is_empty() || empty_lanes.len() <= MAX_EMPTY_LANE_COUNT)
-            && !title.try_assign_holders(now, request, &shares, fill_duration);
+            && !title.try_assign_holders(now, request, &shares, fill_duration, is_fill_avoidable);
         if uses_lanes {
-            self.all_fills.record_fill(now, request.serial, request.units);
+            self.all_fills.record_fill(now, pack.serial, &uncached_units);
             if request.is_seek {
-                self.seek_fills.record_fill(now, request.serial, request.units);
+                self.seek_fills.record_fill(now, pack.serial, &uncached_units);
             }
+            for &unit in units {
+                if let Some(model) =
+                    get_first_cache(unit).and_then(|peer| self.cache_models.get_mut(&peer))
+                {
+                    model.record_read(pack, unit);
+                }
+            }
+        } else if let Some(segment) = segment {
+            title.holder_reads.insert(segment, (request.viewer, now));
         }
         // The holders' viewers count too, so that the lanes grow until they are the faster source.
         for CacheShare { lane, cache_index, byte_count, .. } in shares {
@@ -403,6 +462,12 @@ impl Lanes {
         self.unavailable.get(&peer) == Some(&None)
     }
 
+    /// Records that the cache `peer` fetches `read` from this router.
+    pub(super) fn record_fill(&mut self, peer: PeerId, read: &Read) {
+        let model = self.cache_models.entry(peer).or_default();
+        read.slices.iter().for_each(|blocks| model.record_fill(read.pack, *blocks));
+    }
+
     /// Retires the cache `suspect` once two different viewers have reported it.
     pub(super) fn record_report(&mut self, now: Timestamp, suspect: PeerId, reporter: PeerId) {
         if !self.is_cache(suspect) {
@@ -433,7 +498,11 @@ impl Lanes {
                 !is_idle
             });
         }
-        self.titles.retain(|_, title| title.lanes.iter().any(|caches| !caches.is_empty()));
+        self.titles.retain(|_, title| {
+            title.holder_reads.retain(|_, (_, read_at)| now - *read_at < VIEWER_TIMEOUT);
+            title.holders_until.retain(|_, busy_until| *busy_until > now);
+            title.lanes.iter().any(|caches| !caches.is_empty())
+        });
     }
 
     pub(super) fn list_hot_titles(&self) -> Vec<HotTitle> {

@@ -190,7 +190,7 @@ impl Delivery {
         self.session_limits.remove(&connection);
         self.relay.handle_connection_closed(context, connection);
         if let Sender::Peer(peer) = sender {
-            self.lanes.remove_sharer(peer);
+            self.lanes.remove_peer(peer);
         }
     }
 

@@ -41,13 +41,11 @@ use crate::{
     FetchId, FetchReport, Fetcher, Proxy, ReadAuthorizer,
     access_link::AccessLink,
     authorization::{CapabilityStore, ReportedClocks},
+    cache::PEER_CACHE_CAPACITY,
     dialer::Dialer,
     failures::RecentFailures,
     sessions::Sessions,
 };
-
-/// Bytes of hot content that a caching peer keeps in memory.
-const CACHE_CAPACITY: usize = 16 << 20;
 
 #[derive(Clone, Debug)]
 pub struct EndpointConfig {
@@ -217,7 +215,7 @@ impl Endpoint {
             retained_blocks: RetainedBlocks::default(),
             last_blocks: VecDeque::new(),
             fetcher: Fetcher::new(config.role == Role::Client),
-            proxy: Proxy::new(CACHE_CAPACITY),
+            proxy: Proxy::new(PEER_CACHE_CAPACITY),
             authorizer: ReadAuthorizer::default(),
             clocks: ReportedClocks::default(),
             capabilities: CapabilityStore::default(),

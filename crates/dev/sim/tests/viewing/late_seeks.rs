@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_client_core::reader::{EndpointConfig, ReadMode, Reader, ReaderEvent};
+use blindcast_client_core::reader::{ChunkPosition, EndpointConfig, ReadMode, Reader, ReaderEvent};
 use blindcast_format::PeerId;
 use blindcast_holder_core::TabLimits;
 use blindcast_protocol::{
@@ -16,8 +16,8 @@ use blindcast_protocol::{
     storage::{StorageMessage, TabMessage},
     transfer::{ReadOrigin, RefusalReason, TransferMessage},
 };
-use blindcast_sim::{AccessLink, Control, TabSpecification, WorldConfig};
-use blindcast_testkit::{network::Nat, plan::Behavior};
+use blindcast_sim::{AccessLink, Control, NodeHandle, TabSpecification, WorldConfig};
+use blindcast_testkit::{network::Nat, plan::Behavior, workload::create_announcer};
 
 use crate::fixture::{Cluster, TARGET};
 
@@ -101,6 +101,20 @@ fn measure_concurrent_seeks(cluster: &mut Cluster) -> [Duration; 12] {
     viewers.map(|viewer| cluster.finish_seek(viewer).unwrap())
 }
 
+/// Starts all `seeks` at once, and returns the latency of the slowest.
+fn measure_max_latency(
+    cluster: &mut Cluster,
+    seeks: &[(NodeHandle<Reader>, [ChunkPosition; 1])],
+) -> Duration {
+    let root = cluster.title.link.get_root();
+    for (viewer, target) in seeks {
+        cluster.world.call(*viewer, |reader, now| reader.read(now, root, target, ReadMode::Seek));
+    }
+    let latencies =
+        seeks.iter().map(|(viewer, target)| cluster.finish_read(*viewer, target).unwrap());
+    latencies.max().unwrap()
+}
+
 #[test]
 fn hot_seeks_read_fast_holders_instead_of_slow_lanes() {
     let mut late_cases = Vec::new();
@@ -130,15 +144,93 @@ fn hot_seeks_to_different_segments_do_not_wait_for_the_router_uplink() {
             .map(|position| (cluster.start_reader(AccessLink::new(100.0, 20.0), false), [position]))
             .collect();
         cluster.world.run_for(Duration::from_secs(30));
-        let root = cluster.title.link.get_root();
-        for (viewer, target) in &seeks {
-            cluster
-                .world
-                .call(*viewer, |reader, now| reader.read(now, root, target, ReadMode::Seek));
+        let max_latency = measure_max_latency(&mut cluster, &seeks);
+        if max_latency > Duration::from_secs(2) {
+            late_cases.push((case, max_latency));
         }
-        let latencies =
-            seeks.iter().map(|(viewer, target)| cluster.finish_read(*viewer, target).unwrap());
-        let max_latency = latencies.max().unwrap();
+    }
+    assert_eq!(late_cases, []);
+}
+
+/// Restarts the holders, which then register with uplinks of 1 Gbit/s.
+fn overstate_holder_uplinks(cluster: &mut Cluster) {
+    for &holder in &cluster.holders {
+        cluster.world.control(holder, Control::Stop { is_silent: false });
+        cluster.world.intercept_sent(holder, |_, message| {
+            if let Message::Storage(StorageMessage::FromTab(TabMessage::Register(registration))) =
+                message
+            {
+                registration.uplink_kbit_s = Some(1_000_000);
+            }
+            true
+        });
+        cluster.world.control(holder, Control::Start);
+    }
+}
+
+/// The three holders have 4 Mbit/s each, and are recorded as much faster.
+fn announce_title_of_slowed_holders(router_mbit_s: f64, cache_count: usize) -> Cluster {
+    let mut cluster = start_three_holders(router_mbit_s, 4.0);
+    overstate_holder_uplinks(&mut cluster);
+    cluster.world.start_tabs(cache_count, AccessLink::new(50.0, 20.0), 0);
+    cluster.world.run_for(Duration::from_secs(30));
+    let (content, urls) = (cluster.title.content.clone(), cluster.world.get_router_urls());
+    cluster.world.spawn(
+        AccessLink::new(100.0, 20.0),
+        move |now| create_announcer(&content, urls.clone(), now),
+        |_, _, event| Some(event),
+    );
+    cluster
+}
+
+#[test]
+fn staggered_playback_of_an_announced_title_does_not_wait_for_slowed_holders() {
+    const SEGMENT_DURATION: Duration = Duration::from_secs(2);
+    let mut cluster = announce_title_of_slowed_holders(20.0, 12);
+    let viewers = [(); 6].map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
+    cluster.world.run_for(Duration::from_secs(10));
+    let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
+    // Each viewer is one segment behind the previous one.
+    for end_index in 1..=positions.len() {
+        let started_at = cluster.world.get_time();
+        let reads = Vec::from_iter(viewers.iter().zip(positions[..end_index].iter().rev()));
+        for &(&viewer, &position) in &reads {
+            cluster.world.call(viewer, |reader, now| {
+                reader.read(now, root, &[position], ReadMode::Playback)
+            });
+        }
+        for (&viewer, &position) in reads {
+            let latency = cluster.finish_read(viewer, &[position]).unwrap();
+            assert!(latency < SEGMENT_DURATION, "{position:?}: {latency:?}");
+        }
+        let remaining_duration = started_at + SEGMENT_DURATION - cluster.world.get_time();
+        cluster.world.run_for(remaining_duration);
+    }
+}
+
+#[test]
+fn seeks_to_cached_segments_do_not_wait_for_slowed_holders() {
+    let mut late_cases = Vec::new();
+    for case @ (router_mbit_s, cache_count, are_caches_released) in
+        [(20.0, 12, false), (20.0, 12, true), (30.0, 8, false)]
+    {
+        let mut cluster = announce_title_of_slowed_holders(router_mbit_s, cache_count);
+        // A viewer that has the title open keeps the caches allocated.
+        let positions = cluster.list_video_positions();
+        let first_viewer = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+        for &position in &positions {
+            cluster.world.run_for(Duration::from_secs(2));
+            measure_max_latency(&mut cluster, &[(first_viewer, [position])]);
+        }
+        if are_caches_released {
+            cluster.world.control(first_viewer.host, Control::Stop { is_silent: false });
+        }
+        cluster.world.run_for(Duration::from_secs(30));
+        let seeks = Vec::from_iter(positions.into_iter().map(|position| {
+            (cluster.start_reader(AccessLink::new(100.0, 20.0), false), [position])
+        }));
+        cluster.world.run_for(Duration::from_secs(10));
+        let max_latency = measure_max_latency(&mut cluster, &seeks);
         if max_latency > Duration::from_secs(2) {
             late_cases.push((case, max_latency));
         }
@@ -150,19 +242,7 @@ fn hot_seeks_to_different_segments_do_not_wait_for_the_router_uplink() {
 fn hot_seeks_use_idle_caches_although_the_holders_were_measured_faster() {
     for router_mbit_s in [14.0, 50.0] {
         let mut cluster = start_three_holders(router_mbit_s, 10.0);
-        for &holder in &cluster.holders {
-            cluster.world.control(holder, Control::Stop { is_silent: false });
-            cluster.world.intercept_sent(holder, |_, message| {
-                if let Message::Storage(StorageMessage::FromTab(TabMessage::Register(
-                    registration,
-                ))) = message
-                {
-                    registration.uplink_kbit_s = Some(1_000_000);
-                }
-                true
-            });
-            cluster.world.control(holder, Control::Start);
-        }
+        overstate_holder_uplinks(&mut cluster);
         cluster.world.start_tabs(12, AccessLink::new(50.0, 20.0), 0);
         let latencies = measure_concurrent_seeks(&mut cluster);
         assert!(

@@ -1,7 +1,7 @@
 //! Premieres that exceed the routers' uplinks, in virtual time.
 
 use blindcast_sim::{Options, simulate};
-use blindcast_testkit::{Report, Scenario};
+use blindcast_testkit::{Report, Scenario, evaluator::MAX_STALL_RATIO};
 
 const SWARM: &str = include_str!("../../../../../scenarios/swarm.toml");
 
@@ -55,4 +55,17 @@ fn announced_premiere_fills_every_cache_through_the_tree() {
         "loads.0.announced=true",
         "loads.0.start_s=62",
     ]));
+}
+
+#[test]
+fn different_parts_of_an_announced_title_play_without_stalls() {
+    for tab_mbit_s in [50, 20] {
+        for seed in 1..=8 {
+            let overrides = [format!("seed={seed}"), format!("links.0.uplink_mbit_s={tab_mbit_s}")];
+            let text = include_str!("../announced-playback.toml");
+            let report =
+                simulate(&Scenario::parse(text, &overrides).unwrap(), Options::default()).unwrap();
+            assert!(report.playback.stall_ratio <= MAX_STALL_RATIO, "{overrides:?}: {report}");
+        }
+    }
 }
