@@ -99,15 +99,3 @@ fn different_parts_of_an_announced_title_play_without_stalls_behind_slow_routers
         }
     }
 }
-
-/// orphans-after-long-split. The split ends at `duration_s`, and 3 of the first 40 values fail.
-#[test]
-#[should_panic(expected = "unreferenced, and an upload is still running")]
-fn racing_uploads_end_within_the_settling_period_after_a_split() {
-    for step_index in [0, 30, 32].into_iter().chain(1..70) {
-        let overrides = [format!("duration_s={:.1}", 100.0 + f64::from(step_index) / 10.0)];
-        let options = Options { has_real_bytes: true, ..Options::default() };
-        let report = run_scenario(include_str!("sweep-83011933.toml"), &overrides, options);
-        assert_eq!(report.durability.orphan_chunk_count, 0, "{report}");
-    }
-}

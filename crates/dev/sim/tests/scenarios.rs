@@ -252,3 +252,19 @@ fn short_archived_packs_fill_the_space_that_a_long_one_cannot_use() {
         assert_eq!(count, 0, "packs that fit lack a replica: {report}");
     }
 }
+
+/// The split ends at `duration_s`. With these values an upload ends after the settling period.
+#[test]
+fn racing_uploads_leave_no_orphan_after_a_long_split() {
+    for duration_s in ["100.0", "103.0", "103.2"] {
+        let overrides = [format!("duration_s={duration_s}")];
+        let scenario = Scenario::parse(include_str!("sweep-83011933.toml"), &overrides).unwrap();
+        let options = Options { has_real_bytes: true, thread_count: Some(1), ..Options::default() };
+        let report = simulate(&scenario, options).unwrap();
+        assert_eq!(
+            (report.durability.orphan_chunk_count, report.upload.error_count),
+            (0, 0),
+            "{report}"
+        );
+    }
+}

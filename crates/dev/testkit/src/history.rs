@@ -115,6 +115,9 @@ pub enum EventKind {
     },
     /// A router told an uploader that `holders` have the pack.
     PackAcknowledged {
+        /// Index in the plan, or `None` for an upload of the initial catalog.
+        #[serde(default)]
+        device: Option<usize>,
         pack: PackSerial,
         holders: Vec<PeerId>,
     },

@@ -5,7 +5,7 @@ use blindcast_protocol::Timestamp;
 use blindcast_testkit::{
     Evaluator, Event, EventKind, Plan, Report, Scenario,
     content::CANARY,
-    history::{ConfirmedPack, SavedPack, SavedStripe, SeekRecord, TabTraffic},
+    history::{ConfirmedPack, SavedPack, SavedStripe, SeekRecord, TabTraffic, UploadOutcome},
     plan::Behavior,
     report::Promise,
     scenario::{Fault, Replication, Withdrawal},
@@ -42,6 +42,7 @@ fn save_pack(serial: PackSerial) -> EventKind {
 
 fn acknowledge_pack(tabs: &[usize]) -> EventKind {
     EventKind::PackAcknowledged {
+        device: None,
         pack: PACK,
         holders: tabs.iter().copied().map(to_peer_id).collect(),
     }
@@ -532,4 +533,41 @@ fn saved_upload_needs_one_archive_with_every_pack() {
         let report = evaluate_with_archives(2, 1e6, events.map(|kind| (2, kind)));
         assert_eq!(report.violations.get_count(Promise::P1), expected_count);
     }
+}
+
+#[test]
+fn defers_only_the_packs_of_an_upload_that_a_split_delayed() {
+    const UPLOADED_PACK: PackSerial = PackSerial(8);
+    const ORPHAN_PACK: PackSerial = PackSerial(9);
+    // The settling period ends at 160 s, and the extension at 220 s.
+    let count_orphans = |split: &str, saved_s: u64, orphan_deleted_s: u64| {
+        let text = include_str!("../../sim/tests/sweep-83011933.toml");
+        let scenario = Scenario::parse(text, &[format!("faults.0.{split}")]).unwrap();
+        let holders = Vec::from_iter((0..3).map(to_peer_id));
+        let finish_upload = |device| {
+            let (started_at, outcome) = (Timestamp::default(), UploadOutcome::Saved);
+            EventKind::UploadFinished { device, started_at, outcome }
+        };
+        let acknowledge = |device, pack| EventKind::PackAcknowledged {
+            device: Some(device),
+            pack,
+            holders: holders.clone(),
+        };
+        let mut events = Vec::from_iter((0..3).map(|tab| (110, store_pack(tab, UPLOADED_PACK))));
+        events.extend((0..3).map(|tab| (110, store_pack(tab, ORPHAN_PACK))));
+        events.extend([(111, acknowledge(0, UPLOADED_PACK)), (111, acknowledge(1, ORPHAN_PACK))]);
+        events.extend((1..6).map(|device| (120, finish_upload(device))));
+        events.extend(
+            (0..3).map(|tab| (orphan_deleted_s, EventKind::PackDeleted { tab, pack: ORPHAN_PACK })),
+        );
+        events.extend([(saved_s, save_pack(UPLOADED_PACK)), (saved_s, finish_upload(0))]);
+        events.sort_by_key(|(time_s, _)| *time_s);
+        evaluate_in_scenario(scenario, events).durability.orphan_chunk_count
+    };
+    assert_eq!(count_orphans("count=2", 215, 155), 0);
+    assert_eq!(count_orphans("count=2", 215, 165), 2, "the orphan of another upload");
+    assert_eq!(count_orphans("count=2", 225, 155), 2, "an upload that exceeds the extension");
+    assert_eq!(count_orphans("count=1", 165, 155), 2, "a split that leaves a majority");
+    assert_eq!(count_orphans("duration_s=90", 165, 155), 2, "a split that ends earlier");
+    assert_eq!(count_orphans("at_s=90", 175, 155), 2, "a split of 10 s");
 }

@@ -142,6 +142,16 @@ impl Run<'_> {
             }
             self.sample_traffic();
         }
+        let is_uploading = self.devices.iter().any(|&host| {
+            self.world.inspect(host, |device: &mut DeviceApplication| device.result.is_none())
+        });
+        if is_uploading {
+            let end =
+                self.world.get_time() + self.plan.get_upload_extension(self.scenario.routers.count);
+            while self.world.get_time() < end {
+                self.advance(end.min(self.world.get_time() + interval));
+            }
+        }
         timeline
     }
 

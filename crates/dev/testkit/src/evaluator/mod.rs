@@ -1,6 +1,7 @@
 //! Checks a history against the promises and summarizes it, in one pass and without storing it.
 
 mod archives;
+mod orphans;
 mod outages;
 mod playback;
 mod reachability;
@@ -9,12 +10,17 @@ mod seeks;
 mod traffic;
 mod withdrawals;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use blindcast_format::PackSerial;
 use blindcast_protocol::Timestamp;
 
 use self::{
     archives::ArchiveLoad,
+    orphans::DeferredOrphans,
     playback::PlaybackTotals,
     replicas::{REPLICA_COUNT, Replicas},
     seeks::{SEEK_DEADLINE_MS, SeekSample, summarize_seeks},
@@ -52,6 +58,9 @@ pub struct Evaluator<'a> {
     settled: Option<DurabilityReport>,
     /// Uploads that had not ended when `settled` was recorded.
     unfinished_upload_count: usize,
+    deferred_orphans: Option<DeferredOrphans>,
+    /// The device that received each pack's acknowledgement.
+    pack_devices: BTreeMap<PackSerial, usize>,
     replicas: Replicas,
     traffic: Traffic,
     seeks: Vec<SeekSample>,
@@ -75,6 +84,8 @@ impl<'a> Evaluator<'a> {
             start: None,
             settled: None,
             unfinished_upload_count: 0,
+            deferred_orphans: None,
+            pack_devices: BTreeMap::new(),
             replicas: Replicas::new(scenario, plan),
             traffic: Traffic::new(plan.tabs.len(), scenario.routers.count),
             seeks: Vec::new(),
@@ -95,11 +106,21 @@ impl<'a> Evaluator<'a> {
         let end = self.start.map(|start| start + self.plan.duration + SAMPLE_TOLERANCE);
         let is_measured = end.is_some_and(|end| now <= end);
         let measured_time = self.start.map_or(now, |start| now.min(start + self.plan.duration));
-        if self.settled.is_none() && end.is_some_and(|end| now > end + SETTLE_DURATION) {
+        if let Some(end) = end.filter(|end| self.settled.is_none() && now > *end + SETTLE_DURATION)
+        {
             self.replicas.mark_absent_packs();
             self.settled = Some(self.replicas.summarize_durability());
-            self.unfinished_upload_count =
-                self.uploads.iter().filter(|upload| upload.is_none()).count();
+            let devices = Vec::from_iter(
+                (0..self.uploads.len()).filter(|device| self.uploads[*device].is_none()),
+            );
+            self.unfinished_upload_count = devices.len();
+            let extension = self.plan.get_upload_extension(self.scenario.routers.count);
+            self.deferred_orphans = (!devices.is_empty() && !extension.is_zero()).then(|| {
+                DeferredOrphans::new(end + SETTLE_DURATION + extension, devices, &self.replicas)
+            });
+        }
+        if let Some(orphans) = &mut self.deferred_orphans {
+            orphans.check_deadline(now, &self.replicas);
         }
         if let Some(middle) = self.start.map(|start| start + self.plan.duration / 2)
             && self.late_traffic.is_none()
@@ -179,7 +200,8 @@ impl<'a> Evaluator<'a> {
                 }
             }
             EventKind::PackUnreadable { pack } => replicas.mark_unreadable(pack),
-            EventKind::PackAcknowledged { pack, holders } => {
+            EventKind::PackAcknowledged { device, pack, holders } => {
+                self.pack_devices.extend(device.map(|device| (pack, device)));
                 replicas.check_acknowledgement(now, pack, &holders, violations);
             }
             EventKind::RevisionSaved { packs, stripes } => {
@@ -230,6 +252,10 @@ impl<'a> Evaluator<'a> {
         if let Some(settled) = self.settled.take() {
             let DurabilityReport { lost_chunk_count, lost_bytes, lost_packs, .. } = durability;
             durability = DurabilityReport { lost_chunk_count, lost_bytes, lost_packs, ..settled };
+        }
+        if let Some(orphans) = self.deferred_orphans.take() {
+            durability.orphan_chunk_count =
+                orphans.count_chunks(&self.replicas, &self.pack_devices);
         }
         let (required_bytes, quota_bytes) = self.replicas.get_required_and_quota_bytes();
         durability.required_quota_ratio = compute_ratio(required_bytes, quota_bytes);

@@ -485,12 +485,20 @@ impl Replicas {
         pack.archive_mask != 0 || self.list_honest_holders(pack).next().is_some()
     }
 
+    /// Returns the packs that honest tabs hold and that no saved revision has, with their chunk counts.
+    pub(super) fn list_unsaved_packs(&self) -> impl Iterator<Item = (PackSerial, u64)> {
+        let is_stored = |pack: &PackState| self.list_honest_holders(pack).next().is_some();
+        let unsaved = self.packs.iter().filter(move |(_, pack)| !pack.is_saved && is_stored(pack));
+        unsaved.map(|(serial, pack)| (*serial, pack.chunk_count.into()))
+    }
+
     /// Summarizes the current state as if the run ended now.
     pub(super) fn summarize_durability(&self) -> DurabilityReport {
         let mut report = DurabilityReport {
             last_replica_loss_count: self.outages.get_count(),
             damaged_replica_count: self.detected_damage_count,
             outage: self.outages.summarize(),
+            orphan_chunk_count: self.list_unsaved_packs().map(|(_, chunk_count)| chunk_count).sum(),
             ..DurabilityReport::default()
         };
         let free_space = self.list_free_space();
@@ -498,7 +506,6 @@ impl Replicas {
             let chunk_count = u64::from(pack.chunk_count);
             let honest_count = self.list_honest_holders(pack).count();
             if !pack.is_saved {
-                report.orphan_chunk_count += if honest_count > 0 { chunk_count } else { 0 };
                 continue;
             }
             report.saved_pack_count += 1;

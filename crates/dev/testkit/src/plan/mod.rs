@@ -218,6 +218,26 @@ impl RouterFaultPlan {
 }
 
 impl Plan {
+    /// Returns how much longer than `SETTLE_DURATION` uploads may run: the time for which they have waited
+    /// for a majority of the `router_count` routers when the measured period ends, up to `SETTLE_DURATION`.
+    pub fn get_upload_extension(&self, router_count: usize) -> Duration {
+        let find_time = |expected: Action| {
+            self.actions.iter().find(|(_, action)| *action == expected).map(|(time, _)| *time)
+        };
+        let upload_times =
+            (0..self.devices.len()).filter_map(|device| find_time(Action::StartUpload { device }));
+        let split_times = self.router_faults.iter().enumerate().filter_map(|(fault, plan)| {
+            let has_no_majority = matches!(plan.kind, RouterFaultKind::Split { boundary } if 2 * boundary == router_count);
+            let is_last = find_time(Action::EndRouterFault { fault }) == Some(self.duration);
+            find_time(Action::StartRouterFault { fault }).filter(|_| has_no_majority && is_last)
+        });
+        (upload_times.min().zip(split_times.min()))
+            .map_or(Duration::ZERO, |(upload_time, split_time)| {
+                self.duration - upload_time.max(split_time)
+            })
+            .min(SETTLE_DURATION)
+    }
+
     /// Expands `scenario`, which must be valid.
     pub fn new(scenario: &Scenario) -> Self {
         let title_duration_s = scenario.catalog.title_duration_s;

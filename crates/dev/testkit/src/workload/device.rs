@@ -103,7 +103,11 @@ impl Device {
                     self.acknowledgements.insert(pack.serial, (now, holders.clone()));
                     self.record(
                         now,
-                        Some(EventKind::PackAcknowledged { pack: pack.serial, holders }),
+                        Some(EventKind::PackAcknowledged {
+                            device: self.index,
+                            pack: pack.serial,
+                            holders,
+                        }),
                     );
                 }
                 UploadEvent::Finished(Ok(saved)) => {
