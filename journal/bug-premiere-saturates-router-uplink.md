@@ -63,6 +63,10 @@ times in a row. After six failed peers, a sole router now treats a restricted vi
 Seed 47 has 14 viewers without UDP, who need 910 kB/s, so it is beyond the bound above. The other seeds were not shown to be. Reporting a handshake as failed
 1.2 s after its answer left 3 of those 7 seeds. It was not adopted, because slow handshakes then cause more handshakes: with 300 ms, one seed stalled for 66%.
 
+Retiring a cache that two restricted viewers name among at most two failed peers left 15 of these 192 seeds over 1% instead of 21, and 2 late seeks
+instead of 5. With up to five failed peers it left 16 and 7. It was not adopted: the bug remains, and handshakes that time out under load would
+retire healthy caches, which was not measured.
+
 **Tests.** `viewer_with_many_failed_peers_gets_only_open_caches_from_a_sole_router` covers that. The earlier changes have
 `seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` (simulated; 11 late seeks without the fix), and a unit test in `budget.rs`.
 `viewers_behind_symmetric_nats_use_channels_with_one_router` covers the reachability test.
