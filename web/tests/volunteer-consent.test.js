@@ -10,6 +10,7 @@ import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import {
   getText,
+  giveConsent,
   launchDefaultBrowser,
   openDefaultPage,
   waitForFrameResize,
@@ -86,6 +87,28 @@ test("limits are stored only with the consent", async () => {
   await page.getByRole("button", { name: "Start volunteering" }).click();
   await page.locator("#quota-bytes").getByText("2.0 GB").waitFor();
   await context.close();
+});
+
+/** An initialization script that delays the page's reading of its settings, as a busy disk does. */
+function delaySettings() {
+  navigator.locks?.request(
+    "blindcast.volunteer.v1",
+    () => new Promise((resolve) => setTimeout(resolve, 3000)),
+  );
+}
+
+test("a page that starts slowly keeps the first limit that is entered", async () => {
+  const context = await launchProfile(cluster, "slow-limits");
+  await context.addInitScript(delaySettings);
+  const page = await startVolunteer(context, cluster.urls.volunteer, { "Disk (GB)": 2 });
+  assert.equal(await page.locator("#quota-bytes").textContent(), "2.0 GB");
+  await context.close();
+});
+
+test("a page that starts slowly takes the first click on its consent button", async () => {
+  const browser = await launchDefaultBrowser(cluster, "slow-consent");
+  await giveConsent(await openDefaultPage(browser, cluster.urls.volunteer, delaySettings));
+  await browser.close();
 });
 
 test("a store that outlived its consent can be erased", async () => {

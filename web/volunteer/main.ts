@@ -51,7 +51,9 @@ function stopSession(): void {
   session = undefined;
 }
 
+/** The form is hidden until the first call, which would overwrite what was entered before. */
 function fillLimitsForm(limits: Limits): void {
+  limitsForm.hidden = false;
   for (const name of LIMIT_NAMES) {
     getElement(name, HTMLInputElement).value = String(limits[name] ?? "");
   }
@@ -217,7 +219,6 @@ async function startPage(): Promise<void> {
     await navigator.storage.getDirectory();
     loadSettings();
   } catch {
-    limitsForm.hidden = true;
     getElement(parent === window ? "no-storage" : "no-frame-storage", HTMLElement).hidden = false;
     return;
   }

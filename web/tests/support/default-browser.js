@@ -61,6 +61,8 @@ export async function giveConsent(frame) {
   if (isEmbedded) {
     await waitForFrameResize(frame);
   }
+  // A locator scrolls only once, which has no effect while the page still hides the button.
+  await frame.waitForSelector("#start", { visible: true });
   await frame.locator("#start").click();
   if (isEmbedded) {
     const popup = await waitUntil("the consent window is open", async () =>
