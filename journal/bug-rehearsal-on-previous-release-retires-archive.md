@@ -15,3 +15,5 @@ With only that change the script still failed, because the status of 0.2.0 lacks
 **Cost.** The running cluster sees the rehearsal's archive token.
 
 **Test.** `cluster_secret_is_compared_with_routers_of_this_and_the_previous_release`, with a mock of 0.2.0.
+`tests/known-bugs/history/check_rehearsal.py` runs the whole case against the real 0.2.0, outside CI. It fails with the original
+symptom if the cluster is stopped during the rehearsal, which makes that a real restore.
