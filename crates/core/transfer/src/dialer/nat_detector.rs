@@ -22,7 +22,8 @@ use crate::sessions::Sessions;
 struct FilterTest {
     connection: ConnectionId,
     target: Source,
-    /// A target with a public address has answered, so a timeout is due to the filter.
+    /// The target has answered, so a timeout is evidence of a filter. A test that is not repeated
+    /// also needs a target with a public address.
     is_answered: bool,
 }
 
@@ -33,7 +34,12 @@ pub(crate) struct NatDetector {
     public_ips: Vec<IpAddr>,
     /// The next description is compared with `public_ips`.
     is_move_suspected: bool,
+    /// A browser has a socket per channel, so earlier channels do not open the test's filter.
+    /// Every tab is then a target, and the test can be repeated until it has a result.
+    is_repeating: bool,
     attempt_count: u32,
+    /// Tests that were answered and timed out.
+    failure_count: u32,
     /// The end of the current attempt, and the start of the next.
     deadline: Option<Timestamp>,
     test: Option<FilterTest>,
@@ -48,10 +54,22 @@ impl NatDetector {
             config,
             public_ips: Vec::new(),
             is_move_suspected: false,
+            is_repeating: false,
             attempt_count: 0,
+            failure_count: 0,
             deadline: None,
             test: None,
             contacted_peers: FxHashSet::default(),
+        }
+    }
+
+    /// Returns `profile` without the assumption of a filter that the test has yet to confirm.
+    pub(crate) fn get_measured_profile(&self) -> NatProfile {
+        match (self.profile.ipv4, self.deadline) {
+            (NatBehavior::Restricted, Some(_)) => {
+                NatProfile { ipv4: NatBehavior::Unknown, ..self.profile }
+            }
+            _ => self.profile,
         }
     }
 
@@ -75,6 +93,7 @@ impl NatDetector {
         let addresses: Vec<_> =
             description.candidates.iter().filter_map(get_public_address).collect();
         let has_moved = self.record_addresses(&addresses, outbox);
+        self.is_repeating = self.config.is_filter_result_required && !description.is_socket_shared;
         self.profile.has_ipv6 |= addresses.iter().any(SocketAddr::is_ipv6);
         if has_several_mappings(&description.candidates) {
             self.profile.ipv4 = NatBehavior::Symmetric;
@@ -147,11 +166,12 @@ impl NatDetector {
             && (signal.offer.0, signal.from.id) == (test.connection.0, test.target.get_id())
         {
             if let Ok(answer) = Description::decode(answer) {
-                test.is_answered = test.target.nat.ipv4 != NatBehavior::Unknown;
+                test.is_answered =
+                    self.is_repeating || test.target.nat.ipv4 != NatBehavior::Unknown;
                 let answer = Description { candidates: Vec::new(), ..answer }.encode();
                 outbox.push(Output::AcceptAnswer { connection: test.connection, answer });
             }
-        } else if self.deadline.is_some() {
+        } else if self.deadline.is_some() && !self.is_repeating {
             self.contacted_peers.insert(signal.from.id);
         }
     }
@@ -181,13 +201,22 @@ impl NatDetector {
         let Some(deadline) = self.deadline.as_mut().filter(|deadline| **deadline <= now) else {
             return false;
         };
-        *deadline = now + self.config.open_timeout * (1 << self.attempt_count);
+        let max_count = self.config.max_filter_test_count;
+        *deadline = now + self.config.open_timeout * (1 << self.attempt_count.min(max_count));
         self.attempt_count += 1;
-        let is_last = self.profile.ipv4 != NatBehavior::Restricted
-            || self.attempt_count > self.config.max_filter_test_count
-            || self.test.as_ref().is_some_and(|test| test.is_answered);
+        let is_answered = self.test.as_ref().map(|test| test.is_answered);
+        self.failure_count += u32::from(is_answered == Some(true));
+        // One handshake may also time out because either peer was short of CPU time.
+        let is_exhausted = if self.is_repeating {
+            self.failure_count >= max_count
+        } else {
+            self.failure_count > 0 || self.attempt_count > max_count
+        };
+        let is_last = self.profile.ipv4 != NatBehavior::Restricted || is_exhausted;
         self.end_test(is_last, outbox);
-        !is_last
+        // Unanswered tests have no limit then, so the next one waits for `deadline`.
+        let is_delayed = self.is_repeating && is_answered == Some(false);
+        !is_last && !is_delayed
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
