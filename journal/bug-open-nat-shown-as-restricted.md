@@ -14,9 +14,13 @@ target. It asks for one until it has a result, at intervals of up to 64 s, and c
 handshakes that failed. Until then the page shows "Unknown NAT". Viewers and native tabs display no result and are unchanged:
 for them, "restricted" means "not known to be open", which only excludes some pairs.
 
-**Cost.** A volunteer's page behind a filter makes three more handshakes, and shows its kind after 16 to 20 s. Routers learn it as early as before.
+**Cost.** A volunteer's page behind a filter makes three more handshakes, and shows its kind after 16 s. Routers learn it as early as before.
 
 **Tests.** In the simulator, `browser_tab_tests_its_filter_with_tabs_that_it_has_contacted`,
 `browser_tab_displays_no_filter_until_its_gateway_has_a_target` and `browser_tab_repeats_a_filter_test_whose_handshake_times_out`.
 All three fail without the fix. A first version counted only failures with targets that have a public address, and so never had a
 result on a private network; `browser_tab_tests_its_filter_with_tabs_that_have_no_public_address` covers that.
+
+**A second cause of the test's failures.** Failovers under load left a router without tabs in 2 of 64 runs. A page that is alone on its
+gateway has no target, and rightly shows "Unknown NAT". `nat-kinds.test.js` now starts a tab for each router while the page shows that, and
+asserts what it did before. It then passed 24 of 24 runs with 12 copies on 4 cores.

@@ -37,6 +37,7 @@ pub(crate) struct NatDetector {
     /// A browser has a socket per channel, so earlier channels do not open the test's filter.
     /// Every tab is then a target, and the test can be repeated until it has a result.
     is_repeating: bool,
+    /// Requests for targets since the last answered test.
     attempt_count: u32,
     /// Tests that were answered and timed out.
     failure_count: u32,
@@ -147,7 +148,7 @@ impl NatDetector {
     ) {
         // A failure with a target of unknown NAT proves nothing, so only a retry settles for one.
         let target = targets.iter().find(|target| {
-            (target.nat.ipv4 != NatBehavior::Unknown || self.attempt_count > 1)
+            (target.nat.ipv4 != NatBehavior::Unknown || self.attempt_count > 1 || self.is_repeating)
                 && !self.contacted_peers.contains(&target.get_id())
         });
         if let (Some(target), None, Some(_), 1..) =
@@ -202,10 +203,12 @@ impl NatDetector {
             return false;
         };
         let max_count = self.config.max_filter_test_count;
+        let is_answered = self.test.as_ref().map(|test| test.is_answered);
+        if is_answered == Some(true) {
+            (self.attempt_count, self.failure_count) = (0, self.failure_count + 1);
+        }
         *deadline = now + self.config.open_timeout * (1 << self.attempt_count.min(max_count));
         self.attempt_count += 1;
-        let is_answered = self.test.as_ref().map(|test| test.is_answered);
-        self.failure_count += u32::from(is_answered == Some(true));
         // One handshake may also time out because either peer was short of CPU time.
         let is_exhausted = if self.is_repeating {
             self.failure_count >= max_count
