@@ -137,7 +137,7 @@ impl Tab {
             state: self.get_state(),
             gateway: self.gateway.map(|router| router.0),
             is_relay_only: !self.endpoint.is_direct(),
-            nat: self.endpoint.get_measured_nat(),
+            nat: self.endpoint.get_nat(),
             pack_count: self.inventory.get_pack_count() as u64,
             stored_bytes: self.inventory.get_stored_bytes(),
             quota_bytes: self.get_usable_quota(),

@@ -38,10 +38,7 @@ pub(super) struct DialerConfig {
     /// Time from the first local description to the test of the NAT's filter.
     pub(super) filter_test_delay: Duration,
     /// Requests for a target of that test. A small cluster has none that this peer never contacted.
-    /// For a browser with `is_filter_result_required`, it limits the failed tests instead.
     pub(super) max_filter_test_count: u32,
-    /// A volunteer's page displays the result, and a viewer only loses some holders without it.
-    pub(super) is_filter_result_required: bool,
 }
 
 /// A tab rarely reads twice from the same peer.
@@ -63,14 +60,12 @@ const TAB: DialerConfig = DialerConfig {
     max_failure_count: 4,
     filter_test_delay: Duration::ZERO,
     max_filter_test_count: 4,
-    is_filter_result_required: true,
 };
 
 /// A viewer returns to the same holders as it scrubs, and its first seek precedes its filter test.
 const CLIENT: DialerConfig = DialerConfig {
     outgoing_idle_timeout: Duration::from_secs(30),
     filter_test_delay: Duration::from_secs(3),
-    is_filter_result_required: false,
     ..TAB
 };
 

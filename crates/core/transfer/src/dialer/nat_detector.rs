@@ -22,8 +22,7 @@ use crate::sessions::Sessions;
 struct FilterTest {
     connection: ConnectionId,
     target: Source,
-    /// The target has answered, so a timeout is evidence of a filter. A test that is not repeated
-    /// also needs a target with a public address.
+    /// A target with a public address has answered, so a timeout is due to the filter.
     is_answered: bool,
 }
 
@@ -34,13 +33,7 @@ pub(crate) struct NatDetector {
     public_ips: Vec<IpAddr>,
     /// The next description is compared with `public_ips`.
     is_move_suspected: bool,
-    /// A browser has a socket per channel, so earlier channels do not open the test's filter.
-    /// Every tab is then a target, and the test can be repeated until it has a result.
-    is_repeating: bool,
-    /// Requests for targets since the last answered test.
     attempt_count: u32,
-    /// Tests that were answered and timed out.
-    failure_count: u32,
     /// The end of the current attempt, and the start of the next.
     deadline: Option<Timestamp>,
     test: Option<FilterTest>,
@@ -55,22 +48,10 @@ impl NatDetector {
             config,
             public_ips: Vec::new(),
             is_move_suspected: false,
-            is_repeating: false,
             attempt_count: 0,
-            failure_count: 0,
             deadline: None,
             test: None,
             contacted_peers: FxHashSet::default(),
-        }
-    }
-
-    /// Returns `profile` without the assumption of a filter that the test has yet to confirm.
-    pub(crate) fn get_measured_profile(&self) -> NatProfile {
-        match (self.profile.ipv4, self.deadline) {
-            (NatBehavior::Restricted, Some(_)) => {
-                NatProfile { ipv4: NatBehavior::Unknown, ..self.profile }
-            }
-            _ => self.profile,
         }
     }
 
@@ -94,7 +75,6 @@ impl NatDetector {
         let addresses: Vec<_> =
             description.candidates.iter().filter_map(get_public_address).collect();
         let has_moved = self.record_addresses(&addresses, outbox);
-        self.is_repeating = self.config.is_filter_result_required && !description.is_socket_shared;
         self.profile.has_ipv6 |= addresses.iter().any(SocketAddr::is_ipv6);
         if has_several_mappings(&description.candidates) {
             self.profile.ipv4 = NatBehavior::Symmetric;
@@ -148,7 +128,7 @@ impl NatDetector {
     ) {
         // A failure with a target of unknown NAT proves nothing, so only a retry settles for one.
         let target = targets.iter().find(|target| {
-            (target.nat.ipv4 != NatBehavior::Unknown || self.attempt_count > 1 || self.is_repeating)
+            (target.nat.ipv4 != NatBehavior::Unknown || self.attempt_count > 1)
                 && !self.contacted_peers.contains(&target.get_id())
         });
         if let (Some(target), None, Some(_), 1..) =
@@ -167,12 +147,11 @@ impl NatDetector {
             && (signal.offer.0, signal.from.id) == (test.connection.0, test.target.get_id())
         {
             if let Ok(answer) = Description::decode(answer) {
-                test.is_answered =
-                    self.is_repeating || test.target.nat.ipv4 != NatBehavior::Unknown;
+                test.is_answered = test.target.nat.ipv4 != NatBehavior::Unknown;
                 let answer = Description { candidates: Vec::new(), ..answer }.encode();
                 outbox.push(Output::AcceptAnswer { connection: test.connection, answer });
             }
-        } else if self.deadline.is_some() && !self.is_repeating {
+        } else if self.deadline.is_some() {
             self.contacted_peers.insert(signal.from.id);
         }
     }
@@ -202,24 +181,13 @@ impl NatDetector {
         let Some(deadline) = self.deadline.as_mut().filter(|deadline| **deadline <= now) else {
             return false;
         };
-        let max_count = self.config.max_filter_test_count;
-        let is_answered = self.test.as_ref().map(|test| test.is_answered);
-        if is_answered == Some(true) {
-            (self.attempt_count, self.failure_count) = (0, self.failure_count + 1);
-        }
-        *deadline = now + self.config.open_timeout * (1 << self.attempt_count.min(max_count));
+        *deadline = now + self.config.open_timeout * (1 << self.attempt_count);
         self.attempt_count += 1;
-        // One handshake may also time out because either peer was short of CPU time.
-        let is_exhausted = if self.is_repeating {
-            self.failure_count >= max_count
-        } else {
-            self.failure_count > 0 || self.attempt_count > max_count
-        };
-        let is_last = self.profile.ipv4 != NatBehavior::Restricted || is_exhausted;
+        let is_last = self.profile.ipv4 != NatBehavior::Restricted
+            || self.attempt_count > self.config.max_filter_test_count
+            || self.test.as_ref().is_some_and(|test| test.is_answered);
         self.end_test(is_last, outbox);
-        // Unanswered tests have no limit then, so the next one waits for `deadline`.
-        let is_delayed = self.is_repeating && is_answered == Some(false);
-        !is_last && !is_delayed
+        !is_last
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {

@@ -480,11 +480,6 @@ impl Endpoint {
         self.dialer.nat.profile
     }
 
-    /// Unlike [`Self::get_nat`], it reports an unknown NAT while the filter test has no result.
-    pub fn get_measured_nat(&self) -> NatProfile {
-        self.dialer.nat.get_measured_profile()
-    }
-
     fn report_nat(&mut self) {
         let nat = self.get_nat();
         for session in self.sessions.list().iter().filter(|_| nat != NatProfile::default()) {
