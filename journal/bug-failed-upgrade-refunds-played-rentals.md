@@ -10,4 +10,4 @@
 
 **Cost.** The time of such an attempt is not compensated.
 
-**Test.** `every_return_to_the_earlier_release_counts_as_service`. Only the finder's script was run without the fix.
+**Test.** `every_return_to_the_earlier_release_counts_as_service`, which fails without the fix.

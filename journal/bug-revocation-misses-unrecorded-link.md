@@ -1,14 +1,26 @@
-# A revocation misses a link whose ID nothing has recorded (open)
+# A revocation misses a link whose ID nothing has recorded (partly open)
 
 **Found by** a model-run audit of the journal, as the remainder of [an earlier fix](bug-revocation-misses-link-of-previous-release.md).
 
-**Symptom.** After a restore of the storefront, `rentals --revoke` succeeds, and a link from after the backup plays until it expires.
+**Symptom.** After a restore of the storefront, `rentals --revoke` succeeded, and a link from after the backup played until it expired.
 
-**Cause.** The restore revokes lost ticket IDs by the time that they encode. An ID of 0.2.0 is random, and is known only if an upgrade saw
-its rental and the data directory survived. An ID that a wrong clock put outside the lost interval is missed too.
+**Cause.** The restore revoked the ticket IDs whose time was between the backup and the restore. An ID of 0.2.0 is random, and was known
+only if an upgrade saw its rental and the data directory survived. An ID from a wrong clock was missed too.
 
-**Attempts.** The interval and the upgrade's record of IDs cover all other cases. Revoking every ID except those of later rentals would
-need a denylist entry whose range moves with the routers' clocks, and was not built. `revoke --delegate` stops such a link, but also every
+**Fix.** An ID is now the time in units of 16 µs, so all times up to 2112 need only 2^48 of the 2^64 IDs. Every other ID has the time 0.
+A restore's interval starts at 0, which is possible because it gives every rental a new ID. That includes random IDs and those of a clock
+that was behind. `rentals --revoke` names the lost intervals, and says that one of their links may still play.
+
+**Still missed.** An ID that encodes a time after the restore: that of a clock which was ahead, that of a clock which was behind an earlier
+restore, and 1 in 109,000 random ones. Such a link has the same signer, delegation and kind of ID as one of a later rental, so no rule on
+IDs can refuse it and accept all of those. That needs a further signed claim in tickets. `revoke --delegate` stops the link, but also every
 other rental of the title.
 
-**Test.** `revocation_includes_a_ticket_id_of_the_earlier_release_without_the_data_directory`, which is expected to fail.
+**Rejected by calculation.** With the former IDs, an interval from 0 would have included 10% of the random ones.
+
+**Cost.** The first refund or revocation of a title after a restore also stops its links from before the backup, and players fetch new
+ones. Each new ID takes 16 µs, so that it is unique; an upgrade or restore makes one for each rental.
+
+**Test.** `revocation_includes_a_ticket_id_of_the_earlier_release_without_the_data_directory` and
+`revocation_includes_a_ticket_id_of_a_clock_that_was_behind`, which fail without the fix.
+`revocation_includes_a_ticket_id_of_a_clock_that_was_ahead` is expected to fail. All three simulate the lost IDs.

@@ -78,6 +78,11 @@ pub(crate) fn format_time(time_s: u64) -> String {
     humantime::format_rfc3339_seconds(time).to_string()
 }
 
+/// Formats the `start_at` of a lost interval, which is 0 if nothing shows the backup's age.
+pub(crate) fn format_interval_start(start_s: u64) -> String {
+    if start_s == 0 { "an unknown time".into() } else { format_time(start_s) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -17,21 +17,26 @@ pub const MAX_TICKET_RANGE_COUNT: usize = 1024;
 pub struct TicketId(pub u64);
 
 impl TicketId {
-    /// The low bits of an ID from [`Self::from_time`] that are random.
-    const RANDOM_BIT_COUNT: u32 = 10;
+    /// The resolution of the time in an ID.
+    pub const TIME_STEP_US: u64 = 16;
+
+    /// The IDs that encode a time, up to the year 2112. They are few, so that an interval which
+    /// starts at 0 includes all but 1 in 100,000 uniformly random IDs, such as those of 0.2.0.
+    const TIME_ID_COUNT: u64 = 1 << 48;
 
     /// Returns an ID that is in each [`TicketInterval`] around the Unix time `time_us`.
-    pub fn from_time(time_us: u64, random_bits: u64) -> Self {
-        Self(time_us << Self::RANDOM_BIT_COUNT | random_bits >> (64 - Self::RANDOM_BIT_COUNT))
+    pub fn from_time(time_us: u64) -> Self {
+        Self(time_us / Self::TIME_STEP_US)
     }
 
-    /// Returns an ID that is in no [`TicketInterval`] before the year 2255.
+    /// Returns an ID that is in no [`TicketInterval`] before the year 2103.
     pub fn from_random_bits(random_bits: u64) -> Self {
-        Self(random_bits | 1 << 63)
+        Self(Self::TIME_ID_COUNT - 1 - (random_bits >> 20))
     }
 
+    /// Returns 0 for an ID that encodes no time.
     pub fn get_time_us(self) -> u64 {
-        self.0 >> Self::RANDOM_BIT_COUNT
+        if self.0 < Self::TIME_ID_COUNT { self.0 * Self::TIME_STEP_US } else { 0 }
     }
 }
 

@@ -177,14 +177,14 @@ fn removal_of_a_member_reaches_a_router_without_a_leader() {
 fn revocation_of_an_interval_reaches_a_router_without_a_leader() {
     let (mut split, signer) = (Split::start(1), SigningKey::from_seed(&[3; 32]));
     let (delegate, title) = (signer.get_public_key(), split.revision.get_header().get_title_id());
-    let interval = TicketInterval { start_us: 1, end_us: 2 };
+    let interval = TicketInterval { start_us: 16, end_us: 32 };
     let target = RevocationTarget::DelegatedInterval(delegate, interval);
     let command = Command::Revoke { requester: split.owner.get_public_key(), title, target };
     split.catalogs[0].apply(WallTime(0), &command).result.unwrap();
     split.run_for(3);
     let delegation = split.owner.sign(Delegation { delegate, title_id: title, expiry_s: None });
-    for (time_us, expected) in [(1, Err(Denial::Revoked)), (2, Ok(()))] {
-        let owned = create_ticket(&split.owner, &split.revision, TicketId::from_time(time_us, 0));
+    for (time_us, expected) in [(16, Err(Denial::Revoked)), (32, Ok(()))] {
+        let owned = create_ticket(&split.owner, &split.revision, TicketId::from_time(time_us));
         let claims = owned.get_unverified_claims().clone();
         let delegated = Ticket::issue(&signer, Some(delegation.clone()), claims);
         assert_eq!(split.present_ticket(delegated.into()), expected);

@@ -181,7 +181,7 @@ fn apply_action(
         }
         Action::RevokeRental { rental_id } => {
             store.repeat_revocation(title_id, rental_id)?;
-            json!({ "revoked": rental_id })
+            json!({ "revoked": rental_id, "lost_intervals": store.list_lost_intervals()? })
         }
     })
 }

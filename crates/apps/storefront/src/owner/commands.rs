@@ -17,7 +17,7 @@ use reqwest::Url;
 use serde_json::{Value, json};
 
 use super::client::StorefrontClient;
-use crate::clock::format_time;
+use crate::clock::{format_interval_start, format_time};
 
 const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
 
@@ -148,13 +148,24 @@ pub(crate) fn create_vouchers(
     Ok(Report { text: codes.join("\n"), json })
 }
 
+/// Follows the lost intervals in the result of a revocation.
+const UNLISTED_LINKS_NOTE: &str = "The links of that time are not recorded, so they were revoked by \
+    the time in their IDs. One may play until it expires, mainly if the storefront's clock was wrong. \
+    `revoke --delegate` stops it, and permanently every other rental of the title.";
+
 pub(crate) fn manage_rentals(
     options: RentalOptions,
     config_path: Option<&Path>,
 ) -> anyhow::Result<Report> {
     if let Some(rental_id) = options.revoke {
         let json = options.title.send_action(config_path, Action::RevokeRental { rental_id })?;
-        return Ok(Report { json, text: format!("Revoked rental {rental_id}.") });
+        let (mut rows, intervals) =
+            (vec![format!("Revoked rental {rental_id}.")], format_unsettled_items(&json));
+        if !intervals.is_empty() {
+            rows.extend(intervals);
+            rows.push(UNLISTED_LINKS_NOTE.into());
+        }
+        return Ok(Report { json, text: rows.join("\n") });
     }
     let json = options.title.send_action(config_path, Action::ListRentals)?;
     let format_row =
@@ -188,8 +199,9 @@ pub(crate) fn format_unsettled_items(reply: &Value) -> Vec<String> {
         rows.push(format!("Refund due ({reason}): {price} for order {order}"));
     }
     for interval in list_items(reply, "lost_intervals") {
-        let [start, end] =
-            ["start_at", "end_at"].map(|key| format_time(interval[key].as_u64().unwrap_or(0)));
+        let [start_s, end_s] =
+            ["start_at", "end_at"].map(|key| interval[key].as_u64().unwrap_or(0));
+        let (start, end) = (format_interval_start(start_s), format_time(end_s));
         rows.push(format!("A restored backup lacked the changes from {start} to {end}"));
     }
     rows

@@ -1,5 +1,7 @@
 //! What a database needs after it has been restored from a backup.
 
+use std::time::{Duration, Instant};
+
 use blindcast_format::{TicketId, TicketInterval, TitleId};
 use blindcast_native::get_wall_time;
 use serde::Serialize;
@@ -9,7 +11,7 @@ use super::{
     transaction::{Store, parse_column},
     upgrade::Upgrade,
 };
-use crate::error::ApiResult;
+use crate::{clock::format_interval_start, error::ApiResult};
 
 /// Takes the place of `clock.backup_at` in a backup of a schema version before 4.
 pub(crate) const CREATE_BACKUP_TIME_SQL: &str =
@@ -18,6 +20,7 @@ pub(crate) const CREATE_BACKUP_TIME_SQL: &str =
 /// Unix times between which the storefront's changes were lost.
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub(crate) struct LostInterval {
+    /// 0 if the start is unknown.
     pub(crate) start_at: u64,
     pub(crate) end_at: u64,
 }
@@ -65,23 +68,24 @@ impl Store<'_> {
             None if upgrade.is_some() => return self.renew_all_ticket_ids(),
             None => return Ok(()),
         };
-        let mut start_us = self.get_first_lost_ticket_time(start_s)?;
         let common_s = self.restore_compensations(file, start_s, is_live)?;
         if is_repeated && backup_at.is_none() {
             // The earlier release may have made changes after those that were lost.
-            (start_s, start_us) = (common_s, common_s * 1_000_000);
+            start_s = common_s;
         }
         if let Some(upgrade) = upgrade {
             upgrade.insert_lost_tickets(self, start_s)?;
         }
         // A return to the earlier release restores a backup too.
         tracing::warn!(
-            start = crate::clock::format_time(start_s),
+            start = format_interval_start(start_s),
             end = crate::clock::format_time(self.now_s),
             "the database is a restored backup: reconcile the payments and refunds of this interval"
         );
-        let sql = "INSERT INTO lost_intervals VALUES (NULL, ?, ?, ?, ?)";
-        self.execute(sql, (start_s, self.now_s, start_us, get_wall_time().0))?;
+        // A lost ID is random if 0.2.0 made it, and has an earlier time if the clock was behind. So
+        // the interval has all IDs up to now, which no rental keeps.
+        let sql = "INSERT INTO lost_intervals VALUES (NULL, ?, ?, 0, ?)";
+        self.execute(sql, (start_s, self.now_s, get_wall_time().0))?;
         self.execute("UPDATE clock SET backup_at = NULL", [])?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.
@@ -105,26 +109,17 @@ impl Store<'_> {
         self.renew_ticket_ids("TRUE", [])
     }
 
-    /// Returns a lower bound, in microseconds, of the ticket IDs that a backup from `backup_s` lacks.
-    fn get_first_lost_ticket_time(&self, backup_s: u64) -> ApiResult<u64> {
-        // A transaction that was open during the backup has an earlier time than the backup.
-        let change_us = self.get_latest_change_time()?.min(backup_s) * 1_000_000;
-        let limit = TicketId::from_time((backup_s + 1) * 1_000_000, 0).to_string();
-        let sql = "SELECT ticket_id FROM rentals WHERE ticket_id < ? ORDER BY 1 DESC LIMIT 1";
-        let latest: Option<TicketId> =
-            self.query_rows(sql, [limit], |row| parse_column(row, "ticket_id"))?.pop();
-        Ok(change_us.max(latest.map_or(0, |id| id.get_time_us() + 1)))
-    }
-
     /// Returns an ID that no revocation includes, and that a restore which loses it can revoke.
     pub(super) fn generate_ticket_id(&self) -> ApiResult<TicketId> {
-        let time_us = get_wall_time().0;
+        // Transactions run one at a time, so this wait gives each ID a time of its own.
+        let start = Instant::now();
+        while start.elapsed() <= Duration::from_micros(TicketId::TIME_STEP_US) {
+            std::hint::spin_loop();
+        }
+        let id = TicketId::from_time(get_wall_time().0);
         let sql = "SELECT count(*) > 0 FROM lost_intervals WHERE start_us <= ?1 AND ?1 < end_us";
-        let is_clock_behind = self.query_rows(sql, [time_us], |row| Ok(row.get(0)?))?[0];
-        Ok(match is_clock_behind {
-            true => TicketId::from_random_bits(rand::random()),
-            false => TicketId::from_time(time_us, rand::random()),
-        })
+        let is_clock_wrong = self.query_rows(sql, [id.get_time_us()], |row| Ok(row.get(0)?))?[0];
+        Ok(if is_clock_wrong { TicketId::from_random_bits(rand::random()) } else { id })
     }
 
     /// Queues the revocation of the title's lost ticket IDs, whose links may cover any rental.

@@ -127,21 +127,24 @@ fn delegate_revokes_its_own_tickets_of_a_past_interval() {
     let mut cluster = Cluster::start(6);
     let header = cluster.upload_film(&Film::default()).revision.get_header().clone();
     let [issuer, other] = [5, 6].map(|seed| cluster.create_delegate(&header, seed));
-    for (signer, start_us, end_us, is_accepted) in [
+    for (signer, start_step, end_step, is_accepted) in [
         (&issuer, 10, 20, true),
         (&issuer, 12, 14, true),
         (&other, 20, 30, false),
         (&issuer, 20, u64::MAX, false),
     ] {
         let request = Request::RevokeTicketInterval {
-            interval: TicketInterval { start_us, end_us },
+            interval: TicketInterval {
+                start_us: start_step * TicketId::TIME_STEP_US,
+                end_us: TicketId::TIME_STEP_US.saturating_mul(end_step),
+            },
             delegation: Box::new(issuer.delegation.clone().unwrap()),
         };
         assert_eq!(cluster.send_request(&signer.signing_key, request).is_ok(), is_accepted);
     }
     for (issuer, expected) in [(&issuer, [true, false, false, true]), (&other, [true; 4])] {
-        let is_delivered = |time_us| {
-            let id = TicketId::from_time(time_us, u64::MAX);
+        let is_delivered = |step: u64| {
+            let id = TicketId::from_time((step + 1) * TicketId::TIME_STEP_US - 1);
             cluster.is_delivered(&issuer.issue_link(&[], id, None).unwrap())
         };
         assert_eq!([9, 10, 19, 20].map(is_delivered), expected);

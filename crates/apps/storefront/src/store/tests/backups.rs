@@ -5,6 +5,8 @@ use std::{
     process::{Command, Output},
 };
 
+use blindcast_format::TicketId;
+
 use super::*;
 use crate::backup::{BackupOptions, create_backup};
 
@@ -184,6 +186,23 @@ impl Fixture {
         Self { database: Database::open(&data).unwrap(), directory }
     }
 
+    /// Like `upgrade_database` 1,000 s ago, with a heartbeat 10 s later. Also returns its `start_s`.
+    fn create_served_upgrade() -> (Self, u64) {
+        let start_s = crate::clock::get_unix_seconds() - 1000;
+        let fixture = Self::upgrade_database(start_s);
+        fixture.record_heartbeat(start_s + 10, Ok(()));
+        (fixture, start_s)
+    }
+
+    /// Returns whether the revocation of rental 1 includes `ticket_id`.
+    fn is_revoked_with_first_rental(&self, ticket_id: TicketId) -> bool {
+        self.transact(|store| store.repeat_revocation(TITLE_ID, 1));
+        let pending = self.transact(|store| store.list_pending_revocations(Some(1)));
+        let intervals = self.transact(|store| store.list_interval_revocations(Some(1)));
+        pending.contains(&(TITLE_ID, ticket_id))
+            || intervals.iter().any(|(_, interval)| interval.contains(ticket_id))
+    }
+
     /// Replaces the copy from `upgrade_database` by its backup, on which it runs `sql`.
     fn convert_copy_to_backup(&self, sql: &str) {
         let [backup, copy] = ["backup", "copy"].map(|name| self.get_path(name));
@@ -193,7 +212,7 @@ impl Fixture {
         open_database(&backup).execute_batch(sql).unwrap();
     }
 
-    fn read_second_ticket_id_of_backup(&self) -> blindcast_format::TicketId {
+    fn read_second_ticket_id_of_backup(&self) -> TicketId {
         let connection = rusqlite::Connection::open(self.get_path("backup")).unwrap();
         let sql = "SELECT ticket_id FROM rentals WHERE id = 2";
         connection.query_row(sql, [], |row| row.get::<_, String>(0)).unwrap().parse().unwrap()
@@ -209,10 +228,8 @@ impl Fixture {
 #[test]
 fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_a_lost_interval() {
     for change in ["none", "outage", "rental", "refund"] {
-        let now_s = crate::clock::get_unix_seconds();
-        let start_s = now_s - 1000;
-        let fixture = Fixture::upgrade_database(start_s);
-        fixture.record_heartbeat(start_s + 10, Ok(()));
+        let (fixture, start_s) = Fixture::create_served_upgrade();
+        let now_s = start_s + 1000;
         let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].ticket_id;
         let apply_change = |store: &Store| match change {
             "outage" => store.start_outage(start_s + 10).and_then(|()| store.end_outage()),
@@ -239,9 +256,7 @@ fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_a_lost_i
 #[test]
 fn second_upgrade_names_lost_changes_that_affect_no_rental_and_follow_the_last_heartbeat() {
     for change in ["payment", "listing"] {
-        let start_s = crate::clock::get_unix_seconds() - 1000;
-        let fixture = Fixture::upgrade_database(start_s);
-        fixture.record_heartbeat(start_s + 10, Ok(()));
+        let (fixture, start_s) = Fixture::create_served_upgrade();
         if change == "payment" {
             let payment = Fixture::new().create_order("film").unwrap();
             let currency = "JPY".parse().unwrap();
@@ -259,9 +274,7 @@ fn second_upgrade_names_lost_changes_that_affect_no_rental_and_follow_the_last_h
 #[test]
 fn second_upgrade_keeps_the_losses_that_the_earlier_release_recorded() {
     for is_lifted in [false, true] {
-        let start_s = crate::clock::get_unix_seconds() - 1000;
-        let fixture = Fixture::upgrade_database(start_s);
-        fixture.record_heartbeat(start_s + 10, Ok(()));
+        let (fixture, start_s) = Fixture::create_served_upgrade();
         let takedown = match is_lifted {
             true => "UPDATE rentals SET expires_at = expires_at + 950 WHERE id = 2".into(),
             false => format!("UPDATE titles SET denial = 'taken down', denied_at = {start_s} + 50"),
@@ -284,10 +297,8 @@ fn second_upgrade_keeps_the_losses_that_the_earlier_release_recorded() {
 
 #[test]
 fn loss_that_is_open_at_a_return_to_the_earlier_release_is_compensated_up_to_it() {
-    for is_outage in [false, true] {
-        let start_s = crate::clock::get_unix_seconds() - 1000;
-        let fixture = Fixture::upgrade_database(start_s);
-        fixture.record_heartbeat(start_s + 10, Ok(()));
+    for is_outage in [true, false] {
+        let (fixture, start_s) = Fixture::create_served_upgrade();
         if is_outage {
             fixture.database.get_heartbeat_file().record_outage_time(start_s + 200).unwrap();
         } else {
@@ -303,9 +314,7 @@ fn loss_that_is_open_at_a_return_to_the_earlier_release_is_compensated_up_to_it(
 
 #[test]
 fn every_return_to_the_earlier_release_counts_as_service() {
-    let start_s = crate::clock::get_unix_seconds() - 1000;
-    let fixture = Fixture::upgrade_database(start_s);
-    fixture.record_heartbeat(start_s + 10, Ok(()));
+    let (fixture, start_s) = Fixture::create_served_upgrade();
     let fixture = fixture.repeat_upgrade();
     // No router has started in this attempt.
     fixture.database.get_heartbeat_file().record_outage_time(start_s + 1000).unwrap();
@@ -316,10 +325,8 @@ fn every_return_to_the_earlier_release_counts_as_service() {
 
 #[test]
 fn file_copy_from_before_the_upgrade_is_compensated_like_a_backup() {
-    let now_s = crate::clock::get_unix_seconds();
-    let start_s = now_s - 1000;
-    let mut fixture = Fixture::upgrade_database(start_s);
-    fixture.record_heartbeat(start_s + 10, Ok(()));
+    let (mut fixture, start_s) = Fixture::create_served_upgrade();
+    let now_s = start_s + 1000;
     for _ in 0..2 {
         fixture = fixture.restore_backup();
         assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), 1);
@@ -351,21 +358,61 @@ fn revocation_includes_the_ticket_ids_that_the_earlier_release_created_after_the
 }
 
 #[test]
-#[should_panic = "revocation-misses-unrecorded-link"]
 fn revocation_includes_a_ticket_id_of_the_earlier_release_without_the_data_directory() {
     let fixture = Fixture::upgrade_database(crate::clock::get_unix_seconds() - 10);
-    let lost_id = fixture.read_second_ticket_id_of_backup();
     fixture.convert_copy_to_backup(DELETE_SECOND_RENTAL_SQL);
     fs::remove_dir_all(fixture.get_path("data")).unwrap();
     let fixture = fixture.restore_backup();
-    fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
-    let pending = fixture.transact(|store| store.list_pending_revocations(Some(1)));
-    let intervals = fixture.transact(|store| store.list_interval_revocations(Some(1)));
-    assert!(
-        pending.contains(&(TITLE_ID, lost_id))
-            || intervals.iter().any(|(_, interval)| interval.contains(lost_id)),
-        "revocation-misses-unrecorded-link"
-    );
+    // These IDs are spread over all 64-bit values, like those of 0.2.0.
+    for index in 1..=1000_u64 {
+        let lost_id = TicketId(index.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        assert!(fixture.is_revoked_with_first_rental(lost_id), "{lost_id}");
+    }
+}
+
+/// Returns whether a revocation after a restore includes an ID whose clock was `offset_s` ahead.
+fn is_ticket_id_of_wrong_clock_revoked(offset_s: i64) -> bool {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.save_backup();
+    let time_s = crate::clock::get_unix_seconds().saturating_add_signed(offset_s);
+    fixture.restore_backup().is_revoked_with_first_rental(TicketId::from_time(time_s * 1_000_000))
+}
+
+#[test]
+fn revocation_includes_a_ticket_id_of_a_clock_that_was_behind() {
+    assert!(is_ticket_id_of_wrong_clock_revoked(-86_400));
+}
+
+#[test]
+#[should_panic = "revocation-misses-unrecorded-link"]
+fn revocation_includes_a_ticket_id_of_a_clock_that_was_ahead() {
+    assert!(is_ticket_id_of_wrong_clock_revoked(86_400), "revocation-misses-unrecorded-link");
+}
+
+#[test]
+fn revocation_after_a_restore_includes_no_later_ticket_id() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.save_backup();
+    let fixture = fixture.restore_backup();
+    let mut ids: std::collections::BTreeSet<_> =
+        fixture.transact(|store| (0..1000).map(|_| store.generate_ticket_id()).collect());
+    assert_eq!(ids.len(), 1000, "two ticket IDs are equal");
+    // The storefront's own checks use such IDs.
+    ids.extend([0, u64::MAX].map(TicketId::from_random_bits));
+    assert!(ids.into_iter().all(|id| !fixture.is_revoked_with_first_rental(id)));
+}
+
+#[test]
+fn lost_interval_of_a_second_upgrade_without_rentals_has_an_unknown_start() {
+    let fixture = Fixture::upgrade_database(crate::clock::get_unix_seconds() - 10);
+    let sql = "PRAGMA journal_mode = WAL; DELETE FROM orders; DELETE FROM rentals";
+    fixture.convert_copy_to_backup(sql);
+    let intervals = fixture.restore_backup().transact(|store| store.list_lost_intervals());
+    let reply = serde_json::json!({ "lost_intervals": intervals });
+    let lines = crate::owner::commands::format_unsettled_items(&reply);
+    assert!(lines[0].contains("from an unknown time to 2"), "{lines:?}");
 }
 
 #[test]
@@ -468,7 +515,7 @@ fn refund_of_a_recovered_payment_revokes_the_link_from_before_the_restore() {
         let list_pending = || fixture.transact(|store| store.list_interval_revocations(None));
         let [(_, interval)] = list_pending()[..] else { panic!("expected one revoked interval") };
         let ids = [saved_id, lost_id, fixture.get_claims(0).id];
-        assert_eq!(ids.map(|id| interval.contains(id)), [false, true, false]);
+        assert_eq!(ids.map(|id| interval.contains(id)), [true, true, false]);
         fixture.transact(|store| store.complete_interval_revocation(TITLE_ID, interval));
         fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
         assert_eq!(list_pending(), []);
