@@ -74,6 +74,16 @@ async function createBackup() {
   };
 }
 
+const getDatabasePath = () => join(cluster.storefront.data_dir, "storefront.sqlite");
+
+const createStatement = (month) =>
+  cluster.runCommand("statement", month, "--data-dir", cluster.storefront.data_dir);
+
+function setReconciliationTime(path, timeS) {
+  const script = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])";
+  return runProgram("python3", ["-c", script, path, `UPDATE clock SET reconciled_at = ${timeS}`]);
+}
+
 async function failRefund(refund) {
   refund.status = "failed";
   assert.equal(await stripe.sendEvent("refund.failed", refund), 204);
@@ -154,18 +164,14 @@ test("a late event or the success of a pending refund changes no past month", as
   const refunds = sessions.map((session) =>
     Object.assign(stripe.createRefund(session, 100), { created, status: "pending" }),
   );
-  const directory = cluster.storefront.data_dir;
   await stopStorefront(cluster);
   // The storefront was last reconciled before these payments.
-  const sql = `UPDATE clock SET reconciled_at = ${created - 60}`;
-  const script = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])";
-  await runProgram("python3", ["-c", script, join(directory, "storefront.sqlite"), sql]);
-  const createStatement = () => cluster.runCommand("statement", "2021-01", "--data-dir", directory);
-  await assert.rejects(createStatement(), /may be incomplete/);
+  await setReconciliationTime(getDatabasePath(), created - 60);
+  await assert.rejects(createStatement("2021-01"), /may be incomplete/);
 
   await stripe.restartStorefront(cluster);
   const expected = await waitUntil("the month is complete", () =>
-    createStatement().catch(() => {}),
+    createStatement("2021-01").catch(() => {}),
   );
   assert.deepEqual([expected.rows[0].gross, expected.rows[0].refunded], ["1000", "0"]);
   await stripe.sendEvent(COMPLETED, sessions[0], { created: created + 1 });
@@ -173,7 +179,24 @@ test("a late event or the success of a pending refund changes no past month", as
   assert.equal(await stripe.sendEvent("refund.updated", refunds[0]), 204);
   await failRefund(refunds[1]);
   await waitForLedger();
-  assert.deepEqual(await createStatement(), expected);
+  assert.deepEqual(await createStatement("2021-01"), expected);
+});
+
+test("a session that the account lacks blocks no statement and no later purchase", async () => {
+  const [waiting, canceling] = [createViewer(), createViewer()];
+  const sessions = [];
+  for (const viewer of [waiting, canceling]) {
+    sessions.push(Object.assign(await viewer.submitPayment("film", "unpaid"), { isMissing: true }));
+  }
+  await stopStorefront(cluster);
+  await setReconciliationTime(getDatabasePath(), Date.UTC(2022, 0, 15) / 1000);
+  await stripe.restartStorefront(cluster);
+  await waitUntil("the month is complete", () => createStatement("2022-01").catch(() => {}));
+  assert.equal(await canceling.cancelCheckout(), 200);
+
+  Object.assign(sessions[0], { isMissing: false, created: 0, payment_status: "paid" });
+  await stripe.restartStorefront(cluster);
+  await waitUntil("the payment is found", async () => (await waiting.fetchAccess()).link);
 });
 
 test("a restore leaves a bank debit in the month of its success", async () => {
@@ -182,9 +205,7 @@ test("a restore leaves a bank debit in the month of its success", async () => {
   session.submittedAt = submittedAt;
   const restoreBackup = await createBackup();
   // The backup is from the month of the submission.
-  const sql = `UPDATE clock SET reconciled_at = ${submittedAt}`;
-  const script = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])";
-  await runProgram("python3", ["-c", script, join(cluster.directory, "backup"), sql]);
+  await setReconciliationTime(join(cluster.directory, "backup"), submittedAt);
   const type = "checkout.session.async_payment_succeeded";
   Object.assign(session, { payment_status: "paid", intentStatus: "succeeded" });
   stripe.events.push({ id: "evt_0", type, created, data: { object: session } });

@@ -25,6 +25,7 @@ function listObjects(objects, form) {
 }
 
 export class StripeMock {
+  /** A session with `isMissing` belongs to another account. */
   sessions = [];
   refunds = [];
   /** The events that Stripe lists. `sendEvent` adds none. */
@@ -46,7 +47,8 @@ export class StripeMock {
       try {
         response.end(JSON.stringify(mock.#handleRequest(request, form)));
       } catch ({ code, message }) {
-        response.writeHead(400).end(JSON.stringify({ error: { code, message } }));
+        const status = code === "resource_missing" ? 404 : 400;
+        response.writeHead(status).end(JSON.stringify({ error: { code, message } }));
       }
     });
     await mock.restartStorefront(cluster);
@@ -71,12 +73,16 @@ export class StripeMock {
     assert.equal(headers.authorization, `Bearer ${API_KEY}`);
     const path = url.split("?")[0];
     const session = this.sessions.find(({ id }) => path.split("/").includes(id));
+    if (session?.isMissing) {
+      const error = new Error(`No such checkout.session: '${session.id}'`);
+      throw Object.assign(error, { code: "resource_missing" });
+    }
     switch (`${method} ${path.replace(/cs_\d+/, "ID")}`) {
       case "POST /v1/checkout/sessions":
         return this.#createSession(form);
       case "GET /v1/checkout/sessions":
         return listObjects(
-          this.sessions.filter(({ livemode }) => livemode),
+          this.sessions.filter(({ livemode, isMissing }) => livemode && !isMissing),
           form,
         );
       case "GET /v1/checkout/sessions/ID":

@@ -57,6 +57,9 @@ pub(crate) enum ApiError {
     Storage(String),
     #[error("The payment provider failed: {0}")]
     Provider(String),
+    /// The provider's account has no such object, as after a change of the account.
+    #[error("The payment provider failed: {0}")]
+    ProviderObjectMissing(String),
     /// The cause is logged, not sent.
     #[error("The storefront failed to handle the request.")]
     Internal(String),
@@ -103,7 +106,7 @@ impl IntoResponse for ApiError {
             Self::ClusterUnreachable(_) | Self::Busy | Self::Storage(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
-            Self::Provider(_) => StatusCode::BAD_GATEWAY,
+            Self::Provider(_) | Self::ProviderObjectMissing(_) => StatusCode::BAD_GATEWAY,
             Self::Internal(cause) => {
                 tracing::error!(cause, "a storefront request failed");
                 StatusCode::INTERNAL_SERVER_ERROR

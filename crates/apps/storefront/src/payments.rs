@@ -48,11 +48,17 @@ impl Storefront {
         if let (Some(stripe), Some(session_id)) = (&self.stripe, &order.session_id)
             && (stripe.is_test || !order.is_test)
         {
-            let mut checkout = stripe.fetch_checkout(session_id).await?;
-            if checkout.state == SessionState::Open {
-                checkout = stripe.expire_session(session_id).await?;
-            }
-            if checkout.state != SessionState::Abandoned {
+            let checkout = match stripe.fetch_checkout(session_id).await {
+                // A key of test mode sees no session of live mode.
+                Err(ApiError::ProviderObjectMissing(_)) if order.is_test == stripe.is_test => None,
+                Ok(checkout) if checkout.state == SessionState::Open => {
+                    Some(stripe.expire_session(session_id).await?)
+                }
+                checkout => Some(checkout?),
+            };
+            if let Some(checkout) = checkout
+                && checkout.state != SessionState::Abandoned
+            {
                 self.apply_checkout(stripe, checkout).await?;
                 return Err(Conflict::PaymentSubmitted.into());
             }

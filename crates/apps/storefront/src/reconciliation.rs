@@ -197,7 +197,19 @@ impl Storefront {
             let update_order = async {
                 match order.session_id.as_deref() {
                     Some(id) if order.is_test == stripe.is_test => {
-                        self.apply_checkout(stripe, stripe.fetch_checkout(id).await?).await
+                        match stripe.fetch_checkout(id).await {
+                            // The order stays open, so the key of its account can still settle it.
+                            Err(ApiError::ProviderObjectMissing(_)) => {
+                                tracing::error!(
+                                    order_id = order.payment.order_id,
+                                    session_id = id,
+                                    "the Stripe account lacks the session of an unpaid order: \
+                                     look for a payment in the account that created it"
+                                );
+                                Ok(())
+                            }
+                            checkout => self.apply_checkout(stripe, checkout?).await,
+                        }
                     }
                     _ if order.is_test => self.cancel_payment(order).await,
                     _ => Ok(()),

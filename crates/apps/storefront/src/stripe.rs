@@ -243,7 +243,11 @@ impl Stripe {
         // The messages of authentication errors quote a part of the key.
         let message =
             body["error"]["message"].as_str().filter(|_| !matches!(status.as_u16(), 401 | 403));
-        Err(ApiError::Provider(message.map_or_else(|| format!("status {status}"), Into::into)))
+        let message = message.map_or_else(|| format!("status {status}"), Into::into);
+        if status.as_u16() == 404 && body["error"]["code"] == "resource_missing" {
+            return Err(ApiError::ProviderObjectMissing(message));
+        }
+        Err(ApiError::Provider(message))
     }
 
     /// The viewer returns to the title's page.
