@@ -28,3 +28,22 @@ fn storefront_url_must_be_an_http_origin() {
         cluster.run_command(&add_url("https://a.example:8443/"));
     }
 }
+
+#[test]
+fn storefront_url_may_have_an_internationalized_host() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("member.toml");
+    let run_keygen = |url| {
+        let mut command = support::create_command();
+        command
+            .args(["keygen", "--router=ws://127.0.0.1:1", "--storefront-url", url, "--output"])
+            .arg(&path)
+            .output()
+            .unwrap()
+    };
+    assert!(!run_keygen("https://bücher.example/b").status.success());
+    let output = run_keygen("https://bücher.example:8443");
+    assert!(output.status.success(), "{output:?}");
+    let config = blindcast_client::ClientConfig::load(Some(&path)).unwrap();
+    assert_eq!(config.storefront_url.unwrap(), "https://xn--bcher-kva.example:8443/");
+}

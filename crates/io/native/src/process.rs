@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use axum::http::Uri;
 use tokio::signal::unix::{SignalKind, signal};
+use url::Url;
 
 /// Returns a future that completes when the process receives SIGTERM or SIGINT.
 pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
@@ -23,8 +24,10 @@ pub fn parse_router_url(text: &str) -> Result<String, String> {
 }
 
 /// Checks the URL of a storefront, which serves its pages and its API at the root of its host.
+/// Converts an internationalized host name to Punycode.
 pub fn parse_storefront_url(text: &str) -> Result<String, String> {
-    parse_origin(text, "storefront", ["http", "https"])
+    let converted = Url::parse(text).ok().filter(|_| !text.is_ascii());
+    parse_origin(converted.as_ref().map_or(text, Url::as_str), "storefront", ["http", "https"])
 }
 
 fn parse_origin(text: &str, role: &str, schemes: [&str; 2]) -> Result<String, String> {
