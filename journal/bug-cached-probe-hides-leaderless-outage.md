@@ -8,5 +8,6 @@
 
 **Fix and cost.** Those of that fix's second attempt.
 
-**Test.** The finder's script on real processes, which fails with the first attempt and passes with the second. It is not in the suites,
-which have that fix's test with one title.
+**Test.** `checks_read_every_segment`, which fails if checks read the first chunk. On real processes,
+`rental_is_extended_for_a_leaderless_outage_of_a_film_that_the_router_has_cached` has this order of faults; it fails without
+[the later fix](bug-cached-audio-hides-leaderless-outage.md).

@@ -8,5 +8,5 @@
 
 **Fix and cost.** Those of that fix's second attempt.
 
-**Test.** The finder's script on real processes, which fails with the first attempt and passes with the second. It is not in the suites,
-which have that fix's test with one title.
+**Test.** `failed_reads_do_not_shorten_a_loss_that_the_leader_confirms_later`, with simulated answers. It fails if the end of an outage marks
+the revision as available until then. The finder's script on real processes fails with the first attempt and passes with the second.

@@ -8,5 +8,5 @@
 
 **Fix and cost.** Those of that fix's second attempt.
 
-**Test.** The finder's script on real processes, which fails with the first attempt and passes with the second. It is not in the suites,
-which have that fix's test with one title.
+**Test.** `one_failed_read_of_each_of_several_titles_is_an_outage`, with simulated answers. It fails if each revision's first failure restarts
+the 10 s. The finder's script on real processes fails with the first attempt and passes with the second.

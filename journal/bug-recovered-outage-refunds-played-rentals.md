@@ -11,5 +11,5 @@ ones ended an outage early, and 44 of 60 s were compensated.
 
 **Cost.** With many titles, the end takes one round of checks.
 
-**Test.** `rental_is_extended_only_for_the_leaderless_time_without_data` covers that recovery again. Only the finder's script was run
-without the fix.
+**Test.** `rental_is_extended_only_for_the_leaderless_time_without_data` covers that recovery again, and fails if only a current answer ends
+the outage.

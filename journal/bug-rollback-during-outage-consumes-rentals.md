@@ -10,5 +10,6 @@
 
 **Cost.** One small write for each check during an outage.
 
-**Test.** `loss_that_is_open_at_a_return_to_the_earlier_release_is_compensated_up_to_it`. Its run without the fix stops at the other case;
-the finder's script showed this one.
+**Test.** `loss_that_is_open_at_a_return_to_the_earlier_release_is_compensated_up_to_it` fails if the upgrade ignores the file. It writes the
+file itself, so `records_how_long_an_outage_has_lasted_for_a_return_to_the_earlier_release` covers the storefront's write, and fails
+without it.

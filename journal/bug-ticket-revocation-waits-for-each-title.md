@@ -10,4 +10,4 @@
 
 **Cost.** Up to eight sessions at once.
 
-**Test.** `ticket_revocations_wait_for_an_offline_archive_together`. Only the finder's script was run without the fix.
+**Test.** `ticket_revocations_wait_for_an_offline_archive_together`, which fails with one request at a time.

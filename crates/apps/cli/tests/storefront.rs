@@ -17,7 +17,9 @@ use reqwest::{
 };
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use support::{ChildGuard, Cluster, create_subtitles, hash_frames, run_program, wait_until};
+use support::{
+    ChildGuard, Cluster, Upload, create_subtitles, hash_frames, run_program, wait_until,
+};
 
 const WEBHOOK_KEY: [u8; 32] = [9; 32];
 
@@ -107,6 +109,19 @@ fn restart_with_payments(cluster: &Cluster, viewer: &Viewer) -> ChildGuard {
     let secret = format!("--webhook-secret=whsec_{}", BASE64.encode(&WEBHOOK_KEY));
     let checkout_option = format!("--checkout-url={}pay", viewer.base_url);
     restart_storefront(cluster, viewer, &[&secret, &checkout_option])
+}
+
+/// Publishes a film with a free offer. Returns it, and a viewer who has no rental yet.
+fn publish_free_film(cluster: &Cluster) -> (Upload, Viewer) {
+    let (_, upload) = cluster.upload_film();
+    cluster.run_command(&["publish", &upload.title_id, "--offer=film=free"]);
+    let viewer = Viewer::new(cluster, &upload.title_id);
+    (upload, viewer)
+}
+
+/// Returns the expiry of the title's newest rental.
+fn fetch_expiry_s(cluster: &Cluster, title_id: &str) -> u64 {
+    cluster.run_command(&["rentals", title_id])["rentals"][0]["expires_at"].as_u64().unwrap()
 }
 
 fn is_seek_refused(cluster: &Cluster, link: &str, expected: &str) -> bool {
@@ -363,9 +378,7 @@ fn answers_with_more_idle_connections_than_file_descriptors_and_logs_no_secret()
 #[test]
 fn sells_no_title_whose_packs_are_lost_and_reports_every_error_as_json() {
     let cluster = Cluster::start(1, 3);
-    let (_, upload) = cluster.upload_film();
-    cluster.run_command(&["publish", &upload.title_id, "--offer=film=free"]);
-    let viewer = Viewer::new(&cluster, &upload.title_id);
+    let (_, viewer) = publish_free_film(&cluster);
     for path in ["api/titles?offset=-1", "api/titles/%ff", "api/owner", "api/unknown"] {
         let body: Value = viewer.fetch_path(path).json().unwrap();
         assert!(body["error"].as_str().is_some_and(|text| !text.is_empty()), "{path}: {body}");
@@ -408,10 +421,8 @@ fn lost_subtitle_pack_blocks_only_the_subtitles() {
 #[test]
 fn leaderless_router_resumes_no_sales() {
     let cluster = Cluster::start(3, 3);
-    let (_, upload) = cluster.upload_film();
+    let (upload, viewer) = publish_free_film(&cluster);
     let title_id = &*upload.title_id;
-    cluster.run_command(&["publish", title_id, "--offer=film=free"]);
-    let viewer = Viewer::new(&cluster, title_id);
     cluster.run_command(&["catalog", "takedown", title_id]);
     wait_until("the title is hidden", || viewer.count_titles("") == 0);
     // The storefront cannot tell this router's answer from one that predates the takedown.
@@ -429,13 +440,10 @@ fn leaderless_router_resumes_no_sales() {
 #[test]
 fn rental_is_extended_only_for_the_leaderless_time_without_data() {
     let cluster = Cluster::start(3, 3);
-    let (_, upload) = cluster.upload_film();
+    let (upload, viewer) = publish_free_film(&cluster);
     let title_id = &*upload.title_id;
-    cluster.run_command(&["publish", title_id, "--offer=film=free"]);
-    assert_eq!(Viewer::new(&cluster, title_id).claim_offer("film", None), 200);
-    let get_expiry_s = || {
-        cluster.run_command(&["rentals", title_id])["rentals"][0]["expires_at"].as_u64().unwrap()
-    };
+    assert_eq!(viewer.claim_offer("film", None), 200);
+    let get_expiry_s = || fetch_expiry_s(&cluster, title_id);
     let expiry_s = get_expiry_s();
     let nodes = || cluster.routers[1..].iter().chain(&cluster.tabs);
     nodes().for_each(|node| node.send_signal(Signal::STOP));
@@ -452,12 +460,43 @@ fn rental_is_extended_only_for_the_leaderless_time_without_data() {
 }
 
 #[test]
+fn rental_is_extended_for_a_leaderless_outage_of_a_film_that_the_router_has_cached() {
+    let cluster = Cluster::start(3, 3);
+    // This film has one segment, so the first check without a leader caches all that checks read.
+    let path = cluster.get_path("short.mp4");
+    let options = "-f lavfi -i testsrc2=s=160x90 -f lavfi -i sine -t 1 -c:v libx264 -c:a aac {}";
+    run_program("ffmpeg", options, &[&path]);
+    let title_id = &*cluster.upload_file(&path, &[]).title_id;
+    cluster.run_command(&["publish", title_id, "--offer=film=free"]);
+    assert_eq!(Viewer::new(&cluster, title_id).claim_offer("film", None), 200);
+    let expiry_s = fetch_expiry_s(&cluster, title_id);
+    cluster.routers[1..].iter().for_each(|router| router.send_signal(Signal::KILL));
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::STOP));
+    std::thread::sleep(std::time::Duration::from_secs(40));
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::CONT));
+    wait_until("the rental is extended", || fetch_expiry_s(&cluster, title_id) >= expiry_s + 30);
+}
+
+#[test]
+fn records_how_long_an_outage_has_lasted_for_a_return_to_the_earlier_release() {
+    let cluster = Cluster::start(1, 3);
+    publish_free_film(&cluster);
+    let directory = &cluster.storefront.data_dir;
+    wait_until("a heartbeat is stored", || directory.join("heartbeat").exists());
+    cluster.routers[0].send_signal(Signal::KILL);
+    let expected_s = get_unix_seconds() + 15;
+    wait_until("the outage's time is recorded", || {
+        let text = std::fs::read_to_string(directory.join("outage-time-v1.json"));
+        text.is_ok_and(|text| text.trim().parse::<u64>().unwrap() >= expected_s)
+    });
+}
+
+#[test]
 fn lifts_a_takedown_while_its_database_refuses_writes() {
     let cluster = Cluster::start(1, 3);
-    let (_, upload) = cluster.upload_film();
+    let (upload, viewer) = publish_free_film(&cluster);
     let title_id = &*upload.title_id;
-    cluster.run_command(&["publish", title_id, "--offer=film=free"]);
-    let viewer = Viewer::new(&cluster, title_id);
     assert_eq!(viewer.claim_offer("film", None), 200);
     cluster.run_command(&["catalog", "takedown", title_id]);
     wait_until("the title is hidden", || viewer.count_titles("") == 0);
@@ -539,9 +578,7 @@ fn chapter_rental_follows_only_revisions_with_its_picture_and_sound() {
 #[test]
 fn extends_a_rental_by_a_pause_of_its_process() {
     let (cluster, pause_s) = (Cluster::start(1, 3), 12);
-    let (_, upload) = cluster.upload_film();
-    cluster.run_command(&["publish", &upload.title_id, "--offer=film=free"]);
-    let viewer = Viewer::new(&cluster, &upload.title_id);
+    let (_, viewer) = publish_free_film(&cluster);
     assert_eq!(viewer.claim_offer("film", None), 200);
     let path = cluster.storefront.data_dir.join("storefront.sqlite");
     let database = rusqlite::Connection::open(path).unwrap();
@@ -601,7 +638,8 @@ fn revocation_after_a_restore_stops_the_links_of_the_lost_interval() {
     let seek_link = |link| cluster.run_command(&["seek", link, "--time", "9", "-o", "clip.mp4"]);
     seek_link(&links[0]);
     let other_link = other.fetch_link().unwrap();
-    cluster.run_command(&["rentals", title_id, "--revoke=1"]);
+    let reply = cluster.run_command(&["rentals", title_id, "--revoke=1"]);
+    assert_eq!(reply["lost_intervals"].as_array().map(Vec::len), Some(1), "{reply}");
     for (index, link) in links.iter().enumerate() {
         assert!(is_seek_refused(&cluster, link, "revoked"), "link {index} plays");
     }

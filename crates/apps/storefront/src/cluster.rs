@@ -1,6 +1,7 @@
 //! The storefront's requests to routers: whether they deliver a title, and ticket revocation.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,6 +19,7 @@ use blindcast_protocol::{
 };
 use blindcast_title::TrackKind;
 use futures_util::{StreamExt, future::join_all, stream};
+use rand::seq::IteratorRandom;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
     time::{sleep, timeout},
@@ -27,7 +29,7 @@ use crate::{
     clock::get_unix_seconds,
     error::{ApiError, ApiResult},
     revision::{Revision, RevisionId},
-    state::{Storefront, UnconfirmedPeriod},
+    state::{Status, Storefront, UnconfirmedPeriod},
     store::{DATA_LOSS_REASON, StoredTitle, TitleDenial},
 };
 
@@ -49,7 +51,7 @@ pub(crate) const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Identifies the routers' refusal of a removed member, which has no error variant of its own.
 const NOT_ENROLLED_MESSAGE: &str = "is not an enrolled member";
 
-enum Answer {
+pub(crate) enum Answer {
     /// Reflects every command that was committed before the question.
     Current(Option<TitleDenial>),
     /// From a router that could not reach the catalog's leader.
@@ -89,14 +91,25 @@ fn select_probed_track(revision: &Revision) -> Option<TrackSelection> {
     Some(TrackSelection { track: index, name: track.name.clone(), range_indices: None })
 }
 
-/// Selects a chunk of the probed track. A fixed one would come from a router's cache.
-fn select_random_chunk(revision: &Revision) -> (TrackIndex, SegmentIndex) {
-    let index = select_probed_track(revision).map_or(TrackIndex(0), |selection| selection.track);
-    let track = revision.issuer.header.get_description().tracks.get(usize::from(index.0));
-    let segment_count: u32 = track.map_or(0, |track| track.range_lengths.iter().sum());
-    (index, SegmentIndex(rand::random_range(0..segment_count.max(1))))
+/// Selects a chunk of the probed track outside `lost_scopes`, whose rentals are compensated already.
+/// A random one also finds the loss of a single pack.
+pub(crate) fn select_random_chunk(
+    revision: &Revision,
+    lost_scopes: &BTreeSet<Scope>,
+) -> Option<(TrackIndex, SegmentIndex)> {
+    // A restore can record the film's loss without its chapters.
+    let has_lost_chapter = lost_scopes.iter().any(|scope| matches!(scope, Scope::Chapter(_)));
+    if lost_scopes.contains(&Scope::Film) && !has_lost_chapter {
+        return None;
+    }
+    let track = select_probed_track(revision)?.track;
+    let chapters = (1..).zip(revision.issuer.header.get_track(track)?.list_ranges());
+    let intact = chapters.filter(|(number, _)| !lost_scopes.contains(&Scope::Chapter(*number)));
+    let segment = intact.flat_map(|(_, range)| range).choose(&mut rand::rng());
+    Some((track, SegmentIndex(segment?)))
 }
 
+/// A read without a holder counts as failed, because a router's cache has only a part of a title.
 async fn can_read_chunk(
     (handle, mut events): OpenReader,
     revision: &Revision,
@@ -104,7 +117,82 @@ async fn can_read_chunk(
 ) -> bool {
     let root = revision.issuer.header.get_root();
     handle.call(|reader, now| reader.read(now, root, &[chunk], ReadMode::Playback));
-    matches!(events.recv().await, Some(ReaderEvent::ReadCompleted { .. }))
+    matches!(
+        events.recv().await,
+        Some(ReaderEvent::ReadCompleted { report, .. }) if !report.lacks_holder
+    )
+}
+
+impl Status {
+    /// Records the `answers` about all revisions in use of a title, like `track_unconfirmed_period`.
+    pub(crate) fn track_title_check(
+        &mut self,
+        title_id: TitleId,
+        answers: &[(RevisionId, &ApiResult<Answer>)],
+        question_s: u64,
+    ) -> Option<u64> {
+        // No read will succeed for a revision that has gone out of use, and no rental needs one.
+        let unused_ids: Vec<_> = (self.unconfirmed_period.iter())
+            .flat_map(|period| period.failing_revisions.keys())
+            .filter(|(title, id)| *title == title_id && answers.iter().all(|(used, _)| used != id))
+            .map(|(_, id)| *id)
+            .collect();
+        let mut start_s = None;
+        for (id, answer) in answers {
+            start_s = self.track_unconfirmed_period(answer, (title_id, *id), question_s);
+        }
+        for id in unused_ids {
+            self.remove_failing_revision((title_id, id));
+        }
+        start_s.filter(|_| self.unconfirmed_period.is_some())
+    }
+
+    /// The period ends with its last failing revision.
+    fn remove_failing_revision(&mut self, key: (TitleId, RevisionId)) {
+        self.unconfirmed_period.take_if(|period| {
+            period.failing_revisions.remove(&key).is_some() && period.failing_revisions.is_empty()
+        });
+    }
+
+    /// Returns the start of the present period without a current answer, if it counts as an outage.
+    /// The reads are samples, so their failure counts for all titles and the whole period.
+    fn track_unconfirmed_period(
+        &mut self,
+        answer: &ApiResult<Answer>,
+        key: (TitleId, RevisionId),
+        question_s: u64,
+    ) -> Option<u64> {
+        let period = &mut self.unconfirmed_period;
+        let mut is_failure = false;
+        match answer {
+            Ok(Answer::Current(_)) => *period = None,
+            // `track_outage` covers this time, unless it continues failed reads.
+            Err(_) => {
+                period.take_if(|period| period.failing_revisions.is_empty());
+                is_failure = true;
+            }
+            Ok(Answer::Undelivered(segment)) => {
+                // Unanswered questions directly before the read count too, unless the end of a
+                // recorded outage compensates them.
+                let first_failure = self.first_failure.filter(|_| self.is_outage_ended);
+                let start_s = first_failure.map_or(question_s, |(_, time_s)| time_s);
+                let current =
+                    period.get_or_insert(UnconfirmedPeriod { start_s, ..Default::default() });
+                current.failing_revisions.insert(key, *segment);
+                current.first_failed_read_s.get_or_insert(start_s);
+                is_failure = true;
+            }
+            Ok(Answer::Unconfirmed(_)) => {
+                period
+                    .get_or_insert(UnconfirmedPeriod { start_s: question_s, ..Default::default() });
+                self.remove_failing_revision(key);
+            }
+        }
+        let period = self.unconfirmed_period.as_mut()?;
+        period.is_outage |=
+            is_failure && question_s >= period.first_failed_read_s? + MIN_OUTAGE_DURATION.as_secs();
+        period.is_outage.then_some(period.start_s)
+    }
 }
 
 impl Storefront {
@@ -137,23 +225,29 @@ impl Storefront {
     }
 
     /// Routers without a leader give no current answer, but still deliver titles.
-    async fn ask_routers(&self, id: RevisionId, revision: &Revision) -> ApiResult<Answer> {
+    /// `lost_scopes` are those that are known not to play.
+    async fn ask_routers(
+        &self,
+        key: (TitleId, RevisionId),
+        revision: &Revision,
+        lost_scopes: &BTreeSet<Scope>,
+    ) -> ApiResult<Answer> {
         let mut unconfirmed =
             Err(ApiError::ClusterUnreachable(format!("no answer within {CHECK_TIMEOUT:?}")));
         let probe = async {
             sleep(PROBE_DELAY).await;
-            match self.open_revision(revision).await {
-                Ok(Ok(reader)) => {
-                    let (track, segment) = select_random_chunk(revision);
+            let opened = self.open_revision(revision).await;
+            match (opened, select_random_chunk(revision, lost_scopes)) {
+                (Ok(Ok(reader)), Some((track, segment))) => {
                     let segment = (self.lock_status().unconfirmed_period.as_ref())
-                        .and_then(|period| period.failing_revisions.get(&id).copied())
+                        .and_then(|period| period.failing_revisions.get(&key).copied())
                         .unwrap_or(segment);
                     unconfirmed = Ok(Answer::Undelivered(segment));
                     if can_read_chunk(reader, revision, (track, segment)).await {
                         unconfirmed = Ok(Answer::Unconfirmed(None));
                     }
                 }
-                result => unconfirmed = result.map(|opened| Answer::Unconfirmed(opened.err())),
+                (result, _) => unconfirmed = result.map(|opened| Answer::Unconfirmed(opened.err())),
             }
             std::future::pending().await
         };
@@ -319,24 +413,26 @@ impl Storefront {
         let (question_time, question_s) = (Instant::now(), get_unix_seconds());
         let read_revisions = self.database.transact(move |store| {
             let ids = store.list_revisions_in_use(title_id)?.into_iter();
-            let has_loss =
-                |id| store.is_scope_available(id, &Scope::Film).map(|is_available| !is_available);
-            ids.map(|id| Ok((id, store.get_revision(id)?, has_loss(id)?)))
+            let list_lost_scopes = |id| match store.get_denial(id)? {
+                Some(_) => Ok(BTreeSet::from([Scope::Film])),
+                None => store.list_lost_scopes(id),
+            };
+            ids.map(|id| Ok((id, store.get_revision(id)?, list_lost_scopes(id)?)))
                 .collect::<ApiResult<Vec<_>>>()
         });
         let revisions = read_revisions.await?;
-        let answers =
-            join_all(revisions.iter().map(|(id, revision, _)| self.ask_routers(*id, revision)))
-                .await;
+        let questions = (revisions.iter()).map(|(id, revision, lost_scopes)| {
+            self.ask_routers((title_id, *id), revision, lost_scopes)
+        });
+        let answers = join_all(questions).await;
         let is_answered = answers.iter().any(Result::is_ok);
         let error =
             answers.iter().find_map(|answer| answer.as_ref().err()).filter(|_| !is_answered);
         let error = error.map(ApiError::to_string);
         let mut result = Ok(());
-        let mut outage_start_s = None;
-        for ((id, _, has_loss), answer) in revisions.iter().zip(&answers) {
-            outage_start_s = self.track_unconfirmed_period(answer, (*id, *has_loss), question_s);
-        }
+        let answers_by_id = Vec::from_iter(revisions.iter().map(|(id, ..)| *id).zip(&answers));
+        let outage_start_s =
+            self.lock_status().track_title_check(title_id, &answers_by_id, question_s);
         let is_resuming =
             is_answered && outage_start_s.is_none() && !self.lock_status().is_outage_ended;
         if let Some(start_s) = outage_start_s {
@@ -363,36 +459,6 @@ impl Storefront {
         }
         *check_time = Some(question_time);
         self.read_title(title_id).await
-    }
-
-    /// Returns the start of the present period without a current answer, if it counts as an outage.
-    /// The reads are samples, so their failure counts for all titles and the whole period.
-    fn track_unconfirmed_period(
-        &self,
-        answer: &ApiResult<Answer>,
-        (revision_id, has_loss): (RevisionId, bool),
-        question_s: u64,
-    ) -> Option<u64> {
-        let period = &mut self.lock_status().unconfirmed_period;
-        match answer {
-            Ok(Answer::Current(_)) => *period = None,
-            // `track_outage` covers this time.
-            Err(_) => drop(period.take_if(|period| !period.is_outage)),
-            Ok(answer) => {
-                let current = period
-                    .get_or_insert(UnconfirmedPeriod { start_s: question_s, ..Default::default() });
-                if let (Answer::Undelivered(segment), false) = (answer, has_loss) {
-                    current.failing_revisions.insert(revision_id, *segment);
-                    let first_s = *current.first_failed_read_s.get_or_insert(question_s);
-                    current.is_outage |= question_s >= first_s + MIN_OUTAGE_DURATION.as_secs();
-                } else if current.failing_revisions.remove(&revision_id).is_some()
-                    && current.failing_revisions.is_empty()
-                {
-                    *period = None;
-                }
-            }
-        }
-        period.as_ref().filter(|period| period.is_outage).map(|period| period.start_s)
     }
 
     async fn record_answer(

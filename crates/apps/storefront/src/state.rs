@@ -54,8 +54,8 @@ pub(crate) struct UnconfirmedPeriod {
     pub(crate) start_s: u64,
     pub(crate) first_failed_read_s: Option<u64>,
     /// The revisions whose latest read has failed, with its segment. The next read repeats it,
-    /// because another could succeed from a cache.
-    pub(crate) failing_revisions: BTreeMap<RevisionId, SegmentIndex>,
+    /// because another could be in an intact pack.
+    pub(crate) failing_revisions: BTreeMap<(TitleId, RevisionId), SegmentIndex>,
     /// Whether reads have failed for longer than a failover.
     pub(crate) is_outage: bool,
 }

@@ -105,6 +105,10 @@ pub struct ReadReport {
     pub locate_count: u32,
     /// Whether the chunks came from caches of hot content and not from their holders.
     pub is_cached: bool,
+    /// Whether the router named no holder of some pack, or only fallbacks, such as silent holders.
+    /// The read may then have completed only because of a router's cache.
+    #[serde(skip)]
+    pub lacks_holder: bool,
 }
 
 #[derive(Debug)]

@@ -155,6 +155,8 @@ impl ActiveRead {
             let lanes = if sources.is_hot { lanes.to_vec() } else { Vec::new() };
             SourceSet { holders: sources.holders.clone(), lanes, is_hot: sources.is_hot }
         };
+        self.report.lacks_holder = (located.packs.iter())
+            .any(|sources| sources.holders.iter().all(|holder| holder.is_fallback));
         if !self.parts.is_empty() {
             self.parts.iter().for_each(|part| {
                 endpoint.add_sources(now, part.fetch, get_sources(&part.span.pack).holders)

@@ -4,6 +4,7 @@ mod availability;
 mod backups;
 mod conservation;
 mod faults;
+mod outages;
 mod payments;
 mod publishing;
 mod refunds;
