@@ -1,8 +1,11 @@
 //! Decodes one block range of the lost packs of a stripe, and serves the parts from memory.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, DecodedPart, PackRef, Reconstruction};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, DecodedPart, PackRef, PeerId, Reconstruction};
 use blindcast_protocol::{
     Priority, RequestId, Timestamp, capability,
     signal::Source,
@@ -79,6 +82,8 @@ pub(crate) struct RowFetches {
     started: Option<Timestamp>,
     /// Of the rows that have arrived.
     row_durations: Vec<Duration>,
+    /// The sources that a slow row has left. Their recorded uplinks would attract the next rows.
+    slow_sources: BTreeSet<PeerId>,
     is_block_repair: bool,
 }
 
@@ -95,6 +100,7 @@ impl RowFetches {
             added_bytes: 0,
             started: None,
             row_durations: Vec::new(),
+            slow_sources: BTreeSet::new(),
             is_block_repair: order.is_block_repair,
         })
     }
@@ -127,6 +133,7 @@ impl RowFetches {
             (
                 source.is_fallback,
                 is_costly,
+                self.slow_sources.contains(&source.get_id()),
                 avoids_waiting && row_count >= MAX_SOURCE_ROW_COUNT,
                 std::cmp::Reverse(source.uplink_kbit_s / (row_count + 1)),
             )
@@ -153,6 +160,9 @@ impl RowFetches {
                     && row.selected_sources.iter().all(|used| used.get_id() != source.get_id())
             };
             let others = Vec::from_iter(row.sources.iter().filter(is_alternative).copied());
+            if !others.is_empty() {
+                self.slow_sources.extend(row.selected_sources.iter().map(Source::get_id));
+            }
             row.selected_sources = if others.is_empty() { row.sources.clone() } else { others };
             (row.started, row.has_moved) = (now, true);
             endpoint.replace_sources(now, fetch, row.selected_sources.clone());

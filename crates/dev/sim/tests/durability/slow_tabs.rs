@@ -6,7 +6,7 @@ use blindcast_protocol::{
     storage::{StorageMessage, TabMessage},
 };
 use blindcast_router_core::classify_pack;
-use blindcast_sim::{AccessLink, Control};
+use blindcast_sim::{AccessLink, ActorId, Control};
 
 use crate::fixture::{Cluster, get_link, seconds};
 
@@ -140,19 +140,39 @@ fn slow_tab_does_not_delay_a_reconstruction_that_uses_every_tab() {
     cluster.wait_until(seconds(45), |counts| counts[20] > 0);
 }
 
+fn overstate_uplink(cluster: &mut Cluster, tab: ActorId, uplink_kbit_s: u32) {
+    cluster.world.intercept_sent(tab, move |_, message| {
+        let Message::Storage(StorageMessage::FromTab(sent)) = message else { return true };
+        if let TabMessage::Register(registration) = sent {
+            registration.uplink_kbit_s = Some(uplink_kbit_s);
+        }
+        !matches!(sent, TabMessage::UplinkEstimated { .. })
+    });
+}
+
+#[test]
+fn decoders_do_not_return_to_a_source_that_a_slow_row_has_left() {
+    let mut cluster = Cluster::preload(1, 1, 240, 3 << 20);
+    let holders = [(); 3].map(|()| cluster.start_holder(get_link(), 0, |index| index == 20));
+    let link = AccessLink { downlink_bytes_per_s: 50e6, ..AccessLink::new(1.0, 30.0) };
+    let slow_tab = cluster.start_holder(link, 0, |index| index != 20);
+    overstate_uplink(&mut cluster, slow_tab, 5_000_000);
+    for _ in 0..2 {
+        cluster.start_holder(AccessLink::new(200.0, 10.0), QUOTA_BYTES, |index| index != 20);
+    }
+    cluster.world.start_tabs(8, AccessLink::new(400.0, 10.0), 0);
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders);
+    cluster.wait_until(seconds(30), |counts| counts[20] > 0);
+}
+
 #[test]
 fn source_with_an_overstated_uplink_does_not_delay_a_reconstruction() {
     for uplink_kbit_s in [100_000, 5_000_000] {
         let mut cluster = Cluster::preload(1, 1, 240, 3 << 20);
         let holders = [(); 3].map(|()| cluster.start_holder(get_link(), 0, |index| index == 20));
         let slow_tab = cluster.start_holder(AccessLink::new(1.0, 30.0), 0, |index| index != 20);
-        cluster.world.intercept_sent(slow_tab, move |_, message| {
-            let Message::Storage(StorageMessage::FromTab(sent)) = message else { return true };
-            if let TabMessage::Register(registration) = sent {
-                registration.uplink_kbit_s = Some(uplink_kbit_s);
-            }
-            !matches!(sent, TabMessage::UplinkEstimated { .. })
-        });
+        overstate_uplink(&mut cluster, slow_tab, uplink_kbit_s);
         for _ in 0..2 {
             cluster.start_holder(AccessLink::new(100.0, 30.0), QUOTA_BYTES, |index| index != 20);
         }
