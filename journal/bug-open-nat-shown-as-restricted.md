@@ -9,12 +9,15 @@ test takes only a tab that the peer has not contacted, the gateway names two of 
 contacted two. With few tabs on that gateway, four requests found no other, and the assumption "restricted" became the result.
 By reading, one handshake that took over 4 s had the same effect.
 
-**Fix.** The rule protects a native node's shared socket. A browser has a socket per channel, so a browser's tab now takes any
+**Fix.** The rule protects a native node's shared socket. A browser has a socket per channel, so a volunteer's page now takes any
 target. It asks for one until it has a result, at intervals of up to 64 s, and concludes "restricted" only from four answered
 handshakes that failed. Until then the page shows "Unknown NAT". Viewers and native tabs display no result and are unchanged:
 for them, "restricted" means "not known to be open", which only excludes some pairs.
 
 **Cost.** A volunteer's page behind a filter makes three more handshakes, and shows its kind after 16 s. Routers learn it as early as before.
+
+**Not simulated.** Only the page sets `is_filter_test_repeated`. Applied to every simulated browser tab, it shifted two seeded tests so
+that they failed, one of them with a seek of 2,141 ms. Scenarios therefore omit the three handshakes.
 
 **Tests.** In the simulator, `browser_tab_tests_its_filter_with_tabs_that_it_has_contacted`,
 `browser_tab_displays_no_filter_until_its_gateway_has_a_target` and `browser_tab_repeats_a_filter_test_whose_handshake_times_out`.

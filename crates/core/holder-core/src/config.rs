@@ -24,6 +24,8 @@ pub struct TabConfig {
     pub limits: TabLimits,
     /// Opens no data channel, which hides the tab's IP address from peers.
     pub is_relay_only: bool,
+    /// See [`EndpointConfig::is_filter_test_repeated`].
+    pub is_filter_test_repeated: bool,
     /// Result of an earlier measurement. Without it, the gateway measures before it places packs.
     pub uplink_kbit_s: Option<u32>,
     /// Limits the scrub to one block per interval, for a store that charges for reads, such as a
@@ -54,6 +56,7 @@ impl TabConfig {
             unavailable_packs: Vec::new(),
             limits: TabLimits { quota_bytes, ..TabLimits::default() },
             is_relay_only: false,
+            is_filter_test_repeated: false,
             uplink_kbit_s: None,
             scrub_sample_interval: None,
             paced_unit_duration: EndpointConfig::DEFAULT_PACED_UNIT_DURATION,

@@ -71,6 +71,7 @@ impl Tab {
     pub fn new(config: TabConfig, now: Timestamp) -> Self {
         let endpoint_config = EndpointConfig {
             is_relay_only: config.is_relay_only,
+            is_filter_test_repeated: config.is_filter_test_repeated,
             is_caching: config.archive.is_none(),
             paced_unit_duration: config.paced_unit_duration,
             ..EndpointConfig::new(
@@ -137,7 +138,7 @@ impl Tab {
             state: self.get_state(),
             gateway: self.gateway.map(|router| router.0),
             is_relay_only: !self.endpoint.is_direct(),
-            nat: self.endpoint.get_nat(),
+            nat: self.endpoint.get_measured_nat(),
             pack_count: self.inventory.get_pack_count() as u64,
             stored_bytes: self.inventory.get_stored_bytes(),
             quota_bytes: self.get_usable_quota(),

@@ -38,6 +38,7 @@ pub(super) struct DialerConfig {
     /// Time from the first local description to the test of the NAT's filter.
     pub(super) filter_test_delay: Duration,
     /// Requests for a target of that test. A small cluster has none that this peer never contacted.
+    /// With `EndpointConfig::is_filter_test_repeated`, it limits the failed tests instead.
     pub(super) max_filter_test_count: u32,
 }
 

@@ -67,13 +67,13 @@ pub(crate) struct Dialer {
 }
 
 impl Dialer {
-    pub(crate) fn new(role: Role, is_relay_only: bool) -> Self {
+    pub(crate) fn new(role: Role, is_relay_only: bool, is_filter_test_repeated: bool) -> Self {
         let config = DialerConfig::for_role(role);
         Self {
             config,
             channels: Channels::new(config),
             reachability: Reachability::new(config, is_relay_only),
-            nat: NatDetector::new(config),
+            nat: NatDetector::new(config, is_filter_test_repeated),
             unreachable_peers: RecentFailures::default(),
             measurements: FxHashMap::default(),
             rtt_ratio: RelayRttRatio::default(),

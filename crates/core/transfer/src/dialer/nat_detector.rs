@@ -22,7 +22,8 @@ use crate::sessions::Sessions;
 struct FilterTest {
     connection: ConnectionId,
     target: Source,
-    /// A target with a public address has answered, so a timeout is due to the filter.
+    /// The target has answered, so a timeout is evidence of a filter. A test that is not repeated
+    /// also needs a target with a public address.
     is_answered: bool,
 }
 
@@ -33,7 +34,12 @@ pub(crate) struct NatDetector {
     public_ips: Vec<IpAddr>,
     /// The next description is compared with `public_ips`.
     is_move_suspected: bool,
+    /// See [`crate::EndpointConfig::is_filter_test_repeated`].
+    is_repeating: bool,
+    /// Requests for targets since the last answered test.
     attempt_count: u32,
+    /// Tests that were answered and timed out.
+    failure_count: u32,
     /// The end of the current attempt, and the start of the next.
     deadline: Option<Timestamp>,
     test: Option<FilterTest>,
@@ -42,16 +48,28 @@ pub(crate) struct NatDetector {
 }
 
 impl NatDetector {
-    pub(super) fn new(config: &'static DialerConfig) -> Self {
+    pub(super) fn new(config: &'static DialerConfig, is_repeating: bool) -> Self {
         Self {
             profile: NatProfile::default(),
             config,
             public_ips: Vec::new(),
             is_move_suspected: false,
+            is_repeating,
             attempt_count: 0,
+            failure_count: 0,
             deadline: None,
             test: None,
             contacted_peers: FxHashSet::default(),
+        }
+    }
+
+    /// Returns `profile` without the assumption of a filter that the test has yet to confirm.
+    pub(crate) fn get_measured_profile(&self) -> NatProfile {
+        match (self.profile.ipv4, self.deadline) {
+            (NatBehavior::Restricted, Some(_)) => {
+                NatProfile { ipv4: NatBehavior::Unknown, ..self.profile }
+            }
+            _ => self.profile,
         }
     }
 
@@ -111,7 +129,7 @@ impl NatDetector {
             && ips.iter().any(|ip| !self.public_ips.contains(ip));
         if has_moved {
             self.end_test(false, outbox);
-            *self = Self::new(self.config);
+            *self = Self::new(self.config, self.is_repeating);
         }
         if ips.len() >= self.public_ips.len() {
             self.public_ips = ips;
@@ -128,7 +146,7 @@ impl NatDetector {
     ) {
         // A failure with a target of unknown NAT proves nothing, so only a retry settles for one.
         let target = targets.iter().find(|target| {
-            (target.nat.ipv4 != NatBehavior::Unknown || self.attempt_count > 1)
+            (target.nat.ipv4 != NatBehavior::Unknown || self.attempt_count > 1 || self.is_repeating)
                 && !self.contacted_peers.contains(&target.get_id())
         });
         if let (Some(target), None, Some(_), 1..) =
@@ -147,11 +165,12 @@ impl NatDetector {
             && (signal.offer.0, signal.from.id) == (test.connection.0, test.target.get_id())
         {
             if let Ok(answer) = Description::decode(answer) {
-                test.is_answered = test.target.nat.ipv4 != NatBehavior::Unknown;
+                test.is_answered =
+                    self.is_repeating || test.target.nat.ipv4 != NatBehavior::Unknown;
                 let answer = Description { candidates: Vec::new(), ..answer }.encode();
                 outbox.push(Output::AcceptAnswer { connection: test.connection, answer });
             }
-        } else if self.deadline.is_some() {
+        } else if self.deadline.is_some() && !self.is_repeating {
             self.contacted_peers.insert(signal.from.id);
         }
     }
@@ -181,13 +200,24 @@ impl NatDetector {
         let Some(deadline) = self.deadline.as_mut().filter(|deadline| **deadline <= now) else {
             return false;
         };
-        *deadline = now + self.config.open_timeout * (1 << self.attempt_count);
+        let max_count = self.config.max_filter_test_count;
+        let is_answered = self.test.as_ref().map(|test| test.is_answered);
+        if is_answered == Some(true) {
+            (self.attempt_count, self.failure_count) = (0, self.failure_count + 1);
+        }
+        *deadline = now + self.config.open_timeout * (1 << self.attempt_count.min(max_count));
         self.attempt_count += 1;
-        let is_last = self.profile.ipv4 != NatBehavior::Restricted
-            || self.attempt_count > self.config.max_filter_test_count
-            || self.test.as_ref().is_some_and(|test| test.is_answered);
+        // One handshake may also time out because either peer was short of CPU time.
+        let is_exhausted = if self.is_repeating {
+            self.failure_count >= max_count
+        } else {
+            self.failure_count > 0 || self.attempt_count > max_count
+        };
+        let is_last = self.profile.ipv4 != NatBehavior::Restricted || is_exhausted;
         self.end_test(is_last, outbox);
-        !is_last
+        // Unanswered tests have no limit then, so the next one waits for `deadline`.
+        let is_delayed = self.is_repeating && is_answered == Some(false);
+        !is_last && !is_delayed
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {

@@ -60,6 +60,9 @@ pub struct EndpointConfig {
     pub is_caching: bool,
     /// Tries `router_urls` in their order. Otherwise the order is random, which balances the routers.
     pub is_url_order_kept: bool,
+    /// Tests the NAT's filter until it has a result, with any tab, for a page that displays it.
+    /// It requires a socket per channel, as in browsers: earlier channels open a shared socket's filter.
+    pub is_filter_test_repeated: bool,
     /// A request takes about this long on a tab's downlink, which bounds the queue that it causes
     /// there. The default is 5 ms. Longer ones cost less CPU time (journal/simulator-speed.md).
     pub paced_unit_duration: Duration,
@@ -77,6 +80,7 @@ impl EndpointConfig {
             is_relay_only: false,
             is_caching: role == Role::Tab,
             is_url_order_kept: false,
+            is_filter_test_repeated: false,
             paced_unit_duration: Self::DEFAULT_PACED_UNIT_DURATION,
         }
     }
@@ -205,7 +209,7 @@ impl Endpoint {
             is_serving: true,
             prepared_offer_count: 0,
             sessions: Sessions::new(config.router_urls, config.identity, config.role, rng),
-            dialer: Dialer::new(config.role, config.is_relay_only),
+            dialer: Dialer::new(config.role, config.is_relay_only, config.is_filter_test_repeated),
             is_tab: config.role == Role::Tab,
             paced_unit_duration: config.paced_unit_duration,
             access_link: AccessLink::default(),
@@ -478,6 +482,11 @@ impl Endpoint {
 
     pub fn get_nat(&self) -> NatProfile {
         self.dialer.nat.profile
+    }
+
+    /// Unlike [`Self::get_nat`], it reports an unknown NAT while the filter test has no result.
+    pub fn get_measured_nat(&self) -> NatProfile {
+        self.dialer.nat.get_measured_profile()
     }
 
     fn report_nat(&mut self) {

@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use blindcast_format::SigningKey;
 use blindcast_protocol::{
+    Message,
+    locate::LocateMessage,
     nat::{NatBehavior, NatProfile},
     session::Role,
+    signal::{SignalBody, SignalMessage},
 };
 use blindcast_sim::{AccessLink, Control, NodeHandle, World, WorldConfig};
 use blindcast_testkit::network::Nat;
 use blindcast_transfer::{Endpoint, EndpointConfig};
+use blindcast_transport::Description;
 
 const SETTLING_TIME: Duration = Duration::from_secs(30);
 
@@ -60,6 +64,98 @@ fn measured_profiles_predict_which_pairs_connect() {
             assert_eq!(expected.can_connect(*other), has_path, "{expected:?} and {other:?}");
         }
     }
+}
+
+/// Starts an endpoint that tests its filter as a volunteer's page does.
+fn start_page(world: &mut World, nat: Nat) -> NodeHandle<Endpoint> {
+    let urls = world.get_router_urls();
+    let create_endpoint = move |now| {
+        let config =
+            EndpointConfig::new(urls.clone(), SigningKey::from_seed(&[1; 32]), Role::Tab, 1);
+        Endpoint::new(EndpointConfig { is_filter_test_repeated: true, ..config }, now)
+    };
+    let link = AccessLink { nat, is_browser: true, ..AccessLink::new(40.0, 20.0) };
+    world.spawn(link, create_endpoint, |_, _, _| None)
+}
+
+fn get_displayed_nat(world: &mut World, page: NodeHandle<Endpoint>) -> NatBehavior {
+    world.call(page, |endpoint, _| endpoint.get_measured_nat().ipv4)
+}
+
+const FILTER_KINDS: [(Nat, NatBehavior); 2] =
+    [(Nat::Open, NatBehavior::Open), (Nat::PortRestricted, NatBehavior::Restricted)];
+
+#[test]
+fn browser_tab_tests_its_filter_with_tabs_that_it_has_contacted() {
+    for (nat, expected) in FILTER_KINDS {
+        let mut world = World::new(WorldConfig::new(1, 1));
+        world.start_tabs(2, AccessLink::new(40.0, 20.0), 64 << 20);
+        world.run_for(SETTLING_TIME);
+        let page = start_page(&mut world, nat);
+        world.run_for(SETTLING_TIME);
+        assert_eq!(get_displayed_nat(&mut world, page), expected);
+    }
+}
+
+#[test]
+fn browser_tab_displays_no_filter_until_its_gateway_has_a_target() {
+    for (nat, expected) in FILTER_KINDS {
+        let mut world = World::new(WorldConfig::new(1, 1));
+        world.start_tabs(1, AccessLink::new(40.0, 20.0), 64 << 20);
+        world.run_for(SETTLING_TIME);
+        let page = start_page(&mut world, nat);
+        let return_time = world.get_time() + Duration::from_secs(600);
+        // The first reply serves the reachability test, whose channel reveals the public address.
+        let mut reply_count = 0;
+        world.intercept_received(page.host, move |now, message| {
+            if let Message::Locate(LocateMessage::ProbeTargets(targets)) = message {
+                reply_count += 1;
+                targets.retain(|_| reply_count == 1 || now >= return_time);
+            }
+            true
+        });
+        world.run_for(Duration::from_secs(590));
+        assert_eq!(get_displayed_nat(&mut world, page), NatBehavior::Unknown);
+        world.run_for(Duration::from_secs(100));
+        assert_eq!(get_displayed_nat(&mut world, page), expected);
+    }
+}
+
+#[test]
+fn browser_tab_tests_its_filter_with_tabs_that_have_no_public_address() {
+    for (nat, expected) in FILTER_KINDS {
+        let mut world = start_world();
+        let page = start_page(&mut world, nat);
+        world.intercept_received(page.host, |_, message| {
+            if let Message::Locate(LocateMessage::ProbeTargets(targets)) = message {
+                targets.iter_mut().for_each(|target| target.nat = NatProfile::default());
+            }
+            true
+        });
+        world.run_for(SETTLING_TIME);
+        assert_eq!(get_displayed_nat(&mut world, page), expected);
+    }
+}
+
+#[test]
+fn browser_tab_repeats_a_filter_test_whose_handshake_times_out() {
+    let mut world = World::new(WorldConfig::new(1, 1));
+    world.start_tabs(24, AccessLink::new(40.0, 20.0), 64 << 20);
+    world.run_for(SETTLING_TIME);
+    let page = start_page(&mut world, Nat::Open);
+    let fault_end = world.get_time() + Duration::from_secs(10);
+    // The test's offer is answered, but without candidates its channel cannot open.
+    world.intercept_sent(page.host, move |now, message| {
+        if let Message::Signal(SignalMessage { body: SignalBody::Offer(offer), .. }) = message
+            && now < fault_end
+        {
+            let description = Description::decode(offer).unwrap();
+            *offer = Description { candidates: Vec::new(), ..description }.encode();
+        }
+        true
+    });
+    world.run_for(SETTLING_TIME);
+    assert_eq!(get_displayed_nat(&mut world, page), NatBehavior::Open);
 }
 
 #[test]

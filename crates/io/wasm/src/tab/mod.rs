@@ -109,6 +109,7 @@ impl Volunteer {
             unavailable_packs: inventory.unavailable_packs,
             usage: inventory.usage,
             limits,
+            is_filter_test_repeated: true,
             ..TabConfig::new(router_urls, inventory.identity, seed, limits.quota_bytes)
         };
         let tab = Tab::new(config, host.get_time());
