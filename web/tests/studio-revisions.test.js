@@ -191,6 +191,31 @@ test("an export keeps a subtitle file only if Studio left out a stream", async (
   }
 });
 
+test("the edit list of a chapter track moves the chapters", async () => {
+  const options = { name: "Trimmed", chapterDurationS: 4, keyframeIntervalS: 1 };
+  const path = await generateFilm(cluster.directory, options);
+  // The video's, the two audio tracks' and the chapter track's edit each start 5 s later.
+  const bytes = await readFile(path);
+  let offset = bytes.lastIndexOf("moov");
+  for (const timescale of [12_800, 48_000, 48_000, 1000]) {
+    offset = bytes.indexOf("elst", offset + 1);
+    bytes.writeUInt32BE(7000, offset + 12);
+    bytes.writeUInt32BE(bytes.readUInt32BE(offset + 16) + 5 * timescale, offset + 16);
+  }
+  await writeFile(path, bytes);
+  await page.getByRole("link", { name: "Films", exact: true }).click();
+  assert.match(await uploadFilm(page, path), /Chapters: 1 left out/);
+  const { titles } = await cluster.runCommand("list");
+  const { title_id: titleId, chapters } = titles.find(({ name }) => name === "Trimmed");
+  assert.deepEqual(chapters, ["Two", "Three"]);
+  const { link } = await cluster.runCommand("grant", titleId);
+  const outputPath = join(cluster.directory, "trimmed.mp4");
+  await cluster.runCommand("download", link, "--output", outputPath);
+  const probe = "-v error -show_entries chapter=start_time -of csv=p=0".split(" ");
+  const { stdout } = await runProgram("ffprobe", [...probe, outputPath]);
+  assert.deepEqual(stdout.trim().split("\n").map(Number), [0, 3]);
+});
+
 test("a film that was deleted and uploaded again is on sale only once it is published", async () => {
   const { titleId, path } = await uploadCut(["Deleted"]);
   const fetchStatus = async () =>

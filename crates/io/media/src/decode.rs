@@ -38,6 +38,25 @@ pub(crate) struct DecodedVideo {
     pub(crate) keyframe_times: Vec<i64>,
     /// The decoder's first error message.
     pub(crate) error: Option<String>,
+    /// Frames that the decoder returns before the first of `timestamps`.
+    #[serde(skip)]
+    pub(crate) hidden_head_count: usize,
+}
+
+impl DecodedVideo {
+    /// Removes the leading frames before `first_time`, and the trailing ones after `last_time`.
+    pub(crate) fn trim_frames(&mut self, [first_time, last_time]: [i64; 2]) {
+        let timestamps = &mut self.timestamps;
+        while timestamps.pop_if(|time| time.is_some_and(|time| time > last_time)).is_some() {}
+        let is_early = |time: &&Option<i64>| time.is_some_and(|time| time < first_time);
+        let (start, end) = (timestamps.iter().take_while(is_early).count(), timestamps.len());
+        timestamps.drain(..start);
+        (self.times, self.hidden_head_count) = (repair_timestamps(timestamps), start);
+        self.runs.retain_mut(|(frames, _)| {
+            *frames = frames.start.clamp(start, end) - start..frames.end.clamp(start, end) - start;
+            frames.start < frames.end
+        });
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

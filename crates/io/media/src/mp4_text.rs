@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs::File, io::BufReader, path::Path};
 
 use blindcast_packaging::{
     PackagingError,
-    mp4::{Edit, read_movie_tracks},
+    mp4::{Edit, MovieTrack, read_movie_tracks},
     rescale,
     subtitles::Cue,
 };
@@ -85,9 +85,7 @@ fn read_edits(input: &Input, stream: &Stream) -> Result<Option<Vec<Edit>>, Media
         tracks => tracks?,
     };
     let track = tracks.into_iter().find(|track| Some(track.id) == stream.get_track_id());
-    Ok(track
-        .map(|track| track.edits)
-        .filter(|edits| edits.len() > 1 || edits.iter().any(|edit| edit.media_time > 0)))
+    Ok(track.filter(MovieTrack::is_trimmed).map(|track| track.edits))
 }
 
 /// `table` has a row with the time, duration and length of each sample in `samples`. A sample is

@@ -187,6 +187,11 @@ impl Format {
 
 impl Probe {
     pub(crate) fn read(input: &Input) -> Result<Self, MediaError> {
+        Self::read_with_options(input, "")
+    }
+
+    /// `options` are for the demuxer.
+    pub(crate) fn read_with_options(input: &Input, options: &str) -> Result<Self, MediaError> {
         let path = &input.path;
         let unreadable = |cause| MediaError::Unreadable { path: path.into(), cause };
         let mut prefix = Vec::new();
@@ -198,7 +203,7 @@ impl Probe {
         if prefix.is_empty() {
             return Err(not_media("the file is empty"));
         }
-        let result = (input.add_to(Invocation::new_ffprobe()))
+        let result = (input.add_to(Invocation::new_ffprobe().add_options(options)))
             .add_options("-v error -show_format -show_streams -show_chapters -of json")
             .run("reading the headers");
         match result {

@@ -53,6 +53,10 @@ pub(crate) struct StreamScan {
     /// Whether the container has more than one decoder configuration.
     pub(crate) changes_configuration: bool,
     pub(crate) has_hidden_packets: bool,
+    /// Packets that no edit list hides.
+    pub(crate) visible_count: usize,
+    /// The earliest and the latest presentation time of those packets.
+    pub(crate) visible_times: Option<[i64; 2]>,
     /// Whether an edit list hides packets between two visible ones.
     pub(crate) has_cuts: bool,
     /// Hidden packets after the last visible one. It is `None` before the first visible one.
@@ -127,6 +131,9 @@ impl StreamScan {
         self.last_time = self.last_time.max(time);
         if !is_hidden {
             self.end_time = self.end_time.max(end_time);
+            self.visible_count += 1;
+            let [first, last] = self.visible_times.unwrap_or([time; 2]);
+            self.visible_times = Some([first.min(time), last.max(time)]);
         }
         let length = size.parse().unwrap_or(0);
         self.byte_count += u64::from(length);

@@ -207,7 +207,10 @@ impl Source {
     ) -> Result<i64, MediaError> {
         if let Some(video) = self.find_video() {
             let time = find_first_frame_time(&self.input, video)?;
-            let time = time.unwrap_or(self.scans[video.index].first_time);
+            let mut time = time.unwrap_or(self.scans[video.index].first_time);
+            if let Some([first_time, _]) = self.find_visible_times(video, packaging_version) {
+                time = time.max(first_time);
+            }
             return Ok(choose_origin(
                 time - self.measure_video_delay(video, packaging_version)?,
                 audio,
@@ -216,6 +219,13 @@ impl Source {
         // In the other formats, the first timestamp is an encoder's delay or an arbitrary clock.
         let starts_at_zero = self.probe.format.is_matroska() || self.probe.format.is_mp4();
         Ok(if starts_at_zero { audio[0].get_start().min(0) } else { audio[0].get_start() })
+    }
+
+    /// Returns the first and the last frame time that the edit list of `stream` presents, if it hides
+    /// others. ffmpeg 5's AV1 decoder returns the hidden frames too.
+    fn find_visible_times(&self, stream: &Stream, packaging_version: u32) -> Option<[i64; 2]> {
+        let scan = &self.scans[stream.index];
+        scan.visible_times.filter(|_| scan.has_hidden_packets && packaging_version >= 3)
     }
 
     fn scan_packets(input: Input, codec_type: &str) -> Result<Self, MediaError> {
@@ -266,7 +276,9 @@ impl Source {
         let (video, audio) = rayon::join(
             || {
                 tracker.track_step(frame_count, |report_ratio| {
-                    self.decode_video(&mut |count| report_ratio(count as f64 / frame_count))
+                    self.decode_video(packaging_version, &mut |count| {
+                        report_ratio(count as f64 / frame_count)
+                    })
                 })
             },
             || {
@@ -384,16 +396,24 @@ impl Source {
         Ok(delay.filter(|delay| REORDERING_DELAYS.contains(delay)).unwrap_or(0))
     }
 
-    /// Returns `None` for a file that only ffmpeg can parse, such as one with a compressed movie box.
     fn read_movie_track<T>(
         &self,
         stream: &Stream,
         read_value: impl FnOnce(&mut File, MovieTrack) -> Result<Option<T>, PackagingError>,
     ) -> Result<Option<T>, MediaError> {
+        self.find_movie_track(|track| Some(track.id) == stream.get_track_id(), read_value)
+    }
+
+    /// Returns `None` for a file that only ffmpeg can parse, such as one with a compressed movie box.
+    fn find_movie_track<T>(
+        &self,
+        is_match: impl Fn(&MovieTrack) -> bool,
+        read_value: impl FnOnce(&mut File, MovieTrack) -> Result<Option<T>, PackagingError>,
+    ) -> Result<Option<T>, MediaError> {
         let unreadable = |cause| MediaError::Unreadable { path: self.input.path.clone(), cause };
         let mut file = File::open(&self.input.path).map_err(unreadable)?;
         let result = read_movie_tracks(&mut file).and_then(|tracks| {
-            let track = tracks.into_iter().find(|track| Some(track.id) == stream.get_track_id());
+            let track = tracks.into_iter().find(is_match);
             track.map_or(Ok(None), |track| read_value(&mut file, track))
         });
         match result {
@@ -430,6 +450,21 @@ impl Source {
             }
             return Ok(chapters);
         }
+        if packaging_version >= 3 && self.probe.format.is_mp4() {
+            let is_trimmed = |track: &MovieTrack| track.is_chapter_track && track.is_trimmed();
+            // ffmpeg moves an edit of a text track to a sample boundary, which shifts every chapter.
+            if let Some(track) = self.find_movie_track(is_trimmed, |_, track| Ok(Some(track)))? {
+                let unedited = Probe::read_with_options(&self.input, "-ignore_editlist 1")?;
+                let (chapters, hidden_count) = track.present_chapters(&unedited.list_chapters());
+                check_limit("the chapter count", chapters.len() as u64, MAX_CHAPTER_COUNT)?;
+                if hidden_count > 0 {
+                    notes.push(format!(
+                        "chapters: {hidden_count} left out as hidden by an edit list"
+                    ));
+                }
+                return Ok(chapters);
+            }
+        }
         Ok(self.probe.list_chapters())
     }
 
@@ -439,10 +474,24 @@ impl Source {
 
     fn decode_video(
         &self,
+        packaging_version: u32,
         report_count: &mut dyn FnMut(usize),
     ) -> Result<VideoStream<'_>, MediaError> {
         let stream = &self.probe.streams[self.primary_index];
-        let decoded = decode_video(&self.input, stream, report_count)?;
+        let mut decoded = decode_video(&self.input, stream, report_count)?;
+        let visible_count = self.scans[stream.index].visible_count;
+        if let Some(visible_times) = self.find_visible_times(stream, packaging_version)
+            && decoded.times.len() > visible_count
+        {
+            decoded.trim_frames(visible_times);
+            if decoded.times.len() > visible_count {
+                return Err(self.create_unsupported_error(format!(
+                    "ffmpeg's {} decoder returns frames that its edit list hides between visible \
+                     ones; export it without an edit list",
+                    stream.codec_name
+                )));
+            }
+        }
         let mut formats = decoded.runs.iter().map(|(_, format)| format);
         let cause = formats.find_map(|format| match format.size {
             [width, height] if width < 2 || height < 2 => {

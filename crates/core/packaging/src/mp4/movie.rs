@@ -11,7 +11,10 @@ use serde::Serialize;
 use super::read::{
     create_malformed_error, find_box, get_versioned_field, parse_decode_time, parse_first_run,
 };
-use crate::{PackagingError, SECOND, check_limit, matroska::Crop, rescale};
+use crate::{
+    PackagingError, SECOND, check_limit, checks::MAX_CHAPTER_COUNT, matroska::Crop,
+    plan::SourceChapter, rescale,
+};
 
 /// Bytes. The index of a film of 24 hours fits.
 const MAX_MOVIE_BOX_LENGTH: u64 = 256 << 20;
@@ -28,9 +31,46 @@ pub struct MovieTrack {
     #[serde(skip)]
     pub edits: Vec<Edit>,
     pub aperture: Option<CleanAperture>,
+    /// Whether it is a text track that another track refers to for its chapters.
+    #[serde(skip)]
+    pub is_chapter_track: bool,
     /// The body of the first sample entry.
     #[serde(skip)]
     pub(crate) sample_entry: Vec<u8>,
+}
+
+impl MovieTrack {
+    /// Returns whether the edits hide the track's start or a middle part.
+    pub fn is_trimmed(&self) -> bool {
+        self.edits.len() > 1 || self.edits.iter().any(|edit| edit.media_time > 0)
+    }
+
+    /// Returns the `chapters` that the edits present, at the movie's times, and how many they hide.
+    /// `chapters` are this track's samples in order, with their media times.
+    pub fn present_chapters(&self, chapters: &[SourceChapter]) -> (Vec<SourceChapter>, usize) {
+        let (mut presented, mut is_hidden) = (Vec::new(), vec![true; chapters.len()]);
+        let mut previous_index = None;
+        for Edit { times, media_time } in &self.edits {
+            let to_movie_time =
+                |time: i64| time.saturating_sub(*media_time).saturating_add(times.start);
+            let first_index =
+                chapters.partition_point(|chapter| chapter.times.start <= *media_time);
+            for (index, chapter) in chapters.iter().enumerate().skip(first_index.saturating_sub(1))
+            {
+                let start = to_movie_time(chapter.times.start).max(times.start);
+                // One chapter over the limit is enough for the caller's refusal.
+                if start >= times.end || presented.len() as u64 > MAX_CHAPTER_COUNT {
+                    break;
+                }
+                is_hidden[index] = false;
+                if previous_index.replace(index) != Some(index) {
+                    presented
+                        .push(SourceChapter { times: start..start, title: chapter.title.clone() });
+                }
+            }
+        }
+        (presented, is_hidden.into_iter().filter(|is_hidden| *is_hidden).count())
+    }
 }
 
 /// The part of a video track's picture that is displayed, if it is not the whole picture.
@@ -54,6 +94,10 @@ pub struct Edit {
 pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack>, PackagingError> {
     let movie = read_next_box(file, 0, "moov")?;
     let timescale = get_field_after_dates(find_box(&movie, "mvhd")?)?;
+    let chapter_ids: Vec<_> = (iter_boxes(&movie, "trak"))
+        .flat_map(|body| find_box(body, "tref/chap").unwrap_or_default().as_chunks().0)
+        .map(|bytes| u32::from_be_bytes(*bytes))
+        .collect();
     let mut tracks = Vec::new();
     for body in iter_boxes(&movie, "trak") {
         let (mut edits, mut ticks) = (Vec::new(), 0_i64);
@@ -75,8 +119,10 @@ pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack
         }
         let handler = find_box(body, "mdia/hdlr")?.get(8..12);
         let sample_entry = find_sample_entry(body).unwrap_or_default();
+        let id = get_field_after_dates(find_box(body, "tkhd")?)?;
         tracks.push(MovieTrack {
-            id: get_field_after_dates(find_box(body, "tkhd")?)?,
+            id,
+            is_chapter_track: chapter_ids.contains(&id) && handler != Some(b"vide"),
             is_subtitle: matches!(handler, Some(b"sbtl" | b"subt" | b"clcp")),
             edit_count: edits.len() as u32,
             edits,

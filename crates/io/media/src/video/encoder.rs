@@ -315,8 +315,9 @@ impl<'a> VideoEncoder<'a> {
             let anchor_time = decoded.times[anchor_index];
             filters.push(format!("settb=AVTB,select='st(0,max(ld(0),eq(pts,{anchor_time})))'"));
         }
-        let [start, end] =
-            [source_frames.start, source_frames.end].map(|index| index - anchor_index);
+        let hidden_count = if seek.is_some() { 0 } else { decoded.hidden_head_count };
+        let [start, end] = [source_frames.start, source_frames.end]
+            .map(|index| hidden_count + index - anchor_index);
         filters.push(format!("trim=start_frame={start}:end_frame={end}"));
         if decoded.runs.len() > 1 {
             filters.push(format.create_input_filters());

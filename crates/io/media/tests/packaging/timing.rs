@@ -1,10 +1,13 @@
 //! Every source frame appears once and on time, whatever the source's clock does.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use blindcast_media::PackageOptions;
+use blindcast_media::{PackageOptions, PackagedFilm, TrackFile};
 
-use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note, package_once, patch_file};
+use crate::support::{
+    AUDIO, H264, VIDEO, Workspace, assert_note, create_chapter_file, package_once, patch_file,
+    replace_edit_lists,
+};
 
 /// Returns input options for frames whose brightness encodes their index modulo 11.
 fn create_counter(rate: &str, frame_count: usize) -> String {
@@ -14,12 +17,17 @@ fn create_counter(rate: &str, frame_count: usize) -> String {
     )
 }
 
+/// Returns the index modulo 11 that each frame of `film` shows.
+fn read_counter(workspace: &Workspace, film: &PackagedFilm) -> Vec<u8> {
+    let arguments = "-i {} -fps_mode passthrough -enc_time_base 1/90000 -vf extractplanes=y,crop=2:2 -f rawvideo -";
+    let pixels = workspace.run_program("ffmpeg", arguments, &workspace.export_film(film));
+    pixels.chunks(4).map(|frame| (frame[0] - 10) / 20).collect()
+}
+
 /// Requires that the packaged `source` counts through `frame_count` frames in `duration_ms`.
 fn assert_counter(workspace: &Workspace, source: &Path, frame_count: usize, duration_ms: u64) {
     let film = workspace.package_checked(source, &PackageOptions::default());
-    let arguments = "-i {} -fps_mode passthrough -enc_time_base 1/90000 -vf extractplanes=y,crop=2:2 -f rawvideo -";
-    let pixels = workspace.run_program("ffmpeg", arguments, &workspace.export_film(&film));
-    let indices: Vec<_> = pixels.chunks(4).map(|frame| (frame[0] - 10) / 20).collect();
+    let indices = read_counter(workspace, &film);
     let first_wrong =
         indices.iter().zip((0..11).cycle()).position(|(actual, expected)| *actual != expected);
     assert_eq!((indices.len(), first_wrong), (frame_count, None), "{source:?}");
@@ -163,4 +171,76 @@ fn seeks_only_to_keyframes_that_the_bitstream_confirms() {
     // Without its table of sync samples, the file flags every frame as one.
     patch_file(&source, b"stss", 0, b"free");
     assert!(hash_result() == expected);
+}
+
+/// Has 25 frames per second, a keyframe every 2 s, and 12,800 ticks per second in MP4.
+fn generate_av1_counter(workspace: &Workspace, frame_count: usize) -> PathBuf {
+    let encoder = "-c:v libaom-av1 -g 50 -usage realtime -cpu-used 8 -crf 1";
+    workspace.generate_source("a.mp4", &format!("{} {encoder}", create_counter("25", frame_count)))
+}
+
+#[test]
+fn leaves_out_the_av1_frames_that_an_edit_list_hides() {
+    let workspace = Workspace::new();
+    // The longest excerpt has a second span, which starts with a seek.
+    for frames in [30..175, 0..110, 70..130, 30..690] {
+        let source = generate_av1_counter(&workspace, 700);
+        replace_edit_lists(&source, &[&[(frames.len() as u32 * 40, frames.start * 512)]]);
+        let film = package_once(&source, &PackageOptions::default()).unwrap();
+        let expected = Vec::from_iter(frames.map(|index| (index % 11) as u8));
+        assert_eq!(read_counter(&workspace, &film), expected);
+    }
+}
+
+#[test]
+fn refuses_av1_whose_edit_list_hides_frames_in_the_middle() {
+    let workspace = Workspace::new();
+    let source = generate_av1_counter(&workspace, 175);
+    replace_edit_lists(&source, &[&[(2400, 0), (2000, 120 * 512)]]);
+    match package_once(&source, &PackageOptions::default()) {
+        // An ffmpeg whose decoder drops the hidden frames.
+        Ok(film) => assert_eq!(read_counter(&workspace, &film).len(), 110),
+        Err(error) => assert!(error.to_string().contains("that its edit list hides"), "{error}"),
+    }
+}
+
+#[test]
+fn aligns_a_dub_by_the_first_av1_frame_that_is_not_hidden() {
+    let workspace = Workspace::new();
+    let film = workspace.generate_source("film.mp4", &format!("{VIDEO} {H264}"));
+    generate_av1_counter(&workspace, 175);
+    workspace.generate_source("b.mp4", &format!("-i a.mp4 {AUDIO} -c:v copy"));
+    let dub = workspace.generate_source("dub.mp4", "-ss 1.2 -i b.mp4 -c copy");
+    let audio = vec![TrackFile { language: "fr".into(), path: dub }];
+    let film = package_once(&film, &PackageOptions { audio, ..Default::default() }).unwrap();
+    assert!(film.notes.iter().all(|note| !note.contains("starts at")), "{:?}", film.notes);
+}
+
+#[test]
+fn applies_the_edit_list_of_a_chapter_track() {
+    let workspace = Workspace::new();
+    workspace.write_file("chapters", create_chapter_file(&[0, 2000, 5000], 7000));
+    for (edits_ms, expected) in [
+        (&[(7000, 0)][..], &[("At 0", 0), ("At 2000", 2000), ("At 5000", 5000)][..]),
+        (&[(6200, 800)], &[("At 0", 0), ("At 2000", 1200), ("At 5000", 4200)]),
+        (&[(4000, 3000)], &[("At 2000", 0), ("At 5000", 2000)]),
+        (&[(3000, 0), (3000, 4000)], &[("At 0", 0), ("At 2000", 2000), ("At 5000", 4000)]),
+    ] {
+        let source =
+            workspace.generate_source("a.mov", &format!("{VIDEO} -i chapters -c:v mpeg4 -g 1"));
+        let [video_edits, chapter_edits] = [12_800_u32, 1000].map(|timescale| {
+            let convert_edit =
+                |&(duration_ms, start_ms): &(u32, u32)| (duration_ms, start_ms * timescale / 1000);
+            Vec::from_iter(edits_ms.iter().map(convert_edit))
+        });
+        replace_edit_lists(&source, &[&video_edits, &chapter_edits]);
+        let film = package_once(&source, &PackageOptions::default()).unwrap();
+        let actual = (film.metadata.chapters.iter().enumerate()).map(|(index, chapter)| {
+            (&*chapter.title, film.metadata.get_chapter_times_ms(index).start)
+        });
+        assert_eq!(Vec::from_iter(actual), expected);
+        if expected.len() < 3 {
+            assert_note(&film, "chapters: 1 left out");
+        }
+    }
 }

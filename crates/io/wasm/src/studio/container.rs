@@ -13,6 +13,7 @@ use blindcast_packaging::{
         read_chapters, read_picture_crop,
     },
     mp4::{MovieTrack, read_movie_tracks},
+    plan::SourceChapter,
     zero_fill::{Interruption, find_interruption},
 };
 use h264_reader::{avcc::AvcDecoderConfigurationRecord, nal::sps::FrameMbsFlags};
@@ -112,9 +113,9 @@ pub fn read_container(
     packaging_version: u32,
 ) -> StudioResult<Ts<ContainerView>> {
     let mut cursor = InputCursor { file, position: 0 };
-    let create_start = |time: Duration, title: Option<&String>| ChapterStart {
-        time: time.as_micros() as i64,
-        title: title.filter(|title| !title.trim().is_empty()).cloned(),
+    let create_chapter = |time: Duration, title: &String| SourceChapter {
+        times: time.as_micros() as i64..i64::MAX,
+        title: Some(title).filter(|title| !title.trim().is_empty()).cloned(),
     };
     let tracks = if is_matroska { Vec::new() } else { read_movie_tracks(&mut cursor)? };
     let mut subtitle_count = tracks.iter().filter(|track| track.is_subtitle).count();
@@ -126,9 +127,7 @@ pub fn read_container(
         subtitle_count = count_subtitle_tracks(&mut cursor)?;
         let edition = read_chapters(&mut cursor, packaging_version)?.unwrap_or_default();
         (omitted_chapter_count, is_ordered) = (edition.other_count, edition.is_ordered);
-        (edition.chapters.into_iter())
-            .map(|chapter| ChapterStart { time: chapter.times.start, title: chapter.title })
-            .collect()
+        edition.chapters
     } else {
         let config =
             ReadConfig { read_chapter_list: true, read_chapter_track: true, ..ReadConfig::NONE };
@@ -136,8 +135,20 @@ pub fn read_container(
         // The list holds at most 255 chapters.
         let chapters =
             if tag.chapter_track().is_empty() { tag.chapter_list() } else { tag.chapter_track() };
-        chapters.iter().map(|chapter| create_start(chapter.start, Some(&chapter.title))).collect()
+        let mut chapters: Vec<_> =
+            chapters.iter().map(|chapter| create_chapter(chapter.start, &chapter.title)).collect();
+        if packaging_version >= 3
+            && !tag.chapter_track().is_empty()
+            && let Some(track) =
+                tracks.iter().find(|track| track.is_chapter_track && track.is_trimmed())
+        {
+            (chapters, omitted_chapter_count) = track.present_chapters(&chapters);
+        }
+        chapters
     };
+    let chapters = (chapters.into_iter())
+        .map(|chapter| ChapterStart { time: chapter.times.start, title: chapter.title })
+        .collect();
     Ok(ContainerView {
         omitted_chapter_count,
         is_ordered,
