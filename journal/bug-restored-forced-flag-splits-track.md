@@ -10,6 +10,6 @@ fix](bug-complete-subtitles-replace-forced-ones.md).
 
 **Fix.** The flag in the track's own name matches too.
 
-**Cost.** A track whose streams have had both flags matches either by title.
+**Cost.** A track whose latest stream had another flag than its name matches either by title.
 
 **Test.** `stream_with_a_restored_forced_flag_replaces_its_track`.

@@ -596,6 +596,61 @@ fn forced_track_that_is_titled_with_its_language_does_not_resemble_an_untitled_s
 }
 
 #[test]
+fn streams_with_one_title_are_matched_by_their_cues() {
+    let cluster = Cluster::start(1, 3);
+    let exports = [("a.mkv", &["A1", "B1"][..]), ("b.mkv", &["B1"]), ("c.mkv", &["B1", "A2"])];
+    for (name, texts) in exports {
+        generate_subtitled_export(&cluster, name, texts, "-metadata:s:s title=Cinema");
+    }
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    for (name, expected) in [("b.mkv", ["A1", "B1"]), ("c.mkv", ["A2", "B1"])] {
+        cluster.run_command(&["upload", name, "--revision-of", title_id]);
+        assert_eq!(list_cue_texts(&cluster, title_id), expected, "{name}");
+    }
+}
+
+#[test]
+fn forced_stream_does_not_replace_a_track_that_was_flagged_by_mistake() {
+    for (is_flag_restored, text) in [(true, "A2"), (false, "A1")] {
+        let cluster = Cluster::start(1, 3);
+        generate_subtitled_export(&cluster, "a.mkv", &["A1"], "");
+        generate_subtitled_export(&cluster, "b.mkv", &["A1"], "-disposition:s forced");
+        generate_subtitled_export(&cluster, "c.mkv", &[text, "B1"], "-disposition:s:1 forced");
+        let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+        for name in
+            ["b.mkv"].into_iter().chain(is_flag_restored.then_some("a.mkv")).chain(["c.mkv"])
+        {
+            cluster.run_command(&["upload", name, "--revision-of", title_id]);
+        }
+        assert_eq!(list_cue_texts(&cluster, title_id), [text, "B1"]);
+    }
+}
+
+#[test]
+fn removal_with_an_export_that_lacks_the_tracks_keeps_only_earlier_streams_out() {
+    let cluster = Cluster::start(1, 3);
+    let inputs = format!("-f lavfi -i sine=d=2 {} -map 0 -map 1", write_cue(&cluster, "One"));
+    generate_export(&cluster, "a.mkv", &format!("{inputs} -map 1"));
+    generate_export(&cluster, "b.mkv", &format!("{inputs} -vf hflip"));
+    generate_export(
+        &cluster,
+        "c.mkv",
+        &format!("{inputs} -map 1 -map 2 -metadata:s:s language=eng -vf vflip"),
+    );
+    let first = cluster.upload_file(&cluster.get_path("a.mkv"), &["--subtitle=eng=One.srt"]);
+    let revise = format!("--revision-of={}", first.title_id);
+    cluster.run_command(&[
+        "upload",
+        "b.mkv",
+        &revise,
+        "--remove-track=audio:2",
+        "--remove-track=subtitle:eng",
+    ]);
+    cluster.run_command(&["upload", "c.mkv", &revise]);
+    assert_eq!(get_title(&cluster)["tracks"], json!(["video", "audio", "subtitle:eng"]));
+}
+
+#[test]
 fn stream_with_a_restored_forced_flag_replaces_its_track() {
     for [original, changed] in [["0", "forced"], ["forced", "0"]] {
         let cluster = Cluster::start(1, 3);

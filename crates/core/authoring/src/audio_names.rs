@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use blindcast_packaging::{
-    language::{convert_to_container_code, describe_track},
+    language::{convert_to_container_code, describe_track, is_duplicate_label},
     number_duplicate_labels,
 };
 use blindcast_title::{Metadata, Track};
@@ -67,12 +67,28 @@ pub(crate) fn choose_audio_names<'a>(
     };
     let mut untitled: Vec<_> = streams.iter().map(remove_title).collect();
     number_duplicate_labels(&mut untitled);
+    // The labels of streams with one title are numbered by position, so their content comes first.
+    for (index, stream) in streams.iter().enumerate() {
+        let mut tracks = saved.clone();
+        tracks.retain(|track| {
+            track.language == stream.language && is_duplicate_label(&track.label, &stream.label)
+        });
+        let is_same =
+            |track: &&&Track| !names.contains(&track.name) && has_same_content(stream, track);
+        if stream.label != untitled[index].label
+            && tracks.len() > 1
+            && let Some(track) = tracks.iter().find(is_same)
+        {
+            names[index].clone_from(&track.name);
+        }
+    }
     for (index, stream) in streams.iter().enumerate() {
         let is_same = |track: &&&Track| {
             (&track.language, &track.label) == (&stream.language, &stream.label)
                 && !names.contains(&track.name)
         };
         if stream.label != untitled[index].label
+            && names[index].is_empty()
             && let Some(track) = versions.iter().rfind(is_same)
         {
             names[index].clone_from(&track.name);
@@ -332,6 +348,10 @@ mod tests {
             ("- +fr", "fr fr", "", Some("audio audio:2")),
             ("en +fr", "fr", "", Some("audio:fr")),
             ("en en", "en", "audio:2", Some("audio:2")),
+            ("en/Stereo en/Stereo", "en/Stereo", "audio:2", Some("audio:2")),
+            ("en/Stereo en/Stereo", "en/Stereo", "", Some("audio")),
+            ("en/Stereo en/Stereo", "en/Stereo en/Stereo", "audio:2", Some("audio:2 audio")),
+            ("en/Mix en/Commentary", "en/Mix", "audio:2", Some("audio")),
             ("en !fr fr", "en fr", "audio:2", Some("audio audio:2")),
         ] {
             let (film, revisions) = (create_film(export), [create_film(saved)]);

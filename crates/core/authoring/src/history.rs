@@ -272,6 +272,19 @@ impl TitleHistory {
         let named =
             film.tracks.iter().filter(|track| !track.is_video() && changes.is_named(&track.name));
         overridden_tracks.extend(named.map(|track| track.name.clone()));
+        // A removal also counts for a stream that only an earlier video file has. Studio removes
+        // lost tracks, which is no choice of the owner.
+        let is_earlier_stream = |name: &&String| {
+            self.revisions.iter().any(|saved| {
+                saved.metadata.tracks.iter().any(|track| {
+                    track.name == **name
+                        && !track.is_video()
+                        && (is_embedded(track) || saved.may_have_stream(name))
+                })
+            })
+        };
+        let removals = changes.removed_tracks.iter().filter(|_| changes.is_replacement);
+        overridden_tracks.extend(removals.filter(is_earlier_stream).cloned());
         let is_removed_stream =
             |track: &&Track| !track.is_video() && changes.removed_tracks.contains(&track.name);
         let cut = self.find_same_times(film).map_or(film, |saved| &saved.metadata);

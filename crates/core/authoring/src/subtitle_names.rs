@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindcast_packaging::language::{HEARING_IMPAIRED_TITLE, convert_to_bcp47, create_label};
+use blindcast_packaging::language::{
+    HEARING_IMPAIRED_TITLE, convert_to_bcp47, create_label, is_duplicate_label,
+};
 use blindcast_title::{Metadata, Track};
 
 use crate::history::FilmChanges;
@@ -106,6 +108,8 @@ pub fn rename_subtitle_tracks(
 #[derive(Clone, Copy)]
 enum MatchRule {
     SameFile,
+    /// Several streams can have one title, and their labels are then numbered by position.
+    TitleAndContent,
     Title,
     Content,
     /// The untitled streams are as many as such tracks, so only a hearing-impaired flag has changed.
@@ -153,14 +157,22 @@ pub(crate) fn choose_subtitle_names(
     let has_version = |track: &Track, predicate: &dyn Fn(&Track) -> bool| {
         versions.iter().any(|version| version.name == track.name && predicate(version))
     };
+    // The packaged name of the track's latest stream, if that was another than the track's.
     let find_stream_name = |track: &Track| {
-        let mut renamings = origins.clone().flat_map(|origin| &origin.subtitle_names);
-        renamings.rfind(|(_, name)| **name == track.name).map(|(stream_name, _)| stream_name)
+        let latest_name = origins.clone().rev().find_map(|origin| {
+            let renaming = origin.subtitle_names.iter().rfind(|(_, name)| **name == track.name);
+            let has_own_name = origin.subtitle_streams.contains(&track.name)
+                && !origin.overridden_tracks.contains(&track.name);
+            (renaming.is_some() || has_own_name)
+                .then(|| renaming.map(|(stream_name, _)| stream_name))
+        });
+        latest_name.flatten()
     };
 
     let mut names = BTreeMap::<String, String>::new();
     for rule in [
         MatchRule::SameFile,
+        MatchRule::TitleAndContent,
         MatchRule::Title,
         MatchRule::Content,
         MatchRule::ChangedFlag,
@@ -197,18 +209,32 @@ pub(crate) fn choose_subtitle_names(
                 && versions
                     .iter()
                     .any(|track| is_forced(&track.name) && track.label == stream.label);
+            let has_same_flag = |track: &Track| {
+                let name = find_stream_name(track).unwrap_or(&track.name);
+                let is_other_stream =
+                    |other: &Track| other.name != stream.name && has_same_content(other, track);
+                is_forced(&track.name) == is_forced(&stream.name)
+                    || ((is_forced(name) == is_forced(&stream.name) || may_be_forced(track))
+                        && !unnamed.clone().any(is_other_stream))
+            };
             let is_match = |track: &Track| match rule {
                 MatchRule::SameFile => {
                     let origin = revisions.last().and_then(|latest| latest.origin.as_ref());
                     let name = origin.and_then(|origin| origin.subtitle_names.get(&stream.name));
                     is_same_file && track.name == *name.unwrap_or(&stream.name)
                 }
+                MatchRule::TitleAndContent => {
+                    !is_untitled(stream)
+                        && has_version(track, &|version| {
+                            is_duplicate_label(&version.label, &stream.label)
+                        })
+                        && has_same_flag(track)
+                        && has_same_content(stream, track)
+                }
                 MatchRule::Title => {
-                    let name = find_stream_name(track).unwrap_or(&track.name);
-                    let forced_flags = [is_forced(&track.name), is_forced(name)];
                     !is_untitled(stream)
                         && has_version(track, &|version| version.label == stream.label)
-                        && (forced_flags.contains(&is_forced(&stream.name)) || may_be_forced(track))
+                        && has_same_flag(track)
                 }
                 MatchRule::Content => has_same_content(stream, track),
                 MatchRule::ChangedFlag => {

@@ -90,6 +90,15 @@ pub fn number_duplicate_labels(tracks: &mut [Track]) {
     }
 }
 
+/// Returns whether the labels may differ only by what [`number_duplicate_labels`] appends.
+pub fn is_duplicate_label(first: &str, second: &str) -> bool {
+    let [first, second] = [first, second].map(|label| {
+        let base = label.rsplit_once(' ').filter(|(_, number)| number.parse::<u16>().is_ok());
+        [label, base.map_or(label, |(base, _)| base)]
+    });
+    first.iter().any(|base| second.contains(base))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -428,6 +428,19 @@ fn exports_add_and_replace_a_stream_that_studio_left_out() {
 }
 
 #[test]
+fn removal_with_an_export_that_lacks_the_track_counts_if_an_earlier_export_had_it() {
+    let removal =
+        Upload { export_index: UNSUBTITLED_INDEX, subtitles: Some(None), ..Upload::default() };
+    let mut model = Model::start(false);
+    for _ in 0..2 {
+        model.upload_export(removal);
+    }
+    assert_eq!(model.revisions.len(), 2);
+    model.upload_export(Upload { export_index: 1, ..Upload::default() });
+    assert_eq!(model.revisions[2].0.subtitles, None);
+}
+
+#[test]
 fn repair_that_restores_nothing_does_not_make_a_superseded_export_the_latest() {
     let mut model = Model::start(false);
     model.edit_title(None, Some(Some(10)));
