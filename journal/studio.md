@@ -59,6 +59,9 @@ The other 13 began in an outage of 20 s or more, and failed after 20 s with that
 [a blocked port](bug-cluster-picks-blocked-port.md); two file dialogs that did not open and a restarted router that had exited were not traced.
 Nor did it recur in 24 uploads of about 50 MB on loopback, each with a fault of 3 or 20 s while it checked frames, copied them or uploaded:
 a blocked worker, a blocked main thread, a paused router, and TCP to the router that was dropped or reset. All were saved within 18 s of the fault's end.
+Nor did it recur in seven uploads of 3 or 30 MB behind a kernel NAT, on starved cores, with recurring faults. Six were saved: with TCP reset every 1.4 s, with the
+page's address removed and changed every 6 s, with the renderer stopped for 3 of every 3.3 s, and on three uplinks of 0.5 or 1 Mbit/s with queues of up to 3 s, two without UDP.
+With the only router stopped for 2.5 of every 2.7 s, the upload failed after 180 s without progress, but it named a pack that had not reached three tabs, and no lost router.
 By reading, a peer without a session never stops its connection attempts. The cause stays unknown.
 
 ## A 10 GB file

@@ -188,10 +188,10 @@ export class Stream {
     }
   };
 
-  /** WebKitGTK can stop where the audio ends, just before the video does, and fires no `ended`. */
+  /** WebKitGTK can stop where the audio or the video ends, without pausing or firing `ended`. */
   #finishStalledEnd(): void {
     const { video, endS } = this.#options;
-    const isPlaying = !video.paused && !video.seeking && !video.ended;
+    const isPlaying = !video.paused && !video.seeking;
     const isStalled = isPlaying && video.currentTime === this.#previousTimeS;
     this.#previousTimeS = video.currentTime;
     const isAtEnd = this.#source.readyState === "ended" && video.currentTime >= endS - END_MARGIN_S;

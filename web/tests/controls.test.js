@@ -144,3 +144,17 @@ test("playback that stops just before its end offers to watch it again", async (
   await page.locator("video").evaluate((video) => (video.currentTime = 99.98));
   await page.getByRole("button", { name: "Watch again" }).waitFor();
 });
+
+test("playback that is at its end without an ended event offers to watch it again", async () => {
+  context = await launchProfile(cluster, "silent-end");
+  const { link } = await cluster.runCommand("grant", film.title_id, "--chapter=1");
+  const page = await startWatching(context, cluster.getPlayerUrl(link));
+  await page.locator("video").evaluate((video) => (video.playbackRate = 0));
+  await seekTo(page, 99);
+  await page.locator("video").evaluate((video) => {
+    // WebKitGTK can report this while it neither pauses nor fires the event.
+    Object.defineProperty(video, "ended", { get: () => video.currentTime > 99.9 });
+    video.currentTime = 99.98;
+  });
+  await page.getByRole("button", { name: "Watch again" }).waitFor();
+});
