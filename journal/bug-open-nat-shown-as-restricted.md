@@ -17,7 +17,8 @@ for them, "restricted" means "not known to be open", which only excludes some pa
 **Cost.** A volunteer's page behind a filter makes three more handshakes, and shows its kind after 16 s. Routers learn it as early as before.
 
 **Not simulated.** Only the page sets `is_filter_test_repeated`. Applied to every simulated browser tab, it shifted two seeded tests so
-that they failed, one of them with a seek of 2,141 ms. Scenarios therefore omit the three handshakes.
+that they failed, one of them with a seek of 2,141 ms. Scenarios therefore omit the three handshakes. Of 499 wide-area sweep seeds,
+3 failed with them and 2 without, each for a stall or a late seek; that sample cannot exclude a small cost.
 
 **Tests.** In the simulator, `browser_tab_tests_its_filter_with_tabs_that_it_has_contacted`,
 `browser_tab_displays_no_filter_until_its_gateway_has_a_target` and `browser_tab_repeats_a_filter_test_whose_handshake_times_out`.
