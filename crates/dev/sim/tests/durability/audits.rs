@@ -41,20 +41,32 @@ fn saves_an_upload_only_on_honest_tabs() {
     assert!(cluster.list_replica_counts().iter().all(|count| *count == 3));
 }
 
-#[test]
-fn counts_a_tab_again_after_it_recovers() {
-    let mut cluster = Cluster::start_with_title(3, 3);
+fn check_recovery_from_probation(cluster: &mut Cluster) {
     let tab = cluster.tabs[0];
     cluster.world.set_behavior(tab, Behavior::Stall);
     let is_on_probation =
         |cluster: &mut Cluster| cluster.get_statistics(0).tabs.probation_count == 1;
     assert!((0..100).any(|_| {
         cluster.world.run_for(seconds(1));
-        is_on_probation(&mut cluster)
+        is_on_probation(cluster)
     }));
     cluster.world.set_behavior(tab, Behavior::Honest);
     cluster.world.run_for(seconds(20));
     cluster.assert_directories_complete();
+}
+
+#[test]
+fn counts_a_tab_again_after_it_recovers() {
+    check_recovery_from_probation(&mut Cluster::start_with_title(3, 3));
+}
+
+#[test]
+fn earlier_failures_do_not_lengthen_the_probation_of_a_tab_that_has_passed_since() {
+    let mut cluster = Cluster::start_with_title(3, 3);
+    for _ in 0..5 {
+        check_recovery_from_probation(&mut cluster);
+        cluster.world.run_for(seconds(900));
+    }
 }
 
 #[test]

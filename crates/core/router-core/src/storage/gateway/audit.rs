@@ -78,6 +78,7 @@ pub(super) struct Auditor {
     has_recent_failure: bool,
     /// See `TabRecord::unpassed_challenge_count`.
     unpassed_count: u8,
+    /// Falls by one for each `AuditConfig::clean_pass_count` consecutive passes outside probation.
     failure_count: u32,
     consecutive_pass_count: u32,
     next_audit: Timestamp,
@@ -321,6 +322,11 @@ impl Auditor {
             self.is_on_probation &= self.consecutive_pass_count < required_count;
             self.has_recent_failure &=
                 self.is_on_probation || self.consecutive_pass_count < config.clean_pass_count;
+            if !self.is_on_probation
+                && self.consecutive_pass_count.is_multiple_of(config.clean_pass_count)
+            {
+                self.failure_count = self.failure_count.saturating_sub(1);
+            }
             return self.is_on_probation || self.has_recent_failure;
         }
         tracing::debug!(peer = ?self.session.peer, serial = serial.0, ?verdict, "challenge failed");
