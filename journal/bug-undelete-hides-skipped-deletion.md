@@ -7,8 +7,8 @@ it for the latest.
 
 **Cause.** The report did not mention the choice.
 
-**Fix.** The report names each later deletion, in its text and in `skipped_roots`. A run that resumes an interrupted one
-may omit them, because the restored deletion is no longer listed.
+**Fix.** The report names each later deletion, in its text and in `skipped_roots`. That first omitted
+[erased deletions](bug-undelete-hides-erased-deletion.md) and [resumed runs](bug-resumed-undelete-omits-skipped-roots.md).
 
 **Cost.** None.
 

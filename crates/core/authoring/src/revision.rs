@@ -23,10 +23,13 @@ pub struct TitleState {
 }
 
 /// An `undelete` that this device has requested and not confirmed.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Undeletion {
     pub deleted_root: MerkleRoot,
     pub restored_root: MerkleRoot,
+    /// The later deletions that have lost packs.
+    #[serde(default)]
+    pub skipped_roots: Vec<MerkleRoot>,
 }
 
 impl TitleState {

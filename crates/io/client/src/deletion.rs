@@ -162,9 +162,11 @@ pub(crate) fn undelete_title(
         summary => Some(open_title(config.get_owner()?, &summary?)?.header),
     };
     let is_requested = |deleted_root| options.root.is_none_or(|root| root == deleted_root);
-    let pending = config.state.open_title(title)?.value.pending_undeletion;
-    let pending_root = (pending.filter(|pending| is_requested(pending.deleted_root)))
-        .map(|pending| pending.restored_root);
+    let pending = config.state.open_title(title)?.value.pending_undeletion.clone();
+    let pending = pending.filter(|pending| {
+        is_requested(pending.deleted_root)
+            && live.as_ref().is_some_and(|live| live.get_root() == pending.restored_root)
+    });
     let mut deletions = titles;
     deletions.retain(|DeletedTitle { latest, .. }| {
         latest.get_title_id() == title && is_requested(latest.get_root())
@@ -172,13 +174,17 @@ pub(crate) fn undelete_title(
     // The latest deletion that is not lost, or else the latest.
     let index = deletions.iter().rposition(|deleted| !deleted.summary.is_lost);
     let skipped = index.map(|index| deletions.split_off(index + 1)).unwrap_or_default();
-    let skipped_roots: Vec<_> = skipped.iter().map(|deleted| deleted.latest.get_root()).collect();
+    let is_resumed = pending.is_some();
+    let skipped_roots = pending.map_or_else(
+        || skipped.iter().map(|deleted| deleted.latest.get_root()).collect(),
+        |pending| pending.skipped_roots,
+    );
     let restored = match (live, deletions.pop()) {
-        (Some(live), _) if Some(live.get_root()) == pending_root => live,
+        (Some(live), _) if is_resumed => live,
         (None, Some(deleted)) if deleted.summary.is_lost && !options.force => bail!(
             "title {title} is not among those that `undelete` lists, and stays deleted, because no node has some of its packs; upload the file again, or pass --force to return the rest to the catalog"
         ),
-        (_, Some(deleted)) => request_undeletion(config, deleted)?,
+        (_, Some(deleted)) => request_undeletion(config, deleted, skipped_roots.clone())?,
         (Some(_), None) => bail!(
             "title {title} is not deleted, and so not among those that `undelete` lists; `grant` issues a link to it"
         ),
@@ -220,6 +226,7 @@ pub(crate) fn undelete_title(
 fn request_undeletion(
     config: &ClientConfig,
     DeletedTitle { summary, latest }: DeletedTitle,
+    skipped_roots: Vec<MerkleRoot>,
 ) -> anyhow::Result<VerifiedHeader> {
     let (signing_key, mut parent) = (config.get_owner()?.derive_signing_key(), summary.parent);
     let mut headers = Vec::new();
@@ -233,7 +240,8 @@ fn request_undeletion(
     let (title, root) = (latest.get_title_id(), latest.get_root());
     let restored = headers.last().cloned().ok_or_else(create_mismatch_error)?;
     let restored = VerifiedHeader::verify_signature(restored)?;
-    let pending = Undeletion { deleted_root: root, restored_root: restored.get_root() };
+    let pending =
+        Undeletion { deleted_root: root, restored_root: restored.get_root(), skipped_roots };
     config.state.open_title(title)?.update_value(|state| state.pending_undeletion = Some(pending));
     execute_request(config, Request::Undelete { title, root, headers })?;
     Ok(restored)

@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::{
     fixture::{Fixture, list_pack_paths},
     rollbacks::Archive,
-    support::{Cluster, wait_until},
+    support::{ChildGuard, Cluster, wait_until},
 };
 
 #[test]
@@ -98,8 +98,9 @@ fn deleted_title_is_restorable_only_while_parity_covers_its_lost_packs() {
     assert!(is_listed("list"));
 }
 
-#[test]
-fn undeletion_restores_the_listed_deletion_instead_of_a_later_lost_one() {
+/// Deletes a title twice, and leaves the archive `kept_count` packs of the later deletion.
+/// Returns the title's ID and the root of that deletion.
+fn lose_later_deletion(kept_count: usize) -> (Fixture, Archive, String, String) {
     let cluster = Cluster::start_with(&["--routers=1", "--tabs=6", "--tab-quota-mib=64"], &[]);
     let fixture = Fixture::with_cluster(cluster);
     let (cluster, mut archive) = (&fixture.cluster, Archive::enroll(&fixture, "first"));
@@ -119,9 +120,45 @@ fn undeletion_restores_the_listed_deletion_instead_of_a_later_lost_one() {
     archive.process = None;
     fixture.wait_for_tab_counts(&[("archive_count", 0)]);
     let later_paths = all_paths.iter().filter(|path| !first_paths.contains(path));
-    later_paths.skip(1).for_each(|path| fs::remove_file(path).unwrap());
+    later_paths.skip(kept_count).for_each(|path| fs::remove_file(path).unwrap());
     archive.start(&fixture);
     fixture.wait_for_complete_archives(1);
-    let reply = cluster.run_command(&["undelete", &first.title_id]);
-    assert_eq!(reply["skipped_roots"], json!([second.merkle_root]));
+    (fixture, archive, first.title_id, second.merkle_root)
+}
+
+#[test]
+fn undeletion_restores_the_listed_deletion_instead_of_a_later_lost_one() {
+    let (fixture, _archive, title_id, lost_root) = lose_later_deletion(1);
+    let reply = fixture.cluster.run_command(&["undelete", &title_id]);
+    assert_eq!(reply["skipped_roots"], json!([lost_root]));
+}
+
+#[test]
+fn undeletion_names_a_later_deletion_without_any_pack() {
+    let (fixture, _archive, title_id, lost_root) = lose_later_deletion(0);
+    let reply = fixture.cluster.run_command(&["undelete", &title_id]);
+    assert_eq!(reply["skipped_roots"], json!([lost_root]));
+}
+
+#[test]
+fn resumed_undeletion_names_the_skipped_deletion() {
+    let (fixture, mut archive, title_id, lost_root) = lose_later_deletion(1);
+    let cluster = &fixture.cluster;
+    // The archive lists these packs but cannot confirm them, so the command waits after its commit.
+    let packs =
+        Vec::from_iter(list_pack_paths(&cluster.get_path("first")).into_iter().map(|path| {
+            let content = fs::read(&path).unwrap();
+            fs::write(&path, vec![0; content.len()]).unwrap();
+            (path, content)
+        }));
+    let process = ChildGuard(cluster.create_command(&["undelete", &title_id]).spawn().unwrap());
+    wait_until("the title is in the catalog", || {
+        cluster.run_command(&["list"]).to_string().contains(&title_id)
+    });
+    drop(process);
+    archive.process = None;
+    packs.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+    archive.start(&fixture);
+    let reply = cluster.run_command(&["undelete", &title_id]);
+    assert_eq!(reply["skipped_roots"], json!([lost_root]));
 }

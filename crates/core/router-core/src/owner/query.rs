@@ -1,6 +1,10 @@
 //! Requests that only read. Those that need revisions finish in a job.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use blindcast_catalog::{AccessError, CatalogView, CredentialStatus, Rejection, Title};
 use blindcast_format::{
@@ -282,7 +286,14 @@ pub(super) fn answer_directory_query(
         }
         DirectoryQuery::DeletedTitles(mut titles) => {
             let title_count = titles.len();
-            titles.retain(|(_, packs)| !is_erased(context, packs));
+            let get_title_id = |summary: &DeletedTitleSummary| {
+                summary.headers.first().map(|header| header.get_unverified().description.title_id)
+            };
+            // An erased deletion stays beside another of its title, which must not pass for the latest.
+            let stored_titles = (titles.iter().filter(|(_, packs)| !is_erased(context, packs)))
+                .map(|(summary, _)| get_title_id(summary))
+                .collect::<BTreeSet<_>>();
+            titles.retain(|(summary, _)| stored_titles.contains(&get_title_id(summary)));
             let mut has_loss = titles.len() < title_count;
             for (summary, packs) in &mut titles {
                 summary.is_lost = is_lost(context, packs);
