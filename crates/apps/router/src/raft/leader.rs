@@ -186,8 +186,9 @@ impl Replica {
         let silent: BTreeSet<_> = routers.difference(&responsive).copied().collect();
         if routers.is_empty()
             || !current.contains(&id)
-            || !responsive.contains(&id)
             || choose_voters(&current, &routers, &responsive, &silent).is_some()
+            // A router that is unavailable but answers could still commit its own removal.
+            || !self.confirm_responsive().await.contains(&id)
         {
             return Ok(());
         }
@@ -284,5 +285,7 @@ mod tests {
         draining.stop_campaigning();
         assert!(runtime.block_on(leader.check_removal(other.get_id())).is_err());
         assert_eq!(runtime.block_on(leader.check_removal(draining.get_id())), Ok(()));
+        runtime.block_on(other.shutdown());
+        assert!(runtime.block_on(leader.check_removal(draining.get_id())).is_err());
     }
 }
