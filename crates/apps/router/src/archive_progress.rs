@@ -22,8 +22,8 @@ pub(crate) struct ProgressReport {
     pub(crate) key: PublicKey,
     /// `None` until the archive has a snapshot of the current history.
     pub(crate) stored_index: Option<u64>,
-    /// The index in the poll itself, which does not include deferred entries.
-    pub(crate) polled_index: Option<u64>,
+    /// The history and index in the poll itself, which does not include deferred entries.
+    pub(crate) polled_index: Option<(u64, u64)>,
     pub(crate) is_conflicting: bool,
     pub(crate) poll_id: PollId,
 }
@@ -82,7 +82,7 @@ impl ArchiveProgress {
         last_contact.elapsed() >= OFFLINE_TIMEOUT
     }
 
-    pub(crate) fn get_polled_index(&self, key: PublicKey) -> Option<u64> {
+    pub(crate) fn get_polled_index(&self, key: PublicKey) -> Option<(u64, u64)> {
         self.reports.borrow().get(&key)?.1.polled_index
     }
 
@@ -174,7 +174,7 @@ mod tests {
             progress.record_report(ProgressReport {
                 key,
                 stored_index,
-                polled_index: Some(polled_index),
+                polled_index: Some((0, polled_index)),
                 is_conflicting: false,
                 poll_id,
             });

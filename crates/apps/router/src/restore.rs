@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use blindcast_catalog::{
     Cluster, Command, RetentionHold, apply_entry, hold_deleted_titles, prepare_restored_catalog,
     schema::{Archives, Clusters},
@@ -84,6 +84,12 @@ impl PendingRestore {
     }
 }
 
+/// Ends the installation of a backup, because the pending restore has adopted a later catalog that
+/// no archive may have any more. It holds the origin of that catalog, with the backup's position.
+#[derive(Debug, thiserror::Error)]
+#[error("the restored catalog includes the backup")]
+struct BackupIncludedError(RestoreOrigin);
+
 /// Prepares an empty data directory, or repeats a restore that is still pending, whose choices it
 /// adds to `restore`. Returns the cluster ID of the backup.
 pub(crate) fn restore(
@@ -123,12 +129,27 @@ pub(crate) fn restore(
             fs::remove_file(&copy_path).ok();
         }
         write_pending_file()?;
+        if let Some(origin) = origin
+            && origin.archive.is_some()
+            && !restore.discards_origin(&origin)
+            && store.catalog.get_version().tables.includes_position(&position)?
+        {
+            bail!(BackupIncludedError(RestoreOrigin { backup_position: Some(position), ..origin }));
+        }
         Ok(RestoreOrigin {
             position,
             archive: None,
             was_archive_retired: false,
             backup_position: Some(position),
         })
+    });
+    let result = result.or_else(|error| {
+        let BackupIncludedError(origin) = error.downcast()?;
+        store.catalog.write(|tables| {
+            tables.write_origin(origin)?;
+            apply_choices(tables, restore)
+        })?;
+        anyhow::Ok(origin.position.cluster)
     });
     let cluster = result.with_context(|| format!("cannot restore {}", path.display()))?;
     if let Err(error) = copy_backup(path, directory) {

@@ -9,9 +9,9 @@ use crate::{
     history::{COLLECTED_SERIAL_COUNT, has_uncompared_archive},
     hold_deleted_titles,
     schema::{
-        Archives, Clusters, FormerOwners, Members, OperatorDeletions, RemovedRouters,
-        RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns, Titles,
-        UncomparedArchives, UnknownSerials, UsedInvitations,
+        Archives, Clusters, ComparedRetirements, FormerOwners, Members, OperatorDeletions,
+        RemovedRouters, RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns,
+        Titles, UncomparedArchives, UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
     table::{StorageResult, WriteTables},
@@ -156,12 +156,23 @@ impl<T: WriteTables> Transaction<'_, T> {
                 self.set_archive(key, Archive { name: name.clone(), ..archive })?;
             }
             Command::SetArchiveConflict { key, is_conflicting } => {
-                let archive = Archive { is_conflicting, ..self.read_archive(key)? };
+                let mut archive = Archive { is_conflicting, ..self.read_archive(key)? };
+                if is_conflicting && self.tables.get::<ComparedRetirements>(&key)?.is_some() {
+                    self.tables.remove::<ComparedRetirements>(&key)?;
+                    archive.is_retired = false;
+                }
                 self.set_enrollment(key, archive)?;
             }
             Command::RetireArchive { key } => {
-                self.set_archive(key, Archive { is_retired: true, ..self.read_archive(key)? })?;
+                let archive = self.read_archive(key)?;
+                let is_compared = !archive.is_retired
+                    && !archive.is_conflicting
+                    && self.tables.get::<UncomparedArchives>(&key)?.is_none();
+                self.set_archive(key, Archive { is_retired: true, ..archive })?;
                 if self.has_term()? {
+                    if is_compared {
+                        self.tables.insert::<ComparedRetirements>(key, ())?;
+                    }
                     hold_deleted_titles(self.tables, RetentionHold::AwaitsArchive)?;
                 }
                 self.tables.remove::<UncomparedArchives>(&key)?;
@@ -169,6 +180,7 @@ impl<T: WriteTables> Transaction<'_, T> {
             Command::AllowArchive { key } => {
                 let archive = self.read_archive(key)?;
                 if self.has_term()? {
+                    self.tables.remove::<ComparedRetirements>(&key)?;
                     self.set_enrollment(key, Archive { is_retired: false, ..archive })?;
                 } else if archive.is_retired {
                     self.tables.remove::<Archives>(&key)?;

@@ -187,7 +187,8 @@ pub enum Command {
         key: PublicKey,
         invitation: Invitation,
     },
-    /// Records whether an archive has confirmed commands that this catalog lacks.
+    /// Records whether an archive has confirmed commands that this catalog lacks. A conflict enrolls
+    /// an archive in `ComparedRetirements` again.
     SetArchiveConflict {
         key: PublicKey,
         is_conflicting: bool,

@@ -171,4 +171,7 @@ define_tables! {
     FormerOwners, former_owners: (TitleId, PublicKey) => ();
     /// The titles and latest roots of `DeletedTitles` that were deleted before any archive enrolled.
     FinalDeletions, final_deletions: (TitleId, MerkleRoot) => ();
+    /// Retired archives whose retirement discarded no log, because they were neither awaited nor in
+    /// conflict. Only a readmission that a rollback has undone can have given them later commands.
+    ComparedRetirements, compared_retirements: PublicKey => ();
 }

@@ -93,13 +93,17 @@ pub(crate) fn start_archive_in(fixture: &Fixture, store: &str) -> ChildGuard {
 }
 
 pub(crate) fn start_archive_with(fixture: &Fixture, store: &str, options: &[String]) -> ChildGuard {
+    ChildGuard(create_archive_command(fixture, store).args(options).spawn().unwrap())
+}
+
+pub(crate) fn create_archive_command(fixture: &Fixture, store: &str) -> std::process::Command {
     let cluster = &fixture.cluster;
     let reply = cluster.run_command(&["catalog", "archive-token", &fixture.get_config_argument(0)]);
     let url = cluster.routers[0].url.as_ref().unwrap();
     let mut command = cluster.create_command(&["archive", "--store", store, "--router", url]);
     fs::write(cluster.get_path("archive.token"), reply["token"].as_str().unwrap()).unwrap();
-    command.env("XDG_STATE_HOME", cluster.get_path("state"));
-    ChildGuard(command.arg("--token-file=archive.token").args(options).spawn().unwrap())
+    command.env("XDG_STATE_HOME", cluster.get_path("state")).arg("--token-file=archive.token");
+    command
 }
 
 /// Restores a backup that predates an archive, which is down and has a later title and a later

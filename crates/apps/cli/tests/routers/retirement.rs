@@ -203,6 +203,25 @@ fn restore_of_only_a_backup_does_not_end_on_the_log_of_a_retired_archive() {
     fixture.assert_recovery(1);
 }
 
+#[test]
+fn restore_says_how_to_keep_the_log_of_an_archive_that_another_machine_readmitted() {
+    let (mut fixture, archive) = start_with_backup();
+    let list_path = fixture.cluster.get_path("cluster/retired-archives-v1.json");
+    fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
+    let outdated_list = fs::read(&list_path).unwrap();
+    fixture.cluster.run_command(&["archives", "add", &archive.key]);
+    fixture.wait_for_complete_archives(1);
+    fixture.save_file();
+    fs::write(&list_path, outdated_list).unwrap();
+    lose_routers(&mut fixture);
+    fixture.restore_catalog(&["catalog.backup", "--backup-only"]);
+    fixture.routers[0].wait_for_response("/ready", "if `archives add` has readmitted it");
+    fixture.routers[0].stop(Signal::TERM);
+    fs::write(&list_path, "[]").unwrap();
+    fixture.restore_catalog(&["catalog.backup"]);
+    fixture.assert_recovery(1);
+}
+
 /// Loses the routers. The first archive is retired and has a second file, which the other lacks.
 fn start_with_lagging_archive() -> (Fixture, [Archive; 2]) {
     let (mut fixture, retired) = start_with_backup();

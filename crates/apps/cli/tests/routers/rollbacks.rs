@@ -8,7 +8,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
-    archived_catalog::{CONFLICT_REASON, lose_routers, start_archive_in, start_archive_with},
+    archived_catalog::{
+        CONFLICT_REASON, create_archive_command, lose_routers, start_archive_in, start_archive_with,
+    },
     fixture::{Fixture, OBSERVATION_TIME},
     router::{Disk, Router},
     support::{ChildGuard, wait_until},
@@ -169,6 +171,44 @@ fn rolled_back_routers_await_the_archive_and_a_restore_of_their_backup_adopts_it
     fixture.restore_catalog(&["catalog.backup"]);
     fixture.assert_recovery(3);
     fixture.assert_link_fails(&revoked_link, "revoked");
+}
+
+/// Rolls the router back to a time at which the archive was retired, and starts the archive.
+fn roll_back_past_readmission() -> (Fixture, Archive, String) {
+    let mut fixture = Fixture::start(1);
+    let mut archive = Archive::enroll(&fixture, "first");
+    archive.process = None;
+    fixture.cluster.run_command(&["archives", "retire", &archive.key]);
+    let disks = fixture.snapshot_routers();
+    fixture.cluster.run_command(&["archives", "add", &archive.key]);
+    archive.start(&fixture);
+    fixture.wait_for_complete_archives(1);
+    let revoked_link = fixture.revoke_new_link();
+    archive.process = None;
+    fixture.reboot_routers(&disks);
+    archive.start(&fixture);
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    (fixture, archive, revoked_link)
+}
+
+#[test]
+fn rollback_of_a_readmission_is_a_conflict_that_a_restore_ends() {
+    let (mut fixture, _archive, revoked_link) = roll_back_past_readmission();
+    fixture.assert_session_is_refused(&revoked_link, "archive");
+    lose_routers(&mut fixture);
+    fixture.restore_catalog(&[]);
+    fixture.assert_recovery(1);
+    fixture.assert_link_fails(&revoked_link, "revoked");
+}
+
+#[test]
+fn second_retirement_discards_the_log_of_a_readmitted_archive() {
+    let (fixture, archive, _) = roll_back_past_readmission();
+    fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
+    wait_until("the archive knows that it is retired", || {
+        fixture.cluster.get_path("first/catalog-retired").exists()
+    });
+    fixture.assert_recovery(1);
 }
 
 #[test]
@@ -386,17 +426,27 @@ fn former_keys_that_are_still_enrolled_at_a_reboot_do_not_block_service() {
     );
 }
 
-#[test]
-fn moved_store_is_not_retired_by_a_new_store_at_its_former_path() {
-    let fixture = Fixture::start(1);
+fn check_new_store_at_former_path(is_restored: bool) {
+    let mut fixture = Fixture::start(1);
     let mut archive = Archive::enroll(&fixture, "first");
+    // The log that a restore starts must stay shorter than this one.
+    fixture.extend_log(100);
+    assert!(fixture.enroll_member().1);
+    archive.process = None;
+    fs::rename(fixture.cluster.get_path("first"), fixture.cluster.get_path("moved")).unwrap();
+    let state_directory = if is_restored { "other-machine" } else { "state" };
+    let mut command = create_archive_command(&fixture, "moved");
+    command.env("XDG_STATE_HOME", fixture.cluster.get_path(state_directory));
+    let moved = ChildGuard(command.spawn().unwrap());
+    if is_restored {
+        lose_routers(&mut fixture);
+        fixture.restore_catalog(&[]);
+        fixture.assert_recovery(1);
+    }
     let list_statuses = || {
         let reply = fixture.cluster.run_command(&["archives", "list"]);
         reply["archives"].as_array().unwrap().clone()
     };
-    archive.process = None;
-    fs::rename(fixture.cluster.get_path("first"), fixture.cluster.get_path("moved")).unwrap();
-    let moved = start_archive_in(&fixture, "moved");
     assert!(fixture.enroll_member().1);
     archive.start(&fixture);
     wait_until("the new store is enrolled", || list_statuses().len() == 2);
@@ -407,6 +457,36 @@ fn moved_store_is_not_retired_by_a_new_store_at_its_former_path() {
     assert!(fixture.enroll_member().1);
     sleep(OBSERVATION_TIME);
     assert!(list_statuses().iter().all(|status| status["is_retired"] == false));
+}
+
+#[test]
+fn moved_store_is_not_retired_by_a_new_store_at_its_former_path() {
+    check_new_store_at_former_path(false);
+}
+
+#[test]
+fn moved_store_is_not_retired_by_a_new_store_at_its_former_path_after_a_restore() {
+    check_new_store_at_former_path(true);
+}
+
+#[test]
+fn repeated_restore_of_a_backup_keeps_the_commands_that_a_lost_archive_has_supplied() {
+    let mut fixture = Fixture::start(1);
+    let [mut lost, mut lagging] = ["first", "second"].map(|store| Archive::enroll(&fixture, store));
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    lagging.process = None;
+    let revoked_link = fixture.revoke_new_link();
+    lose_routers(&mut fixture);
+    fixture.restore_catalog(&["catalog.backup"]);
+    wait_until("the router has adopted the archive's catalog", || {
+        fs::read_to_string(&fixture.routers[0].log).unwrap().contains("adopted an archive node")
+    });
+    lost.erase_store(&fixture);
+    fixture.routers[0].stop(Signal::TERM);
+    fixture.restore_catalog(&["catalog.backup", "--without-archive", &lost.key]);
+    lagging.start(&fixture);
+    fixture.assert_recovery(1);
+    fixture.assert_link_fails(&revoked_link, "revoked");
 }
 
 /// Retiring the successor too would let uploads succeed without any archive.
@@ -530,6 +610,32 @@ fn restore_finds_an_unlisted_archive_whose_other_routers_are_silent() {
     lagging.start(&fixture);
     fixture.restore_catalog(&[]);
     fixture.assert_recovery(1);
+    fixture.assert_link_fails(&revoked_link, "revoked");
+}
+
+#[test]
+fn router_that_returns_with_a_discarded_log_copies_the_catalog_of_the_leader() {
+    let mut fixture = Fixture::start(3);
+    let disks = fixture.snapshot_routers();
+    fixture.extend_log(200);
+    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
+    for (router, disk) in fixture.routers[..2].iter_mut().zip(&disks) {
+        router.clear_shared_memory();
+        router.roll_back_volume(disk);
+        router.start();
+    }
+    wait_until("the rolled-back routers are ready", || {
+        for id in ["0", "1"] {
+            fixture.cluster.create_command(&["routers", "confirm", id]).output().unwrap();
+        }
+        fixture.list_statuses().first().is_some_and(|status| status["is_ready"] == true)
+    });
+    fixture.routers[2].start();
+    wait_until("the router has moved its catalog aside", || {
+        fs::read_to_string(&fixture.routers[2].log).unwrap().contains("that the leader lacks")
+    });
+    fixture.wait_for_routers();
+    let revoked_link = fixture.revoke_new_link();
     fixture.assert_link_fails(&revoked_link, "revoked");
 }
 

@@ -4,7 +4,9 @@ use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use blindcast_catalog::{
-    CatalogView, Command, MAX_TEXT_LENGTH, schema::UncomparedArchives, table::ReadTables,
+    CatalogView, Command, MAX_TEXT_LENGTH,
+    schema::{ComparedRetirements, UncomparedArchives},
+    table::ReadTables,
 };
 use blindcast_format::PublicKey;
 use blindcast_protocol::archive::{ArchivePoll, FileLabel, LogPosition, PolledPosition};
@@ -48,7 +50,9 @@ pub(crate) async fn answer_poll(
     let catalog = &replica.store.catalog;
     let own = read_current_position(replica, poll).await?;
     let record = catalog.get_archive(key);
-    if record.as_ref().is_some_and(|archive| archive.is_retired) {
+    if record.as_ref().is_some_and(|archive| archive.is_retired)
+        && !was_readmitted(replica, key, &own, poll.position)?
+    {
         return Ok(PollAnswer::Retired);
     }
     let is_conflicting =
@@ -72,7 +76,7 @@ pub(crate) async fn answer_poll(
         }
         _ => None,
     };
-    let polled_index = poll.position.map(|position| position.index);
+    let polled_index = poll.position.map(get_sort_key);
     let report =
         ProgressReport { key, stored_index, polled_index, is_conflicting, poll_id: poll.id };
     // The report acts even if no disk can take the command, which outlasts restarts.
@@ -118,6 +122,22 @@ pub(crate) async fn answer_poll(
     Ok(PollAnswer::Idle)
 }
 
+/// Returns whether a retired archive's `position` shows a readmission that a rollback has undone.
+fn was_readmitted(
+    replica: &Replica,
+    key: PublicKey,
+    own: &LogPosition,
+    position: Option<LogPosition>,
+) -> anyhow::Result<bool> {
+    let Some(position) = position else { return Ok(false) };
+    let tables = &replica.store.catalog.get_version().tables;
+    // A restore starts another history, and may have discarded the archive's log.
+    Ok(position.has_same_history(own)
+        && is_authentic(replica, position)
+        && tables.get::<ComparedRetirements>(&key)?.is_some()
+        && !tables.includes_position(&position)?)
+}
+
 /// Compares the logs of the keys that the sender of `poll` has lost, which would otherwise be awaited
 /// for ever, and then retires them. Returns whether the sender may forget them.
 pub(crate) async fn retire_former_keys(
@@ -139,7 +159,7 @@ pub(crate) async fn retire_former_keys(
         };
         let &PolledPosition(position) = former.verify()?;
         // A store that has polled since was moved, not erased.
-        if replica.archives.get_polled_index(key) > position.map(|position| position.index) {
+        if replica.archives.get_polled_index(key) > position.map(get_sort_key) {
             continue;
         }
         is_retirement_stored = false;
@@ -160,6 +180,11 @@ pub(crate) async fn retire_former_keys(
         }
     }
     Ok(is_retirement_stored)
+}
+
+/// A restore starts a later history, whose indexes start at 0.
+fn get_sort_key(position: LogPosition) -> (u64, u64) {
+    (position.history, position.index)
 }
 
 /// Returns a position that includes every command that was committed before `poll`.

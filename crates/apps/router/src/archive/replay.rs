@@ -287,9 +287,9 @@ impl Replay {
             ensure!(
                 is_sufficient,
                 "the restore waits for an enrolled archive node, because archive node {key} was \
-                 retired and lacks the later commands; if no other catalog exists, remove that key \
-                 from {RETIRED_ARCHIVES_FILE_NAME} beside the operator's file, and repeat \
-                 `blindcast catalog restore`"
+                 retired and may lack later commands; if `archives add` has readmitted it, or no \
+                 other catalog exists, remove that key from {RETIRED_ARCHIVES_FILE_NAME} beside the \
+                 operator's file, and repeat `blindcast catalog restore`"
             );
         }
         // A backup cannot show that no archive was enrolled after it.
@@ -311,10 +311,10 @@ impl Replay {
             ensure!(
                 is_confirmed || !self.was_retired(&state, key),
                 "the restore has found commands after the backup on archive node {key}, which was \
-                 retired; to discard them, repeat `blindcast catalog restore` with \
-                 `--without-archive {key}`{condition}; to keep them, remove that key from \
-                 {RETIRED_ARCHIVES_FILE_NAME}, restart the node without its file catalog-retired, \
-                 and repeat the command"
+                 retired; if `archives add` has readmitted it, or otherwise to keep them, remove that \
+                 key from {RETIRED_ARCHIVES_FILE_NAME}, restart the node without its file \
+                 catalog-retired if it has one, and repeat `blindcast catalog restore`; to discard \
+                 them, repeat the command with `--without-archive {key}`{condition}"
             );
         }
         let has_waited = state.discovery_start.elapsed() >= DISCOVERY_DURATION;

@@ -1,6 +1,9 @@
 //! Asks the other routers for their Raft state, which they answer even before they are admitted.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{anyhow, ensure};
 use blindcast_catalog::{CatalogView, RouterRecord};
@@ -15,7 +18,10 @@ use super::{
 };
 use crate::{
     raft_types::{LogId, NodeId},
-    store::{DiskState, tables::History},
+    store::{
+        DiskState, StoreFailure,
+        tables::{CatalogMeta, History},
+    },
 };
 
 /// Exceeds the time for which a leader without a quorum tries to confirm its leadership.
@@ -83,20 +89,57 @@ impl Replica {
         Ok(())
     }
 
+    /// Fails, after moving the catalog aside, if a confirmed leader's log ends before the entry that
+    /// `meta` has applied. Only a rollback of the voters causes that. Read `meta` before `probes`.
+    pub(super) fn check_applied_log<'a>(
+        &self,
+        meta: &CatalogMeta,
+        probes: impl IntoIterator<Item = &'a Probe>,
+    ) -> anyhow::Result<()> {
+        let get_index = |log_id: Option<LogId>| log_id.map(|id| id.index);
+        let voters: BTreeSet<_> = meta.membership.voter_ids().collect();
+        for leader in probes.into_iter().filter(|probe| probe.is_confirmed_leader) {
+            // A minority that is rolled back to before the others joined must not displace their log.
+            let shared_count =
+                leader.membership.voter_ids().filter(|id| voters.contains(id)).count();
+            if leader.history == meta.history
+                && 2 * shared_count > voters.len()
+                && get_index(leader.last_log_id) < get_index(meta.last_applied)
+            {
+                self.store.quarantine()?;
+                let error = anyhow!(
+                    "the catalog has log entries that the leader lacks, so the voters of router {} \
+                     were rolled back; the files damaged-*.redb may be their only copy",
+                    leader.id
+                );
+                return Err(error.context(StoreFailure));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns once a router with a later restore of this cluster has sent or answered a request.
-    /// The probes also tell the routers of an earlier history about this one.
+    /// The probes also tell the routers of an earlier history about this one. Also returns the
+    /// error of [`Self::check_applied_log`].
     pub(crate) async fn wait_for_successor(&self) -> anyhow::Error {
         let probe_periodically = async {
             loop {
-                for probe in self.rpc.probe_all_routers(&self.config.router_urls).await {
+                let meta = self.store.catalog.get_version().read_meta();
+                let probes = self.rpc.probe_all_routers(&self.config.router_urls).await;
+                for probe in &probes {
                     self.compare_history(probe.history, &probe.url).ok();
+                }
+                if let Ok(meta) = meta
+                    && let Err(error) = self.check_applied_log(&meta, &probes)
+                {
+                    return error;
                 }
                 sleep(HISTORY_PROBE_INTERVAL).await;
             }
         };
         let mut receiver = self.successor_url.subscribe();
         tokio::select! {
-            never = probe_periodically => never,
+            error = probe_periodically => error,
             Ok(url) = receiver.wait_for(Option::is_some) => {
                 create_successor_error(url.as_deref().unwrap_or_default())
             }

@@ -235,7 +235,9 @@ impl Replica {
         let started = Instant::now();
         let mut next_warning = started + PHASE_TIMEOUT;
         loop {
+            let meta = self.store.catalog.get_version().read_meta()?;
             let mut others = self.probe_routers().await?;
+            self.check_applied_log(&meta, others.values())?;
             for probe in others.values_mut().filter(|probe| probe.is_confirmed_leader) {
                 self.void_forgotten_votes(probe).await;
             }

@@ -21,7 +21,7 @@ const ORIGIN_KEY: &[u8] = b"restore_origin";
 type Ancestor = (ClusterId, u64, u64, Option<u64>);
 
 /// Where the catalog of the latest restore came from.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RestoreOrigin {
     /// Of the catalog before the restore changed it.
     pub(crate) position: LogPosition,
@@ -115,7 +115,11 @@ impl WritableTables<'_> {
         let lineage = self.read_lineage()?.into_iter();
         let rows: Vec<Ancestor> =
             lineage.map(|end| (end.cluster, end.history, end.index, end.entry_hash)).collect();
-        self.write_value(META_TABLE, ORIGIN_KEY, &origin)?;
+        self.write_origin(origin)?;
         Ok(self.write_value(META_TABLE, ANCESTORS_KEY, &rows)?)
+    }
+
+    pub(crate) fn write_origin(&mut self, origin: RestoreOrigin) -> anyhow::Result<()> {
+        Ok(self.write_value(META_TABLE, ORIGIN_KEY, &origin)?)
     }
 }

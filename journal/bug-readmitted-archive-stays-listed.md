@@ -1,0 +1,15 @@
+# A restore first advised discarding the log of a readmitted archive
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** After `archives add` on another machine, `/ready` of a restore called the archive retired, and its first advice
+would have discarded a saved upload (3 of 3).
+
+**Cause.** That command cannot change this machine's list of retired archives, and the message did not consider it.
+
+**Fix.** The messages name the readmission and how to keep the commands first. The wait itself stays: the list and the logs
+look the same if the node was retired while it was stopped.
+
+**Cost.** The operator removes the key from the list.
+
+**Test.** `restore_says_how_to_keep_the_log_of_an_archive_that_another_machine_readmitted`.
