@@ -189,6 +189,157 @@ test(
   },
 );
 
+/** Replaces the last track's edit list. An edit is a duration in ms, a media time and a rate. */
+async function replaceLastEditList(path, edits) {
+  const [bytes, body] = [await readFile(path), Buffer.alloc(8 + 12 * edits.length)];
+  const entries = edits.flatMap(([durationMs, ticks, rate = 1]) => [durationMs, ticks, rate << 16]);
+  [0, edits.length, ...entries].forEach((value, index) => body.writeInt32BE(value, 4 * index));
+  const start = bytes.lastIndexOf("elst") + 4;
+  const end = start + bytes.readUInt32BE(start - 8) - 8;
+  for (const name of ["moov", "trak", "edts", "elst"]) {
+    const offset = bytes.lastIndexOf(name, start - 4) - 4;
+    bytes.writeUInt32BE(bytes.readUInt32BE(offset) + body.length - (end - start), offset);
+  }
+  await writeFile(path, Buffer.concat([bytes.subarray(0, start), body, bytes.subarray(end)]));
+}
+
+test("an MP4 track that is trimmed and delayed lacks its trimmed start", async () => {
+  const sound = `-f lavfi -i aevalsrc=sin(3000*t)*not(between(t\\,1.9\\,${TONE_START_S})):s=48000`;
+  const options = `${PICTURE} ${sound} -t 8 ${H264}`;
+  const [audioPath, dubPath, videoPath, filmPath] = await Promise.all([
+    generateSource("delayed audio.mov", options),
+    generateSource("delayed dub.mov", `${sound} -t 8`),
+    generateSource(
+      "delayed video.mov",
+      `${FILM} ${H264} -bf 0 -map 1 -map 0 -vf drawbox=c=black:t=fill:enable='lt(t,2)'`,
+    ),
+    generateSource("delayed dub film.mov", `${PICTURE} -t 8 ${H264}`),
+  ]);
+  for (const [path, ticks] of [
+    [audioPath, 1024 + 2 * 48_000],
+    [dubPath, 1024 + 2 * 48_000],
+    [videoPath, 2 * 12_800],
+  ]) {
+    await replaceLastEditList(path, [
+      [2000, -1],
+      [6000, ticks],
+    ]);
+  }
+  for (const path of [audioPath, videoPath, filmPath]) {
+    assert.match(await uploadFilm(page, path), /Saved/);
+    if (path === filmPath) {
+      await addGermanTrack(path, "Audio", dubPath);
+    }
+    const title = await findTitle(path);
+    const report = await analyzeDownload(title, "silencedetect -vf blackdetect=d=0.01");
+    assertToneStart(report, TONE_START_S);
+    assert.ok(Number(/silence_start: (\S+)/.exec(report)[1]) <= SYNC_TOLERANCE_S, report);
+    assert.doesNotMatch(report, /black_start/);
+  }
+});
+
+test("an MP4 track that is only delayed keeps its first frame and its timing", async () => {
+  // A delay of 0.101 s is 1,292.8 ticks, and one of 0.104 s is 1,331.2.
+  await generateSource("undelayed.mp4", `${FILM} ${H264}`);
+  for (const [videoDelayS, audioDelayS] of [
+    [0.101, 0],
+    [0.104, 0],
+    [0, 1],
+  ]) {
+    const inputs = [videoDelayS, audioDelayS].map(
+      (delayS) => `-itsoffset ${delayS} -i undelayed.mp4`,
+    );
+    const options = `${inputs.join(" ")} -map 0:v -map 1:a -c copy`;
+    const path = await generateSource(`delay of ${videoDelayS} s.mp4`, options);
+    if (videoDelayS > 0) {
+      assert.match(await uploadFilm(page, path), /Video: copied/);
+      assert.match(await analyzeDownload(await findTitle(path)), /frame= *200 /);
+    } else {
+      assert.match(await uploadFilm(page, path), /Saved/);
+      assertToneStart(await analyzeDownload(await findTitle(path)), TONE_START_S + audioDelayS);
+    }
+  }
+});
+
+test("an MP4 whose edit list changes the speed is refused", async () => {
+  for (const [index, options] of [FILM, `${PICTURE} -t 8`].entries()) {
+    const path = await generateSource(`double speed ${index}.mov`, options);
+    await replaceLastEditList(path, [[4000, 1024, 2]]);
+    assert.match(await uploadFilm(page, path), /speed change that exists only in its edit list/);
+  }
+});
+
+test("an MP4 keeps the aspect ratio that only its track header declares", async () => {
+  for (const [name, options, headerSize, expected] of [
+    ["copied", H264, [240, 96], 2.5],
+    ["narrow", H264, [96, 96], 1],
+    ["encoded", "-g 250", [240, 96], 2.5],
+    ["converted", `${H264} -pix_fmt yuvj420p`, [240, 96], 2.5],
+    ["scaled", H264, [320, 192], 160 / 96],
+    // Some recorders write the rotated size.
+    ["transposed", H264, [96, 160], 160 / 96],
+  ]) {
+    const path = await generateSource(`header ${name}.mov`, `${PICTURE},setsar=0 -t 8 ${options}`);
+    const bytes = await readFile(path);
+    const offset = bytes.lastIndexOf("tkhd") + 80;
+    headerSize.forEach((side, axis) => bytes.writeUInt32BE(side << 16, offset + 4 * axis));
+    await writeFile(path, bytes);
+    assert.match(await uploadFilm(page, path), /Saved/);
+    const report = await analyzeDownload(await findTitle(path), "anull -vf cropdetect=round=2");
+    const [, width, height] = /Video: .* (\d+)x(\d+)\b/.exec(report);
+    const [, numerator = 1, denominator = 1] = /SAR (\d+):(\d+)/.exec(report) ?? [];
+    const actual = (width * numerator) / (height * denominator);
+    assert.ok(Math.abs(actual - expected) < 0.02, `${name}: ${actual}`);
+    assert.match(report, new RegExp(`crop=${width}:${height}:`), `${name} has borders`);
+  }
+});
+
+test("an MP4 in QuickTime format keeps its audio languages", async () => {
+  const languages = ["eng", "fra", "ger", "wel"].map(
+    (language, index) => `-map 1 -metadata:s:a:${index} language=${language}`,
+  );
+  const options = `${FILM} ${H264} -map 0 ${languages.join(" ")} -map 1`;
+  const path = await generateSource("languages.mov", options);
+  assert.match(await uploadFilm(page, path), /Saved/);
+  const [input] = (await analyzeDownload(await findTitle(path))).split("Stream mapping");
+  const actual = [...input.matchAll(/\((\w+)\): Audio/g)].map(([, language]) => language);
+  assert.deepEqual(actual, ["eng", "fra", "deu", "cym", "und"]);
+});
+
+test("an MP4 with a short audio tail is no recut on the command line", async () => {
+  const cuesPath = join(cluster.directory, "tail.srt");
+  await writeFile(cuesPath, "1\n00:00:01,000 --> 00:00:02,000\nText\n");
+  for (const [name, options] of [
+    ["copied tail.mp4", `${PICTURE}:d=8 ${TONE}:d=8.06 ${H264}`],
+    ["encoded tail.mp4", `${PICTURE}:d=8 ${TONE}:d=8.09`],
+  ]) {
+    const path = await generateSource(name, options);
+    await uploadFilm(page, path);
+    const { title_id: titleId } = await findTitle(path);
+    await cluster.runCommand(
+      "edit",
+      titleId,
+      "--subtitle",
+      `fr=${cuesPath}`,
+      "--audio",
+      `de=${path}`,
+    );
+    await cluster.runCommand("upload", path, "--subtitle", `es=${cuesPath}`);
+    await cluster.runCommand(
+      "upload",
+      path,
+      "--revision-of",
+      titleId,
+      "--subtitle",
+      `it=${cuesPath}`,
+    );
+    const title = await findTitle(path);
+    assert.equal(title.duration_s, 8);
+    await analyzeDownload(title);
+    await cluster.runCommand("grant", titleId, "--track", "subtitle:fr", "--track", "audio:de");
+  }
+});
+
 test("an excerpt that starts within an open GOP keeps its frames, or is refused", async () => {
   const groups = "-x264-params open-gop=1:b-adapt=0:scenecut=0 -forced-idr 1 -force_key_frames 6";
   await generateSource("open.mp4", `${FILM} ${H264} ${groups}`);

@@ -55,6 +55,8 @@ export interface AudioInput {
   labels: Pick<AudioDescription, "name" | "language" | "title">;
   /** Source time of the film's start. */
   origin: number;
+  /** Source time until which an edit list hides the stream. */
+  startTime: number;
   /** Source time from which an edit list hides the stream. */
   endTime: number;
 }
@@ -200,7 +202,7 @@ async function scanAudio(
 async function copyAudio(
   context: PackagingContext,
   tracks: TrackSet,
-  { track, labels, origin, endTime }: AudioInput,
+  { track, labels, origin, startTime, endTime }: AudioInput,
   scan: AudioScan,
 ): Promise<void> {
   const [codec, decoderConfig] = [await track.getCodec(), await track.getDecoderConfig()];
@@ -210,7 +212,8 @@ async function copyAudio(
   checkAudioFormat(decoderConfig.codec, scan.channelCount);
   if (
     scan.endTime > endTime + MAX_ENCODER_PADDING ||
-    (scan.times[0] ?? 0) < origin - 2 * MAX_ENCODER_PADDING
+    (scan.times[0] ?? 0) < origin - 2 * MAX_ENCODER_PADDING ||
+    (startTime > origin && (scan.times[0] ?? 0) < startTime - MAX_ENCODER_PADDING)
   ) {
     throw new Error("a part of it is outside the film");
   }
@@ -269,11 +272,12 @@ async function encodeAudio(
 
 /** Yields contiguous samples that cover exactly the film, each at its source's time. */
 async function* alignSamples(
-  { track, origin, endTime }: AudioInput,
+  { track, origin, startTime, endTime }: AudioInput,
   { times, sampleRate, channelCount }: AudioScan,
   duration: number,
 ): AsyncGenerator<AudioSample> {
   const toPosition = (time: number) => Math.round((time * sampleRate) / SECOND);
+  const startPosition = toPosition(Math.max(startTime - origin, 0));
   const endPosition = toPosition(Math.min(duration, endTime - origin));
   let [position, index] = [0, 0];
   function* createSilence(targetPosition: number): Generator<AudioSample> {
@@ -295,10 +299,13 @@ async function* alignSamples(
   }
   for await (const sample of new AudioSampleSink(track).samples()) {
     let start = toPosition((times[index++] ?? Infinity) - origin);
-    if (position > 0 && Math.abs(start - position) <= ALIGNMENT_TOLERANCE_S * sampleRate) {
+    if (
+      position > startPosition &&
+      Math.abs(start - position) <= ALIGNMENT_TOLERANCE_S * sampleRate
+    ) {
       start = position;
     }
-    yield* createSilence(Math.min(start, endPosition));
+    yield* createSilence(Math.min(Math.max(start, startPosition), endPosition));
     const end = Math.min(start + sample.numberOfFrames, endPosition);
     if (position < end) {
       const part = sample.trim(position - start, end - start);

@@ -60,6 +60,9 @@ const MAX_SUBTITLE_FILE_LENGTH = 64 << 20;
 const MAX_AUDIO_LEAD = SECOND / 4;
 const MAX_AUDIO_TAIL = SECOND / 10;
 
+/** A muxer may round an edit's media time differently from the first frame's. */
+const EDIT_START_TOLERANCE = SECOND / 1000;
+
 /** A file whose streams are this much shorter than it declares is truncated. */
 const MAX_MISSING_DURATION = SECOND;
 
@@ -95,18 +98,35 @@ function openInput(
   return new Input({ source, formats });
 }
 
+function findMovieTrack(container: ContainerView | undefined, track: InputTrack) {
+  return container?.tracks.find(({ id }) => id === track.id);
+}
+
 /** Returns the source time from which an edit list hides `track`. */
-function getEditEnd(container: ContainerView, track: InputTrack): number {
-  const entry = container.tracks.find(({ id }) => id === track.id);
+function getEditEnd(container: ContainerView | undefined, track: InputTrack): number {
+  const entry = findMovieTrack(container, track);
   if ((entry?.edit_count ?? 0) > 1) {
     throw new Error("it has cuts that exist only in its edit list");
+  } else if (entry?.has_speed_change) {
+    throw new Error("it has a speed change that exists only in its edit list");
   }
   return entry?.end_time ?? Infinity;
 }
 
+/** Returns the source time until which an edit list hides `track`. */
+async function getEditStart(container: ContainerView | undefined, track: InputTrack) {
+  const time = findMovieTrack(container, track)?.start_time ?? 0;
+  // The demuxer rounds a delay to the track's ticks, which must not hide the first frame.
+  const halfTick = SECOND / 2 / (await track.getTimeResolution());
+  return Math.max(track.isVideoTrack() ? time - halfTick - EDIT_START_TOLERANCE : time, 0);
+}
+
 /** Returns the source time of the first packet that no edit list hides. */
-async function getStart(track: InputTrack): Promise<number> {
-  return Math.max(toMicroseconds(await track.getFirstTimestamp()), 0);
+async function getStart(container: ContainerView | undefined, track: InputTrack): Promise<number> {
+  const firstTime = toMicroseconds(await track.getFirstTimestamp());
+  return firstTime >= (await getEditStart(container, track))
+    ? firstTime
+    : (findMovieTrack(container, track)?.start_time ?? 0);
 }
 
 /** Throws if the end of the file is missing or zeros. */
@@ -140,21 +160,25 @@ export async function packageFilm(
   noteZeroFill(context, hashed);
   const isMatroska = MATROSKA_FORMATS.includes(await input.getFormat());
   const container = readContainer(hashed, isMatroska, packagingVersion);
-  const aperture = container.tracks.find(({ id }) => id === videoTrack.id)?.aperture;
+  const { aperture, display_size: displaySize } = findMovieTrack(container, videoTrack) ?? {};
   if (
     packagingVersion >= 3 &&
     (container.is_cropped || (aperture && !(await video.adoptFrameSize(aperture.visible_size))))
   ) {
     throw new Error("it has a crop that exists only in its container");
   }
+  if (displaySize) {
+    await video.adoptDisplaySize(displaySize);
+  }
   await noteUnlistedAudio(context, input, hashed);
+  const editStart = await getEditStart(container, videoTrack);
   const editEnd = getEditEnd(container, videoTrack);
-  const scan = await spool.runStep("scan-video", () => video.scan(editEnd, progress));
+  const scan = await spool.runStep("scan-video", () => video.scan(editStart, editEnd, progress));
 
   const videoEnd = Math.min(scan.packets.end_time, editEnd);
   let [origin, end] = [scan.frameTimes[0] ?? 0, videoEnd];
   for (const track of audioTracks) {
-    const audioStart = await getStart(track);
+    const audioStart = await getStart(container, track);
     const audioEnd = Math.min(
       toMicroseconds(await track.computeDuration()),
       getEditEnd(container, track),
@@ -162,7 +186,7 @@ export async function packageFilm(
     origin = audioStart < origin - MAX_AUDIO_LEAD ? audioStart : origin;
     end = audioEnd > end + MAX_AUDIO_TAIL ? audioEnd : end;
   }
-  const starts = await Promise.all(audioTracks.map(getStart));
+  const starts = await Promise.all(audioTracks.map((track) => getStart(container, track)));
   // MP4 declares the duration of each stream, and Matroska that of the longest.
   const actualEnd = container.tracks.length > 0 ? scan.packets.end_time : end;
   const hasOtherStreams =
@@ -212,8 +236,13 @@ export async function packageFilm(
     await encoder.addTracks(tracks, [main], "Encoding the video");
     notes.unshift(`Video: re-encoded at ${main.size.join("x")}, because ${cause}.`);
   }
+  // In an MP4 file, the code 0 is a placeholder, not English.
+  const isQuickTime = (await input.getFormat()) === QTFF;
   for (const [index, track] of audioTracks.entries()) {
-    const language = await track.getLanguageCode();
+    const macintoshLanguage = isQuickTime
+      ? findMovieTrack(container, track)?.macintosh_language
+      : undefined;
+    const language = macintoshLanguage ?? (await track.getLanguageCode());
     const labels = {
       name: index === 0 ? "audio" : `audio:${index + 1}`,
       language: language === "und" ? undefined : language,
@@ -224,12 +253,15 @@ export async function packageFilm(
       track,
       labels,
       origin,
+      startTime: await getEditStart(container, track),
       endTime: getEditEnd(container, track),
     });
   }
   noteAudioLead(context, "Audio", tracks.getAudioLead());
   await encoder.addTracks(tracks, planner.listTargets(tracks).renditions, "Encoding smaller sizes");
-  const shownCount = scan.packets.times.filter((time) => time >= 0 && time < editEnd).length;
+  const shownCount = scan.packets.times.filter(
+    (time) => time >= editStart && time < editEnd,
+  ).length;
   if (shownCount > scan.frameTimes.length) {
     notes.push(`Video: ${shownCount - scan.frameTimes.length} undecodable frames were left out.`);
   }
@@ -289,7 +321,7 @@ async function planFormatDeclaration(
   const { track, config } = video;
   const [codec, format] = [await track.getCodec(), video.describeFormat(scan)];
   if (codec === "avc") {
-    const { num, den } = await track.getPixelAspectRatio();
+    const { num, den } = video.pixelRatio;
     const original = config.description as Uint8Array;
     const description = declareH264Format(original, format, num, den);
     if (description !== undefined) {
@@ -378,24 +410,26 @@ export async function addTrackFile(
   noteZeroFill(context, hashed);
   await noteUnlistedAudio(context, input, hashed);
   const format = await input.getFormat();
-  const start = await getStart(track);
-  let [origin, endTime, lead] = [start, Infinity, tracks.getAudioLead()];
+  const container =
+    format === MP4 || format === QTFF
+      ? readContainer(hashed, false, context.packagingVersion)
+      : undefined;
+  const [startTime, endTime] = [await getEditStart(container, track), getEditEnd(container, track)];
+  const start = await getStart(container, track);
+  let [origin, lead] = [start, tracks.getAudioLead()];
   if (FILM_FORMATS.includes(format)) {
     // The sound keeps its distance from the file's own picture, or else from its time 0.
     const videoTrack = await input.getPrimaryVideoTrack();
-    const pictureStart = videoTrack ? await getStart(videoTrack) : 0;
+    const pictureStart = videoTrack ? await getStart(container, videoTrack) : 0;
     lead = videoTrack ? 0 : lead;
     // A start after the film's end is a time of day or a timecode, not a delay.
     if (start >= pictureStart - MAX_AUDIO_LEAD && start - pictureStart < tracks.getDuration()) {
       origin = pictureStart;
     }
-    if (!MATROSKA_FORMATS.includes(format)) {
-      endTime = getEditEnd(readContainer(hashed, false, context.packagingVersion), track);
-    }
   }
   origin += lead;
   const labels = { name: `audio:${language}`, language, title: undefined };
-  await addAudioTrack(context, tracks, { file: hashed, track, labels, origin, endTime });
+  await addAudioTrack(context, tracks, { file: hashed, track, labels, origin, startTime, endTime });
   noteAudioLead(context, "Audio", lead);
   for (const { number } of others) {
     context.notes.push(`Audio stream ${number}: left out, because a file provides one track.`);

@@ -4,6 +4,7 @@ import {
   type EncodedPacket,
   EncodedPacketSink,
   type InputVideoTrack,
+  type Rational,
   VideoSample,
 } from "mediabunny";
 
@@ -23,6 +24,9 @@ const MAX_QUEUE_LENGTH = 3;
 
 /** Chromium stops at a reference to a frame from before the stream's start. */
 const OPEN_GOP_FAILURE = "it starts within an open GOP, which this browser cannot decode";
+
+/** Aspect ratios that differ by less than this fraction are one ratio with rounded sides. */
+const ASPECT_TOLERANCE = 0.01;
 
 const THUMBNAIL_SIZE = [640, 360] as const;
 const THUMBNAIL_POSITION_RATIO = 0.3;
@@ -57,12 +61,17 @@ async function isOrientedByBitstream(track: InputVideoTrack, config: VideoDecode
   );
 }
 
+function computeCommonDivisor(first: number, second: number): number {
+  return second === 0 ? first : computeCommonDivisor(second, first % second);
+}
+
 export class VideoSource {
   private constructor(
     readonly track: InputVideoTrack,
     readonly config: VideoDecoderConfig,
     /** Upright, in square pixels. */
     public size: [number, number],
+    public pixelRatio: Rational,
     readonly orientation: Pick<VideoSample, "rotation" | "flip">,
   ) {}
 
@@ -104,39 +113,70 @@ export class VideoSource {
       track,
       { ...config, colorSpace },
       [await track.getDisplayWidth(), await track.getDisplayHeight()],
+      await track.getPixelAspectRatio(),
       { rotation: await track.getRotation(), flip: await track.getFlip() },
     );
   }
 
   /** Returns whether the bitstream crops its frames to this size, which then replaces the declared one. */
   async adoptFrameSize([width, height]: [number, number]): Promise<boolean> {
-    const frames = this.decodeFrames();
-    const { value: frame } = await frames.next();
-    const hasSize = frame?.visibleRect?.width === width && frame.visibleRect.height === height;
-    frame?.close();
-    await frames.return(undefined);
+    const [frameWidth, frameHeight] = await this.#readFrameSize();
+    const hasSize = frameWidth === width && frameHeight === height;
     if (hasSize) {
-      const { num, den } = await this.track.getPixelAspectRatio();
-      this.size = [
-        Math.round(width * Math.max(num / den, 1)),
-        Math.round(height * Math.max(den / num, 1)),
-      ];
-      if (this.orientation.rotation % 180 !== 0) {
-        this.size.reverse();
-      }
-      Object.assign(this.config, { codedWidth: width, codedHeight: height });
-      if (this.config.displayAspectWidth !== undefined) {
-        Object.assign(this.config, {
-          displayAspectWidth: width * num,
-          displayAspectHeight: height * den,
-        });
-      }
+      this.#setFrameSize(width, height);
     }
     return hasSize;
   }
 
-  /** Decodes the whole stream. An edit list hides the frames before time 0 and from `endTime` on. */
-  async scan(endTime: number, progress: ProgressReporter): Promise<VideoScan> {
+  /** Derives the pixel ratio from the size in an MP4 track's header, which the demuxer ignores. */
+  async adoptDisplaySize([displayWidth, displayHeight]: [number, number]): Promise<void> {
+    const [[width, height], { num, den }] = [await this.#readFrameSize(), this.pixelRatio];
+    const isDisplayRatio = (ratio: number) =>
+      Math.abs((ratio * displayHeight) / displayWidth - 1) < ASPECT_TOLERANCE;
+    // Some recorders write the rotated size.
+    const knownRatios = [width / height, height / width, (width * num) / (height * den)];
+    if (width > 0 && !knownRatios.some(isDisplayRatio)) {
+      const ratio = { num: displayWidth * height, den: displayHeight * width };
+      const divisor = computeCommonDivisor(ratio.num, ratio.den);
+      this.pixelRatio = { num: ratio.num / divisor, den: ratio.den / divisor };
+      this.#setFrameSize(width, height);
+      Object.assign(this.config, {
+        displayAspectWidth: displayWidth,
+        displayAspectHeight: displayHeight,
+      });
+    }
+  }
+
+  /** Returns zeros if there is no frame. */
+  async #readFrameSize(): Promise<[number, number]> {
+    const frames = this.decodeFrames();
+    const { value: frame } = await frames.next();
+    const { width = 0, height = 0 } = frame?.visibleRect ?? {};
+    frame?.close();
+    await frames.return(undefined);
+    return [width, height];
+  }
+
+  #setFrameSize(width: number, height: number): void {
+    const { num, den } = this.pixelRatio;
+    this.size = [
+      Math.round(width * Math.max(num / den, 1)),
+      Math.round(height * Math.max(den / num, 1)),
+    ];
+    if (this.orientation.rotation % 180 !== 0) {
+      this.size.reverse();
+    }
+    Object.assign(this.config, { codedWidth: width, codedHeight: height });
+    if (this.config.displayAspectWidth !== undefined) {
+      Object.assign(this.config, {
+        displayAspectWidth: width * num,
+        displayAspectHeight: height * den,
+      });
+    }
+  }
+
+  /** Decodes the whole stream. An edit list hides the frames before `startTime` and from `endTime` on. */
+  async scan(startTime: number, endTime: number, progress: ProgressReporter): Promise<VideoScan> {
     const scan: VideoScan = { packets: createPacketTable(), frameTimes: [] };
     const duration = Math.min(endTime, toMicroseconds(await this.track.computeDuration()));
     const formats = new Set<string>();
@@ -144,7 +184,7 @@ export class VideoSource {
       addPacket(scan.packets, packet),
     )) {
       const time = frame.timestamp;
-      if (time >= 0 && time < endTime) {
+      if (time >= startTime && time < endTime) {
         if (time <= (scan.frameTimes.at(-1) ?? -1)) {
           throw new Error(`its timestamps do not increase at ${(time / SECOND).toFixed(1)} s`);
         }

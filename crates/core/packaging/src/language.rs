@@ -9,6 +9,15 @@ use isolang::Language;
 const BIBLIOGRAPHIC_CODES: &str = "alb=sq arm=hy baq=eu bur=my chi=zh cze=cs dut=nl fre=fr geo=ka \
     ger=de gre=el ice=is mac=mk mao=mi may=ms per=fa rum=ro slo=sk tib=bo wel=cy";
 
+/// The ISO 639-1 codes of the Macintosh language codes from 0 and from 128 on.
+const MACINTOSH_CODES: [&str; 2] = [
+    "en fr de it nl sv es da pt no he ja ar fi el is mt tr hr zh ur hi th ko lt pl hu et lv se fo \
+     fa ru zh nl ga sq ro cs sk sl yi sr mk bg uk be uz kk az az hy ka ro ky tg tk mn mn ps ku ks \
+     sd bo ne sa mr bn as gu pa or ml kn ta te si my km lo vi id tl ms ms am ti om so sw rw rn ny \
+     mg eo",
+    "cy eu ca la qu gn ay tt ug dz jv",
+];
+
 /// The title of an untitled subtitle stream that is flagged as for the hearing impaired.
 pub const HEARING_IMPAIRED_TITLE: &str = "Hearing impaired";
 
@@ -38,6 +47,11 @@ pub fn convert_to_bcp47(tag: &str) -> String {
     parse_tag(tag)
         .and_then(|(language, suffix)| Some(format!("{}{suffix}", language.to_639_1()?)))
         .unwrap_or_else(|| tag.to_owned())
+}
+
+/// Returns the tag of a Macintosh language code, which QuickTime files use in place of ISO 639.
+pub(crate) fn convert_macintosh_code(code: u16) -> Option<&'static str> {
+    MACINTOSH_CODES.get(usize::from(code / 128))?.split(' ').nth(usize::from(code % 128))
 }
 
 /// Returns the three-letter code that MP4 and Matroska store.
@@ -108,6 +122,8 @@ mod tests {
         let tags = ["fre", "fra", "fr", "pt-BR", "klingon"].map(convert_to_bcp47);
         assert_eq!(tags, ["fr", "fr", "fr", "pt-BR", "klingon"]);
         assert_eq!(convert_to_container_code(Some("de")), "deu");
+        let tags = [0, 5, 32, 94, 95, 128, 138, 0x15c7, 0x7fff].map(convert_macintosh_code);
+        assert_eq!(tags.map(|tag| tag.unwrap_or("-")).join(" "), "en sv ru eo - cy jv - -");
         assert_eq!(get_language_name("pt-BR"), "Portuguese (BR)");
     }
 }

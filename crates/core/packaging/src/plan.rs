@@ -44,6 +44,7 @@ pub struct Packet {
 }
 
 /// A chapter as the source declares it.
+#[derive(Clone)]
 pub struct SourceChapter {
     /// On the source's clock.
     pub times: Range<i64>,

@@ -340,6 +340,7 @@ impl Upload {
             renditions,
             packaging_version: Some(saved.packaging_version),
             audio_lead_ms: Some(saved.get_audio_lead_ms()),
+            saved_duration_ms: Some(saved.timeline.get_duration_ms()),
             subtitle_leads_ms: origin.subtitle_leads_ms,
             distinct_streams,
             ..self.options.package.clone()
@@ -441,6 +442,7 @@ impl Upload {
                 (options.no_renditions, options.renditions) =
                     (sizes.is_empty(), Vec::from_iter(sizes));
             }
+            options.saved_duration_ms = Some(latest.timeline.get_duration_ms());
             // Further tracks leave the saved ones as they are.
             options.packaging_version =
                 (revision_of.is_none() && !rotate_keys).then_some(latest.packaging_version);

@@ -42,6 +42,9 @@ pub struct PackageOptions {
     /// The audio lead of a saved revision whose chunks are to be reproduced
     #[arg(skip)]
     pub audio_lead_ms: Option<u32>,
+    /// The duration of that revision, or else of the latest one
+    #[arg(skip)]
+    pub saved_duration_ms: Option<u64>,
     /// By track name, the other audio leads of that revision's subtitle files
     #[arg(skip)]
     pub subtitle_leads_ms: BTreeMap<String, u32>,

@@ -8,7 +8,7 @@ use blindcast_packaging::{
     ladder::{EncodingTarget, Ladder},
     language::describe_track,
     number_duplicate_labels,
-    plan::{Plan, list_chapter_marks},
+    plan::{Plan, SourceChapter, list_chapter_marks},
     subtitles::{create_segment, shift_cues},
     to_seconds,
 };
@@ -19,7 +19,7 @@ use crate::{
     audio::{AudioPackager, AudioTrack},
     input::Input,
     progress::{ProgressCallback, ProgressTracker},
-    source::{Source, check_track_count},
+    source::{Film, Source, check_track_count},
     spool::SpooledTrack,
     subtitles::{SubtitleTracks, add_embedded_tracks, read_files},
     video::{VideoEncoder, copy_video},
@@ -31,6 +31,13 @@ const MAX_PROCESS_COUNT: usize = 16;
 /// Before packaging version 3, a dub starts with its first sample. It still does in such a title if
 /// that moves it by at most this, which is one AAC frame, so that its chunks stay the same.
 const VERSION_2_DUB_TOLERANCE: i64 = 25_000;
+
+/// Studio ends a film with its picture if the sound lasts at most 100 ms longer. ffmpeg can count
+/// one more AAC frame.
+const MAX_OMITTED_AUDIO_TAIL: i64 = 125_000;
+
+/// A timeline has milliseconds, and the end of an edit list commonly a unit of 1/600 s.
+const PICTURE_END_TOLERANCE: i64 = 3000;
 
 /// A film whose segments can be read in any order and from any thread.
 pub struct PackagedFilm {
@@ -129,7 +136,8 @@ fn package_source(
     let file_stem = input.path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let mut notes = Vec::new();
     let source = Source::scan(input, "video", options.get_packaging_version(), &mut notes)?;
-    let film = source.decode_film(options.get_packaging_version(), &mut notes, report_progress)?;
+    let mut film =
+        source.decode_film(options.get_packaging_version(), &mut notes, report_progress)?;
     let audio_lead_ms =
         options.audio_lead_ms.unwrap_or_else(|| source.measure_audio_lead_ms(&film));
     notes.extend(describe_audio_lead("audio", audio_lead_ms));
@@ -142,21 +150,13 @@ fn package_source(
     )?;
     notes.extend(source.list_other_streams());
     let chapters = source.list_chapters(film.packaging_version, &mut notes)?;
-    let chapter_count = chapters.len();
-    let marks =
-        list_chapter_marks(chapters, film.container_origin, film.duration, film.packaging_version);
-    if let dropped_count @ 1.. = chapter_count - marks.len() {
+    let VideoPlan { plan, copy, mark_count } =
+        plan_with_saved_end(&source, &mut film, &chapters, options, &mut notes)?;
+    if let dropped_count @ 1.. = chapters.len() - mark_count {
         notes.push(format!("chapters: {dropped_count} left out as too short or past the end"));
     }
 
     let encoder = VideoEncoder::new(&film);
-    let (plan, copy) = match copy_video(&film, &marks)? {
-        Ok((plan, track)) => (plan, Ok(track)),
-        Err(reason) => {
-            let plan = Plan::create(&encoder.list_cut_points(), &marks);
-            (plan.map_err(|cause| source.create_unsupported_error(cause))?, Err(reason))
-        }
-    };
     let audio = AudioPackager::copy_streams(
         film.input,
         &film.audio,
@@ -226,6 +226,67 @@ fn package_source(
     }
     output.notes.extend(describe_separate_channels(&output.metadata));
     Ok(output)
+}
+
+struct VideoPlan {
+    plan: Plan,
+    /// The copied video, or the reason why it must be encoded.
+    copy: Result<SpooledTrack, String>,
+    /// The source's chapters that `plan` has.
+    mark_count: usize,
+}
+
+fn plan_video(
+    source: &Source,
+    film: &Film,
+    chapters: &[SourceChapter],
+) -> Result<VideoPlan, MediaError> {
+    let marks = list_chapter_marks(
+        chapters.into(),
+        film.container_origin,
+        film.duration,
+        film.packaging_version,
+    );
+    let (plan, copy) = match copy_video(film, &marks)? {
+        Ok((plan, track)) => (plan, Ok(track)),
+        Err(reason) => {
+            let plan = Plan::create(&VideoEncoder::new(film).list_cut_points(), &marks);
+            (plan.map_err(|cause| source.create_unsupported_error(cause))?, Err(reason))
+        }
+    };
+    Ok(VideoPlan { plan, copy, mark_count: marks.len() })
+}
+
+/// Shortens `film` to its picture if only a short audio tail distinguishes its duration from the
+/// saved one. Either result has a duration that yields the same result in a repair.
+fn plan_with_saved_end(
+    source: &Source,
+    film: &mut Film,
+    chapters: &[SourceChapter],
+    options: &PackageOptions,
+    notes: &mut Vec<String>,
+) -> Result<VideoPlan, MediaError> {
+    let (whole, duration) = (plan_video(source, film, chapters)?, film.duration);
+    let Some(saved_ms) = options.saved_duration_ms else { return Ok(whole) };
+    let has_saved_end = |video: &VideoPlan| video.plan.to_timeline().get_duration_ms() == saved_ms;
+    let saved_duration = saved_ms as i64 * 1000;
+    if (saved_duration - film.picture_duration).abs() <= PICTURE_END_TOLERANCE
+        && (1..=MAX_OMITTED_AUDIO_TAIL).contains(&(duration - film.picture_duration))
+        && (1..duration).contains(&saved_duration)
+        && !has_saved_end(&whole)
+    {
+        film.duration = saved_duration;
+        let shortened = plan_video(source, film, chapters)?;
+        if has_saved_end(&shortened) {
+            notes.push(format!(
+                "audio: the {:.3} s after the last frame are left out, so that the title keeps its duration",
+                to_seconds(duration - saved_duration)
+            ));
+            return Ok(shortened);
+        }
+        film.duration = duration;
+    }
+    Ok(whole)
 }
 
 fn describe_audio_lead(track_name: &str, lead_ms: u32) -> Option<String> {

@@ -90,6 +90,13 @@ impl TryFrom<String> for Seconds {
 }
 
 impl Tags {
+    /// Sets the tag `key`, unless it has a text.
+    pub(crate) fn insert_missing(&mut self, key: &str, value: String) {
+        if self.get_text(key).is_none() {
+            self.0.insert(key.into(), value);
+        }
+    }
+
     /// Returns a non-empty tag. Matroska's keys are upper case.
     pub(crate) fn get_text(&self, key: &str) -> Option<&str> {
         let (_, value) = self.0.iter().find(|(name, _)| name.eq_ignore_ascii_case(key))?;

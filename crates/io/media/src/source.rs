@@ -80,6 +80,8 @@ pub(crate) struct Film<'a> {
     /// The same instant in the times of the other streams and the chapters.
     pub(crate) container_origin: i64,
     pub(crate) duration: i64,
+    /// Up to the end of the last frame, which the sound can outlast.
+    pub(crate) picture_duration: i64,
     pub(crate) packaging_version: u32,
 }
 
@@ -91,7 +93,11 @@ impl Source {
         packaging_version: u32,
         notes: &mut Vec<String>,
     ) -> Result<Self, MediaError> {
-        let source = Self::scan_packets(input, codec_type)?.check_zero_fill(packaging_version)?;
+        let mut source =
+            Self::scan_packets(input, codec_type)?.check_zero_fill(packaging_version)?;
+        if packaging_version >= 3 && source.probe.format.is_mp4() {
+            source.apply_movie_tracks(codec_type)?;
+        }
         let Self { input, probe, scans, primary_index, .. } = &source;
         let clock_runs = &scans[*primary_index].clock_runs;
         if probe.format.allows_clock_jumps() {
@@ -127,6 +133,28 @@ impl Source {
         }
         let remux = Self::scan_packets(input.open_remux(path), codec_type)?;
         Ok(Self { _remux_directory: Some(directory), ..remux }.report_damage(notes))
+    }
+
+    /// Adds the tracks' titles, which ffprobe does not report as such, and refuses an edit whose rate
+    /// ffmpeg would ignore. With `codec_type` "audio", only the primary stream becomes a track.
+    fn apply_movie_tracks(&mut self, codec_type: &str) -> Result<(), MediaError> {
+        for track in self.read_movie(|_, tracks| Ok(tracks))? {
+            let is_match = |stream: &&mut Stream| stream.get_track_id() == Some(track.id);
+            let Some(stream) = self.probe.streams.iter_mut().find(is_match) else { continue };
+            if let Some(title) = track.title {
+                stream.tags.insert_missing("title", title);
+            }
+            let is_packaged = stream.index == self.primary_index
+                || (codec_type == "video" && matches!(&*stream.codec_type, "audio" | "subtitle"));
+            if track.has_speed_change && is_packaged {
+                let cause = format!(
+                    "stream {} has a speed change that exists only in its edit list; export it again",
+                    stream.index
+                );
+                return Err(self.create_unsupported_error(cause));
+            }
+        }
+        Ok(())
     }
 
     fn check_zero_fill(mut self, packaging_version: u32) -> Result<Self, MediaError> {
@@ -313,6 +341,7 @@ impl Source {
             origin,
             container_origin,
             duration,
+            picture_duration: video_end.saturating_sub(origin),
             packaging_version,
         })
     }
@@ -404,18 +433,24 @@ impl Source {
         self.find_movie_track(|track| Some(track.id) == stream.get_track_id(), read_value)
     }
 
-    /// Returns `None` for a file that only ffmpeg can parse, such as one with a compressed movie box.
     fn find_movie_track<T>(
         &self,
         is_match: impl Fn(&MovieTrack) -> bool,
         read_value: impl FnOnce(&mut File, MovieTrack) -> Result<Option<T>, PackagingError>,
     ) -> Result<Option<T>, MediaError> {
+        self.read_movie(|file, tracks| {
+            tracks.into_iter().find(is_match).map_or(Ok(None), |track| read_value(file, track))
+        })
+    }
+
+    /// Returns the default for a file that only ffmpeg can parse, such as one with a compressed movie box.
+    fn read_movie<T: Default>(
+        &self,
+        read_value: impl FnOnce(&mut File, Vec<MovieTrack>) -> Result<T, PackagingError>,
+    ) -> Result<T, MediaError> {
         let unreadable = |cause| MediaError::Unreadable { path: self.input.path.clone(), cause };
         let mut file = File::open(&self.input.path).map_err(unreadable)?;
-        let result = read_movie_tracks(&mut file).and_then(|tracks| {
-            let track = tracks.into_iter().find(is_match);
-            track.map_or(Ok(None), |track| read_value(&mut file, track))
-        });
+        let result = read_movie_tracks(&mut file).and_then(|tracks| read_value(&mut file, tracks));
         match result {
             Err(PackagingError::Io(cause)) if cause.kind() != ErrorKind::UnexpectedEof => {
                 Err(unreadable(cause))

@@ -12,12 +12,15 @@ use super::read::{
     create_malformed_error, find_box, get_versioned_field, parse_decode_time, parse_first_run,
 };
 use crate::{
-    PackagingError, SECOND, check_limit, checks::MAX_CHAPTER_COUNT, matroska::Crop,
-    plan::SourceChapter, rescale,
+    PackagingError, SECOND, check_limit, checks::MAX_CHAPTER_COUNT,
+    language::convert_macintosh_code, matroska::Crop, plan::SourceChapter, rescale,
 };
 
 /// Bytes. The index of a film of 24 hours fits.
 const MAX_MOVIE_BOX_LENGTH: u64 = 256 << 20;
+
+/// The rate 1 of an edit, in 16.16 fixed point.
+const NORMAL_RATE: u32 = 1 << 16;
 
 #[derive(Serialize)]
 pub struct MovieTrack {
@@ -25,12 +28,23 @@ pub struct MovieTrack {
     pub is_subtitle: bool,
     /// Edits that present media. With more than one, the track is not a single excerpt.
     pub edit_count: u32,
+    /// Where the first such edit starts, which hides the earlier samples.
+    pub start_time: i64,
+    /// Whether such an edit has a rate other than 1.
+    pub has_speed_change: bool,
     /// Where the edit list ends, which hides the later samples.
     pub end_time: Option<i64>,
     /// The edits that present media.
     #[serde(skip)]
     pub edits: Vec<Edit>,
     pub aperture: Option<CleanAperture>,
+    /// A video's size in the track header, if that differs from the sample entry's, and neither a
+    /// pixel ratio nor an aperture explains it.
+    pub display_size: Option<[u16; 2]>,
+    /// The tag of its language, if that is a Macintosh code.
+    pub macintosh_language: Option<&'static str>,
+    #[serde(skip)]
+    pub title: Option<String>,
     /// Whether it is a text track that another track refers to for its chapters.
     #[serde(skip)]
     pub is_chapter_track: bool,
@@ -100,7 +114,7 @@ pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack
         .collect();
     let mut tracks = Vec::new();
     for body in iter_boxes(&movie, "trak") {
-        let (mut edits, mut ticks) = (Vec::new(), 0_i64);
+        let (mut edits, mut ticks, mut has_speed_change) = (Vec::new(), 0_i64, false);
         let media_timescale = get_field_after_dates(find_box(body, "mdia/mdhd")?)?;
         if let Ok(mut list) = find_box(body, "edts/elst") {
             let version = list.try_get_u32()?;
@@ -110,23 +124,34 @@ pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack
                 ticks = ticks.saturating_add(get_versioned_field(&mut list, version)?);
                 let end = rescale(ticks, SECOND, timescale.into());
                 let media_ticks = get_versioned_field(&mut list, version)?;
-                edits.extend((media_ticks as i32 != -1).then(|| Edit {
+                let (rate, has_media) = (list.try_get_u32()?, media_ticks as i32 != -1);
+                // Only the first edit presents media without a duration, as in a fragmented file.
+                has_speed_change |=
+                    has_media && rate != NORMAL_RATE && (end > start || edits.is_empty());
+                edits.extend(has_media.then(|| Edit {
                     times: start..if end == start && is_last { i64::MAX } else { end },
                     media_time: rescale(media_ticks, SECOND, media_timescale.into()),
                 }));
-                let _rate = list.try_get_u32()?;
             }
         }
         let handler = find_box(body, "mdia/hdlr")?.get(8..12);
         let sample_entry = find_sample_entry(body).unwrap_or_default();
         let id = get_field_after_dates(find_box(body, "tkhd")?)?;
+        let aperture = read_clean_aperture(sample_entry).filter(|_| handler == Some(b"vide"));
         tracks.push(MovieTrack {
             id,
             is_chapter_track: chapter_ids.contains(&id) && handler != Some(b"vide"),
             is_subtitle: matches!(handler, Some(b"sbtl" | b"subt" | b"clcp")),
             edit_count: edits.len() as u32,
+            start_time: edits.first().map_or(0, |edit| edit.times.start),
+            has_speed_change,
             edits,
-            aperture: read_clean_aperture(sample_entry).filter(|_| handler == Some(b"vide")),
+            display_size: read_display_size(body, sample_entry)
+                .filter(|_| handler == Some(b"vide") && aperture.is_none()),
+            aperture,
+            macintosh_language: read_language_code(body).and_then(convert_macintosh_code),
+            title: (find_box(body, "udta/name").ok())
+                .map(|name| String::from_utf8_lossy(name).trim_matches('\0').into()),
             sample_entry: sample_entry.into(),
             end_time: (ticks > 0).then(|| rescale(ticks, SECOND, timescale.into())),
         });
@@ -191,6 +216,21 @@ fn find_sample_entry(track: &[u8]) -> Option<&[u8]> {
     let mut entries = find_box(track, "mdia/minf/stbl/stsd").ok()?.get(8..)?;
     let entry_length = entries.try_get_u32().ok()? as usize;
     entries.get(4..entry_length.checked_sub(4)?)
+}
+
+fn read_language_code(track: &[u8]) -> Option<u16> {
+    let header = find_box(track, "mdia/mdhd").ok()?;
+    header.get(if header.starts_with(&[1]) { 32 } else { 20 }..)?.try_get_u16().ok()
+}
+
+/// See [`MovieTrack::display_size`]. `entry` is the video sample entry of `track`.
+fn read_display_size(track: &[u8], entry: &[u8]) -> Option<[u16; 2]> {
+    let header = find_box(track, "tkhd").ok()?;
+    let mut fields = header.get(if header.starts_with(&[1]) { 88 } else { 76 }..)?.get(..8)?;
+    let size = [fields.get_u32(), fields.get_u32()].map(|side| (side >> 16) as u16);
+    let (mut size_fields, boxes) = (entry.get(24..)?, entry.get(78..)?);
+    let picture_size = [size_fields.get_u16(), size_fields.get_u16()];
+    (size != picture_size && !size.contains(&0) && find_box(boxes, "pasp").is_err()).then_some(size)
 }
 
 /// Reads the `clap` box of a video sample entry (ISO/IEC 14496-12, 12.1.4).

@@ -252,3 +252,22 @@ fn accepts_a_whole_matroska_file_that_declares_a_longer_duration() {
     patch_file(&source, b"\x44\x89\x88", 3, &12_000_f64.to_be_bytes());
     package_once(&source, &PackageOptions::default()).unwrap();
 }
+
+#[test]
+fn refuses_an_edit_list_that_changes_the_speed() {
+    let workspace = Workspace::new();
+    let film = workspace.generate_source("film.mp4", &format!("{VIDEO} {H264}"));
+    for (inputs, rate) in
+        [(VIDEO.into(), 2_u32 << 16), (format!("{VIDEO} {AUDIO}"), 1 << 15), (AUDIO.into(), 0)]
+    {
+        let path = workspace.generate_source("a.mov", &inputs);
+        patch_file(&path, b"elst", 20, &rate.to_be_bytes());
+        let mut options = PackageOptions::default();
+        options.audio.extend(
+            (inputs == AUDIO).then(|| TrackFile { language: "fr".into(), path: path.clone() }),
+        );
+        let source = if inputs == AUDIO { &film } else { &path };
+        assert_refusal(source, &options, "speed change that exists only in its edit list");
+        package_once(source, &PackageOptions { packaging_version: Some(2), ..options }).unwrap();
+    }
+}

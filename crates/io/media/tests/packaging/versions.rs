@@ -26,3 +26,48 @@ fn version_2_keeps_the_bitstream_and_the_trimmed_sound_that_version_3_changes() 
     assert_eq!((old.0, new.0), ((true, true), (false, false)));
     assert!(old.1 == new.1, "the frames of a copy depend on the version");
 }
+
+#[test]
+fn version_3_labels_the_tracks_of_an_mp4_file_with_their_titles() {
+    let workspace = Workspace::new();
+    workspace.write_file("a.srt", "1\n00:00:01,000 --> 00:00:02,000\nText\n");
+    let options = format!(
+        "{VIDEO} {AUDIO} -i a.srt -map 0 -map 1 -map 1 -map 2 -map 2 {H264} -c:s mov_text \
+         -metadata:s language=eng -metadata:s:a:1 title=Commentary -metadata:s:s:0 title=Général"
+    );
+    let source = workspace.generate_source("a.mp4", &options);
+    for (version, expected) in [
+        (3, ["English", "English (Commentary)", "English (Général)", "English"]),
+        (2, ["English", "English 2", "English", "English 2"]),
+    ] {
+        let options = PackageOptions { packaging_version: Some(version), ..Default::default() };
+        let tracks = package_once(&source, &options).unwrap().metadata.tracks;
+        assert_eq!(Vec::from_iter(tracks[1..].iter().map(|track| &track.label)), expected);
+    }
+}
+
+#[test]
+fn a_short_audio_tail_is_left_out_only_to_keep_the_saved_duration() {
+    let workspace = Workspace::new();
+    for (video_options, audio_s, saved_duration_ms, expected_ms) in [
+        (H264, 7.06, None, 7060),
+        (H264, 7.06, Some(7000), 7000),
+        (H264, 7.06, Some(6960), 7060),
+        (H264, 7.2, Some(7000), 7200),
+        ("-c:v mpeg4", 7.01, None, 7000),
+        ("-c:v mpeg4", 7.09, Some(7000), 7000),
+    ] {
+        let inputs = format!("{VIDEO} -f lavfi -i sine=r=48000:d={audio_s} {video_options}");
+        let source = workspace.generate_source("a.mp4", &inputs);
+        let [film, repair] = [saved_duration_ms, Some(expected_ms)].map(|saved_duration_ms| {
+            let options = PackageOptions { saved_duration_ms, ..Default::default() };
+            let film = package_once(&source, &options).unwrap();
+            let bytes = std::fs::read(workspace.export_film(&film)).unwrap();
+            (film.metadata, film.notes, bytes)
+        });
+        assert_eq!(film.0.timeline.get_duration_ms(), expected_ms, "{inputs}");
+        let has_note = film.1.iter().any(|note| note.contains("after the last frame"));
+        assert_eq!(has_note, saved_duration_ms == Some(expected_ms), "{:?}", film.1);
+        assert!(film == repair, "{inputs}");
+    }
+}

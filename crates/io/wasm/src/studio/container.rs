@@ -37,6 +37,8 @@ pub struct ContainerView {
     /// Whether it is a Matroska file that crops the video.
     is_cropped: bool,
     #[tsify(type = "{ id: number; edit_count: number; end_time: number | undefined; \
+        start_time: number; has_speed_change: boolean; macintosh_language: string | undefined; \
+        display_size: [number, number] | undefined; \
         aperture: { visible_size: [number, number] } | undefined }[]")]
     tracks: Vec<MovieTrack>,
 }
@@ -117,7 +119,12 @@ pub fn read_container(
         times: time.as_micros() as i64..i64::MAX,
         title: Some(title).filter(|title| !title.trim().is_empty()).cloned(),
     };
-    let tracks = if is_matroska { Vec::new() } else { read_movie_tracks(&mut cursor)? };
+    let mut tracks = if is_matroska { Vec::new() } else { read_movie_tracks(&mut cursor)? };
+    // A repair of an earlier version must ignore what that version ignored.
+    for track in tracks.iter_mut().filter(|_| packaging_version < 3) {
+        (track.start_time, track.has_speed_change) = (0, false);
+        (track.display_size, track.macintosh_language) = (None, None);
+    }
     let mut subtitle_count = tracks.iter().filter(|track| track.is_subtitle).count();
     let is_complete_matroska = is_matroska && is_complete(&mut cursor)?;
     let is_cropped = read_picture_crop(&mut cursor, 0)?.is_some();
