@@ -12,8 +12,7 @@ tab had space.
 counted copy first orders its surplus holder, which needs no transfer. Beside counted replicas that is not preferred,
 because tabs could then choose their packs.
 
-**Remaining.** A pack whose replicas are all damaged is [`lost` until a copy has merged them](bug-mergeable-pack-reported-lost.md), because routers do not know
-which blocks each lacks.
+**Related.** A pack whose replicas were all damaged was [`lost` until a copy had merged them](bug-mergeable-pack-reported-lost.md).
 
 **Cost.** None measured.
 

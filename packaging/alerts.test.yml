@@ -38,6 +38,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 27h
         exp_samples: []
+  - name: a title that stays damaged raises the alert for lost ones
+    interval: 1m
+    input_series:
+      - { series: 'blindcast_network_is_degraded', values: 0+0x20 }
+      - { series: 'blindcast_titles_lost_count', values: 0+0x20 }
+      - { series: 'blindcast_titles_damaged_count', values: 1+0x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BlindcastTitlesLost", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{}', value: 1 }
   - name: each fault raises its alert
     interval: 1m
     input_series:

@@ -27,11 +27,13 @@ groups:
           summary: No majority of the voters is ready, so uploads and deletions may fail. See their /ready endpoints.
 
       - alert: BlindcastTitlesLost
-        expr: min(blindcast_titles_lost_count and blindcast_network_is_degraded == 0) > 0
+        expr: >-
+          min((blindcast_titles_lost_count + blindcast_titles_damaged_count or blindcast_titles_lost_count)
+          and blindcast_network_is_degraded == 0) > 0
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} titles are lost unless offline nodes return. See `blindcast catalog titles`."
+          summary: "{{ $value }} titles are damaged, or lost unless offline nodes return. See `blindcast catalog titles`."
 
       - alert: BlindcastTitlesNeedOfflineArchive
         expr: min(blindcast_titles_archive_offline_count and blindcast_network_is_degraded == 0) > 0

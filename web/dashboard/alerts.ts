@@ -59,6 +59,11 @@ export function listAlerts({ routers, gauges, archives, title_counts: titles }: 
       `Titles that are lost unless offline nodes return: ${formatCount(titles.lost_count)}.`,
     );
     addAlert(
+      titles.damaged_count > 0,
+      "danger",
+      `Titles that may not play until their damaged replicas are repaired: ${formatCount(titles.damaged_count)}.`,
+    );
+    addAlert(
       titles.archive_offline_count > 0,
       "danger",
       `Titles that cannot play while an archive node is offline: ${formatCount(titles.archive_offline_count)}.`,

@@ -56,7 +56,8 @@ export interface HotTitle {
   cache_count: number;
 }
 
-export type TitleState = "safe" | "degraded" | "archive_only" | "archive_offline" | "lost";
+export type TitleState =
+  "safe" | "degraded" | "archive_only" | "damaged" | "archive_offline" | "lost";
 
 export interface TitleHealth {
   title_id: string;

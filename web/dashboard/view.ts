@@ -9,6 +9,7 @@ const TITLE_BADGES: Record<TitleState, [style: string, text: string]> = {
   safe: ["ok", "Safe"],
   degraded: ["warning", "Degraded"],
   archive_only: ["warning", "Archive only"],
+  damaged: ["danger", "Damaged"],
   archive_offline: ["danger", "Archive offline"],
   lost: ["danger", "Lost"],
 };

@@ -23,6 +23,11 @@ const HEALTH_TEXTS = {
     "warning",
     "Some parts are only in the cooperative's archive, from which volunteers will copy them.",
   ],
+  damaged: [
+    "Damaged",
+    "danger",
+    "Some parts have only damaged copies, and may not play. If the film stays damaged, upload the same file again to repair it.",
+  ],
   "archive-offline": [
     "Archive offline",
     "danger",

@@ -6,7 +6,7 @@ use blindcast_catalog::CatalogView;
 use blindcast_format::{PackSerial, TitleId};
 use blindcast_native::Handle;
 use blindcast_protocol::health::TitleState;
-use blindcast_router_core::{Router, classify_pack, classify_stripe};
+use blindcast_router_core::{PackHealth, Router, classify_pack, classify_stripe};
 use serde::{Deserialize, Serialize};
 
 const PAGE_LENGTH: usize = 4096;
@@ -27,6 +27,8 @@ pub struct TitleCounts {
     pub safe_count: u64,
     pub degraded_count: u64,
     pub archive_only_count: u64,
+    #[serde(default)]
+    pub damaged_count: u64,
     pub archive_offline_count: u64,
     pub lost_count: u64,
     pub degraded_pack_count: u64,
@@ -39,6 +41,7 @@ pub(crate) fn count_titles(titles: &[TitleHealth]) -> TitleCounts {
         safe_count: count_state(TitleState::Safe),
         degraded_count: count_state(TitleState::Degraded),
         archive_only_count: count_state(TitleState::ArchiveOnly),
+        damaged_count: count_state(TitleState::Damaged),
         archive_offline_count: count_state(TitleState::ArchiveOffline),
         lost_count: count_state(TitleState::Lost),
         degraded_pack_count: titles.iter().map(|title| title.degraded_pack_count).sum(),
@@ -69,14 +72,20 @@ pub(crate) fn scan_titles(
                 unprotected_pack_count: 0,
             });
             let mut state = classify_pack(health, live.is_parity);
-            if state == TitleState::Lost
-                && title.state != TitleState::Lost
-                && let Some(stripe) = catalog.get_stripe(live.pack.serial)
-            {
+            if state == TitleState::Lost && title.state != TitleState::Lost {
+                let (serial, stripe) = (live.pack.serial, catalog.get_stripe(live.pack.serial));
                 state = core.call(|router, _| {
-                    classify_stripe(&stripe, live.pack.serial, |serial| {
-                        router.get_readable_health(serial)
-                    })
+                    let classify = |get_health: fn(&Router, PackSerial) -> PackHealth| match (
+                        classify_pack(get_health(router, serial), false),
+                        &stripe,
+                    ) {
+                        (TitleState::Lost, Some(stripe)) => {
+                            classify_stripe(stripe, serial, |row| get_health(router, row))
+                        }
+                        (state, _) => state,
+                    };
+                    classify(Router::get_readable_health)
+                        .account_for_damage(|| classify(Router::get_repaired_health))
                 });
             }
             title.state = title.state.max(state);

@@ -13,6 +13,8 @@ pub enum TitleState {
     Degraded,
     /// Reading it needs an archive node.
     ArchiveOnly,
+    /// It needs damaged replicas, which repair has yet to restore or find insufficient.
+    Damaged,
     /// The nodes that are online can neither serve nor reconstruct it, but an archive node is offline.
     ArchiveOffline,
     /// The same, with every enrolled archive node online.
@@ -21,7 +23,13 @@ pub enum TitleState {
 
 impl TitleState {
     pub fn is_unreadable(self) -> bool {
-        self >= Self::ArchiveOffline
+        self >= Self::Damaged
+    }
+
+    /// Corrects a state that was derived without the damaged replicas. `classify_repaired` returns
+    /// the state if those whose repair has not failed were whole.
+    pub fn account_for_damage(self, classify_repaired: impl FnOnce() -> Self) -> Self {
+        if self == Self::Lost { classify_repaired().max(Self::Damaged) } else { self }
     }
 
     /// Corrects a state that was derived from the online nodes alone.
@@ -36,6 +44,7 @@ impl std::fmt::Display for TitleState {
             Self::Safe => "safe",
             Self::Degraded => "degraded",
             Self::ArchiveOnly => "archive-only",
+            Self::Damaged => "damaged",
             Self::ArchiveOffline => "archive-offline",
             Self::Lost => "lost",
         })

@@ -99,6 +99,11 @@ pub enum DirectoryUpdate {
         /// `byte_count` is the sender's decayed sum over all routers, from a snapshot.
         is_total: bool,
     },
+    /// Repair has tried every way to restore the pack from its damaged replicas. This holds until
+    /// the pack has no excluded replica.
+    RepairFailed {
+        serial: PackSerial,
+    },
 }
 
 /// A kind of transfer of which a node has a bounded number.

@@ -205,6 +205,11 @@ impl Router {
         self.shared.storage.get_readable_health(serial)
     }
 
+    /// Like `get_readable_health`, but also includes a corrupt replica whose repair has not failed.
+    pub fn get_repaired_health(&self, serial: blindcast_format::PackSerial) -> crate::PackHealth {
+        self.shared.storage.get_repaired_health(serial)
+    }
+
     /// Returns whether `get_pack_health` reflects every replica that a gateway counted before
     /// `time`. The caller repeats the call with the same `time` while the result is `Pending`.
     pub fn poll_directory_barrier(&mut self, now: Timestamp, time: Timestamp) -> Poll<bool> {

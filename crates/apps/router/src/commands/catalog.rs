@@ -64,7 +64,7 @@ pub enum CatalogCommand {
     CollectUnknown,
     /// Check that archive nodes or native tabs hold an intact copy of every pack in a backup
     Verify(VerificationArguments),
-    /// List every title as safe, degraded, archive-only, archive-offline or lost
+    /// List every title as safe, degraded, archive-only, damaged, archive-offline or lost
     Titles,
     /// Stop delivery and uploads of a title, and keep its packs
     Takedown {

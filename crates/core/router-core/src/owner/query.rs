@@ -394,7 +394,11 @@ fn classify_title(
     is_included: impl Fn(&PackRef) -> bool,
 ) -> Option<TitleState> {
     let get_health = |serial| context.storage.get_readable_health(serial);
-    let state = classify_packs(get_health, title, is_included).into_values().max()?;
+    let state = classify_packs(get_health, title, &is_included).into_values().max()?;
+    let state = state.account_for_damage(|| {
+        let get_health = |serial| context.storage.get_repaired_health(serial);
+        classify_packs(get_health, title, &is_included).into_values().max().unwrap_or(state)
+    });
     let is_archive_offline = context.storage.get_tab_counts().is_archive_offline(context.catalog);
     Some(state.account_for_archives(is_archive_offline))
 }

@@ -17,8 +17,8 @@ use blindcast_protocol::{
     RequestId, RouterId, Timestamp,
     capability::RENEWAL_INTERVAL,
     mesh::{
-        Destination, Exclusion, GatewayRequest, Offer, Placement, PlacementOutcome, TabFilter,
-        TaskId, TransferKey,
+        Destination, DirectoryUpdate, Exclusion, GatewayRequest, Offer, Placement,
+        PlacementOutcome, TabFilter, TaskId, TransferKey,
     },
     storage::{CopySources, REPLICA_COUNT},
 };
@@ -38,7 +38,7 @@ use super::{
     scope::{SCAN_INTERVAL, Scope},
     sources::{
         SourceChoice, Sources, count_corrupt_replicas, is_fallback_only, is_lost,
-        needs_partial_copy,
+        may_repair_blocks, needs_partial_copy,
     },
 };
 use crate::config::ReplicationMode;
@@ -248,6 +248,13 @@ impl Coordinator {
             PlacementOutcome::Failed => {
                 self.sources.discard_parts(scope, id.serial);
                 task.skips_block_repair = false;
+                if is_fallback
+                    && (scope.catalog.get_stripe(id.serial)).is_none_or(|stripe| {
+                        !may_repair_blocks(scope.directory, &stripe, id.serial)
+                    })
+                {
+                    record_failed_repair(scope, id.serial);
+                }
                 // A change of the pack's holders ends the delay.
                 let max_delay =
                     if is_fallback { config.max_fallback_delay } else { config.max_retry_delay };
@@ -274,10 +281,11 @@ impl Coordinator {
 
     pub(super) fn handle_block_repair_failure(
         &mut self,
-        scope: &Scope,
+        scope: &mut Scope,
         from: RouterId,
         serial: PackSerial,
     ) {
+        record_failed_repair(scope, serial);
         self.sources.remove_decoding_offer(from, serial);
         self.decoding_queue.remove_pack(serial);
         let (id, config) = (TaskId { serial, archive: None }, &scope.config.queue);
@@ -852,6 +860,13 @@ impl Coordinator {
             self.sources.replace_transfers(scope, &transfers, &[]);
             scope.send_request(gateway, GatewayRequest::CancelPlacement { task: id, request });
         }
+    }
+}
+
+/// Tells every router that the pack's damaged replicas did not restore it.
+fn record_failed_repair(scope: &mut Scope, serial: PackSerial) {
+    if is_lost(scope.directory, serial) && count_corrupt_replicas(scope.directory, serial) > 0 {
+        scope.publish_update(DirectoryUpdate::RepairFailed { serial });
     }
 }
 

@@ -49,6 +49,8 @@ pub(super) struct Directory {
     packs: PackTable,
     /// The inverse of the tabs' `excluded_packs`.
     excluded_holders: FxHashMap<PackSerial, Vec<TabIndex>>,
+    /// The keys of `excluded_holders` that had a `DirectoryUpdate::RepairFailed`.
+    unrepairable_packs: FxHashSet<PackSerial>,
     detached: FxHashSet<PeerId>,
     archives: BTreeSet<PeerId>,
     /// Packs whose state or number of counted holders changed. The consumer drains it.
@@ -104,6 +106,10 @@ impl Directory {
     /// Returns the packs that have an excluded replica.
     pub(super) fn list_excluded_serials(&self) -> impl Iterator<Item = PackSerial> {
         self.excluded_holders.keys().copied()
+    }
+
+    pub(super) fn has_failed_repair(&self, serial: PackSerial) -> bool {
+        self.unrepairable_packs.contains(&serial)
     }
 
     /// Returns whether a tab has a surplus or excluded replica of the pack.
@@ -198,6 +204,9 @@ impl Directory {
             let exclude = |(&serial, &reason)| DirectoryUpdate::Exclude { tab, serial, reason };
             updates.extend(entry.excluded_packs.iter().map(exclude));
         }
+        // Every snapshot has these, because they apply only after one of the pack's exclusions.
+        let unrepairable = self.unrepairable_packs.iter();
+        updates.extend(unrepairable.map(|&serial| DirectoryUpdate::RepairFailed { serial }));
         updates.extend(
             self.transfers.create_snapshot(router).chain(self.popularity.create_snapshot()),
         );
@@ -306,6 +315,10 @@ impl Directory {
             DirectoryUpdate::AddDemand { group, byte_count, is_total } => {
                 return self.popularity.add_demand(*group, *byte_count, *is_total);
             }
+            DirectoryUpdate::RepairFailed { serial } => {
+                let has_excluded = self.excluded_holders.contains_key(serial);
+                return self.unrepairable_packs.extend(has_excluded.then_some(*serial));
+            }
             DirectoryUpdate::SetRecord(record) => record.address.id,
             DirectoryUpdate::Add { tab, .. }
             | DirectoryUpdate::Remove { tab, .. }
@@ -334,7 +347,8 @@ impl Directory {
             DirectoryUpdate::Depart { .. } => self.remove_tab(peer),
             DirectoryUpdate::Register { .. }
             | DirectoryUpdate::AddTransfers { .. }
-            | DirectoryUpdate::AddDemand { .. } => {}
+            | DirectoryUpdate::AddDemand { .. }
+            | DirectoryUpdate::RepairFailed { .. } => {}
         }
     }
 
@@ -356,6 +370,7 @@ impl Directory {
             holders.get_mut().retain(|holder| *holder != index);
             if holders.get().is_empty() {
                 holders.remove();
+                self.unrepairable_packs.remove(&serial);
             }
         }
     }

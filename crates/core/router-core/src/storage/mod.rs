@@ -176,6 +176,15 @@ impl Storage {
         PackHealth { replica_count: health.replica_count + u8::from(is_readable), ..health }
     }
 
+    /// Like [`Self::get_readable_health`], but a pack also has a replica if it has a corrupt one
+    /// whose repair has not failed.
+    pub(crate) fn get_repaired_health(&self, serial: PackSerial) -> PackHealth {
+        let (health, directory) = (self.get_readable_health(serial), &self.shared.directory);
+        let is_repairable = sources::count_corrupt_replicas(directory, serial) > 0
+            && !directory.has_failed_repair(serial);
+        PackHealth { replica_count: health.replica_count.max(is_repairable.into()), ..health }
+    }
+
     pub(crate) fn get_pack_health(&self, serial: PackSerial) -> PackHealth {
         self.shared.directory.get_pack(serial).health
     }

@@ -404,16 +404,22 @@ fn full_tabs_merge_their_replicas_although_one_is_read_only() {
     }
 }
 
-/// mergeable-pack-reported-lost
 #[test]
-#[should_panic(expected = "is reported as lost")]
-fn pack_whose_damaged_replicas_have_every_block_is_not_reported_as_lost() {
-    let (mut cluster, revision) = start_cluster(3);
-    cluster.tabs.iter().for_each(|tab| cluster.world.make_read_only(*tab));
-    damage_all_packs(&mut cluster, [&[0], &[1], &[2]]);
-    cluster.world.run_for(seconds(60));
-    let serial = revision.packs[0].serial;
-    let health = (cluster.world)
-        .call_router(cluster.routers[0], |router, _| router.get_readable_health(serial));
-    assert!(health.unwrap().replica_count > 0, "{serial:?} is reported as lost");
+fn failed_merge_is_final_if_the_stripe_allows_no_block_repair() {
+    for holder_count in [1, 3] {
+        let mut cluster = Cluster::preload(3, 1, 8, 1 << 20);
+        let serial = cluster.preloaded_packs[0].serial;
+        for _ in 0..holder_count {
+            cluster.start_holder(get_link(), 0, |index| index == 0);
+        }
+        cluster.world.run_for(seconds(10));
+        damage_all_packs(&mut cluster, [&[3]; 3]);
+        cluster.world.run_for(seconds(120));
+        assert_eq!(list_damaged_replicas(&mut cluster).len(), holder_count);
+        for router in cluster.routers.clone() {
+            let health =
+                cluster.world.call_router(router, |router, _| router.get_repaired_health(serial));
+            assert_eq!(health.unwrap().replica_count, 0, "{holder_count} holders");
+        }
+    }
 }

@@ -198,6 +198,44 @@ fn title_is_reported_as_lost_while_all_tabs_are_on_probation() {
     assert_eq!(cluster.list_title_states(), [Some(TitleState::Lost); 3]);
 }
 
+/// Saves a title on three tabs that cannot write, and damages the block `blocks[n]` of each of tab `n`'s packs.
+fn start_damaged_cluster(blocks: [u32; 3]) -> Cluster {
+    let mut cluster = Cluster::start(3);
+    cluster.upload_film(&Film::default());
+    for (tab, block) in cluster.tabs.clone().into_iter().zip(blocks) {
+        cluster.world.make_read_only(tab);
+        for pack in cluster.world.list_stored_packs(tab) {
+            cluster.world.damage_blocks(tab, pack.serial, &[block]);
+        }
+        cluster.world.control(tab, Control::Stop { is_silent: false });
+        cluster.world.control(tab, Control::Start);
+    }
+    cluster.world.run_for(Duration::from_secs(60));
+    cluster
+}
+
+#[test]
+fn title_whose_damaged_replicas_have_every_block_is_not_reported_as_lost() {
+    let mut cluster = start_damaged_cluster([0, 1, 2]);
+    assert_eq!(cluster.list_title_states(), [Some(TitleState::Damaged); 3]);
+    cluster.tabs.iter().for_each(|tab| cluster.world.make_writable(*tab));
+    cluster.world.run_for(Duration::from_secs(600));
+    assert_eq!(cluster.list_title_states(), [Some(TitleState::Safe); 3]);
+}
+
+#[test]
+fn title_whose_replicas_all_lack_one_block_is_reported_as_lost() {
+    let mut cluster = start_damaged_cluster([0; 3]);
+    assert_eq!(cluster.list_title_states(), [Some(TitleState::Lost); 3]);
+    for router in cluster.world.list_routers() {
+        cluster.world.control(router, Control::Stop { is_silent: false });
+        cluster.world.run_for(Duration::from_secs(30));
+        cluster.world.control(router, Control::Start);
+        cluster.world.run_for(Duration::from_secs(30));
+        assert_eq!(cluster.list_title_states(), [Some(TitleState::Lost); 3]);
+    }
+}
+
 #[test]
 fn router_whose_directory_is_behind_reports_no_loss() {
     let mut cluster = Cluster::start(3);

@@ -92,7 +92,7 @@ impl OwnedTitle {
 #[derive(Serialize, Tsify)]
 pub struct HealthView {
     #[tsify(
-        type = r#""safe" | "degraded" | "archive-only" | "archive-offline" | "lost" | undefined"#
+        type = r#""safe" | "degraded" | "archive-only" | "damaged" | "archive-offline" | "lost" | undefined"#
     )]
     state: Option<String>,
     /// Whether only links to earlier revisions lack a part.
