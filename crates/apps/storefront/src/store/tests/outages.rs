@@ -63,6 +63,15 @@ fn unanswered_questions_make_no_outage_of_the_time_in_which_reads_succeeded() {
 }
 
 #[test]
+fn outage_ends_when_a_leader_answers_for_any_title() {
+    let (failed, current) = (Ok(Answer::Undelivered(SegmentIndex(0))), Ok(Answer::Current(None)));
+    let mut status = Status::default();
+    status.track_title_check(TITLE_ID, &[(1, &failed)], 100);
+    assert_eq!(status.track_title_check(TITLE_ID, &[(1, &failed)], 110), Some(100));
+    assert_eq!(status.track_title_check(TitleId([2; 16]), &[(2, &current)], 111), None);
+}
+
+#[test]
 fn outage_does_not_wait_for_a_revision_that_has_gone_out_of_use() {
     let (failed, delivered) =
         (Ok(Answer::Undelivered(SegmentIndex(0))), Ok(Answer::Unconfirmed(None)));
