@@ -10,14 +10,12 @@ use crate::{
     PackStore, StoreError,
     catalog_follower::FollowerFault,
     health::{Health, describe_fault},
+    pack_store::BUCKET_CHECK_TIMEOUT,
     store::STORE_TIMEOUT,
 };
 
 /// A crash loses the count of this much time's traffic.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Limit for reading a bucket's identity file. Unlike a disk, a bucket needs no time to spin up.
-const BUCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Time after which a bucket that shows no object at all counts as erased.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(600);

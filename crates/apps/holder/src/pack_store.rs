@@ -29,7 +29,7 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::{GetOptions, ObjectStoreExt, PutPayload, path::Path};
 use rustix::fs::StatVfsMountFlags;
 use tokio::{
-    sync::{OnceCell, Semaphore},
+    sync::{Mutex as AsyncMutex, OnceCell, Semaphore},
     task::spawn_blocking,
     time::{Instant, timeout},
 };
@@ -43,6 +43,9 @@ use crate::{
 
 /// A read that takes longer starts a check of the whole store, which may have become silent.
 const SLOW_READ_DURATION: Duration = Duration::from_secs(2);
+
+/// Limit for reading a bucket's identity file. Unlike a disk, a bucket needs no time to spin up.
+pub(crate) const BUCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How much of each record is checked when a store opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +102,8 @@ pub struct PackStore {
     range_cache: RangeCache,
     /// Used only for a bucket.
     write_permits: Semaphore,
+    /// The start time and the result of the latest request of `check_bucket`.
+    bucket_check: AsyncMutex<Option<(Instant, Result<(), String>)>>,
 }
 
 /// The prefix of each damaged record that was not rewritten, or `None` if its pack is damaged too.
@@ -160,6 +165,7 @@ impl PackStore {
             is_read_only: AtomicBool::default(),
             range_cache: RangeCache::default(),
             write_permits: Semaphore::new(MAX_WRITE_COUNT),
+            bucket_check: AsyncMutex::default(),
         };
         let inventory = store
             .load_inventory(check, identity_seed)
@@ -351,6 +357,46 @@ impl PackStore {
         cell.get_or_try_init(recompute_prefix).await.ok()?.clone()
     }
 
+    /// Fails with `Outage` unless a request that starts after this call returns the identity file.
+    /// Concurrent calls share their requests.
+    async fn check_bucket(&self) -> Result<(), StoreError> {
+        let call_time = Instant::now();
+        let mut latest = self.bucket_check.lock().await;
+        if let Some((start, result)) = &*latest
+            && *start > call_time
+        {
+            return result.clone().map_err(StoreError::Outage);
+        }
+        let start = Instant::now();
+        let result = (timeout(BUCKET_CHECK_TIMEOUT, self.check_volume()).await)
+            .unwrap_or(Err(StoreError::TimedOut(BUCKET_CHECK_TIMEOUT)));
+        let result = result.map(drop).map_err(|error| error.to_string());
+        *latest = Some((start, result.clone()));
+        result.map_err(StoreError::Outage)
+    }
+
+    /// Attributes a bucket's error to the record only if a check succeeds after each of two failed
+    /// reads. The first check may succeed because an outage has just ended.
+    async fn read_with_outage_check(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> Result<Slice, StoreError> {
+        let mut is_repetition = false;
+        loop {
+            let result = self.read_with_timeout(pack, blocks).await;
+            if self.get_directory().is_some()
+                || !matches!(result, Err(StoreError::Unavailable(_) | StoreError::TimedOut(_)))
+            {
+                return result;
+            }
+            self.check_bucket().await?;
+            if std::mem::replace(&mut is_repetition, true) {
+                return result;
+            }
+        }
+    }
+
     /// Fails after `STORE_TIMEOUT`, unless the read is slow only because it shares a bucket's link:
     /// bytes of its record arrive, and all reads together reach `MIN_BYTES_PER_S`.
     async fn read_with_timeout(
@@ -488,7 +534,7 @@ impl Store for PackStore {
 
     async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
         let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
-        let mut read = pin!(self.read_with_timeout(pack, blocks));
+        let mut read = pin!(self.read_with_outage_check(pack, blocks));
         let result = match timeout(SLOW_READ_DURATION, &mut read).await {
             Ok(result) => result,
             Err(_) => {
@@ -551,6 +597,31 @@ mod tests {
         let (store, pack) = create_slow_bucket(1000).await;
         let result = store.read_slice(pack, pack.get_all_blocks()).await;
         assert!(matches!(result, Err(StoreError::TimedOut(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn read_blames_a_record_only_while_its_bucket_works() {
+        let (store, pack) = create_slow_bucket(100_000).await;
+        let (objects, blocks) = (&store.location.objects, BlockRange { start: 0, end: 1 });
+        let [record, identity] = [&format_record_name(&pack), IDENTITY_NAME].map(Path::from);
+        let content = objects.get(&record).await.unwrap().bytes().await.unwrap();
+        objects.delete(&record).await.unwrap();
+        let result = store.read_slice(pack, blocks).await;
+        assert!(matches!(result, Err(StoreError::Unavailable(_))), "{result:?}");
+
+        objects.delete(&identity).await.unwrap();
+        let result = store.read_slice(pack, blocks).await;
+        assert!(matches!(result, Err(StoreError::Outage(_))), "{result:?}");
+
+        // The outage ends after the read has failed, and before the check.
+        let pending_check = store.bucket_check.lock().await;
+        let end_outage = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            objects.put(&record, content.into()).await.unwrap();
+            store.write_identity().await.unwrap();
+            drop(pending_check);
+        };
+        tokio::join!(store.read_slice(pack, blocks), end_outage).0.unwrap();
     }
 
     #[tokio::test(start_paused = true)]

@@ -25,6 +25,9 @@ pub enum StoreError {
     Detached,
     #[error("the store did not answer within {0:?}")]
     TimedOut(Duration),
+    /// The whole bucket fails, which says nothing about the record.
+    #[error("{0}")]
+    Outage(String),
     #[error("the record is damaged: {0}")]
     Damaged(String),
     #[error("no space is left in the store")]
@@ -160,6 +163,12 @@ async fn answer_read(
     };
     if let Err(error) = &result {
         tracing::debug!(serial = pack.serial.0, %error, "cannot read a pack");
+    }
+    if let Err(StoreError::Outage(cause)) = result {
+        return tab.call(|tab, now| {
+            tab.set_store_status(now, Err(cause));
+            tab.refuse_read(now, token);
+        });
     }
     let result = result.map_err(|error| match error {
         StoreError::Damaged(_) => ReadError::Corrupt,
