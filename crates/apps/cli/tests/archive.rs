@@ -193,6 +193,29 @@ fn title_in_a_silent_bucket_waits_for_its_archive() {
 }
 
 #[test]
+fn running_archive_refills_a_bucket_that_lost_its_records() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("films")).unwrap();
+    let (_server, endpoint, _) = start_s3_server(directory.path());
+    let arguments = ["--routers=1", "--tabs=3", "--archive=s3://films/archive"];
+    let cluster = Cluster::start_with(&arguments, &create_s3_environment(&endpoint));
+    std::thread::scope(|scope| {
+        for index in 0..12 {
+            let (cluster, path) = (&cluster, cluster.get_path(&format!("{index}.bin")));
+            fs::write(&path, [index]).unwrap();
+            scope.spawn(move || cluster.upload_file(&path, &["--raw"]));
+        }
+    });
+    let entries = fs::read_dir(directory.path().join("films/archive")).unwrap().map(Result::unwrap);
+    let records =
+        entries.filter(|entry| parse_record_name(&entry.file_name().to_string_lossy()).is_some());
+    let paths = Vec::from_iter(records.map(|entry| entry.path()));
+    assert!(paths.len() >= 30, "{paths:?}");
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until("the bucket has every record again", || paths.iter().all(|path| path.exists()));
+}
+
+#[test]
 fn catalog_survives_in_s3_bucket() {
     let directory = tempfile::tempdir().unwrap();
     let bucket = directory.path().join("films");

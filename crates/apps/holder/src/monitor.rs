@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_holder_core::{Tab, Usage};
+use blindcast_holder_core::{ReadError, Tab, Usage};
 use blindcast_native::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +19,10 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Time after which a bucket that shows no object at all counts as erased.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The pause after a listing of a bucket is this multiple of its duration, or `MIN_LISTING_DELAY`.
+const LISTING_DELAY_FACTOR: u32 = 20;
+const MIN_LISTING_DELAY: Duration = Duration::from_secs(10);
 
 /// Returns once the store has been unmounted, erased or replaced.
 pub(crate) async fn monitor_store(
@@ -63,6 +67,38 @@ pub(crate) async fn monitor_store(
         });
         health.set_fault(fault);
         sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Never returns. Lists a bucket after each new fault of a pack, and reports all missing records.
+/// The sampling scrub would take months to find them, and their challenges would keep the archive
+/// on probation, in which it gets no copies.
+pub(crate) async fn report_missing_records(tab: &Handle<Tab>, store: &PackStore) {
+    let mut checked_fault_count = tab.call(|tab, _| tab.get_recorded_fault_count());
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        if tab.call(|tab, _| tab.get_recorded_fault_count()) == checked_fault_count {
+            continue;
+        }
+        // A pack that is written during the listing may be absent from it, and is not in `serials`.
+        let (fault_count, serials) =
+            tab.call(|tab, _| (tab.get_recorded_fault_count(), tab.list_intact_serials()));
+        let start = Instant::now();
+        match store.find_missing_records(serials.into_iter().collect()).await {
+            Ok(missing_serials) => {
+                checked_fault_count = fault_count;
+                for serial in missing_serials {
+                    checked_fault_count += tab.call(|tab, now| {
+                        let previous_count = tab.get_recorded_fault_count();
+                        tab.report_fault(now, serial, ReadError::Unavailable);
+                        tab.get_recorded_fault_count() - previous_count
+                    });
+                    tokio::task::yield_now().await;
+                }
+            }
+            Err(error) => tracing::warn!(%error, "cannot list the bucket's records"),
+        }
+        sleep(MIN_LISTING_DELAY.max(LISTING_DELAY_FACTOR * start.elapsed())).await;
     }
 }
 

@@ -16,7 +16,9 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use blindcast_format::{BlockRange, ClusterId, PackRef, SigningKey, Slice, VerifiedSlice};
+use blindcast_format::{
+    BlockRange, ClusterId, PackRef, PackSerial, SigningKey, Slice, VerifiedSlice,
+};
 use blindcast_holder_core::store::{
     CLUSTER_NAME, IDENTITY_NAME, SlicePlan, USAGE_NAME, create_partial_record,
     create_record_prefix, decode_cluster, decode_identity, decode_usage, encode_cluster,
@@ -291,6 +293,25 @@ impl PackStore {
         Ok(true)
     }
 
+    /// Returns those of `serials` for which the store lists no record of the right length. Fails
+    /// if it does not list the identity file, because an outage can look like an empty bucket.
+    pub(crate) async fn find_missing_records(
+        &self,
+        mut serials: BTreeSet<PackSerial>,
+    ) -> Result<BTreeSet<PackSerial>, StoreError> {
+        let (mut files, mut has_identity) = (self.location.objects.list(None), false);
+        while let Some(file) = files.try_next().await? {
+            let name = file.location.as_ref();
+            has_identity |= name == IDENTITY_NAME;
+            if let Some(pack) = parse_record_name(name)
+                && file.size == get_record_length(&pack)
+            {
+                serials.remove(&pack.serial);
+            }
+        }
+        if has_identity { Ok(serials) } else { Err(StoreError::Detached) }
+    }
+
     /// Writes the cluster file if it was deleted, because packs without one do not open.
     pub(crate) async fn restore_cluster_file(&self) -> Result<(), StoreError> {
         if let Some(cluster) = self.cluster.get()
@@ -563,7 +584,7 @@ impl Store for PackStore {
 
 #[cfg(test)]
 mod tests {
-    use blindcast_format::{PackSerial, encode_pack};
+    use blindcast_format::encode_pack;
     use object_store::{
         chunked::ChunkedStore,
         memory::InMemory,

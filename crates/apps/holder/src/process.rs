@@ -16,7 +16,7 @@ use crate::{
     PackStore,
     catalog_follower::FollowerFault,
     health::Health,
-    monitor::{monitor_store, save_usage_periodically},
+    monitor::{monitor_store, report_missing_records, save_usage_periodically},
     pack_store::PreviousStore,
     serve_store,
     volume::VolumeGuard,
@@ -108,6 +108,7 @@ pub(crate) async fn run_node(
         let (tab, events) = blindcast_native::spawn(tab, driver_config.clone())?;
         let is_detached = tokio::select! {
             () = monitor_store(&tab, &store, &follower_fault, &health) => true,
+            () = report_missing_records(&tab, &store), if store.get_directory().is_none() => false,
             () = save_usage_periodically(&tab, &store), if is_volunteer => false,
             result = serve_store(tab.clone(), events, store.clone()) => result.map(|()| false)?,
             () = &mut termination => false,

@@ -17,6 +17,8 @@ pub(crate) struct Inventory {
     packs: BTreeMap<PackSerial, PackRef>,
     /// Those of `packs` that do not count as replicas.
     faults: BTreeMap<PackSerial, Fault>,
+    /// Counts the calls of `record_fault` that changed `faults`.
+    pub(crate) recorded_fault_count: u64,
     stored_bytes: u64,
 }
 
@@ -38,6 +40,7 @@ impl Inventory {
             && self.faults.get(&serial).is_none_or(|known| known.error < fault.error);
         if is_worse {
             self.faults.insert(serial, fault);
+            self.recorded_fault_count += 1;
         }
         is_worse
     }

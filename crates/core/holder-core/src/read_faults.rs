@@ -44,6 +44,16 @@ impl Tab {
         self.inventory.get_fault_count()
     }
 
+    /// Returns how often a pack has become unavailable or corrupt since this tab was constructed.
+    pub fn get_recorded_fault_count(&self) -> u64 {
+        self.inventory.recorded_fault_count
+    }
+
+    /// Returns the serials of the stored packs that have no known fault.
+    pub fn list_intact_serials(&self) -> Vec<PackSerial> {
+        self.inventory.list_intact()
+    }
+
     /// Returns the total length of the stored packs that are corrupt or unavailable.
     pub fn count_unreadable_bytes(&self) -> u64 {
         self.inventory.count_unreadable_bytes()
