@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::{
-    ClientOptions,
+    ClientOptions, Extensions,
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
         HttpService, ReqwestConnector,
@@ -23,11 +23,33 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The slowest rate at which a body may be transferred: one write's share of 1 Mbit/s.
 pub(crate) const MIN_BYTES_PER_S: f64 = 1e6 / 8.0 / MAX_WRITE_COUNT as f64;
 
+/// The request extension that selects a connection. All pooled connections can be dead at once, as
+/// after an address change, so a request that tests the bucket or repeats another uses a new one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Connection {
+    Pooled,
+    New,
+}
+
+impl Connection {
+    pub(crate) fn to_extensions(self) -> Extensions {
+        let mut extensions = Extensions::new();
+        extensions.insert(self);
+        extensions
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct BucketConnector;
 
 #[derive(Debug)]
 struct BucketService {
+    pooled_clients: Clients,
+    unpooled_clients: Clients,
+}
+
+#[derive(Debug)]
+struct Clients {
     /// For requests without a body. It limits the silence before and within a response.
     read_client: HttpClient,
     /// Has no read timeout, because that would include the time for sending the body.
@@ -38,9 +60,15 @@ impl HttpConnector for BucketConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let options = options.clone().with_timeout_disabled();
         let connect = |options| ReqwestConnector::default().connect(&options);
+        let create_clients = |options: ClientOptions| {
+            object_store::Result::<_>::Ok(Clients {
+                read_client: connect(options.clone().with_read_timeout(SILENCE_TIMEOUT))?,
+                write_client: connect(options.with_read_timeout_disabled())?,
+            })
+        };
         Ok(HttpClient::new(BucketService {
-            read_client: connect(options.clone().with_read_timeout(SILENCE_TIMEOUT))?,
-            write_client: connect(options.with_read_timeout_disabled())?,
+            pooled_clients: create_clients(options.clone())?,
+            unpooled_clients: create_clients(options.with_pool_max_idle_per_host(0))?,
         }))
     }
 }
@@ -48,13 +76,17 @@ impl HttpConnector for BucketConnector {
 #[async_trait]
 impl HttpService for BucketService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let clients = match request.extensions().get() {
+            Some(Connection::New) => &self.unpooled_clients,
+            Some(Connection::Pooled) | None => &self.pooled_clients,
+        };
         let length = request.body().content_length();
         if length == 0 {
-            return self.read_client.execute(request).await;
+            return clients.read_client.execute(request).await;
         }
         // The response is short, and is read here so that the timeout covers it.
         let exchange = async {
-            let (parts, body) = self.write_client.execute(request).await?.into_parts();
+            let (parts, body) = clients.write_client.execute(request).await?.into_parts();
             Ok(HttpResponse::from_parts(parts, body.bytes().await?.into()))
         };
         let duration = SILENCE_TIMEOUT + Duration::from_secs_f64(length as f64 / MIN_BYTES_PER_S);
@@ -65,7 +97,9 @@ impl HttpService for BucketService {
 
 #[cfg(test)]
 mod tests {
-    use object_store::{ObjectStoreExt, RetryConfig, aws::AmazonS3Builder};
+    use object_store::{
+        GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder,
+    };
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::TcpListener,
@@ -81,8 +115,7 @@ mod tests {
         resume();
     }
 
-    #[tokio::test]
-    async fn transfers_outlast_the_silence_timeout() {
+    async fn create_bucket() -> (TcpListener, impl ObjectStore) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -90,7 +123,35 @@ mod tests {
             .with_access_key_id("id")
             .with_secret_access_key("secret")
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
-        let bucket = crate::location::build_bucket(builder, "films").unwrap();
+        (listener, crate::location::build_bucket(builder, "films").unwrap())
+    }
+
+    #[tokio::test]
+    async fn new_connection_bypasses_the_idle_ones() {
+        let ((listener, bucket), path) = (create_bucket().await, "pack".into());
+        // Each connection answers one request, and then stays open and silent.
+        let mut streams = Vec::new();
+        for connection in [Connection::Pooled, Connection::New, Connection::New] {
+            let answer_request = async {
+                let (mut stream, _) = listener.accept().await.unwrap();
+                stream.read_exact(&mut [0; 1]).await.unwrap();
+                let response = b"HTTP/1.1 200 OK\r\netag: 1\r\ncontent-length: 1\r\n\r\n1";
+                stream.write_all(response).await.unwrap();
+                streams.push(stream);
+                Ok(())
+            };
+            let options =
+                GetOptions { extensions: connection.to_extensions(), ..Default::default() };
+            let read_object = async { bucket.get_opts(&path, options).await?.bytes().await };
+            tokio::try_join!(read_object, answer_request).unwrap();
+            // Lets the connection return to its pool.
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn transfers_outlast_the_silence_timeout() {
+        let (listener, bucket) = create_bucket().await;
         let path = "pack".into();
         let header =
             b"HTTP/1.1 200 OK\r\nconnection: close\r\netag: 1\r\ncontent-length: 1\r\n\r\n1";

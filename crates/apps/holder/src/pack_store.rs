@@ -38,7 +38,7 @@ use tokio::{
 
 use crate::{
     Location, Store, StoreError,
-    bucket_client::{MAX_WRITE_COUNT, MIN_BYTES_PER_S},
+    bucket_client::{Connection, MAX_WRITE_COUNT, MIN_BYTES_PER_S},
     range_cache::RangeCache,
     store::STORE_TIMEOUT,
 };
@@ -466,9 +466,10 @@ impl PackStore {
         let path = Path::from(format_record_name(&pack));
         let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
         if self.get_directory().is_none() {
-            let fetch = |range: std::ops::Range<u64>| {
+            let fetch = |range: std::ops::Range<u64>, connection: Connection| {
                 let (objects, path) = (self.location.objects.clone(), path.clone());
-                let options = GetOptions { range: Some(range.into()), ..Default::default() };
+                let (range, extensions) = (Some(range.into()), connection.to_extensions());
+                let options = GetOptions { range, extensions, ..Default::default() };
                 let response = async move { objects.get_opts(&path, options).await };
                 response.map_ok(|response| response.into_stream()).try_flatten_stream().boxed()
             };
@@ -496,7 +497,9 @@ impl PackStore {
     }
 
     async fn read_file(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        match self.location.objects.get(&Path::from(name)).await {
+        let options =
+            GetOptions { extensions: Connection::New.to_extensions(), ..Default::default() };
+        match self.location.objects.get_opts(&Path::from(name), options).await {
             Ok(file) => Ok(Some(file.bytes().await?)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(error.into()),

@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::store::STORE_TIMEOUT;
+use crate::{bucket_client::Connection, store::STORE_TIMEOUT};
 
 /// Time for which a batch collects further reads. The reads of one message arrive together.
 const BATCH_DELAY: Duration = Duration::from_millis(2);
@@ -28,6 +28,9 @@ const LIFETIME: Duration = Duration::from_secs(2);
 /// A request is repeated after a silence of this multiple of the usual duration, or `MIN_HEDGE_DELAY`.
 const HEDGE_FACTOR: u32 = 4;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
+
+/// A hedge that is silent for this long is aborted, so that the next one can start.
+const HEDGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Bytes of the batches, beyond which the oldest are forgotten.
 const CAPACITY: u64 = 256 << 20;
@@ -51,13 +54,36 @@ struct DownloadProgress {
     has_failed: bool,
 }
 
+struct RangeRequest {
+    body: ResponseBody,
+    /// The position in the record of the next byte of `body`.
+    offset: u64,
+    /// `None` once bytes have arrived.
+    sent_at: Option<Instant>,
+}
+
 /// The requests for the remainder of a range.
 struct ActiveRequests {
-    bodies: Vec<ResponseBody>,
+    /// A request, and its hedge while `hedge_guard` is `Some`.
+    requests: Vec<RangeRequest>,
     silent_since: Instant,
-    has_response: bool,
-    is_hedged: bool,
+    /// The latest hedge ends by this time, and no silence starts another before it.
+    hedge_deadline: Instant,
     hedge_guard: Option<OwnedMutexGuard<()>>,
+}
+
+impl ActiveRequests {
+    fn add_hedge(&mut self, request: RangeRequest, guard: OwnedMutexGuard<()>, timeout: Duration) {
+        self.requests.push(request);
+        (self.hedge_deadline, self.hedge_guard) = (Instant::now() + timeout, Some(guard));
+    }
+
+    /// Aborts the request that does not have `index`.
+    fn keep_request(&mut self, index: usize) {
+        self.requests.swap(0, index);
+        self.requests.truncate(1);
+        self.hedge_guard = None;
+    }
 }
 
 impl RangeDownload {
@@ -71,10 +97,9 @@ impl RangeDownload {
         let mut shared = self.requests.lock().expect("no holder of the lock panics");
         let requests = shared.upgrade().unwrap_or_else(|| {
             Arc::new(AsyncMutex::new(ActiveRequests {
-                bodies: Vec::new(),
+                requests: Vec::new(),
                 silent_since: Instant::now(),
-                has_response: false,
-                is_hedged: false,
+                hedge_deadline: Instant::now(),
                 hedge_guard: None,
             }))
         });
@@ -123,7 +148,7 @@ impl RangeCache {
         &self,
         pack: PackRef,
         range: Range<u64>,
-        fetch: impl Fn(Range<u64>) -> ResponseBody,
+        fetch: impl Fn(Range<u64>, Connection) -> ResponseBody,
     ) -> Option<Bytes> {
         let content = self.join_batch(pack, range.clone());
         let create_downloads = async || {
@@ -145,54 +170,66 @@ impl RangeCache {
     }
 
     /// Receives bytes until `download` is complete or has failed. If this future is dropped, that of
-    /// another reader continues. A silent request is repeated once, because every reader of its range
+    /// another reader continues. A silent request is repeated, because every reader of its range
     /// waits for it, and only the first of the two that delivers bytes is kept.
     async fn drive_download(
         &self,
         pack: PackRef,
         download: &RangeDownload,
-        requests: &AsyncMutex<ActiveRequests>,
-        fetch: impl Fn(Range<u64>) -> ResponseBody,
+        active: &AsyncMutex<ActiveRequests>,
+        fetch: impl Fn(Range<u64>, Connection) -> ResponseBody,
     ) {
         let RangeDownload { range, progress, .. } = download;
-        let ActiveRequests { bodies, silent_since, has_response, is_hedged, hedge_guard } =
-            &mut *requests.lock().await;
-        loop {
-            let remainder = range.start + progress.borrow().bytes.len() as u64..range.end;
-            if remainder.is_empty() || progress.borrow().has_failed {
-                return;
-            }
-            if bodies.is_empty() {
-                bodies.push(fetch(remainder.clone()));
+        let active = &mut *active.lock().await;
+        let get_offset = || range.start + progress.borrow().bytes.len() as u64;
+        let send_request = |connection| RangeRequest {
+            body: fetch(get_offset()..range.end, connection),
+            offset: get_offset(),
+            sent_at: Some(Instant::now()),
+        };
+        while get_offset() < range.end && !progress.borrow().has_failed {
+            if active.requests.is_empty() {
+                active.requests.push(send_request(Connection::Pooled));
             }
             let delay = MIN_HEDGE_DELAY.max(HEDGE_FACTOR * self.lock_statistics().usual_duration);
             let acquire_hedge_lock = async {
-                sleep_until(*silent_since + delay).await;
-                *hedge_guard = Some(self.hedge_lock.clone().lock_owned().await);
+                sleep_until(active.hedge_deadline.max(active.silent_since + delay)).await;
+                self.hedge_lock.clone().lock_owned().await
             };
-            let received = tokio::select! {
+            let (item, index) = tokio::select! {
                 biased;
-                (item, index, _) = select_all(bodies.iter_mut().map(StreamExt::next)) => Some((item, index)),
-                () = acquire_hedge_lock, if !*is_hedged => None,
+                (item, index, _) = select_all(active.requests.iter_mut().map(|request| request.body.next())) => (item, index),
+                guard = acquire_hedge_lock, if active.hedge_guard.is_none() => {
+                    active.add_hedge(send_request(Connection::New), guard, HEDGE_TIMEOUT);
+                    continue;
+                }
+                () = sleep_until(active.hedge_deadline), if active.hedge_guard.is_some() => {
+                    active.keep_request(0);
+                    continue;
+                }
             };
-            let Some((item, index)) = received else {
-                *is_hedged = true;
-                bodies.push(fetch(remainder));
+            let Some(Ok(bytes)) = item else {
+                if active.requests.len() == 1 {
+                    return progress.send_modify(|progress| progress.has_failed = true);
+                }
+                active.keep_request(1 - index);
                 continue;
             };
-            *hedge_guard = None;
-            let Some(Ok(bytes)) = item else {
-                return progress.send_modify(|progress| progress.has_failed = true);
-            };
-            bodies.swap(0, index);
-            bodies.truncate(1);
-            let latency = (!std::mem::replace(has_response, true)).then(|| silent_since.elapsed());
-            self.record_arrival(pack, bytes.len(), latency);
-            *silent_since = Instant::now();
+            let request = &mut active.requests[index];
+            self.record_arrival(
+                pack,
+                bytes.len(),
+                request.sent_at.take().map(|time| time.elapsed()),
+            );
+            let new_bytes =
+                bytes.get((get_offset() - request.offset) as usize..).unwrap_or_default();
+            request.offset += bytes.len() as u64;
+            active.silent_since = Instant::now();
             progress.send_modify(|progress| {
-                progress.bytes.extend_from_slice(&bytes);
-                progress.updated_at = *silent_since;
+                progress.bytes.extend_from_slice(new_bytes);
+                progress.updated_at = active.silent_since;
             });
+            active.keep_request(index);
         }
     }
 
@@ -297,7 +334,7 @@ mod tests {
         let pack = PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 };
         let (cache, requests) = (RangeCache::default(), Mutex::new(Vec::new()));
         let get_bytes = |range: &Range<u64>| record.slice(range.start as usize..range.end as usize);
-        let fetch = |range: Range<u64>| {
+        let fetch = |range: Range<u64>, _| {
             requests.lock().unwrap().push(range.clone());
             stream::iter([Ok(get_bytes(&range))]).boxed()
         };
@@ -309,7 +346,7 @@ mod tests {
         assert_eq!(*requests.lock().unwrap(), [0..65_000, 500_000..1_700_000]);
 
         cache.forget_pack(pack);
-        assert_eq!(cache.read_range(pack, 0..10, |_| stream::empty().boxed()).await, None);
+        assert_eq!(cache.read_range(pack, 0..10, |_, _| stream::empty().boxed()).await, None);
     }
 
     #[tokio::test(start_paused = true)]
@@ -317,7 +354,7 @@ mod tests {
         let pack = PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 2 };
         let (cache, offsets) = (RangeCache::default(), Arc::new(Mutex::new(Vec::new())));
         // Each body delivers one byte, and owns a reference to `offsets` until it is dropped.
-        let fetch = |range: Range<u64>| {
+        let fetch = |range: Range<u64>, _| {
             let offsets = offsets.clone();
             let create_item = move |offset| {
                 offsets.lock().unwrap().push(offset);
@@ -339,7 +376,7 @@ mod tests {
         let read_pack = async |(serial, delay)| {
             tokio::time::sleep(delay).await;
             let pack = PackRef { serial: PackSerial(serial), id: PackId([0; 32]), length: 1 };
-            let fetch = |_| {
+            let fetch = |_, _| {
                 *request_count.lock().unwrap() += u32::from(Instant::now() < end);
                 stream::once(sleep_until(end)).map(|()| Ok(Bytes::from_static(b"a"))).boxed()
             };
@@ -352,11 +389,38 @@ mod tests {
         assert!(request_count <= 9, "request_count={request_count}");
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn dead_pooled_connections_delay_each_read_by_one_hedge_delay() {
+        let cache = RangeCache::default();
+        let fetch = |_, connection| match connection {
+            Connection::Pooled => stream::pending().boxed(),
+            Connection::New => stream::iter([Ok(Bytes::from_static(b"a"))]).boxed(),
+        };
+        for serial in 0..20 {
+            let pack = PackRef { serial: PackSerial(serial), id: PackId([0; 32]), length: 1 };
+            let read =
+                tokio::time::timeout(2 * MIN_HEDGE_DELAY, cache.read_range(pack, 0..1, fetch));
+            assert!(matches!(read.await, Ok(Some(_))), "serial={serial}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_hedge_is_replaced() {
+        let pack = PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 };
+        let (cache, recovery_time) = (RangeCache::default(), Instant::now() + HEDGE_TIMEOUT / 2);
+        let fetch = |_, _| match Instant::now() < recovery_time {
+            true => stream::pending().boxed(),
+            false => stream::iter([Ok(Bytes::from_static(b"a"))]).boxed(),
+        };
+        let read = tokio::time::timeout(2 * HEDGE_TIMEOUT, cache.read_range(pack, 0..1, fetch));
+        assert!(matches!(read.await, Ok(Some(_))));
+    }
+
     #[tokio::test]
     async fn request_that_never_ends_is_repeated() {
         let pack = PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 };
         let (cache, is_first) = (RangeCache::default(), Mutex::new(true));
-        let fetch = |_| {
+        let fetch = |_, _| {
             if std::mem::take(&mut *is_first.lock().unwrap()) {
                 return stream::pending().boxed();
             }
