@@ -30,8 +30,8 @@ One run of each case with both fixes, with a mock bucket on a loaded machine. Th
 
 The seeks of [one-slow-bucket-request-stalls-seek](bug-one-slow-bucket-request-stalls-seek.md) took 404 to 539 ms.
 
-**Cost.** One more copy in memory of each range that is read from a bucket. A response that is slow but never silent for 300 ms is no
-longer repeated. Requests that hang together are repeated in turn.
+**Cost.** One more copy in memory of each range that is read from a bucket. A response that was slow but never silent was no
+longer repeated, until [slow-bucket-response-fails-seek](bug-slow-bucket-response-fails-seek.md) was fixed. Requests that hang together are repeated in turn.
 
 **Tests.** First fix: `slow_requests_are_not_multiplied_by_hedges_and_retries` (32 requests before, at most 9 now).
 Second fix, in `pack_store.rs`: `bucket_read_times_out_only_below_the_minimum_rate` and

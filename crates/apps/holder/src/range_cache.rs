@@ -32,6 +32,14 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// A hedge that is silent for this long is aborted, so that the next one can start.
 const HEDGE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A slow request and its hedge are compared over this multiple of the hedge delay.
+const COMPARISON_FACTOR: u32 = 2;
+
+/// A hedge that is not this many times as fast as a slow request shows that the link is the limit.
+/// For `LINK_RATE_LIFETIME`, a request is then slow only below the same fraction of that rate.
+const SPEEDUP_FACTOR: u64 = 3;
+const LINK_RATE_LIFETIME: Duration = Duration::from_secs(10);
+
 /// Bytes of the batches, beyond which the oldest are forgotten.
 const CAPACITY: u64 = 256 << 20;
 
@@ -60,6 +68,27 @@ struct RangeRequest {
     offset: u64,
     /// `None` once bytes have arrived.
     sent_at: Option<Instant>,
+    /// The time and the `offset` from which `measure_rate` measures.
+    window_start: Option<(Instant, u64)>,
+}
+
+impl RangeRequest {
+    /// Returns the bytes per second once a window of `duration` has ended, and starts the next.
+    fn measure_rate(&mut self, duration: Duration) -> Option<u64> {
+        let window_end = (Instant::now(), self.offset);
+        let (time, offset) = *self.window_start.get_or_insert(window_end);
+        (time.elapsed() >= duration).then(|| {
+            self.window_start = Some(window_end);
+            ((self.offset - offset) as f64 / time.elapsed().as_secs_f64()) as u64
+        })
+    }
+}
+
+/// The start of a hedge of a slow request.
+struct Comparison {
+    offset: u64,
+    /// The rate of the slow request until then.
+    bytes_per_s: u64,
 }
 
 /// The requests for the remainder of a range.
@@ -70,6 +99,8 @@ struct ActiveRequests {
     /// The latest hedge ends by this time, and no silence starts another before it.
     hedge_deadline: Instant,
     hedge_guard: Option<OwnedMutexGuard<()>>,
+    /// If `Some`, both requests run until `hedge_deadline`.
+    comparison: Option<Comparison>,
 }
 
 impl ActiveRequests {
@@ -82,7 +113,8 @@ impl ActiveRequests {
     fn keep_request(&mut self, index: usize) {
         self.requests.swap(0, index);
         self.requests.truncate(1);
-        self.hedge_guard = None;
+        self.requests[0].window_start.take_if(|_| self.hedge_guard.is_some());
+        (self.hedge_guard, self.comparison) = (None, None);
     }
 }
 
@@ -101,6 +133,7 @@ impl RangeDownload {
                 silent_since: Instant::now(),
                 hedge_deadline: Instant::now(),
                 hedge_guard: None,
+                comparison: None,
             }))
         });
         *shared = Arc::downgrade(&requests);
@@ -130,6 +163,8 @@ struct DownloadStatistics {
     /// The smoothed time to the first bytes of a response.
     usual_duration: Duration,
     byte_count: u64,
+    /// When a hedge last failed to outrun a slow request, and that request's bytes per second.
+    link_rate: Option<(Instant, u64)>,
     /// When bytes of each record last arrived. An entry stays for at least `STORE_TIMEOUT`.
     arrival_times: BTreeMap<PackRef, Instant>,
 }
@@ -171,7 +206,8 @@ impl RangeCache {
 
     /// Receives bytes until `download` is complete or has failed. If this future is dropped, that of
     /// another reader continues. A silent request is repeated, because every reader of its range
-    /// waits for it, and only the first of the two that delivers bytes is kept.
+    /// waits for it, and only the first of the two that delivers bytes is kept. A slow request is
+    /// repeated too, and the one that is ahead after a comparison is kept.
     async fn drive_download(
         &self,
         pack: PackRef,
@@ -186,6 +222,7 @@ impl RangeCache {
             body: fetch(get_offset()..range.end, connection),
             offset: get_offset(),
             sent_at: Some(Instant::now()),
+            window_start: None,
         };
         while get_offset() < range.end && !progress.borrow().has_failed {
             if active.requests.is_empty() {
@@ -204,7 +241,7 @@ impl RangeCache {
                     continue;
                 }
                 () = sleep_until(active.hedge_deadline), if active.hedge_guard.is_some() => {
-                    active.keep_request(0);
+                    self.conclude_hedge(active);
                     continue;
                 }
             };
@@ -229,8 +266,39 @@ impl RangeCache {
                 progress.bytes.extend_from_slice(new_bytes);
                 progress.updated_at = active.silent_since;
             });
+            if active.comparison.is_some() {
+                continue;
+            }
             active.keep_request(index);
+            let (offset, duration) = (get_offset(), COMPARISON_FACTOR * delay);
+            if let Some(bytes_per_s) = active.requests[0].measure_rate(delay)
+                && range.end.saturating_sub(offset) as f64
+                    > bytes_per_s as f64 * (duration + delay).as_secs_f64()
+                && self.is_below_link_rate(bytes_per_s)
+                && let Ok(guard) = self.hedge_lock.clone().try_lock_owned()
+            {
+                active.add_hedge(send_request(Connection::New), guard, duration);
+                active.comparison = Some(Comparison { offset, bytes_per_s });
+            }
         }
+    }
+
+    /// Keeps the request that is ahead, or else the older one.
+    fn conclude_hedge(&self, active: &mut ActiveRequests) {
+        let [request_offset, hedge_offset] = [0, 1].map(|index| active.requests[index].offset);
+        if let Some(Comparison { offset, bytes_per_s }) = active.comparison
+            && hedge_offset - offset <= SPEEDUP_FACTOR * request_offset.saturating_sub(offset)
+        {
+            self.lock_statistics().link_rate = Some((Instant::now(), bytes_per_s));
+        }
+        active.keep_request(usize::from(hedge_offset > request_offset));
+    }
+
+    /// Returns false if a recent comparison explains `bytes_per_s` as a share of the link.
+    fn is_below_link_rate(&self, bytes_per_s: u64) -> bool {
+        self.lock_statistics().link_rate.is_none_or(|(time, link_bytes_per_s)| {
+            time.elapsed() > LINK_RATE_LIFETIME || bytes_per_s < link_bytes_per_s / SPEEDUP_FACTOR
+        })
     }
 
     /// `latency` is `Some` for the first bytes of a response.
@@ -402,6 +470,44 @@ mod tests {
                 tokio::time::timeout(2 * MIN_HEDGE_DELAY, cache.read_range(pack, 0..1, fetch));
             assert!(matches!(read.await, Ok(Some(_))), "serial={serial}");
         }
+    }
+
+    /// Reads 1 MB in chunks of 1,000 bytes, each after `get_interval(request_index)`. Returns the
+    /// duration and the number of requests.
+    async fn measure_paced_read(get_interval: fn(u32) -> Duration) -> (Duration, u32) {
+        let record = Bytes::from_iter((0..1_000_000u32).map(|offset| (offset % 251) as u8));
+        let pack = PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 };
+        let (cache, request_count, start) = (RangeCache::default(), Mutex::new(0), Instant::now());
+        let fetch = |range: Range<u64>, _| {
+            let mut request_count = request_count.lock().unwrap();
+            let interval = get_interval(*request_count);
+            *request_count += 1;
+            let chunks = Vec::from_iter(
+                record[range.start as usize..].chunks(1000).map(Bytes::copy_from_slice),
+            );
+            let delay_chunk = move |chunk| async move {
+                tokio::time::sleep(interval).await;
+                Ok(chunk)
+            };
+            stream::iter(chunks).then(delay_chunk).boxed()
+        };
+        assert!(cache.read_range(pack, 0..1_000_000, fetch).await == Some(record.clone()));
+        (start.elapsed(), *request_count.lock().unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_response_is_replaced_by_a_fast_one() {
+        let get_interval = |index| Duration::from_millis(if index == 0 { 20 } else { 1 });
+        let (duration, request_count) = measure_paced_read(get_interval).await;
+        assert!(duration < Duration::from_secs(2), "duration={duration:?}");
+        assert_eq!(request_count, 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn responses_on_a_slow_link_are_rarely_compared() {
+        let (duration, request_count) = measure_paced_read(|_| Duration::from_millis(20)).await;
+        assert_eq!(duration.as_secs(), 20);
+        assert!(request_count <= 3, "request_count={request_count}");
     }
 
     #[tokio::test(start_paused = true)]
