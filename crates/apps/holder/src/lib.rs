@@ -15,6 +15,7 @@ mod range_cache;
 mod store;
 mod store_verification;
 mod volume;
+mod write_hedge;
 
 pub use catalog_follower::CatalogFollower;
 pub use command::{Command, TabArguments, run};

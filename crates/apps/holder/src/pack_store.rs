@@ -28,7 +28,7 @@ use blindcast_holder_core::store::{
 use blindcast_holder_core::{TabConfig, TabLimits, Usage};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
-use object_store::{GetOptions, ObjectStoreExt, PutPayload, path::Path};
+use object_store::{GetOptions, ObjectStoreExt, PutOptions, PutPayload, path::Path};
 use rustix::fs::StatVfsMountFlags;
 use tokio::{
     sync::{Mutex as AsyncMutex, OnceCell, Semaphore},
@@ -41,6 +41,7 @@ use crate::{
     bucket_client::{Connection, MAX_WRITE_COUNT, MIN_BYTES_PER_S},
     range_cache::RangeCache,
     store::STORE_TIMEOUT,
+    write_hedge::WriteHedger,
 };
 
 /// A read that takes longer starts a check of the whole store, which may have become silent.
@@ -104,6 +105,8 @@ pub struct PackStore {
     range_cache: RangeCache,
     /// Used only for a bucket.
     write_permits: Semaphore,
+    /// Used only for a bucket.
+    write_hedger: WriteHedger,
     /// The start time and the result of the latest request of `check_bucket`.
     bucket_check: AsyncMutex<Option<(Instant, Result<(), String>)>>,
 }
@@ -167,6 +170,7 @@ impl PackStore {
             is_read_only: AtomicBool::default(),
             range_cache: RangeCache::default(),
             write_permits: Semaphore::new(MAX_WRITE_COUNT),
+            write_hedger: WriteHedger::default(),
             bucket_check: AsyncMutex::default(),
         };
         let inventory = store
@@ -507,11 +511,18 @@ impl PackStore {
     }
 
     async fn write_record(&self, pack: PackRef, record: PutPayload) -> Result<(), StoreError> {
-        let _permit = match self.get_directory() {
-            None => self.write_permits.acquire().await.ok(),
-            Some(_) => None,
-        };
-        self.write_file(&format_record_name(&pack), record).await?;
+        let name = format_record_name(&pack);
+        if self.get_directory().is_some() {
+            self.write_file(&name, record).await?;
+        } else {
+            let (_permit, path) = (self.write_permits.acquire().await, Path::from(name));
+            let write = |connection: Connection| {
+                let options =
+                    PutOptions { extensions: connection.to_extensions(), ..Default::default() };
+                self.location.objects.put_opts(&path, record.clone(), options).map_ok(drop)
+            };
+            self.write_hedger.run_write(write).await?;
+        }
         self.lock_prefixes().remove(&pack);
         Ok(())
     }
