@@ -12,6 +12,7 @@ mod monitor;
 mod pack_store;
 mod process;
 mod range_cache;
+mod repair_gate;
 mod store;
 mod store_verification;
 mod volume;

@@ -40,6 +40,7 @@ use crate::{
     Location, Store, StoreError,
     bucket_client::{Connection, MAX_WRITE_COUNT, MIN_BYTES_PER_S},
     range_cache::RangeCache,
+    repair_gate::ReadClass,
     store::STORE_TIMEOUT,
     write_hedge::WriteHedger,
 };
@@ -400,16 +401,37 @@ impl PackStore {
         result.map_err(StoreError::Outage)
     }
 
+    async fn read_and_record_failure(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+        class: ReadClass,
+    ) -> Result<Slice, StoreError> {
+        let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
+        let mut read = pin!(self.read_with_outage_check(pack, blocks, class));
+        let result = match timeout(SLOW_READ_DURATION, &mut read).await {
+            Ok(result) => result,
+            Err(_) => {
+                lock_failure().is_new = true;
+                read.await
+            }
+        };
+        result.inspect_err(|error| {
+            *lock_failure() = ReadFailure { message: Some(error.to_string()), is_new: true };
+        })
+    }
+
     /// Attributes a bucket's error to the record only if a check succeeds after each of two failed
     /// reads. The first check may succeed because an outage has just ended.
     async fn read_with_outage_check(
         &self,
         pack: PackRef,
         blocks: BlockRange,
+        class: ReadClass,
     ) -> Result<Slice, StoreError> {
         let mut is_repetition = false;
         loop {
-            let result = self.read_with_timeout(pack, blocks).await;
+            let result = self.read_with_timeout(pack, blocks, class).await;
             if self.get_directory().is_some()
                 || !matches!(result, Err(StoreError::Unavailable(_) | StoreError::TimedOut(_)))
             {
@@ -428,8 +450,9 @@ impl PackStore {
         &self,
         pack: PackRef,
         blocks: BlockRange,
+        class: ReadClass,
     ) -> Result<Slice, StoreError> {
-        let mut read = pin!(self.read_blocks(pack, blocks));
+        let mut read = pin!(self.read_blocks(pack, blocks, class));
         loop {
             let (start, start_bytes) = (Instant::now(), self.range_cache.get_downloaded_bytes());
             if let Ok(result) = timeout(STORE_TIMEOUT, &mut read).await {
@@ -443,7 +466,12 @@ impl PackStore {
         }
     }
 
-    async fn read_blocks(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
+    async fn read_blocks(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+        class: ReadClass,
+    ) -> Result<Slice, StoreError> {
         let plan = SlicePlan::new(pack, blocks)?;
         let read_with_restored_prefix = async {
             let path = Path::from(format_record_name(&pack));
@@ -451,7 +479,7 @@ impl PackStore {
                 self.location.objects.get_range(&path, plan.get_payload_range()).await.ok()?;
             plan.assemble(&self.restore_prefix(pack).await?, payload).ok()
         };
-        match self.read_stored_ranges(pack, &plan).await {
+        match self.read_stored_ranges(pack, &plan, class).await {
             // A disk reports a bad sector in the prefix as an I/O error.
             Err(error)
                 if matches!(error, StoreError::Damaged(_)) || self.get_directory().is_some() =>
@@ -466,6 +494,7 @@ impl PackStore {
         &self,
         pack: PackRef,
         plan: &SlicePlan,
+        class: ReadClass,
     ) -> Result<Slice, StoreError> {
         let path = Path::from(format_record_name(&pack));
         let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
@@ -478,7 +507,7 @@ impl PackStore {
                 response.map_ok(|response| response.into_stream()).try_flatten_stream().boxed()
             };
             let [prefix, payload] =
-                ranges.clone().map(|range| self.range_cache.read_range(pack, range, fetch));
+                ranges.clone().map(|range| self.range_cache.read_range(pack, range, class, fetch));
             // After a failure, the direct read below finds the cause.
             if let (Some(prefix), Some(payload)) = tokio::join!(prefix, payload)
                 && let Ok(slice) = plan.assemble(&prefix, payload)
@@ -568,18 +597,15 @@ impl Store for PackStore {
     }
 
     async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
-        let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
-        let mut read = pin!(self.read_with_outage_check(pack, blocks));
-        let result = match timeout(SLOW_READ_DURATION, &mut read).await {
-            Ok(result) => result,
-            Err(_) => {
-                lock_failure().is_new = true;
-                read.await
-            }
-        };
-        result.inspect_err(|error| {
-            *lock_failure() = ReadFailure { message: Some(error.to_string()), is_new: true };
-        })
+        self.read_and_record_failure(pack, blocks, ReadClass::Foreground).await
+    }
+
+    async fn read_repair_slice(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> Result<Slice, StoreError> {
+        self.read_and_record_failure(pack, blocks, ReadClass::Repair).await
     }
 
     fn has_downloaded_since(&self, pack: PackRef, start: Instant) -> bool {

@@ -78,7 +78,17 @@ pub trait Store: Send + Sync + 'static {
         blocks: BlockRange,
     ) -> impl Future<Output = Result<Slice, StoreError>> + Send;
 
-    /// Returns whether bytes of the record of `pack` have arrived over a network since `start`.
+    /// Like `read_slice`, but may wait for other reads.
+    fn read_repair_slice(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> impl Future<Output = Result<Slice, StoreError>> + Send {
+        self.read_slice(pack, blocks)
+    }
+
+    /// Returns whether bytes of the record of `pack` have arrived over a network, or their download
+    /// has been queued, since `start`.
     fn has_downloaded_since(&self, _pack: PackRef, _start: Instant) -> bool {
         false
     }
@@ -157,8 +167,14 @@ async fn answer_read(
             sleep(CANCELLATION_INTERVAL).await;
         }
     };
+    let read = async {
+        match token.is_repair() {
+            true => store.read_repair_slice(pack, blocks).await,
+            false => store.read_slice(pack, blocks).await,
+        }
+    };
     let result = tokio::select! {
-        result = store.read_slice(pack, blocks) => result,
+        result = read => result,
         () = wait_for_cancellation => return,
     };
     if let Err(error) = &result {
