@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::fs;
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use blindcast_holder_core::store::parse_record_name;
 use rustix::process::Signal;
@@ -15,12 +15,16 @@ fn get_title(cluster: &Cluster) -> Value {
     cluster.run_command(&["list"])["titles"][0].clone()
 }
 
-fn lose_all_packs(cluster: Cluster) -> Cluster {
+fn list_records(cluster: &Cluster) -> BTreeSet<PathBuf> {
     let entries =
         cluster.tabs.iter().flat_map(|tab| fs::read_dir(&tab.data_dir).unwrap()).flatten();
     let is_record =
         |entry: &fs::DirEntry| parse_record_name(entry.file_name().to_str().unwrap()).is_some();
-    entries.filter(is_record).for_each(|entry| fs::remove_file(entry.path()).unwrap());
+    entries.filter(is_record).map(|entry| entry.path()).collect()
+}
+
+fn lose_all_packs(cluster: Cluster) -> Cluster {
+    list_records(&cluster).iter().for_each(|path| fs::remove_file(path).unwrap());
     cluster.crash_and_restart()
 }
 
@@ -582,6 +586,22 @@ fn untitled_hearing_impaired_stream_replaces_its_own_track() {
 }
 
 #[test]
+fn equal_cues_outweigh_a_hearing_impaired_flag_that_moved() {
+    for texts in [["A1", "B2"], ["A2", "B1"]] {
+        let cluster = Cluster::start(1, 3);
+        let flag = |index| format!("-disposition:s:{index} hearing_impaired");
+        generate_subtitled_export(&cluster, "a.mkv", &["A1", "B1"], &flag(0));
+        generate_subtitled_export(&cluster, "b.mkv", &texts, &flag(1));
+        let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+        cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+        assert_eq!(list_cue_texts(&cluster, title_id), texts);
+        generate_subtitled_export(&cluster, "c.mkv", &["A3", "B3"], &flag(1));
+        cluster.run_command(&["upload", "c.mkv", "--revision-of", title_id]);
+        assert_eq!(list_cue_texts(&cluster, title_id), ["A3", "B3"]);
+    }
+}
+
+#[test]
 fn forced_track_that_is_titled_with_its_language_does_not_resemble_an_untitled_stream() {
     let cluster = Cluster::start(1, 3);
     let language = "-metadata:s:s language=eng";
@@ -737,6 +757,40 @@ fn export_with_other_keyframes_cannot_keep_a_corrected_dub() {
 }
 
 #[test]
+fn export_with_other_keyframes_is_asked_for_an_audio_stream_that_it_lacks() {
+    let cluster = Cluster::start(1, 3);
+    let inputs = "-f lavfi -i sine=d=1.9 -map 0 -map 1";
+    generate_export(&cluster, "a.mp4", &format!("{inputs} -map 1"));
+    generate_export(&cluster, "b.mp4", &format!("{inputs} -vf fps=50 -t 1.98"));
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mp4"), &[]).title_id;
+    cluster.assert_failure(
+        &["upload", "b.mp4", "--revision-of", title_id],
+        "audio:2 does not fit the new video's segments: export the film with that stream",
+    );
+}
+
+#[test]
+fn untitled_audio_description_replaces_its_own_track() {
+    let cluster = Cluster::start(1, 3);
+    let inputs = "-f lavfi -i sine=d=2 -map 0 -map 1";
+    let options = format!("{inputs} -map 1 -c:a flac -disposition:a:1 visual_impaired");
+    generate_export(&cluster, "a.mkv", &options);
+    let options = format!("{inputs} -c:a flac -af volume=0.5 -disposition:a visual_impaired");
+    generate_export(&cluster, "b.mkv", &options);
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let read_tracks = || {
+        let path = cluster.download_link(&cluster.grant_link(title_id, &[]), "download.mkv");
+        [0, 1].map(|index| {
+            run_program("ffmpeg", &format!("-i {{}} -map 0:a:{index} -f md5 -"), &[&path])
+        })
+    };
+    let [mix, description] = read_tracks();
+    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+    let actual = read_tracks();
+    assert_eq!((actual[0] == mix, actual[1] == description), (true, false));
+}
+
+#[test]
 fn repair_that_names_an_inherited_file_keeps_the_latest_revision() {
     let cluster = Cluster::start(1, 3);
     for (name, options) in [("a.mp4", ""), ("b.mp4", "-vf hflip"), ("c.mp4", "-t 1.6")] {
@@ -864,6 +918,29 @@ fn repair_copies_subtitle_streams_from_the_earlier_revision_again() {
     cluster.run_command(&third);
     assert_eq!(get_title(&cluster), expected);
     assert_eq!(list_cue_texts(&cluster, title_id), texts);
+}
+
+#[test]
+fn repair_copies_corrected_subtitles_again_although_the_export_has_their_stream() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["Outdated"], "");
+    generate_subtitled_export(&cluster, "b.mkv", &["Outdated"], "-vf fps=50 -t 1.98");
+    write_cue(&cluster, "Corrected");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let revise = ["upload", "b.mkv", "--revision-of", title_id];
+    cluster.run_command(&["edit", title_id, "--subtitle=und=Corrected.srt"]);
+    let earlier_records = list_records(&cluster);
+    cluster.run_command(&revise);
+    let expected = get_title(&cluster);
+    assert_eq!(expected["tracks"], json!(["video", "subtitle:und"]));
+
+    for path in list_records(&cluster).difference(&earlier_records) {
+        fs::remove_file(path).unwrap();
+    }
+    let cluster = cluster.crash_and_restart();
+    cluster.run_command(&revise);
+    assert_eq!(get_title(&cluster), expected);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["Corrected"]);
 }
 
 #[test]

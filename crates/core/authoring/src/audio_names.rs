@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use blindcast_packaging::{
-    language::{convert_to_container_code, describe_track, is_duplicate_label},
+    language::{
+        AUDIO_DESCRIPTION_TITLE, convert_to_container_code, create_label, describe_track,
+        is_duplicate_label,
+    },
     number_duplicate_labels,
 };
 use blindcast_title::{Metadata, Track};
@@ -12,6 +15,11 @@ use blindcast_title::{Metadata, Track};
 pub(crate) fn is_embedded(track: &Track) -> bool {
     let suffix = track.name.strip_prefix("audio:");
     track.name == "audio" || suffix.is_some_and(|suffix| suffix.parse::<u16>().is_ok())
+}
+
+/// Ignores the number that distinguishes equal labels.
+fn has_title(track: &Track, title: Option<&str>) -> bool {
+    is_duplicate_label(&track.label, &create_label(track.language.as_deref(), title, "Audio"))
 }
 
 /// Returns the names that reproduce the tracks of `saved` from its video file.
@@ -62,20 +70,28 @@ pub(crate) fn choose_audio_names<'a>(
     let mut names = vec![String::new(); streams.len()];
 
     // 1. The same language and title. A generated label depends on the other streams.
+    let is_description = |track: &Track| has_title(track, Some(AUDIO_DESCRIPTION_TITLE));
     let remove_title = |stream: &&Track| {
-        describe_track(String::new(), stream.language.as_deref(), None, stream.kind.clone())
+        let title = is_description(stream).then_some(AUDIO_DESCRIPTION_TITLE);
+        describe_track(String::new(), stream.language.as_deref(), title, stream.kind.clone())
     };
     let mut untitled: Vec<_> = streams.iter().map(remove_title).collect();
     number_duplicate_labels(&mut untitled);
-    // The labels of streams with one title are numbered by position, so their content comes first.
+    let is_titled = |index: usize| {
+        streams[index].label != untitled[index].label || is_description(streams[index])
+    };
+    // The labels of streams with one title are numbered by position, and a flag can move to another
+    // untitled stream, so their content comes first.
     for (index, stream) in streams.iter().enumerate() {
         let mut tracks = saved.clone();
         tracks.retain(|track| {
-            track.language == stream.language && is_duplicate_label(&track.label, &stream.label)
+            track.language == stream.language
+                && (is_duplicate_label(&track.label, &stream.label)
+                    || (is_description(stream) && has_title(track, None)))
         });
         let is_same =
             |track: &&&Track| !names.contains(&track.name) && has_same_content(stream, track);
-        if stream.label != untitled[index].label
+        if is_titled(index)
             && tracks.len() > 1
             && let Some(track) = tracks.iter().find(is_same)
         {
@@ -87,7 +103,7 @@ pub(crate) fn choose_audio_names<'a>(
             (&track.language, &track.label) == (&stream.language, &stream.label)
                 && !names.contains(&track.name)
         };
-        if stream.label != untitled[index].label
+        if is_titled(index)
             && names[index].is_empty()
             && let Some(track) = versions.iter().rfind(is_same)
         {
@@ -252,9 +268,11 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
     use super::*;
+    use crate::history::remove_unread_titles;
 
     /// `streams` has one word for each stream: its language or `-`, and optionally `/` and its title.
     /// With the prefix `!`, the upload removes the stream. With `+`, it is from `--audio`.
+    /// The title `~` is that of an untitled audio description.
     fn create_film(streams: &str) -> Metadata {
         let create_track = |(number, word): (u32, &str)| {
             let name = match word.strip_prefix('+') {
@@ -264,7 +282,10 @@ mod tests {
             };
             let kind = TrackKind::Audio { codec: String::new(), peak_bit_s: 1, channel_count: 2 };
             let mut tags = word.trim_start_matches(['!', '+']).split('/');
-            describe_track(name, tags.next().filter(|tag| *tag != "-"), tags.next(), kind)
+            let language = tags.next().filter(|tag| *tag != "-");
+            let title =
+                tags.next().map(|title| if title == "~" { AUDIO_DESCRIPTION_TITLE } else { title });
+            describe_track(name, language, title, kind)
         };
         let mut words = streams.split_whitespace();
         let mut tracks: Vec<_> = (1..).zip(words.clone()).map(create_track).collect();
@@ -273,6 +294,23 @@ mod tests {
             tracks.extract_if(.., |_| words.next().unwrap().starts_with('!')).collect();
         let origin = Some(FilmOrigin { removed_streams, ..FilmOrigin::default() });
         Metadata { tracks, origin, ..Metadata::describe_raw_file(String::new(), 0) }
+    }
+
+    #[test]
+    fn title_that_an_earlier_packaging_version_did_not_read_is_ignored() {
+        for (packaging_version, saved, export, expected) in [
+            (2, "en en", "en/Stereo en", "audio audio:2"),
+            (2, "en !en", "en/Stereo en", "audio audio:2"),
+            (2, "en en", "en/Stereo en en", "audio audio:2 audio:3"),
+            (2, "en/Mix en/Commentary", "en/Commentary en/Mix", "audio:2 audio"),
+            (3, "en en", "en/Commentary en", "audio:2 audio"),
+        ] {
+            let revisions = [Metadata { packaging_version, ..create_film(saved) }];
+            let mut film = create_film(export);
+            remove_unread_titles(&mut film.tracks, revisions.iter());
+            let names = choose_audio_names(&film, revisions.iter(), &[], |_, _| false).unwrap();
+            assert_eq!(names.join(" "), expected, "{saved:?}, {export:?}");
+        }
     }
 
     /// A stream that keeps its name replaces only its own track, and stays removed if that was.
@@ -352,6 +390,11 @@ mod tests {
             ("en/Stereo en/Stereo", "en/Stereo", "", Some("audio")),
             ("en/Stereo en/Stereo", "en/Stereo en/Stereo", "audio:2", Some("audio:2 audio")),
             ("en/Mix en/Commentary", "en/Mix", "audio:2", Some("audio")),
+            ("en en/~", "en/~", "", Some("audio:2")),
+            ("en en/~", "en/~ en", "", Some("audio:2 audio")),
+            ("en en/~", "en en", "", Some("audio audio:2")),
+            ("en en", "en/~ en", "", Some("audio audio:2")),
+            ("en/~ en", "en en/~", "audio:2", Some("audio audio:2")),
             ("en !fr fr", "en fr", "audio:2", Some("audio audio:2")),
         ] {
             let (film, revisions) = (create_film(export), [create_film(saved)]);

@@ -13,7 +13,11 @@ use anyhow::{Context, ensure};
 use blindcast_client_core::owner::{FilmMatcher, Source};
 use blindcast_format::{Fingerprint, Revision, Segment, TrackIndex};
 use blindcast_keys::RootSecret;
-use blindcast_packaging::{PACKAGING_VERSION, language::is_language_tag};
+use blindcast_packaging::{
+    PACKAGING_VERSION,
+    language::{describe_track, is_duplicate_label, is_language_tag},
+    number_duplicate_labels,
+};
 use blindcast_title::{FilmOrigin, Metadata, Track};
 
 use crate::{
@@ -100,6 +104,38 @@ fn has_same_times(first: &Metadata, second: &Metadata) -> bool {
     first.chapters.len() == second.chapters.len()
         && (0..first.chapters.len())
             .all(|index| first.get_chapter_times_ms(index) == second.get_chapter_times_ms(index))
+}
+
+/// Before packaging version 3, the titles in MP4 files were not read. Removes those of `tracks` that no
+/// revision has, if a track of their kind and language was last saved by such a version.
+pub(crate) fn remove_unread_titles<'a>(
+    tracks: &mut [Track],
+    revisions: impl Iterator<Item = &'a Metadata> + Clone,
+) {
+    let versions = revisions.flat_map(|metadata| {
+        let removed = metadata.origin.iter().flat_map(|origin| &origin.removed_streams);
+        removed.chain(&metadata.tracks).map(|track| (track, metadata.packaging_version))
+    });
+    let last_versions: BTreeMap<_, _> =
+        versions.clone().map(|version| (&version.0.name, version)).collect();
+    for track in tracks.iter_mut().filter(|track| !track.is_video()) {
+        let is_sibling = |other: &Track| {
+            (other.is_audio(), other.is_subtitle(), &other.language)
+                == (track.is_audio(), track.is_subtitle(), &track.language)
+        };
+        let untitled =
+            describe_track(String::new(), track.language.as_deref(), None, track.kind.clone());
+        let has_saved_title = !is_duplicate_label(&track.label, &untitled.label)
+            && versions.clone().any(|(other, _)| {
+                is_sibling(other) && is_duplicate_label(&other.label, &track.label)
+            });
+        let may_be_unread = (last_versions.values())
+            .any(|(other, packaging_version)| *packaging_version < 3 && is_sibling(other));
+        if may_be_unread && !has_saved_title {
+            track.label = untitled.label;
+        }
+    }
+    number_duplicate_labels(tracks);
 }
 
 /// Returns the matcher of the revisions from the video file with the plain fingerprint `file`.
@@ -437,9 +473,13 @@ impl TitleHistory {
         };
         let inherited: Vec<_> = metadata.tracks.iter().filter(is_inherited).collect();
         for track in inherited.iter().filter(|track| track.is_audio()) {
+            let remedy = match is_embedded(track) {
+                true => "export the film with that stream",
+                false => "add it again with --audio",
+            };
             ensure!(
                 latest.timeline == packaged.timeline,
-                "track {} does not fit the new video's segments: add it again with --audio, or drop it with --remove-track",
+                "track {} does not fit the new video's segments: {remedy}, or drop it with --remove-track",
                 track.name
             );
         }
@@ -481,9 +521,7 @@ impl TitleHistory {
     /// Returns the number and the revision from which [`Self::merge_film`] may have copied the
     /// subtitle track `name` that `healed` has.
     pub fn find_copy_source(&self, healed: &Revision, name: &str) -> Option<(usize, &Revision)> {
-        let healed =
-            self.revisions.iter().find(|saved| saved.revision.get_root() == healed.get_root())?;
-        let segments = Some(healed.find_segments(name)?);
+        let segments = Some(self.find_revision(healed)?.find_segments(name)?);
         let index =
             self.revisions.iter().position(|saved| saved.find_segments(name) == segments)?;
         let (before, copy) = (self.revisions[..index].last()?, &self.revisions[index]);
@@ -494,6 +532,11 @@ impl TitleHistory {
 
     fn list_track_edits(&self, name: &str) -> Vec<&RevisionPair> {
         self.list_edits(|saved| saved.find_segments(name), |pair| is_track_edit(pair, name))
+    }
+
+    /// Gives the `tracks` of an MP4 file the labels by which they are matched.
+    pub fn remove_unread_titles(&self, tracks: &mut [Track]) {
+        remove_unread_titles(tracks, self.revisions.iter().map(|saved| &saved.metadata));
     }
 
     /// Returns for each audio stream of `film` the name of the saved track with its language,
@@ -543,14 +586,40 @@ impl TitleHistory {
         stream: &Track,
         track: &Track,
     ) -> bool {
-        let last_version = (self.revisions.iter().rev())
-            .find_map(|saved| Some((&saved.revision, saved.metadata.find_track(&track.name)?)));
-        let Some((revision, saved_track)) = last_version else { return false };
+        (self.revisions.iter().rfind(|saved| saved.metadata.find_track(&track.name).is_some()))
+            .is_some_and(|saved| self.has_saved_chunks(film, stream, saved, &track.name))
+    }
+
+    /// Returns whether the track `name` of `film` is known to yield the chunks that it has in `healed`.
+    pub fn is_reproduced(
+        &self,
+        film: &Arc<impl PackagedTracks>,
+        healed: &Revision,
+        name: &str,
+    ) -> bool {
+        let stream = film.get_metadata().tracks.iter().find(|track| track.name == name);
+        (stream.zip(self.find_revision(healed)))
+            .is_some_and(|(stream, saved)| self.has_saved_chunks(film, stream, saved, name))
+    }
+
+    fn find_revision(&self, revision: &Revision) -> Option<&SavedRevision> {
+        self.revisions.iter().find(|saved| saved.revision.get_root() == revision.get_root())
+    }
+
+    /// Returns whether `stream` of `film` is known to yield the chunks of the track `name` of `saved`.
+    fn has_saved_chunks(
+        &self,
+        film: &Arc<impl PackagedTracks>,
+        stream: &Track,
+        saved: &SavedRevision,
+        name: &str,
+    ) -> bool {
+        let Some(saved_track) = saved.metadata.find_track(name) else { return false };
         let metadata = Metadata { tracks: vec![stream.clone()], ..film.get_metadata().clone() };
         create_source(&metadata, Some(film.clone())).is_ok_and(|mut source| {
             // A chunk's key depends on its track's name.
-            source.tracks[0].name.clone_from(&track.name);
-            source.has_saved_track(0, &self.owner, revision, saved_track).unwrap_or(false)
+            source.tracks[0].name = name.into();
+            source.has_saved_track(0, &self.owner, &saved.revision, saved_track).unwrap_or(false)
         })
     }
 

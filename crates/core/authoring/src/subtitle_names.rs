@@ -19,6 +19,11 @@ fn is_forced(name: &str) -> bool {
     split_name(name).1.starts_with("forced")
 }
 
+/// A file that replaces an untagged stream has the language `und`.
+fn has_same_language(first: &Track, second: &Track) -> bool {
+    first.language.as_deref().unwrap_or("und") == second.language.as_deref().unwrap_or("und")
+}
+
 /// Returns whether the label of `track` is generated from its language.
 fn is_untitled(track: &Track) -> bool {
     has_title(track, None)
@@ -26,7 +31,11 @@ fn is_untitled(track: &Track) -> bool {
 
 /// Returns whether the label of `track` is generated from its language and its flags.
 fn is_untitled_or_hearing_impaired(track: &Track) -> bool {
-    is_untitled(track) || has_title(track, Some(HEARING_IMPAIRED_TITLE))
+    is_untitled(track) || is_hearing_impaired(track)
+}
+
+fn is_hearing_impaired(track: &Track) -> bool {
+    has_title(track, Some(HEARING_IMPAIRED_TITLE))
 }
 
 /// Ignores the number that distinguishes equal labels.
@@ -110,6 +119,8 @@ enum MatchRule {
     SameFile,
     /// Several streams can have one title, and their labels are then numbered by position.
     TitleAndContent,
+    /// Only a hearing-impaired flag gives either a title, and no other stream or track has their cues.
+    FlagAndContent,
     Title,
     Content,
     /// The untitled streams are as many as such tracks, so only a hearing-impaired flag has changed.
@@ -173,6 +184,7 @@ pub(crate) fn choose_subtitle_names(
     for rule in [
         MatchRule::SameFile,
         MatchRule::TitleAndContent,
+        MatchRule::FlagAndContent,
         MatchRule::Title,
         MatchRule::Content,
         MatchRule::ChangedFlag,
@@ -231,8 +243,23 @@ pub(crate) fn choose_subtitle_names(
                         && has_same_flag(track)
                         && has_same_content(stream, track)
                 }
+                MatchRule::FlagAndContent => {
+                    let mut sources =
+                        unnamed.clone().filter(|other| has_same_content(other, track));
+                    (is_hearing_impaired(stream) || has_version(track, &is_hearing_impaired))
+                        && is_untitled_or_hearing_impaired(stream)
+                        && has_version(track, &is_untitled_or_hearing_impaired)
+                        && sources.next().is_some_and(|source| source.name == stream.name)
+                        && sources.next().is_none()
+                        && (saved.values().filter(|other| has_same_language(other, stream))).all(
+                            |other| other.name == track.name || !has_same_content(stream, other),
+                        )
+                }
                 MatchRule::Title => {
-                    !is_untitled(stream)
+                    let has_flag_moved = (is_hearing_impaired(stream)
+                        && track.label != stream.label)
+                        && saved.values().any(|other| other.label == stream.label);
+                    (!is_untitled(stream) && !has_flag_moved)
                         && has_version(track, &|version| version.label == stream.label)
                         && has_same_flag(track)
                 }
@@ -258,7 +285,7 @@ pub(crate) fn choose_subtitle_names(
                 }
             };
             let candidates: Vec<_> = (saved.values().copied())
-                .filter(|track| track.language == stream.language)
+                .filter(|track| has_same_language(track, stream))
                 .filter(|track| names.values().all(|name| *name != track.name) && is_match(track))
                 .collect();
             let live: Vec<_> = candidates.iter().copied().filter(|track| is_live(track)).collect();

@@ -21,6 +21,9 @@ const MACINTOSH_CODES: [&str; 2] = [
 /// The title of an untitled subtitle stream that is flagged as for the hearing impaired.
 pub const HEARING_IMPAIRED_TITLE: &str = "Hearing impaired";
 
+/// The title of an untitled audio stream that is flagged as for the visually impaired.
+pub const AUDIO_DESCRIPTION_TITLE: &str = "Audio description";
+
 fn look_up_code(table: &'static str, key: &str) -> Option<&'static str> {
     table.split(' ').find_map(|pair| pair.strip_prefix(key)?.strip_prefix('='))
 }

@@ -352,12 +352,13 @@ impl Upload {
         });
         origin.subtitle_names.extend(file_names);
         self.rename_tracks(&mut film, get_audio_names(saved), origin.subtitle_names);
-        let mut film = SubtitledFilm::new(Arc::new(FilmTracks(film)));
+        let own_tracks = Arc::new(FilmTracks(film));
+        let mut film = SubtitledFilm::new(own_tracks.clone());
         let history = TitleHistory::open(&self.owner, &request.revisions)?;
         for track @ Track { name, .. } in saved.tracks.iter().filter(|track| track.is_subtitle()) {
-            if film.get_metadata().find_track(name).is_none()
-                && let Some(healed) = &request.healed
+            if let Some(healed) = &request.healed
                 && let Some((number, earlier)) = history.find_copy_source(healed, name)
+                && !history.is_reproduced(&own_tracks, healed, name)
                 && let Err(error) = (self.check_track_holders(earlier, name))
                     .and_then(|()| self.download_subtitle_track(earlier, name))
                     .and_then(|document| film.add_track(track, &document))
@@ -453,7 +454,12 @@ impl Upload {
             options.distinct_streams.insert(name, Some(labels));
         }
         let videos = package.renditions.iter().map(|size| format!("video:{}p", size.short_side));
-        let film = Arc::new(FilmTracks(self.package_film(&options, work)?));
+        let mut film = self.package_film(&options, work)?;
+        let titled_tracks = film.metadata.tracks.clone();
+        if film.is_from_mp4 {
+            history.remove_unread_titles(&mut film.metadata.tracks);
+        }
+        let film = Arc::new(FilmTracks(film));
         let mut changes = FilmChanges {
             file,
             named_tracks: self.iter_file_names().chain(videos).collect(),
@@ -468,6 +474,7 @@ impl Upload {
             *name = subtitle_names.get(name).unwrap_or(name).clone();
         }
         let FilmTracks(mut film) = Arc::into_inner(film).expect("no source refers to the film");
+        film.metadata.tracks = titled_tracks;
         let renamings = self.rename_tracks(&mut film, &audio_names, subtitle_names);
         let download_subtitles =
             |saved: &Revision, name: &str| self.download_subtitle_track(saved, name);

@@ -6,7 +6,7 @@ use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::{
     PackagingError, SegmentedTrack,
     ladder::{EncodingTarget, Ladder},
-    language::describe_track,
+    language::{AUDIO_DESCRIPTION_TITLE, describe_track},
     number_duplicate_labels,
     plan::{Plan, SourceChapter, list_chapter_marks},
     subtitles::{create_segment, shift_cues},
@@ -46,6 +46,8 @@ pub struct PackagedFilm {
     pub notes: Vec<String>,
     /// The names of the subtitle tracks that have no title, which a label does not tell.
     pub untitled_subtitles: Vec<String>,
+    /// Whether the video file is in MP4 or QuickTime format.
+    pub is_from_mp4: bool,
     tracks: Vec<TrackContent>,
     /// Holds the encoded samples of `tracks`.
     _work: WorkDirectory,
@@ -93,12 +95,9 @@ pub fn package_tracks(
     let work = WorkDirectory::create_temporary()?;
     let files = TrackFiles::read(options, &work)?;
     let metadata = Metadata { tracks: Vec::new(), ..metadata.clone() };
-    let (notes, untitled_subtitles, tracks) = Default::default();
-    PackagedFilm { metadata, notes, untitled_subtitles, tracks, _work: work }.add_track_files(
-        files,
-        options,
-        &|_| (),
-    )
+    let (notes, untitled_subtitles, is_from_mp4, tracks) = Default::default();
+    PackagedFilm { metadata, notes, untitled_subtitles, is_from_mp4, tracks, _work: work }
+        .add_track_files(files, options, &|_| ())
 }
 
 /// The owner's additional tracks. They are read first, so that a bad one wastes no encoding.
@@ -212,6 +211,7 @@ fn package_source(
         metadata,
         notes,
         untitled_subtitles: Vec::new(),
+        is_from_mp4: source.probe.format.is_mp4(),
         tracks: Vec::new(),
         _work: film.input.work.clone(),
     };
@@ -219,6 +219,9 @@ fn package_source(
     output.add_video_track("video".into(), main.size, main_track)?;
     for (index, (audio, track)) in film.audio.iter().zip(audio_tracks?).enumerate() {
         let (language, title) = (audio.stream.get_language(), audio.stream.tags.get_text("title"));
+        let is_description =
+            audio.stream.has_disposition("visual_impaired") && film.packaging_version >= 3;
+        let title = title.or(is_description.then_some(AUDIO_DESCRIPTION_TITLE));
         output.add_audio_track(get_audio_name(index), language, title, track)?;
     }
     for ((name, target), track) in renditions.into_iter().zip(video_tracks) {

@@ -20,6 +20,15 @@ pub(crate) struct Probe {
     pub(crate) streams: Vec<Stream>,
     pub(crate) chapters: Vec<Chapter>,
     pub(crate) format: Format,
+    #[serde(default)]
+    programs: Vec<Program>,
+}
+
+/// One channel of an MPEG-TS file.
+#[derive(Deserialize)]
+struct Program {
+    #[serde(default)]
+    streams: Vec<Stream>,
 }
 
 #[derive(Deserialize)]
@@ -59,6 +68,8 @@ pub(crate) struct Stream {
     pub(crate) tags: Tags,
     disposition: BTreeMap<String, u8>,
     side_data_list: Vec<SideData>,
+    #[serde(skip)]
+    pub(crate) is_of_other_program: bool,
 }
 
 #[derive(Deserialize)]
@@ -95,6 +106,10 @@ impl Tags {
         if self.get_text(key).is_none() {
             self.0.insert(key.into(), value);
         }
+    }
+
+    pub(crate) fn replace_text(&mut self, key: &str, value: &str) {
+        self.0.insert(key.into(), value.into());
     }
 
     /// Returns a non-empty tag. Matroska's keys are upper case.
@@ -211,7 +226,9 @@ impl Probe {
             return Err(not_media("the file is empty"));
         }
         let result = (input.add_to(Invocation::new_ffprobe().add_options(options)))
-            .add_options("-v error -show_format -show_streams -show_chapters -of json")
+            .add_options(
+                "-v error -show_format -show_streams -show_chapters -show_programs -of json",
+            )
             .run("reading the headers");
         match result {
             Ok(json) => {
@@ -269,11 +286,34 @@ impl Probe {
         self.chapters.iter().map(convert_chapter).collect()
     }
 
-    /// Returns the streams of `codec_type`, the default one first. Cover images are left out.
+    /// Marks the streams of the programs that lack the video at `video_index`, and returns a note for
+    /// each. A program without video is kept if it may have the only sound of that video.
+    pub(crate) fn exclude_other_programs(&mut self, video_index: usize) -> Vec<String> {
+        let (own, mut others): (Vec<_>, Vec<_>) = (self.programs.iter())
+            .map(|program| &program.streams)
+            .partition(|streams| streams.iter().any(|stream| stream.index == video_index));
+        let has_type = |streams: &[Stream], codec_type: &str| {
+            streams.iter().any(|stream| stream.codec_type == codec_type)
+        };
+        let has_own_audio = own.iter().any(|streams| has_type(streams, "audio"));
+        others.retain(|streams| !own.is_empty() && (has_own_audio || has_type(streams, "video")));
+        let exclude_stream = |stream: &mut Stream| {
+            let is_listed = |programs: &[&Vec<Stream>]| {
+                programs.iter().copied().flatten().any(|other| other.index == stream.index)
+            };
+            stream.is_of_other_program = is_listed(&others) && !is_listed(&own);
+            (stream.is_of_other_program)
+                .then(|| stream.describe_omission("it belongs to another program than the video"))
+        };
+        self.streams.iter_mut().filter_map(exclude_stream).collect()
+    }
+
+    /// Returns the streams of `codec_type`, the default one first. Cover images and the streams of
+    /// excluded programs are left out.
     pub(crate) fn list_streams(&self, codec_type: &str) -> Vec<&Stream> {
         let mut streams: Vec<_> = (self.streams.iter())
             .filter(|stream| stream.codec_type == codec_type)
-            .filter(|stream| !stream.has_disposition("attached_pic"))
+            .filter(|stream| !stream.has_disposition("attached_pic") && !stream.is_of_other_program)
             .collect();
         streams.sort_by_key(|stream| !stream.has_disposition("default"));
         streams

@@ -9,6 +9,7 @@ use blindcast_format::MAX_TRACK_COUNT;
 use blindcast_packaging::{
     PackagingError, SECOND, check_limit,
     checks::MAX_CHAPTER_COUNT,
+    language::{convert_to_bcp47, convert_to_container_code},
     matroska::{DefaultEdition, read_chapters, read_picture_crop},
     mp4::{MovieTrack, read_first_fragment_time, read_movie_tracks},
     plan::{SourceChapter, compute_audio_lead_ms},
@@ -42,6 +43,10 @@ const MAX_UNDECODED_TAIL: i64 = 2 * SECOND;
 
 /// The delays that frame reordering explains. A shorter one is a rounding error.
 const REORDERING_DELAYS: std::ops::RangeInclusive<i64> = SECOND / 500..=2 * SECOND;
+
+/// ffmpeg fills an empty edit that follows media with the track's start, even if that is hidden.
+/// An edit this short only pads a track to the movie's duration.
+const MAX_EDIT_GAP: i64 = SECOND / 10;
 
 /// Approximate CPU time to decode an audio packet, relative to a video frame.
 const AUDIO_PACKET_COST: f64 = 0.02;
@@ -98,12 +103,15 @@ impl Source {
         if packaging_version >= 3 && source.probe.format.is_mp4() {
             source.apply_movie_tracks(codec_type)?;
         }
-        let Self { input, probe, scans, primary_index, .. } = &source;
-        let clock_runs = &scans[*primary_index].clock_runs;
-        if probe.format.allows_clock_jumps() {
-            check_stream_changes(probe, scans)
+        if source.probe.format.allows_clock_jumps() {
+            check_stream_changes(&source.probe, &source.scans)
                 .map_err(|cause| source.create_unsupported_error(cause))?;
         }
+        if packaging_version >= 3 && codec_type == "video" {
+            notes.extend(source.probe.exclude_other_programs(source.primary_index));
+        }
+        let Self { input, probe, scans, primary_index, .. } = &source;
+        let clock_runs = &scans[*primary_index].clock_runs;
         if probe.format.format_name == "mpegts" {
             let streams = probe.list_streams("audio").into_iter().chain(source.find_video());
             check_codec_changes(input, streams)?;
@@ -135,20 +143,28 @@ impl Source {
         Ok(Self { _remux_directory: Some(directory), ..remux }.report_damage(notes))
     }
 
-    /// Adds the tracks' titles, which ffprobe does not report as such, and refuses an edit whose rate
-    /// ffmpeg would ignore. With `codec_type` "audio", only the primary stream becomes a track.
+    /// Adds the tracks' titles and the Macintosh languages that ffprobe misnames, and refuses edits that
+    /// ffmpeg would misread. With `codec_type` "audio", only the primary stream becomes a track.
     fn apply_movie_tracks(&mut self, codec_type: &str) -> Result<(), MediaError> {
         for track in self.read_movie(|_, tracks| Ok(tracks))? {
             let is_match = |stream: &&mut Stream| stream.get_track_id() == Some(track.id);
             let Some(stream) = self.probe.streams.iter_mut().find(is_match) else { continue };
+            let has_gap =
+                track.measure_longest_gap() > MAX_EDIT_GAP && stream.codec_type != "subtitle";
+            if let Some(tag) = track.macintosh_language
+                && stream.get_language().is_none_or(|other| convert_to_bcp47(other) != tag)
+            {
+                stream.tags.replace_text("language", convert_to_container_code(Some(tag)));
+            }
             if let Some(title) = track.title {
                 stream.tags.insert_missing("title", title);
             }
             let is_packaged = stream.index == self.primary_index
                 || (codec_type == "video" && matches!(&*stream.codec_type, "audio" | "subtitle"));
-            if track.has_speed_change && is_packaged {
+            if (track.has_speed_change || has_gap) && is_packaged {
+                let edit = if has_gap { "gap" } else { "speed change" };
                 let cause = format!(
-                    "stream {} has a speed change that exists only in its edit list; export it again",
+                    "stream {} has a {edit} that exists only in its edit list; export it again",
                     stream.index
                 );
                 return Err(self.create_unsupported_error(cause));
@@ -184,7 +200,9 @@ impl Source {
         let video_index = self.find_video().map(|stream| stream.index);
         let streams = self.probe.streams.iter();
         let (joinable, others): (Vec<_>, Vec<_>) = streams
-            .filter(|stream| self.scans[stream.index].packet_count > 0)
+            .filter(|stream| {
+                self.scans[stream.index].packet_count > 0 && !stream.is_of_other_program
+            })
             .partition(|stream| {
                 stream.channels > 0
                     || [video_index, Some(self.primary_index)].contains(&Some(stream.index))
@@ -210,7 +228,9 @@ impl Source {
     pub(crate) fn list_other_streams(&self) -> Vec<String> {
         let describe_stream = |stream: &Stream| {
             Some(stream.describe_omission(match &*stream.codec_type {
-                _ if stream.index == self.primary_index => return None,
+                _ if stream.index == self.primary_index || stream.is_of_other_program => {
+                    return None;
+                }
                 _ if stream.has_disposition("attached_pic") => "it is a cover image",
                 "audio" | "subtitle" => return None,
                 // MP4 stores its chapters in such a stream.

@@ -59,6 +59,16 @@ impl MovieTrack {
         self.edits.len() > 1 || self.edits.iter().any(|edit| edit.media_time > 0)
     }
 
+    /// Returns the longest time without media after the first edit that presents some. It is 0 in a
+    /// fragmented file.
+    pub fn measure_longest_gap(&self) -> i64 {
+        let Some(end_time) = self.end_time else { return 0 };
+        let next_starts = self.edits.iter().skip(1).map(|edit| edit.times.start).chain([end_time]);
+        (self.edits.iter().zip(next_starts))
+            .map(|(edit, next_start)| next_start.saturating_sub(edit.times.end))
+            .fold(0, i64::max)
+    }
+
     /// Returns the `chapters` that the edits present, at the movie's times, and how many they hide.
     /// `chapters` are this track's samples in order, with their media times.
     pub fn present_chapters(&self, chapters: &[SourceChapter]) -> (Vec<SourceChapter>, usize) {

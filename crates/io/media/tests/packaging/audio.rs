@@ -24,7 +24,7 @@ fn detect_sound(workspace: &Workspace, film: &PackagedFilm, track: TrackIndex) -
 
 fn assert_tone_starts_at_3_s(sound: &[bool]) {
     let start_ms = 10 * sound.iter().position(|is_audible| *is_audible).unwrap();
-    assert!(start_ms.abs_diff(3000) <= 20, "{start_ms}");
+    assert!(start_ms.abs_diff(3000) <= 20, "the tone starts at {start_ms} ms");
 }
 
 /// A flash and a tone both start at 3 s in every source.
@@ -172,6 +172,20 @@ fn leaves_out_the_middle_part_that_an_edit_list_cuts() {
         let film = package_once(&source, &PackageOptions::default()).unwrap();
         assert_tone_starts_at_3_s(&detect_sound(&workspace, &film, TrackIndex(1)));
     }
+}
+
+/// The open bug edit-list-cut-shifts-audio.
+#[test]
+#[should_panic(expected = "the tone starts at")]
+fn keeps_long_audio_frames_synchronized_after_a_cut_in_an_edit_list() {
+    let workspace = Workspace::new();
+    let tone = LATE_TONE.replace("gte(t,3)", "gte(t,5)");
+    let source =
+        workspace.generate_source("a.mov", &format!("{VIDEO} {tone} -c:v mpeg4 -g 1 -c:a alac"));
+    // Plays 0 to 1 s and 3 to 7 s.
+    replace_edit_lists(&source, &[&[(1000, 0), (4000, 38_400)], &[(1000, 0), (4000, 144_000)]]);
+    let film = package_once(&source, &PackageOptions::default()).unwrap();
+    assert_tone_starts_at_3_s(&detect_sound(&workspace, &film, TrackIndex(1)));
 }
 
 #[test]

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use blindcast_media::{PackageOptions, TrackFile, WorkDirectory, package_film};
 
-use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note, package_once, patch_file};
+use crate::support::{
+    AUDIO, H264, VIDEO, Workspace, assert_note, package_once, patch_file, replace_edit_lists,
+};
 
 fn assert_refusal(path: &Path, options: &PackageOptions, expected: &str) {
     let error = package_once(path, options).err();
@@ -269,5 +271,26 @@ fn refuses_an_edit_list_that_changes_the_speed() {
         let source = if inputs == AUDIO { &film } else { &path };
         assert_refusal(source, &options, "speed change that exists only in its edit list");
         package_once(source, &PackageOptions { packaging_version: Some(2), ..options }).unwrap();
+    }
+}
+
+#[test]
+fn refuses_an_empty_edit_after_media() {
+    let workspace = Workspace::new();
+    let (empty, whole) = (u32::MAX, [(7000, 0)]);
+    for (video_edits, audio_edits, is_refused) in [
+        (&[(2400, 0), (2000, empty)][..], &whole[..], true),
+        (&whole, &[(2000, 0), (1000, empty), (4000, 144_000)], true),
+        (&[(1000, empty), (6000, 0)], &[(6980, 0), (20, empty)], false),
+    ] {
+        let source =
+            workspace.generate_source("a.mov", &format!("{VIDEO} {AUDIO} -c:v mpeg4 -c:a aac"));
+        replace_edit_lists(&source, &[video_edits, audio_edits]);
+        let mut options = PackageOptions::default();
+        if is_refused {
+            assert_refusal(&source, &options, "a gap that exists only in its edit list");
+            options.packaging_version = Some(2);
+        }
+        package_once(&source, &options).unwrap();
     }
 }

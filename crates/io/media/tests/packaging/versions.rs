@@ -3,7 +3,7 @@
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::PackageOptions;
 
-use crate::support::{AUDIO, H264, VIDEO, Workspace, package_once};
+use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note, package_once};
 
 #[test]
 fn version_2_keeps_the_bitstream_and_the_trimmed_sound_that_version_3_changes() {
@@ -69,5 +69,45 @@ fn a_short_audio_tail_is_left_out_only_to_keep_the_saved_duration() {
         let has_note = film.1.iter().any(|note| note.contains("after the last frame"));
         assert_eq!(has_note, saved_duration_ms == Some(expected_ms), "{:?}", film.1);
         assert!(film == repair, "{inputs}");
+    }
+}
+
+#[test]
+fn version_3_reads_the_macintosh_languages_that_ffmpeg_misnames() {
+    let workspace = Workspace::new();
+    let options = format!(
+        "{VIDEO} {AUDIO} -map 0 -map 1 -map 1 -map 1 {H264} -metadata:s:a:0 language=sve \
+         -metadata:s:a:1 language=iri -metadata:s:a:2 language=ger"
+    );
+    let source = workspace.generate_source("a.mov", &options);
+    for (version, expected) in [(3, ["sv", "ga", "de"]), (2, ["sve", "iri", "de"])] {
+        let options = PackageOptions { packaging_version: Some(version), ..Default::default() };
+        let tracks = package_once(&source, &options).unwrap().metadata.tracks;
+        assert_eq!(Vec::from_iter(tracks.iter().flat_map(|track| &track.language)), expected);
+    }
+}
+
+#[test]
+fn version_3_leaves_out_the_sound_of_other_mpeg_ts_programs() {
+    let workspace = Workspace::new();
+    let inputs = format!(
+        "{VIDEO} {AUDIO} -map 0 -map 1 -map 1 {H264} -c:a aac -metadata:s:a:0 language=fra \
+         -metadata:s:a:1 language=deu"
+    );
+    for (programs, recording_count, version, expected) in [
+        ("-program st=1 -program st=0:st=2", 1, 3, &["de"][..]),
+        ("-program st=1 -program st=0:st=2", 2, 3, &["de"]),
+        ("-program st=1 -program st=0:st=2", 1, 2, &["fr", "de"]),
+        ("-program st=1:st=2 -program st=0:st=1:st=2", 1, 3, &["fr", "de"]),
+        ("-map 0 -program st=0 -program st=3:st=1 -program st=2", 1, 3, &["de"]),
+    ] {
+        let parts = vec![format!("{inputs} {programs}"); recording_count];
+        let options = PackageOptions { packaging_version: Some(version), ..Default::default() };
+        let film = package_once(&workspace.concatenate_sources("a.ts", &parts), &options).unwrap();
+        let languages = film.metadata.tracks.iter().flat_map(|track| &track.language);
+        assert_eq!(Vec::from_iter(languages), expected, "{programs}");
+        if expected.len() == 1 {
+            assert_note(&film, "left out, because it belongs to another program");
+        }
     }
 }

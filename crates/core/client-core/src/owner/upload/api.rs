@@ -170,8 +170,8 @@ pub enum UploadError {
     #[error("the title changed during the upload")]
     BaseChanged,
     #[error(
-        "a recut or a key rotation cannot keep the tracks {}: add each again with --subtitle or \
-         --audio, or drop it with --remove-track",
+        "a recut or a key rotation cannot keep the tracks {}: add each again with --subtitle, \
+         with --audio or as a stream of the film, or drop it with --remove-track",
         .0.join(", ")
     )]
     RetiredTracks(Vec<String>),
