@@ -671,6 +671,33 @@ fn removal_with_an_export_that_lacks_the_tracks_keeps_only_earlier_streams_out()
 }
 
 #[test]
+fn removal_with_an_export_that_lacks_the_tracks_admits_streams_with_other_titles() {
+    let cluster = Cluster::start(1, 3);
+    for (name, title, frequency) in
+        [("a.mkv", "Commentary", 500), ("c.mkv", "Commentary", 600), ("d.mkv", "Description", 700)]
+    {
+        let options = format!(
+            "-f lavfi -i sine=d=2 -f lavfi -i sine={frequency}:d=2 {} -map 0 -map 1 -map 2 -map 3 \
+             -metadata:s:a:1 title={title} -metadata:s:s title={title}",
+            write_cue(&cluster, &format!("Cue{frequency}"))
+        );
+        generate_export(&cluster, name, &options);
+    }
+    generate_export(&cluster, "b.mkv", "-f lavfi -i sine=d=2 -vf hflip");
+    let title_id = cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let revise = format!("--revision-of={title_id}");
+    let (audio, subtitles) = ("--remove-track=audio:2", "--remove-track=subtitle:und");
+    cluster.run_command(&["upload", "b.mkv", &revise, audio, subtitles]);
+    cluster.run_command(&["upload", "c.mkv", &revise]);
+    assert_eq!(get_title(&cluster)["tracks"], json!(["video", "audio"]));
+    cluster.run_command(&["upload", "d.mkv", &revise]);
+    assert_eq!(
+        get_title(&cluster)["tracks"],
+        json!(["video", "audio", "audio:3", "subtitle:und:2"])
+    );
+}
+
+#[test]
 fn stream_with_a_restored_forced_flag_replaces_its_track() {
     for [original, changed] in [["0", "forced"], ["forced", "0"]] {
         let cluster = Cluster::start(1, 3);

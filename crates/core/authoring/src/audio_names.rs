@@ -12,6 +12,8 @@ use blindcast_packaging::{
 };
 use blindcast_title::{Metadata, Track};
 
+use crate::history::is_removed_without_stream;
+
 pub(crate) fn is_embedded(track: &Track) -> bool {
     let suffix = track.name.strip_prefix("audio:");
     track.name == "audio" || suffix.is_some_and(|suffix| suffix.parse::<u16>().is_ok())
@@ -145,7 +147,13 @@ pub(crate) fn choose_audio_names<'a>(
         }
     }
     for (index, stream) in streams.iter().enumerate() {
-        let tracks = list_unmatched(&names, &stream.language);
+        let mut tracks = list_unmatched(&names, &stream.language);
+        tracks.retain(|track| {
+            (has_title(stream, None) || has_title(track, None))
+                || is_duplicate_label(&track.label, &stream.label)
+                || !is_removed_without_stream(revisions.clone(), &track.name)
+                || has_same_content(stream, track)
+        });
         let mut live = tracks.clone();
         live.retain(|track| latest.find_track(&track.name).is_some());
         let has_surplus = count_unnamed(&names, &stream.language) > live.len();

@@ -138,6 +138,24 @@ pub(crate) fn remove_unread_titles<'a>(
     number_duplicate_labels(tracks);
 }
 
+/// Returns whether the title lacks the track `name` since an upload removed it whose video file had no
+/// stream for it. A later stream with another title is then a new one. `revisions` are oldest first.
+pub(crate) fn is_removed_without_stream<'a>(
+    revisions: impl Iterator<Item = &'a Metadata>,
+    name: &str,
+) -> bool {
+    let mut is_removed = false;
+    for saved in revisions {
+        let Some(origin) = &saved.origin else { continue };
+        if origin.removed_streams.iter().any(|track| track.name == name) {
+            return false;
+        }
+        is_removed = saved.find_track(name).is_none()
+            && (is_removed || origin.overridden_tracks.contains(name));
+    }
+    is_removed
+}
+
 /// Returns the matcher of the revisions from the video file with the plain fingerprint `file`.
 pub fn create_film_matcher(owner: &RootSecret, file: Fingerprint) -> FilmMatcher {
     let owner = owner.clone();

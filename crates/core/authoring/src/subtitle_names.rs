@@ -7,7 +7,7 @@ use blindcast_packaging::language::{
 };
 use blindcast_title::{Metadata, Track};
 
-use crate::history::FilmChanges;
+use crate::history::{FilmChanges, is_removed_without_stream};
 
 /// Returns the language tag in a subtitle track's name, and the rest, such as `2` or `forced`.
 fn split_name(name: &str) -> (&str, &str) {
@@ -269,7 +269,11 @@ pub(crate) fn choose_subtitle_names(
                         && has_version(track, &is_untitled_or_hearing_impaired)
                 }
                 MatchRule::Order => is_same_kind(track) && are_untitled(track),
-                MatchRule::Count => is_same_kind(track) && !may_have_lost_flag,
+                MatchRule::Count => {
+                    let is_new_stream = (!is_untitled(stream) && !is_untitled(track))
+                        && is_removed_without_stream(revisions.iter().copied(), &track.name);
+                    is_same_kind(track) && !may_have_lost_flag && !is_new_stream
+                }
                 MatchRule::File => {
                     (suffix.is_empty() && split_name(&track.name).1.is_empty())
                         && (is_file(track) || (is_live(track) && !is_same_file))
