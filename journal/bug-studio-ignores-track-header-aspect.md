@@ -7,7 +7,8 @@
 **Cause.** The demuxer takes the pixel ratio only from `pasp` and the bitstream.
 
 **Fix.** From packaging version 3, `VideoSource.adoptDisplaySize` derives it from the header's size and the first frame's, as ffmpeg does. It ignores
-a header within 1% of the known ratio or of the transposed frame's, and that of a track with a clean aperture.
+a header within 1% of the frame's ratio or the known display ratio, transposed or not, and that of a track with a clean aperture. The first
+version lacked the transposed display ratio, and so distorted a rotated anamorphic film, as an independent model-run test found.
 
 **Cost.** One more decoded frame for such a file.
 

@@ -278,6 +278,12 @@ test("an MP4 keeps the aspect ratio that only its track header declares", async 
     ["scaled", H264, [320, 192], 160 / 96],
     // Some recorders write the rotated size.
     ["transposed", H264, [96, 160], 160 / 96],
+    [
+      "transposed anamorphic",
+      `${H264} -bsf:v h264_metadata=sample_aspect_ratio=3/2`,
+      [96, 240],
+      2.5,
+    ],
   ]) {
     const path = await generateSource(`header ${name}.mov`, `${PICTURE},setsar=0 -t 8 ${options}`);
     const bytes = await readFile(path);

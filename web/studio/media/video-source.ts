@@ -134,7 +134,10 @@ export class VideoSource {
     const isDisplayRatio = (ratio: number) =>
       Math.abs((ratio * displayHeight) / displayWidth - 1) < ASPECT_TOLERANCE;
     // Some recorders write the rotated size.
-    const knownRatios = [width / height, height / width, (width * num) / (height * den)];
+    const knownRatios = [width / height, (width * num) / (height * den)].flatMap((ratio) => [
+      ratio,
+      1 / ratio,
+    ]);
     if (width > 0 && !knownRatios.some(isDisplayRatio)) {
       const ratio = { num: displayWidth * height, den: displayHeight * width };
       const divisor = computeCommonDivisor(ratio.num, ratio.den);
