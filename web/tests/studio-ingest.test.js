@@ -261,6 +261,16 @@ test("an MP4 track that is only delayed keeps its first frame and its timing", a
   }
 });
 
+test("an MP4 lacks the frames that follow its last edit with media", async () => {
+  const path = await generateSource("empty last edit.mov", `${PICTURE} -t 8 ${H264} -bf 0`);
+  await replaceLastEditList(path, [
+    [4000, 0],
+    [2000, -1],
+  ]);
+  assert.match(await uploadFilm(page, path), /Saved/);
+  assert.match(await analyzeDownload(await findTitle(path), "anull"), /frame= *100 /);
+});
+
 test("an MP4 whose edit list changes the speed is refused", async () => {
   for (const [index, options] of [FILM, `${PICTURE} -t 8`].entries()) {
     const path = await generateSource(`double speed ${index}.mov`, options);

@@ -120,6 +120,12 @@ pub fn read_container(
         title: Some(title).filter(|title| !title.trim().is_empty()).cloned(),
     };
     let mut tracks = if is_matroska { Vec::new() } else { read_movie_tracks(&mut cursor)? };
+    // An empty edit at the end presents no media.
+    for track in tracks.iter_mut().filter(|_| packaging_version >= 3) {
+        if let Some((end_time, last)) = track.end_time.as_mut().zip(track.edits.last()) {
+            *end_time = last.times.end.min(*end_time);
+        }
+    }
     // A repair of an earlier version must ignore what that version ignored.
     for track in tracks.iter_mut().filter(|_| packaging_version < 3) {
         (track.start_time, track.has_speed_change) = (0, false);
