@@ -323,3 +323,26 @@ fn short_pack_does_not_wait_for_the_slots_of_a_slow_relay_only_tab() {
     cluster.world.run_for(seconds(2));
     assert_second_replicas(&mut cluster, &short_pack_holders[..2], 6);
 }
+
+/// The direct tabs' links carry a hundredth of their download limit. Any two of the four packs restore
+/// the title, and the relay-only tab receives two in 50 s.
+#[test]
+fn last_replicas_stay_on_a_relay_only_tab_beside_tabs_that_are_slower_than_their_limit() {
+    for direct_tab_count in 1..=3 {
+        let mut cluster = Cluster::preload(1, 1, 6, 16 << 20);
+        let link = AccessLink::new(1000.0, 300.0);
+        let holders = [(); 3].map(|()| cluster.start_holder(link, 0, |_| true));
+        cluster.world.run_for(seconds(30));
+        let link = AccessLink { downlink_bytes_per_s: 25_000.0, ..get_fast_link() };
+        for tab in cluster.world.start_tabs(direct_tab_count, link, QUOTA_BYTES) {
+            limit_download(&mut cluster, tab, 2_500_000);
+        }
+        add_slow_relay_only_tab(&mut cluster, 125_000.0);
+        cluster.close_tabs(&holders[..2]);
+        cluster.world.run_for(seconds(110));
+        let serials = cluster.serials.clone().into_iter();
+        let counts = serials.map(|serial| cluster.get_pack_health(serial).replica_count);
+        let copied_count = counts.filter(|count| *count >= 2).count();
+        assert!(copied_count >= 2, "{copied_count} packs beside {direct_tab_count} direct tabs");
+    }
+}

@@ -89,9 +89,19 @@ impl Lease {
     /// Returns the seconds that the remaining bytes take at the measured rate: infinity if the tab
     /// has stopped answering or receives nothing.
     pub(super) fn estimate_remaining_s(&self) -> f64 {
-        let reports =
-            self.reports.filter(|[start, end]| self.unanswered_count <= 1 && end.1 > start.1);
-        reports.map_or(f64::INFINITY, |reports| self.extrapolate_reports(reports))
+        self.get_advancing_reports()
+            .map_or(f64::INFINITY, |reports| self.extrapolate_reports(reports))
+    }
+
+    /// Returns the measured rate in bytes per second: 0 if `estimate_remaining_s` is infinite.
+    pub(super) fn estimate_rate(&self) -> f64 {
+        self.get_advancing_reports().map_or(0.0, |[(start, start_bytes), (end, end_bytes)]| {
+            (end_bytes - start_bytes) as f64 / (end - start).max(RENEWAL_INTERVAL / 2).as_secs_f64()
+        })
+    }
+
+    fn get_advancing_reports(&self) -> Option<[(Timestamp, u64); 2]> {
+        self.reports.filter(|[start, end]| self.unanswered_count <= 1 && end.1 > start.1)
     }
 
     fn extrapolate_reports(&self, reports: [(Timestamp, u64); 2]) -> f64 {

@@ -149,6 +149,8 @@ pub(super) struct Orders {
     consecutive_failure_count: u8,
     /// The period in which the tab counts as slow, because a copy was far slower than its sources.
     slow_period: Option<std::ops::Range<Timestamp>>,
+    /// The total rate of the copies when `slow_period` was last extended.
+    slow_bytes_per_s: f64,
     /// The highest rate of the copies that the tab has finished since it last had a slow one.
     proven_bytes_per_s: f64,
 }
@@ -163,6 +165,7 @@ impl Orders {
             suspension_end: None,
             consecutive_failure_count: 0,
             slow_period: None,
+            slow_bytes_per_s: 0.0,
             proven_bytes_per_s: 0.0,
         }
     }
@@ -202,6 +205,11 @@ impl Orders {
 
     pub(super) fn is_slow(&self) -> bool {
         self.slow_period.is_some()
+    }
+
+    /// Returns the measured total rate of the copies in bytes per second, while `is_slow`.
+    pub(super) fn get_slow_rate(&self) -> Option<u64> {
+        self.is_slow().then_some(self.slow_bytes_per_s as u64)
     }
 
     /// Returns whether a finished copy shows that `pack_length` bytes take at most `max_backlog_duration`.
@@ -329,7 +337,12 @@ impl Orders {
         let slow_packs = self.orders.iter_mut().filter_map(|order| {
             order.check_slowdown(scope).then(|| (order.pack, order.has_faster_tab(scope, kind)))
         });
-        for (pack, has_faster_tab) in Vec::from_iter(slow_packs) {
+        let slow_packs = Vec::from_iter(slow_packs);
+        if !slow_packs.is_empty() {
+            self.slow_bytes_per_s =
+                self.orders.iter().map(|order| order.lease.estimate_rate()).sum();
+        }
+        for (pack, has_faster_tab) in slow_packs {
             self.proven_bytes_per_s = 0.0;
             let period = self.slow_period.get_or_insert(now..now);
             period.end = now + scope.config.copy.lease_step_timeout;

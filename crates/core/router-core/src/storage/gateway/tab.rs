@@ -202,10 +202,14 @@ impl LocalTab {
         })
     }
 
-    /// Returns a further copy's share of the download limit, in bytes per second.
+    /// Returns a further copy's share of the download limit, or of a lower measured rate, in bytes
+    /// per second. Returns `None` without a limit.
     pub(super) fn get_limited_copy_rate(&self) -> Option<u64> {
         let copy_count = self.orders.list_unwritten().count() as u64 + 1;
-        Some(u64::from(self.status.max_downlink_kbit_s?) * BYTES_PER_KBIT / copy_count)
+        let TabStatus { max_downlink_kbit_s, saturated_downlink_kbit_s, .. } = self.status;
+        let kbit_s = max_downlink_kbit_s?.min(saturated_downlink_kbit_s.unwrap_or(u32::MAX));
+        let measured_bytes_per_s = self.orders.get_slow_rate().unwrap_or(u64::MAX);
+        Some((u64::from(kbit_s) * BYTES_PER_KBIT).min(measured_bytes_per_s) / copy_count)
     }
 
     fn get_unwritten_bytes(&self) -> u64 {
