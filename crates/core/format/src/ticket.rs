@@ -20,8 +20,8 @@ impl TicketId {
     /// The resolution of the time in an ID.
     pub const TIME_STEP_US: u64 = 16;
 
-    /// The IDs that encode a time, up to the year 2112. They are few, so that an interval which
-    /// starts at 0 includes all but 1 in 100,000 uniformly random IDs, such as those of 0.2.0.
+    /// The IDs that encode a time, up to the year 2112. They are few, so that the interval
+    /// `0..1` includes all but 1 in 65,536 uniformly random IDs, such as those of 0.2.0.
     const TIME_ID_COUNT: u64 = 1 << 48;
 
     /// Returns an ID that is in each [`TicketInterval`] around the Unix time `time_us`.

@@ -68,10 +68,11 @@ impl Store<'_> {
             None if upgrade.is_some() => return self.renew_all_ticket_ids(),
             None => return Ok(()),
         };
+        let mut start_us = self.get_first_lost_ticket_time(start_s)?;
         let common_s = self.restore_compensations(file, start_s, is_live)?;
         if is_repeated && backup_at.is_none() {
             // The earlier release may have made changes after those that were lost.
-            start_s = common_s;
+            (start_s, start_us) = (common_s, common_s * 1_000_000);
         }
         if let Some(upgrade) = upgrade {
             upgrade.insert_lost_tickets(self, start_s)?;
@@ -82,10 +83,13 @@ impl Store<'_> {
             end = crate::clock::format_time(self.now_s),
             "the database is a restored backup: reconcile the payments and refunds of this interval"
         );
-        // A lost ID is random if 0.2.0 made it, and has an earlier time if the clock was behind. So
-        // the interval has all IDs up to now, which no rental keeps.
-        let sql = "INSERT INTO lost_intervals VALUES (NULL, ?, ?, 0, ?)";
-        self.execute(sql, (start_s, self.now_s, get_wall_time().0))?;
+        // The interval excludes the backup's IDs, because an older database may be used again.
+        let sql = "INSERT INTO lost_intervals VALUES (NULL, ?, ?, ?, ?)";
+        self.execute(sql, (start_s, self.now_s, start_us, get_wall_time().0))?;
+        // The random IDs of 0.2.0 have the time 0. One row with the interval `0..1` revokes them.
+        let sql = "INSERT INTO lost_intervals SELECT NULL, ?, ?, 0, 1
+            WHERE NOT EXISTS (SELECT 1 FROM lost_intervals WHERE end_us = 1)";
+        self.execute(sql, (start_s, self.now_s))?;
         self.execute("UPDATE clock SET backup_at = NULL", [])?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.
@@ -107,6 +111,17 @@ impl Store<'_> {
             "INSERT OR IGNORE INTO tickets SELECT id, ticket_id FROM rentals WHERE NOT is_revoked";
         self.execute(sql, [])?;
         self.renew_ticket_ids("TRUE", [])
+    }
+
+    /// Returns a lower bound, in microseconds, of the ticket IDs that a backup from `backup_s` lacks.
+    fn get_first_lost_ticket_time(&self, backup_s: u64) -> ApiResult<u64> {
+        // A transaction that was open during the backup has an earlier time than the backup.
+        let change_us = self.get_latest_change_time()?.min(backup_s) * 1_000_000;
+        let limit = TicketId::from_time((backup_s + 1) * 1_000_000).to_string();
+        let sql = "SELECT ticket_id FROM rentals WHERE ticket_id < ? ORDER BY 1 DESC LIMIT 1";
+        let latest: Option<TicketId> =
+            self.query_rows(sql, [limit], |row| parse_column(row, "ticket_id"))?.pop();
+        Ok(change_us.max(latest.map_or(0, |id| id.get_time_us() + 1)))
     }
 
     /// Returns an ID that no revocation includes, and that a restore which loses it can revoke.
@@ -158,10 +173,13 @@ impl Store<'_> {
         self.execute(sql, (title_id.to_string(), interval.start_us, interval.end_us)).map(drop)
     }
 
+    /// Omits the row for random ticket IDs, which repeats the times of another row.
     pub(crate) fn list_lost_intervals(&self) -> ApiResult<Vec<LostInterval>> {
-        self.query_rows("SELECT start_at, end_at FROM lost_intervals", [], |row| {
-            Ok(LostInterval { start_at: row.get(0)?, end_at: row.get(1)? })
-        })
+        self.query_rows(
+            "SELECT start_at, end_at FROM lost_intervals WHERE end_us != 1",
+            [],
+            |row| Ok(LostInterval { start_at: row.get(0)?, end_at: row.get(1)? }),
+        )
     }
 
     /// Returns whether a restore has lost changes of a later calendar month than that of `time_s`.
