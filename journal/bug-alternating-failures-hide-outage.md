@@ -8,6 +8,7 @@
 
 **Fix.** An unanswered check continues a period with a failed read, and such a period starts with the unanswered checks directly before it.
 
-**Cost.** After one failed read, an unanswered check 10 s later starts an outage unless that read has succeeded meanwhile.
+**Cost.** After one failed read, an unanswered check 10 s later starts an outage unless
+[any read has succeeded](bug-two-short-faults-refund-played-rental.md) meanwhile.
 
 **Test.** `alternating_unanswered_questions_and_failed_reads_are_an_outage`, with simulated answers. It fails without the fix.

@@ -168,7 +168,7 @@ impl Status {
             Ok(Answer::Current(_)) => *period = None,
             // `track_outage` covers this time, unless it continues failed reads.
             Err(_) => {
-                period.take_if(|period| period.failing_revisions.is_empty());
+                period.take_if(|period| !period.is_latest_read_failed && !period.is_outage);
                 is_failure = true;
             }
             Ok(Answer::Undelivered(segment)) => {
@@ -180,11 +180,13 @@ impl Status {
                     period.get_or_insert(UnconfirmedPeriod { start_s, ..Default::default() });
                 current.failing_revisions.insert(key, *segment);
                 current.first_failed_read_s.get_or_insert(start_s);
+                current.is_latest_read_failed = true;
                 is_failure = true;
             }
             Ok(Answer::Unconfirmed(_)) => {
-                period
+                let current = period
                     .get_or_insert(UnconfirmedPeriod { start_s: question_s, ..Default::default() });
+                current.is_latest_read_failed = false;
                 self.remove_failing_revision(key);
             }
         }

@@ -56,6 +56,8 @@ pub(crate) struct UnconfirmedPeriod {
     /// The revisions whose latest read has failed, with its segment. The next read repeats it,
     /// because another could be in an intact pack.
     pub(crate) failing_revisions: BTreeMap<(TitleId, RevisionId), SegmentIndex>,
+    /// Whether no read has succeeded since the latest failed one.
+    pub(crate) is_latest_read_failed: bool,
     /// Whether reads have failed for longer than a failover.
     pub(crate) is_outage: bool,
 }

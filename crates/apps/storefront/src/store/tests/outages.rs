@@ -63,6 +63,21 @@ fn unanswered_questions_make_no_outage_of_the_time_in_which_reads_succeeded() {
 }
 
 #[test]
+fn unanswered_question_continues_no_failed_read_that_a_successful_read_has_followed() {
+    let checks = [(0, 1, Delivered), (100, 1, Undelivered), (103, 2, Delivered)];
+    assert_eq!(find_outage_start(checks.into_iter().chain([(115, 3, Unanswered)])), None);
+    let later_checks = [(106, 3, Undelivered), (115, 4, Unanswered)];
+    assert_eq!(find_outage_start(checks.into_iter().chain(later_checks)), Some(0));
+}
+
+#[test]
+fn unanswered_question_ends_no_outage() {
+    let checks =
+        [(100, 1, Undelivered), (110, 1, Undelivered), (113, 2, Delivered), (116, 3, Unanswered)];
+    assert_eq!(find_outage_start(checks), Some(100));
+}
+
+#[test]
 fn outage_ends_when_a_leader_answers_for_any_title() {
     let (failed, current) = (Ok(Answer::Undelivered(SegmentIndex(0))), Ok(Answer::Current(None)));
     let mut status = Status::default();
