@@ -7,8 +7,8 @@ that ended afterwards. The order's viewer could not cancel it, and so could not 
 
 **Cause.** A reconciliation counted only if every request succeeded, and the order stayed open for ever.
 
-**Fix.** For the error `resource_missing`, reconciliation logs the order and goes on, and the viewer can cancel it. Otherwise the order
-stays open, so the key of its own account still finds its payment.
+**Fix.** For the error `resource_missing`, reconciliation logs the order and goes on, and the viewer can cancel it. In either case
+[it is still reconciled](bug-canceled-missing-session-loses-payment.md), so the key of its own account still finds its payment.
 
 **Cost.** A statement lacks a payment that the other account has received and not reported. The log names the order every hour.
 

@@ -194,9 +194,13 @@ test("a session that the account lacks blocks no statement and no later purchase
   await waitUntil("the month is complete", () => createStatement("2022-01").catch(() => {}));
   assert.equal(await canceling.cancelCheckout(), 200);
 
-  Object.assign(sessions[0], { isMissing: false, created: 0, payment_status: "paid" });
+  for (const session of sessions) {
+    Object.assign(session, { isMissing: false, created: 0, payment_status: "paid" });
+  }
   await stripe.restartStorefront(cluster);
-  await waitUntil("the payment is found", async () => (await waiting.fetchAccess()).link);
+  for (const [name, viewer] of Object.entries({ waiting, canceling })) {
+    await waitUntil(`the ${name} viewer has a link`, async () => (await viewer.fetchAccess()).link);
+  }
 });
 
 test("a restore leaves a bank debit in the month of its success", async () => {

@@ -50,15 +50,19 @@ impl Storefront {
         {
             let checkout = match stripe.fetch_checkout(session_id).await {
                 // A key of test mode sees no session of live mode.
-                Err(ApiError::ProviderObjectMissing(_)) if order.is_test == stripe.is_test => None,
-                Ok(checkout) if checkout.state == SessionState::Open => {
-                    Some(stripe.expire_session(session_id).await?)
+                Err(ApiError::ProviderObjectMissing(_)) if order.is_test == stripe.is_test => {
+                    let id = order.payment.order_id;
+                    return self
+                        .database
+                        .transact(move |store| store.cancel_unverified_order(&id))
+                        .await;
                 }
-                checkout => Some(checkout?),
+                Ok(checkout) if checkout.state == SessionState::Open => {
+                    stripe.expire_session(session_id).await?
+                }
+                checkout => checkout?,
             };
-            if let Some(checkout) = checkout
-                && checkout.state != SessionState::Abandoned
-            {
+            if checkout.state != SessionState::Abandoned {
                 self.apply_checkout(stripe, checkout).await?;
                 return Err(Conflict::PaymentSubmitted.into());
             }

@@ -198,7 +198,7 @@ impl Storefront {
                 match order.session_id.as_deref() {
                     Some(id) if order.is_test == stripe.is_test => {
                         match stripe.fetch_checkout(id).await {
-                            // The order stays open, so the key of its account can still settle it.
+                            // The order stays listed, so the key of its account can still settle it.
                             Err(ApiError::ProviderObjectMissing(_)) => {
                                 tracing::error!(
                                     order_id = order.payment.order_id,

@@ -19,6 +19,9 @@ use crate::{
 /// session has no timeout, because a bank debit takes days and Stripe reports every result.
 const PENDING_DURATION_S: u64 = 24 * 3600;
 
+/// The value of `orders.is_canceled` while the result of a canceled order's session is unknown.
+const CANCELED_UNVERIFIED: u8 = 2;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Payment {
     pub(crate) order_id: String,
@@ -181,8 +184,8 @@ impl Store<'_> {
     /// Returns the orders whose Stripe sessions have no known result.
     pub(crate) fn list_stripe_orders(&self) -> ApiResult<Vec<Order>> {
         let sql = "SELECT * FROM orders WHERE session_id IS NOT NULL AND paid_at IS NULL
-            AND NOT is_canceled";
-        self.query_rows(sql, [], Order::from_row)
+            AND is_canceled IN (0, ?)";
+        self.query_rows(sql, [CANCELED_UNVERIFIED], Order::from_row)
     }
 
     pub(crate) fn mark_test_order(&self, order_id: &str) -> ApiResult<()> {
@@ -199,6 +202,12 @@ impl Store<'_> {
     /// Lets the viewer pay again. The order still accepts its payment.
     pub(crate) fn cancel_order(&self, order_id: &str) -> ApiResult<()> {
         self.execute("UPDATE orders SET is_canceled = 1 WHERE id = ?", [order_id]).map(drop)
+    }
+
+    /// Like `cancel_order`, but `list_stripe_orders` still returns the order.
+    pub(crate) fn cancel_unverified_order(&self, order_id: &str) -> ApiResult<()> {
+        let sql = "UPDATE orders SET is_canceled = ? WHERE id = ?";
+        self.execute(sql, (CANCELED_UNVERIFIED, order_id)).map(drop)
     }
 
     /// `None` keeps the stored value.
