@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::mpsc, time::Duration};
 use blindcast_format::PackSerial;
 use blindcast_holder_core::TabLimits;
 use blindcast_protocol::{
-    Message,
+    Message, Priority,
     mesh::{DirectoryUpdate, MeshMessage},
     storage::{ReadError, Registration, StorageMessage, TabMessage},
     transfer::TransferMessage,
@@ -131,6 +131,23 @@ fn ignores_false_reports_about_an_honest_tab() {
     cluster.remove_tabs(&[reporter], Control::Wipe);
     cluster.world.run_for(seconds(1));
     cluster.assert_directories_complete();
+}
+
+#[test]
+fn tab_whose_uplink_carries_only_fills_is_not_put_on_probation() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let (tab, copy_count) = (cluster.find_fullest_tab(), cluster.count_copies());
+    // Priorities are strict, so continuous fills starve every other read.
+    cluster.world.intercept_received(tab, |_, message| {
+        !matches!(message, Message::Transfer(TransferMessage::Read(read))
+            if read.priority > Priority::Fill)
+    });
+    for _ in 0..200 {
+        cluster.world.run_for(seconds(1));
+        assert_eq!(cluster.get_statistics(0).tabs.probation_count, 0);
+    }
+    assert!(cluster.sum_statistic(|repair| repair.failed_challenge_count) >= 2);
+    assert_eq!(cluster.count_copies(), copy_count);
 }
 
 #[test]

@@ -208,6 +208,32 @@ fn staggered_playback_of_an_announced_title_does_not_wait_for_slowed_holders() {
     }
 }
 
+/// Known bug `overloaded-holders-put-on-probation`: the fills of these seeks queue for longer than
+/// the timeout of a challenge.
+#[test]
+#[should_panic(expected = "honest holders are on probation")]
+fn hot_seeks_do_not_put_slowed_holders_on_probation() {
+    let mut cluster = announce_title_of_slowed_holders(30.0, 8);
+    let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
+    let mut pairs = VecDeque::from_iter(positions.into_iter().map(|position| {
+        ([(); 2].map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false)), position)
+    }));
+    cluster.world.run_for(Duration::from_secs(10));
+    let router = cluster.world.list_routers()[0];
+    for _ in 0..20 {
+        if let Some((viewers, position)) = pairs.pop_front() {
+            for viewer in viewers {
+                cluster.world.call(viewer, |reader, now| {
+                    reader.read(now, root, &[position], ReadMode::Seek)
+                });
+            }
+        }
+        cluster.world.run_for(Duration::from_secs(1));
+        let tabs = cluster.world.call_router(router, |router, _| router.get_statistics().tabs);
+        assert_eq!(tabs.unwrap().probation_count, 0, "honest holders are on probation");
+    }
+}
+
 #[test]
 fn seeks_to_cached_segments_do_not_wait_for_slowed_holders() {
     let mut late_cases = Vec::new();

@@ -250,6 +250,10 @@ impl Auditor {
             (scope.network.allocate_request(), BlockRange { start, end: start + 1 });
         let (sent_at, deadline) = (scope.now, scope.now + scope.config.audit.challenge_timeout);
         let suspended_duration = scope.network.get_suspended_duration();
+        // The router's own fills can delay `Priority::Seek` beyond `challenge_timeout`, which must not
+        // start probation. Other challenges may be many, and would starve seeks at `Priority::Fill`.
+        let decides_probation =
+            self.has_recent_failure && !self.is_on_probation && purposes.contains(&Purpose::Audit);
         self.challenges.push(Challenge {
             pack,
             purposes,
@@ -264,7 +268,7 @@ impl Auditor {
             request,
             pack,
             slices: vec![blocks],
-            priority: Priority::Seek,
+            priority: if decides_probation { Priority::Fill } else { Priority::Seek },
             origin: ReadOrigin::Store,
             capability: None,
         };
