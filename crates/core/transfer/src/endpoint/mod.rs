@@ -510,6 +510,8 @@ impl Endpoint {
 
     /// Propagates the effects of an input or call between the parts, and reports them.
     fn process_changes(&mut self, now: Timestamp) {
+        let is_relayed = self.get_reachability() != Some(true);
+        self.sessions.set_relayed_fetch(is_relayed && self.fetcher.has_jobs());
         while let Some(connection) = self.sessions.poll_closed_connection() {
             self.remove_connection(now, connection);
         }

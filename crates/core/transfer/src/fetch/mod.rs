@@ -264,6 +264,10 @@ impl Fetcher {
         self.jobs.get(&fetch).is_some_and(Job::has_path)
     }
 
+    pub(crate) fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
     pub fn is_connection_used(&self, connection: ConnectionId) -> bool {
         self.jobs.values().any(|job| job.uses_connection(connection))
     }

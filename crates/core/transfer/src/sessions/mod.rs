@@ -124,6 +124,11 @@ impl Sessions {
         Some(session.router)
     }
 
+    /// Ignored for a client, whose seeks need a fast failover.
+    pub(crate) fn set_relayed_fetch(&mut self, has_relayed_fetch: bool) {
+        self.ping_policy.has_relayed_fetch = has_relayed_fetch && self.role == Role::Tab;
+    }
+
     /// Tries another router at once if the standby is degraded, because the holders that a read
     /// needs may be in another partition.
     pub(crate) fn expedite_replacement(&mut self, now: Timestamp) {

@@ -40,6 +40,9 @@ pub(super) struct PingPolicy {
     pub(super) router_interval: Option<Duration>,
     /// The latest `SessionMessage::ReplyMargin`.
     pub(super) reply_margin: Duration,
+    /// Whether this peer is a tab with a fetch and no working data channel. Slices fill its downlink's
+    /// queue, which delays and drops the packets of both sessions.
+    pub(super) has_relayed_fetch: bool,
 }
 
 impl PingPolicy {
@@ -57,7 +60,9 @@ impl PingPolicy {
 
     pub(super) fn get_overdue_margin(self) -> Duration {
         let interval = self.router_interval.unwrap_or_default();
-        PING_OVERDUE_MARGIN
+        let min_margin =
+            if self.has_relayed_fetch { MAX_REPLY_MARGIN } else { PING_OVERDUE_MARGIN };
+        min_margin
             .max(interval.saturating_sub(IDLE_ROUTER_INTERVAL))
             .max(self.reply_margin.min(MAX_REPLY_MARGIN))
     }

@@ -1,8 +1,11 @@
 //! Urgent copies and uploads while the only direct tab with free space is slow.
 
+use std::sync::mpsc;
+
 use blindcast_holder_core::TabLimits;
 use blindcast_protocol::{
     Message,
+    session::SessionMessage,
     storage::{StorageMessage, TabMessage},
 };
 use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification};
@@ -344,5 +347,43 @@ fn last_replicas_stay_on_a_relay_only_tab_beside_tabs_that_are_slower_than_their
         let counts = serials.map(|serial| cluster.get_pack_health(serial).replica_count);
         let copied_count = counts.filter(|count| *count >= 2).count();
         assert!(copied_count >= 2, "{copied_count} packs beside {direct_tab_count} direct tabs");
+    }
+}
+
+/// Dropped messages stand for a full downlink queue. The download limit keeps the copies running.
+#[test]
+fn relay_only_tab_waits_a_second_for_its_pongs_during_a_copy() {
+    for (is_copying, expected_ms) in [(false, 100..700), (true, 1000..1600)] {
+        let mut cluster = Cluster::preload(3, 1, 6, 16 << 20);
+        let holders = [(); 3].map(|()| cluster.start_holder(get_fast_link(), 0, |_| true));
+        cluster.world.run_for(seconds(30));
+        let tab = cluster.world.start_tabs(1, get_relayed_link(), QUOTA_BYTES)[0];
+        limit_download(&mut cluster, tab, 187_500);
+        cluster.world.run_for(seconds(30));
+        cluster.close_tabs(&holders[..if is_copying { 2 } else { 0 }]);
+        cluster.world.run_for(seconds(5));
+        let (sender, receiver) = mpsc::channel();
+        cluster.world.intercept_sent(tab, move |_, message| {
+            if let Message::Session(message) = message {
+                sender.send(message.clone()).unwrap();
+            }
+            true
+        });
+        cluster.world.intercept_received(tab, |_, message| {
+            matches!(message, Message::Session(SessionMessage::Challenge { .. }))
+        });
+        let (mut ping_ms, mut hello_ms) = (None, None);
+        for elapsed_ms in (0..10_000).step_by(10) {
+            cluster.world.run_for(seconds(1) / 100);
+            for message in receiver.try_iter() {
+                match message {
+                    SessionMessage::Ping { .. } => ping_ms = ping_ms.or(Some(elapsed_ms)),
+                    SessionMessage::Hello(_) => hello_ms = hello_ms.or(Some(elapsed_ms)),
+                    _ => {}
+                }
+            }
+        }
+        let delay_ms = hello_ms.unwrap() - ping_ms.unwrap();
+        assert!(expected_ms.contains(&delay_ms), "delay_ms {delay_ms}, is_copying {is_copying}");
     }
 }
