@@ -9,8 +9,7 @@ enforced, and uploads failed (3 of 3).
 
 **Fix.** Before it is admitted, and every 5 s, a router checks that a confirmed leader's log reaches the entry that it had
 applied before it asked. If not, it moves its files aside and copies the leader's catalog, as it does for a different digest.
-The leader's voters must include a majority of the router's, so that a sole voter which is rolled back to before the others
-joined does not displace their log. Staying unready instead was rejected, because the evidence disappears when the leader's
+[Most voters](bug-rolled-back-sole-voter-displaces-majority.md) must lack that entry too. Staying unready instead was rejected, because the evidence disappears when the leader's
 index passes.
 
 **Cost.** Without an archive, the rolled-back commands exist only in the files that were moved aside. A router that was

@@ -7,7 +7,7 @@
 **Cause.** Routers omitted a deletion without any pack from their reply, so [the
 report](bug-undelete-hides-skipped-deletion.md) could not name it.
 
-**Fix.** They omit it only if no deletion of that title has a pack.
+**Fix.** They omit it only if all deletions of that title [are lost](bug-forced-undelete-takes-erased-deletion.md).
 
 **Cost.** None.
 

@@ -42,7 +42,7 @@ const HEALTH_TEXTS = {
 } as const;
 
 const EARLIER_VERSION_TEXT =
-  "An earlier version has parts that are on no computer that is online, so its links may not play.";
+  "An earlier version has parts that no computer that is online has intact, so its links may not play.";
 
 export function describeHealth(health?: HealthView): { badge: HTMLElement; explanation: string } {
   const [label, tone, explanation] = HEALTH_TEXTS[health?.state ?? "unknown"];

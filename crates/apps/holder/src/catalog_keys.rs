@@ -136,6 +136,8 @@ impl KeyHistory {
 
 fn read_other_histories(path: &Path) -> Vec<(PathBuf, KeyRecord)> {
     let entries = fs::read_dir(path.with_file_name("")).into_iter().flatten().flatten();
+    // A kill can leave the temporary file of a write, whose name starts with a dot.
+    let entries = entries.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
     let paths = entries.map(|entry| entry.path()).filter(|other| other != path);
     paths.filter_map(|other| read_json(&other).ok().map(|keys| (other, keys))).collect()
 }
@@ -167,6 +169,19 @@ mod tests {
             read_history(name).record_position(key.clone()).await;
         }
         let history = read_history("first");
+        history.record_position(current).await;
+        assert_eq!(history.list_former_keys(), [erased]);
+    }
+
+    #[tokio::test]
+    async fn temporary_file_is_no_record_of_another_location() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("first");
+        let [erased, current] =
+            [1, 2].map(|seed| SigningKey::from_seed(&[seed; 32]).sign(PolledPosition(None)));
+        KeyHistory::read_file(path.clone()).record_position(erased.clone()).await;
+        fs::copy(&path, directory.path().join(".tmpABCDEF")).unwrap();
+        let history = KeyHistory::read_file(path);
         history.record_position(current).await;
         assert_eq!(history.list_former_keys(), [erased]);
     }

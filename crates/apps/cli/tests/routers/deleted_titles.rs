@@ -141,6 +141,24 @@ fn undeletion_names_a_later_deletion_without_any_pack() {
 }
 
 #[test]
+fn forced_undeletion_does_not_take_a_deletion_without_any_pack() {
+    let (fixture, mut archive, title_id, erased_root) = lose_later_deletion(0);
+    archive.process = None;
+    fixture.wait_for_tab_counts(&[("archive_count", 0)]);
+    // The longest pack is of the earlier deletion.
+    let mut paths = Vec::from_iter(list_pack_paths(&fixture.cluster.get_path("first")));
+    paths.sort_by_key(|path| fs::metadata(path).unwrap().len());
+    paths.iter().rev().skip(1).for_each(|path| fs::remove_file(path).unwrap());
+    archive.start(&fixture);
+    fixture.wait_for_tab_counts(&[("archive_count", 1)]);
+    let command = ["undelete", &title_id, "--force"];
+    fixture
+        .cluster
+        .assert_failure(&[&command[..], &["--root", &erased_root]].concat(), "not among");
+    fixture.cluster.assert_failure(&command, "in the catalog again");
+}
+
+#[test]
 fn resumed_undeletion_names_the_skipped_deletion() {
     let (fixture, mut archive, title_id, lost_root) = lose_later_deletion(1);
     let cluster = &fixture.cluster;

@@ -173,7 +173,7 @@ fn rolled_back_routers_await_the_archive_and_a_restore_of_their_backup_adopts_it
     fixture.assert_link_fails(&revoked_link, "revoked");
 }
 
-/// Rolls the router back to a time at which the archive was retired, and starts the archive.
+/// Rolls the router back to a time at which the archive was retired, while that is stopped.
 fn roll_back_past_readmission() -> (Fixture, Archive, String) {
     let mut fixture = Fixture::start(1);
     let mut archive = Archive::enroll(&fixture, "first");
@@ -186,14 +186,14 @@ fn roll_back_past_readmission() -> (Fixture, Archive, String) {
     let revoked_link = fixture.revoke_new_link();
     archive.process = None;
     fixture.reboot_routers(&disks);
-    archive.start(&fixture);
-    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
     (fixture, archive, revoked_link)
 }
 
 #[test]
 fn rollback_of_a_readmission_is_a_conflict_that_a_restore_ends() {
-    let (mut fixture, _archive, revoked_link) = roll_back_past_readmission();
+    let (mut fixture, mut archive, revoked_link) = roll_back_past_readmission();
+    archive.start(&fixture);
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
     fixture.assert_session_is_refused(&revoked_link, "archive");
     lose_routers(&mut fixture);
     fixture.restore_catalog(&[]);
@@ -201,14 +201,30 @@ fn rollback_of_a_readmission_is_a_conflict_that_a_restore_ends() {
     fixture.assert_link_fails(&revoked_link, "revoked");
 }
 
-#[test]
-fn second_retirement_discards_the_log_of_a_readmitted_archive() {
-    let (fixture, archive, _) = roll_back_past_readmission();
+fn check_second_retirement(is_conflict_known: bool) {
+    let (fixture, mut archive, _) = roll_back_past_readmission();
+    if is_conflict_known {
+        archive.start(&fixture);
+        fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    } else {
+        fixture.wait_for_routers();
+    }
     fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
+    archive.start(&fixture);
     wait_until("the archive knows that it is retired", || {
         fixture.cluster.get_path("first/catalog-retired").exists()
     });
     fixture.assert_recovery(1);
+}
+
+#[test]
+fn second_retirement_discards_the_log_of_a_readmitted_archive() {
+    check_second_retirement(true);
+}
+
+#[test]
+fn second_retirement_discards_the_log_of_a_stopped_archive() {
+    check_second_retirement(false);
 }
 
 #[test]

@@ -1,9 +1,6 @@
 //! Asks the other routers for their Raft state, which they answer even before they are admitted.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{anyhow, ensure};
 use blindcast_catalog::{CatalogView, RouterRecord};
@@ -34,6 +31,17 @@ fn create_successor_error(url: &str) -> anyhow::Error {
         "router {url} has a catalog that was restored after this one was created; move this \
          router's data directory away, then start it again"
     )
+}
+
+fn get_index(log_id: Option<LogId>) -> Option<u64> {
+    log_id.map(|id| id.index)
+}
+
+/// Returns whether `probe` is of a confirmed leader whose log ends before the entry that `meta` has applied.
+pub(super) fn is_outdated_leader(probe: &Probe, meta: &CatalogMeta) -> bool {
+    probe.is_confirmed_leader
+        && probe.history == meta.history
+        && get_index(probe.last_log_id) < get_index(meta.last_applied)
 }
 
 impl Rpc {
@@ -89,33 +97,35 @@ impl Replica {
         Ok(())
     }
 
-    /// Fails, after moving the catalog aside, if a confirmed leader's log ends before the entry that
-    /// `meta` has applied. Only a rollback of the voters causes that. Read `meta` before `probes`.
-    pub(super) fn check_applied_log<'a>(
+    /// Fails, after moving the catalog aside, if the logs of a confirmed leader and of most voters end
+    /// before the entry that `meta` has applied. Only a rollback of those voters causes that. Read
+    /// `meta` before `probes`.
+    pub(super) fn check_applied_log(
         &self,
         meta: &CatalogMeta,
-        probes: impl IntoIterator<Item = &'a Probe>,
+        probes: &[Probe],
     ) -> anyhow::Result<()> {
-        let get_index = |log_id: Option<LogId>| log_id.map(|id| id.index);
-        let voters: BTreeSet<_> = meta.membership.voter_ids().collect();
-        for leader in probes.into_iter().filter(|probe| probe.is_confirmed_leader) {
-            // A minority that is rolled back to before the others joined must not displace their log.
-            let shared_count =
-                leader.membership.voter_ids().filter(|id| voters.contains(id)).count();
-            if leader.history == meta.history
-                && 2 * shared_count > voters.len()
-                && get_index(leader.last_log_id) < get_index(meta.last_applied)
-            {
-                self.store.quarantine()?;
-                let error = anyhow!(
-                    "the catalog has log entries that the leader lacks, so the voters of router {} \
-                     were rolled back; the files damaged-*.redb may be their only copy",
-                    leader.id
-                );
-                return Err(error.context(StoreFailure));
-            }
+        let Some(leader) = probes.iter().find(|probe| is_outdated_leader(probe, meta)) else {
+            return Ok(());
+        };
+        // A minority that is rolled back to before the others joined must not displace their log.
+        let is_outdated = |id: &NodeId| {
+            probes.iter().any(|probe| {
+                (probe.id, probe.history) == (*id, meta.history)
+                    && get_index(probe.last_log_id) <= get_index(leader.last_log_id)
+            })
+        };
+        let voters = || meta.membership.voter_ids();
+        if 2 * voters().filter(is_outdated).count() <= voters().count() {
+            return Ok(());
         }
-        Ok(())
+        self.store.quarantine()?;
+        let error = anyhow!(
+            "the catalog has log entries that the leader lacks, so the voters of router {} were \
+             rolled back; the files damaged-*.redb may be their only copy",
+            leader.id
+        );
+        Err(error.context(StoreFailure))
     }
 
     /// Returns once a router with a later restore of this cluster has sent or answered a request.
@@ -209,5 +219,30 @@ impl Replica {
 
     pub(super) fn lock_probe_error(&self) -> std::sync::MutexGuard<'_, Option<String>> {
         self.probe_error.lock().expect("no thread panics with the lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_cluster::TestCluster;
+
+    #[test]
+    fn catalog_is_moved_aside_only_if_most_voters_lack_its_entries() {
+        let TestCluster::<3> { routers, runtime, .. } = &TestCluster::start();
+        let mut replicas = routers.each_ref().map(|router| &router.server.replica);
+        replicas.sort_by_key(|replica| replica.raft.is_leader());
+        let [_, other, leader] =
+            replicas.map(|replica| runtime.block_on(replica.create_probe()).unwrap());
+        let leader = Probe { is_confirmed_leader: true, ..leader };
+        let later_id = leader.last_log_id.map(|id| LogId { index: id.index + 100, ..id });
+        let mut meta = replicas[0].store.catalog.get_version().read_meta().unwrap();
+        (meta.last_applied, meta.membership) = (later_id, leader.membership.clone());
+        let check_beside_voter = |last_log_id| {
+            let probes = [leader.clone(), Probe { last_log_id, ..other.clone() }];
+            replicas[0].check_applied_log(&meta, &probes)
+        };
+        check_beside_voter(later_id).unwrap();
+        assert!(check_beside_voter(leader.last_log_id).unwrap_err().is::<StoreFailure>());
     }
 }

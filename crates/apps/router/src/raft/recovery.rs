@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     Replica,
     messages::{Probe, Request, Response},
+    probe::is_outdated_leader,
     replica::{Admission, Bound, POLL_INTERVAL},
 };
 use crate::{
@@ -237,7 +238,10 @@ impl Replica {
         loop {
             let meta = self.store.catalog.get_version().read_meta()?;
             let mut others = self.probe_routers().await?;
-            self.check_applied_log(&meta, others.values())?;
+            if others.values().any(|probe| is_outdated_leader(probe, &meta)) {
+                let probes = self.rpc.probe_all_routers(&self.config.router_urls).await;
+                self.check_applied_log(&meta, &probes)?;
+            }
             for probe in others.values_mut().filter(|probe| probe.is_confirmed_leader) {
                 self.void_forgotten_votes(probe).await;
             }

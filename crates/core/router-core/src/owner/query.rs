@@ -285,20 +285,21 @@ pub(super) fn answer_directory_query(
             describe_packs(context, title, is_directory_current).map(Action::Respond)
         }
         DirectoryQuery::DeletedTitles(mut titles) => {
-            let title_count = titles.len();
+            let mut has_loss = false;
+            for (summary, packs) in &mut titles {
+                summary.is_lost = is_erased(context, packs) || is_lost(context, packs);
+                has_loss |= summary.is_lost;
+            }
             let get_title_id = |summary: &DeletedTitleSummary| {
                 summary.headers.first().map(|header| header.get_unverified().description.title_id)
             };
-            // An erased deletion stays beside another of its title, which must not pass for the latest.
-            let stored_titles = (titles.iter().filter(|(_, packs)| !is_erased(context, packs)))
+            // An erased deletion stays beside an intact one, which must not pass for the latest.
+            let intact_titles = (titles.iter().filter(|(summary, _)| !summary.is_lost))
                 .map(|(summary, _)| get_title_id(summary))
                 .collect::<BTreeSet<_>>();
-            titles.retain(|(summary, _)| stored_titles.contains(&get_title_id(summary)));
-            let mut has_loss = titles.len() < title_count;
-            for (summary, packs) in &mut titles {
-                summary.is_lost = is_lost(context, packs);
-                has_loss |= summary.is_lost;
-            }
+            titles.retain(|(summary, packs)| {
+                !is_erased(context, packs) || intact_titles.contains(&get_title_id(summary))
+            });
             if has_loss && !is_directory_current {
                 return Err(create_incomplete_view_error());
             }

@@ -108,7 +108,8 @@ impl From<Status> for HealthView {
         let holders = packs.iter().flat_map(|pack| &pack.holders);
         Self {
             state: latest_state.map(|state| state.to_string()),
-            has_lost_earlier_version: state == Some(TitleState::Lost) && latest_state != state,
+            has_lost_earlier_version: matches!(state, Some(TitleState::Damaged | TitleState::Lost))
+                && latest_state != state,
             replica_count: counts.min().unwrap_or(0),
             holder_count: std::collections::BTreeSet::from_iter(holders).len(),
         }
@@ -142,4 +143,28 @@ pub(super) struct ScreenerView {
 #[derive(Serialize, Tsify)]
 pub struct ScreenerViews {
     pub(super) screeners: Vec<ScreenerView>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn health_names_an_earlier_version_that_is_damaged_or_lost() {
+        let has_loss = |state| {
+            let status = Status {
+                tab_count: 3,
+                pack_count: 1,
+                under_replicated_pack_count: 0,
+                unavailable_pack_count: 0,
+                free_bytes: 0,
+                state: Some(state),
+                latest_state: Some(TitleState::Safe),
+                packs: Vec::new(),
+            };
+            HealthView::from(status).has_lost_earlier_version
+        };
+        let states = [TitleState::Degraded, TitleState::Damaged, TitleState::Lost];
+        assert_eq!(states.map(has_loss), [false, true, true]);
+    }
 }
