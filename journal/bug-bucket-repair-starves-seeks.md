@@ -1,4 +1,4 @@
-# Repair from a bucket starved seeks
+# Repair from a bucket starved seeks (open)
 
 **Found by** an independent model-run test of storage, with a mock bucket.
 
@@ -7,7 +7,7 @@
 **Cause.** Priorities applied only to the archive's send queue. Every read of repair started its GET at once, so a seek got one TCP flow's
 share among dozens, or joined a repair's request and waited for the blocks before its own.
 
-**Fix.** Repair's GETs wait in a queue (`repair_gate.rs`). Beyond two of them, repair has only as many bytes in flight as it received in the
+**Attempt** (182d1fa6). Repair's GETs wait in a queue (`repair_gate.rs`). Beyond two of them, repair has only as many bytes in flight as it received in the
 last half hedge delay, and while another read is older than that, it has one GET. Other reads join no request of repair. Time in the queue
 does not count against a record.
 
@@ -17,7 +17,11 @@ does not count against a record.
 | Repair of 76 MB at 30 Mbit/s | 26.5 s | 26.9 s |
 | Repair of 76 MB at 1 Gbit/s | 4.9 s | 5.6 s |
 
-**Cost.** Repair starts more slowly, and runs few GETs at once if the bucket limits each connection's rate. A range that a viewer and repair
+**Its cost.** Repair starts more slowly, and runs few GETs at once if the bucket limits each connection's rate. A range that a viewer and repair
 read together is fetched twice. PUTs and downloads still compete with seeks as equals.
 
-**Test.** `range_cache.rs`: `seek_overtakes_repair_which_still_fills_the_link`.
+**Undone.** An independent model-run test used a bucket with 100 ms of latency and 1 MB/s per connection. A refill that had taken 9 s took 103 s,
+and beside three viewers reached 21% in 152 s, with 94 failed copies. The gate never admitted a third download, however idle the link was. Slow repair
+risks data, so the change was reverted. A gate would have to raise its limit while the total rate rises.
+
+**Test.** `tests/known-bugs/history/bucket-repair-starves-seeks.py`, which is expected to fail.

@@ -11,8 +11,7 @@ started again.
 **Fix:** At most 8 packs are written at once. A request with a body gets 30 s plus its length at an eighth of 1 Mbit/s,
 and a read fails only after 30 s of silence (`bucket_client.rs`).
 
-**Cost:** A write of 16 MiB that hangs is abandoned after 18 minutes, but is
-[repeated](bug-unanswered-put-fails-upload.md) meanwhile.
+**Cost:** A write of 16 MiB that hangs is abandoned after 18 minutes.
 
 **Test:** `bucket_client::tests::transfers_outlast_the_silence_timeout`.
 

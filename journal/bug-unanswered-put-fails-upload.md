@@ -1,4 +1,4 @@
-# One unanswered PUT failed an upload
+# One unanswered PUT failed an upload (open)
 
 **Found by** an independent model-run test of storage, with a mock bucket.
 
@@ -6,10 +6,13 @@
 
 **Cause.** A PUT's timeout allows for the slowest link, and exceeds an upload's 180 s for any pack over 2.3 MB.
 
-**Fix.** A pack's PUT is repeated on a new connection after 30 s, or twice the usual duration, while the first continues. One repetition
+**Attempt** (8d7378fc). A pack's PUT is repeated on a new connection after 30 s, or twice the usual duration, while the first continues. One repetition
 runs at a time, for as long as the delay before it, which then doubles.
 
-**Cost.** On a link where writes take over 30 s, one duplicate transfer at a time until the usual duration has adapted. A deletion still
+**Its cost.** On a link where writes take over 30 s, one duplicate transfer at a time until the usual duration has adapted. A deletion still
 waits for all earlier writes. A bucket that applies an abandoned PUT after the pack's deletion keeps an unused object.
 
-**Tests.** `write_hedge.rs`: `unanswered_writes_are_repeated_on_new_connections` and `slow_writes_are_not_aborted_and_stop_being_repeated`.
+**Undone.** In an independent model-run test with a healthy bucket and an uplink of 1 Mbit/s, an upload that had been saved in 171 s failed, with 13 PUTs
+instead of 6. A duplicate ran at all times, and none could finish. A slow link is commoner than a silent bucket, so the change was reverted.
+
+**Test.** `tests/known-bugs/history/unanswered-put-fails-upload.py`, which is expected to fail.

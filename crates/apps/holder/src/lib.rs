@@ -12,11 +12,9 @@ mod monitor;
 mod pack_store;
 mod process;
 mod range_cache;
-mod repair_gate;
 mod store;
 mod store_verification;
 mod volume;
-mod write_hedge;
 
 pub use catalog_follower::CatalogFollower;
 pub use command::{Command, TabArguments, run};

@@ -28,7 +28,7 @@ use blindcast_holder_core::store::{
 use blindcast_holder_core::{TabConfig, TabLimits, Usage};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
-use object_store::{GetOptions, ObjectStoreExt, PutOptions, PutPayload, path::Path};
+use object_store::{GetOptions, ObjectStoreExt, PutPayload, path::Path};
 use rustix::fs::StatVfsMountFlags;
 use tokio::{
     sync::{Mutex as AsyncMutex, OnceCell, Semaphore},
@@ -40,9 +40,7 @@ use crate::{
     Location, Store, StoreError,
     bucket_client::{Connection, MAX_WRITE_COUNT, MIN_BYTES_PER_S},
     range_cache::RangeCache,
-    repair_gate::ReadClass,
     store::STORE_TIMEOUT,
-    write_hedge::WriteHedger,
 };
 
 /// A read that takes longer starts a check of the whole store, which may have become silent.
@@ -106,8 +104,6 @@ pub struct PackStore {
     range_cache: RangeCache,
     /// Used only for a bucket.
     write_permits: Semaphore,
-    /// Used only for a bucket.
-    write_hedger: WriteHedger,
     /// The start time and the result of the latest request of `check_bucket`.
     bucket_check: AsyncMutex<Option<(Instant, Result<(), String>)>>,
 }
@@ -171,7 +167,6 @@ impl PackStore {
             is_read_only: AtomicBool::default(),
             range_cache: RangeCache::default(),
             write_permits: Semaphore::new(MAX_WRITE_COUNT),
-            write_hedger: WriteHedger::default(),
             bucket_check: AsyncMutex::default(),
         };
         let inventory = store
@@ -401,37 +396,16 @@ impl PackStore {
         result.map_err(StoreError::Outage)
     }
 
-    async fn read_and_record_failure(
-        &self,
-        pack: PackRef,
-        blocks: BlockRange,
-        class: ReadClass,
-    ) -> Result<Slice, StoreError> {
-        let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
-        let mut read = pin!(self.read_with_outage_check(pack, blocks, class));
-        let result = match timeout(SLOW_READ_DURATION, &mut read).await {
-            Ok(result) => result,
-            Err(_) => {
-                lock_failure().is_new = true;
-                read.await
-            }
-        };
-        result.inspect_err(|error| {
-            *lock_failure() = ReadFailure { message: Some(error.to_string()), is_new: true };
-        })
-    }
-
     /// Attributes a bucket's error to the record only if a check succeeds after each of two failed
     /// reads. The first check may succeed because an outage has just ended.
     async fn read_with_outage_check(
         &self,
         pack: PackRef,
         blocks: BlockRange,
-        class: ReadClass,
     ) -> Result<Slice, StoreError> {
         let mut is_repetition = false;
         loop {
-            let result = self.read_with_timeout(pack, blocks, class).await;
+            let result = self.read_with_timeout(pack, blocks).await;
             if self.get_directory().is_some()
                 || !matches!(result, Err(StoreError::Unavailable(_) | StoreError::TimedOut(_)))
             {
@@ -450,9 +424,8 @@ impl PackStore {
         &self,
         pack: PackRef,
         blocks: BlockRange,
-        class: ReadClass,
     ) -> Result<Slice, StoreError> {
-        let mut read = pin!(self.read_blocks(pack, blocks, class));
+        let mut read = pin!(self.read_blocks(pack, blocks));
         loop {
             let (start, start_bytes) = (Instant::now(), self.range_cache.get_downloaded_bytes());
             if let Ok(result) = timeout(STORE_TIMEOUT, &mut read).await {
@@ -466,12 +439,7 @@ impl PackStore {
         }
     }
 
-    async fn read_blocks(
-        &self,
-        pack: PackRef,
-        blocks: BlockRange,
-        class: ReadClass,
-    ) -> Result<Slice, StoreError> {
+    async fn read_blocks(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
         let plan = SlicePlan::new(pack, blocks)?;
         let read_with_restored_prefix = async {
             let path = Path::from(format_record_name(&pack));
@@ -479,7 +447,7 @@ impl PackStore {
                 self.location.objects.get_range(&path, plan.get_payload_range()).await.ok()?;
             plan.assemble(&self.restore_prefix(pack).await?, payload).ok()
         };
-        match self.read_stored_ranges(pack, &plan, class).await {
+        match self.read_stored_ranges(pack, &plan).await {
             // A disk reports a bad sector in the prefix as an I/O error.
             Err(error)
                 if matches!(error, StoreError::Damaged(_)) || self.get_directory().is_some() =>
@@ -494,7 +462,6 @@ impl PackStore {
         &self,
         pack: PackRef,
         plan: &SlicePlan,
-        class: ReadClass,
     ) -> Result<Slice, StoreError> {
         let path = Path::from(format_record_name(&pack));
         let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
@@ -507,7 +474,7 @@ impl PackStore {
                 response.map_ok(|response| response.into_stream()).try_flatten_stream().boxed()
             };
             let [prefix, payload] =
-                ranges.clone().map(|range| self.range_cache.read_range(pack, range, class, fetch));
+                ranges.clone().map(|range| self.range_cache.read_range(pack, range, fetch));
             // After a failure, the direct read below finds the cause.
             if let (Some(prefix), Some(payload)) = tokio::join!(prefix, payload)
                 && let Ok(slice) = plan.assemble(&prefix, payload)
@@ -540,18 +507,11 @@ impl PackStore {
     }
 
     async fn write_record(&self, pack: PackRef, record: PutPayload) -> Result<(), StoreError> {
-        let name = format_record_name(&pack);
-        if self.get_directory().is_some() {
-            self.write_file(&name, record).await?;
-        } else {
-            let (_permit, path) = (self.write_permits.acquire().await, Path::from(name));
-            let write = |connection: Connection| {
-                let options =
-                    PutOptions { extensions: connection.to_extensions(), ..Default::default() };
-                self.location.objects.put_opts(&path, record.clone(), options).map_ok(drop)
-            };
-            self.write_hedger.run_write(write).await?;
-        }
+        let _permit = match self.get_directory() {
+            None => self.write_permits.acquire().await.ok(),
+            Some(_) => None,
+        };
+        self.write_file(&format_record_name(&pack), record).await?;
         self.lock_prefixes().remove(&pack);
         Ok(())
     }
@@ -597,15 +557,18 @@ impl Store for PackStore {
     }
 
     async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
-        self.read_and_record_failure(pack, blocks, ReadClass::Foreground).await
-    }
-
-    async fn read_repair_slice(
-        &self,
-        pack: PackRef,
-        blocks: BlockRange,
-    ) -> Result<Slice, StoreError> {
-        self.read_and_record_failure(pack, blocks, ReadClass::Repair).await
+        let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
+        let mut read = pin!(self.read_with_outage_check(pack, blocks));
+        let result = match timeout(SLOW_READ_DURATION, &mut read).await {
+            Ok(result) => result,
+            Err(_) => {
+                lock_failure().is_new = true;
+                read.await
+            }
+        };
+        result.inspect_err(|error| {
+            *lock_failure() = ReadFailure { message: Some(error.to_string()), is_new: true };
+        })
     }
 
     fn has_downloaded_since(&self, pack: PackRef, start: Instant) -> bool {

@@ -4,7 +4,6 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
-    pin::pin,
     sync::{Arc, Mutex, MutexGuard, Weak},
     time::Duration,
 };
@@ -14,14 +13,10 @@ use bytes::Bytes;
 use futures_util::{StreamExt, future::select_all, stream::BoxStream};
 use tokio::{
     sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard, watch},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until},
 };
 
-use crate::{
-    bucket_client::Connection,
-    repair_gate::{Admission, ReadClass, RepairGate},
-    store::STORE_TIMEOUT,
-};
+use crate::{bucket_client::Connection, store::STORE_TIMEOUT};
 
 /// Time for which a batch collects further reads. The reads of one message arrive together.
 const BATCH_DELAY: Duration = Duration::from_millis(2);
@@ -55,7 +50,6 @@ type ResponseBody = BoxStream<'static, object_store::Result<Bytes>>;
 
 struct RangeDownload {
     range: Range<u64>,
-    class: ReadClass,
     progress: watch::Sender<DownloadProgress>,
     /// The waiting readers own the requests, which are therefore aborted when the last one leaves.
     requests: Mutex<Weak<AsyncMutex<ActiveRequests>>>,
@@ -107,8 +101,6 @@ struct ActiveRequests {
     hedge_guard: Option<OwnedMutexGuard<()>>,
     /// If `Some`, both requests run until `hedge_deadline`.
     comparison: Option<Comparison>,
-    /// `None` before the first request.
-    admission: Option<Admission>,
 }
 
 impl ActiveRequests {
@@ -127,10 +119,10 @@ impl ActiveRequests {
 }
 
 impl RangeDownload {
-    fn new(range: Range<u64>, class: ReadClass) -> Self {
+    fn new(range: Range<u64>) -> Self {
         let bytes = Vec::with_capacity((range.end - range.start) as usize);
         let progress = DownloadProgress { bytes, updated_at: Instant::now(), has_failed: false };
-        Self { range, class, progress: watch::Sender::new(progress), requests: Mutex::default() }
+        Self { range, progress: watch::Sender::new(progress), requests: Mutex::default() }
     }
 
     fn share_requests(&self) -> Arc<AsyncMutex<ActiveRequests>> {
@@ -142,7 +134,6 @@ impl RangeDownload {
                 hedge_deadline: Instant::now(),
                 hedge_guard: None,
                 comparison: None,
-                admission: None,
             }))
         });
         *shared = Arc::downgrade(&requests);
@@ -152,8 +143,6 @@ impl RangeDownload {
 
 struct Batch {
     pack: PackRef,
-    /// Only reads of this class join, so that no other read waits in repair's queue.
-    class: ReadClass,
     created: Instant,
     is_open: bool,
     /// Ascending, with gaps between them.
@@ -186,7 +175,6 @@ pub(crate) struct RangeCache {
     statistics: Mutex<DownloadStatistics>,
     /// Held while a range has two requests. On a saturated link many requests are silent at once.
     hedge_lock: Arc<AsyncMutex<()>>,
-    repair_gate: RepairGate,
 }
 
 impl RangeCache {
@@ -195,17 +183,13 @@ impl RangeCache {
         &self,
         pack: PackRef,
         range: Range<u64>,
-        class: ReadClass,
         fetch: impl Fn(Range<u64>, Connection) -> ResponseBody,
     ) -> Option<Bytes> {
-        let content = self.join_batch(pack, range.clone(), class);
+        let content = self.join_batch(pack, range.clone());
         let create_downloads = async || {
             tokio::time::sleep(BATCH_DELAY).await;
             self.lock_statistics().arrival_times.retain(|_, time| time.elapsed() <= STORE_TIMEOUT);
-            self.close_batch(&content)
-                .into_iter()
-                .map(|range| RangeDownload::new(range, class))
-                .collect()
+            self.close_batch(&content).into_iter().map(RangeDownload::new).collect()
         };
         let downloads = content.get_or_init(create_downloads).await;
         let download = downloads.iter().find(|download| contains_range(&download.range, &range))?;
@@ -242,13 +226,9 @@ impl RangeCache {
         };
         while get_offset() < range.end && !progress.borrow().has_failed {
             if active.requests.is_empty() {
-                let length = range.end - get_offset();
-                active.admission =
-                    Some(self.wait_for_admission(pack, download.class, length).await);
-                active.silent_since = Instant::now();
                 active.requests.push(send_request(Connection::Pooled));
             }
-            let delay = self.get_hedge_delay();
+            let delay = MIN_HEDGE_DELAY.max(HEDGE_FACTOR * self.lock_statistics().usual_duration);
             let acquire_hedge_lock = async {
                 sleep_until(active.hedge_deadline.max(active.silent_since + delay)).await;
                 self.hedge_lock.clone().lock_owned().await
@@ -281,9 +261,6 @@ impl RangeCache {
             let new_bytes =
                 bytes.get((get_offset() - request.offset) as usize..).unwrap_or_default();
             request.offset += bytes.len() as u64;
-            if let Some(admission) = &active.admission {
-                self.repair_gate.record_arrival(admission, new_bytes.len() as u64);
-            }
             active.silent_since = Instant::now();
             progress.send_modify(|progress| {
                 progress.bytes.extend_from_slice(new_bytes);
@@ -302,23 +279,6 @@ impl RangeCache {
             {
                 active.add_hedge(send_request(Connection::New), guard, duration);
                 active.comparison = Some(Comparison { offset, bytes_per_s });
-            }
-        }
-    }
-
-    fn get_hedge_delay(&self) -> Duration {
-        MIN_HEDGE_DELAY.max(HEDGE_FACTOR * self.lock_statistics().usual_duration)
-    }
-
-    /// The wait counts as progress of the record, so that its reads can be cancelled, and do not
-    /// time out while others receive bytes.
-    async fn wait_for_admission(&self, pack: PackRef, class: ReadClass, length: u64) -> Admission {
-        let mut admission =
-            pin!(self.repair_gate.admit_download(class, length, || self.get_hedge_delay() / 2));
-        loop {
-            match timeout(MIN_HEDGE_DELAY, &mut admission).await {
-                Ok(admission) => return admission,
-                Err(_) => self.record_arrival(pack, 0, None),
             }
         }
     }
@@ -373,7 +333,7 @@ impl RangeCache {
         self.batches.lock().expect("no holder of the lock panics")
     }
 
-    fn join_batch(&self, pack: PackRef, range: Range<u64>, class: ReadClass) -> Content {
+    fn join_batch(&self, pack: PackRef, range: Range<u64>) -> Content {
         let (mut batches, mut byte_count) = (self.lock_batches(), 0);
         batches.retain(|batch| {
             byte_count += batch.ranges.iter().map(|range| range.end - range.start).sum::<u64>();
@@ -381,21 +341,19 @@ impl RangeCache {
             let is_pending = Arc::strong_count(&batch.content) > 1;
             batch.is_open || is_pending || (!batch.is_expired() && byte_count <= CAPACITY)
         });
-        let is_match = |batch: &Batch| batch.pack == pack && batch.class == class;
         let has_range = |batch: &&Batch| {
-            is_match(batch) && batch.ranges.iter().any(|outer| contains_range(outer, &range))
+            batch.pack == pack && batch.ranges.iter().any(|outer| contains_range(outer, &range))
         };
         if let Some(batch) = batches.iter().find(has_range) {
             return batch.content.clone();
         }
         let index = batches
             .iter()
-            .position(|batch| is_match(batch) && batch.is_open)
+            .position(|batch| batch.pack == pack && batch.is_open)
             .unwrap_or_else(|| {
                 let (ranges, content) = Default::default();
                 batches.push_front(Batch {
                     pack,
-                    class,
                     created: Instant::now(),
                     is_open: true,
                     ranges,
@@ -450,22 +408,13 @@ mod tests {
         };
         let starts = (0..40).map(|index| 500_000 + index * 7 % 40 * 30_000);
         let ranges: Vec<_> = starts.flat_map(|start| [0..65_000, start..start + 30_000]).collect();
-        let actual = join_all(
-            ranges
-                .iter()
-                .map(|range| cache.read_range(pack, range.clone(), ReadClass::Foreground, fetch)),
-        )
-        .await;
+        let actual =
+            join_all(ranges.iter().map(|range| cache.read_range(pack, range.clone(), fetch))).await;
         assert!(actual.into_iter().eq(ranges.iter().map(|range| Some(get_bytes(range)))));
         assert_eq!(*requests.lock().unwrap(), [0..65_000, 500_000..1_700_000]);
 
         cache.forget_pack(pack);
-        assert_eq!(
-            cache
-                .read_range(pack, 0..10, ReadClass::Foreground, |_, _| stream::empty().boxed())
-                .await,
-            None
-        );
+        assert_eq!(cache.read_range(pack, 0..10, |_, _| stream::empty().boxed()).await, None);
     }
 
     #[tokio::test(start_paused = true)]
@@ -481,16 +430,10 @@ mod tests {
             };
             stream::iter([range.start]).chain(stream::pending()).map(create_item).boxed()
         };
-        let read = tokio::time::timeout(
-            MIN_HEDGE_DELAY / 2,
-            cache.read_range(pack, 0..2, ReadClass::Foreground, fetch),
-        );
+        let read = tokio::time::timeout(MIN_HEDGE_DELAY / 2, cache.read_range(pack, 0..2, fetch));
         assert!(read.await.is_err());
         assert_eq!(Arc::strong_count(&offsets), 1);
-        assert_eq!(
-            cache.read_range(pack, 0..2, ReadClass::Foreground, fetch).await,
-            Some(vec![0, 1].into())
-        );
+        assert_eq!(cache.read_range(pack, 0..2, fetch).await, Some(vec![0, 1].into()));
         assert_eq!(*offsets.lock().unwrap(), [0, 1]);
     }
 
@@ -505,7 +448,7 @@ mod tests {
                 *request_count.lock().unwrap() += u32::from(Instant::now() < end);
                 stream::once(sleep_until(end)).map(|()| Ok(Bytes::from_static(b"a"))).boxed()
             };
-            cache.read_range(pack, 0..1, ReadClass::Foreground, fetch).await.unwrap()
+            cache.read_range(pack, 0..1, fetch).await.unwrap()
         };
         let delays = [Duration::ZERO, LIFETIME * 5 / 4];
         let reads = (0..8).flat_map(|serial| delays.map(|delay| (serial, delay)));
@@ -523,68 +466,10 @@ mod tests {
         };
         for serial in 0..20 {
             let pack = PackRef { serial: PackSerial(serial), id: PackId([0; 32]), length: 1 };
-            let read = tokio::time::timeout(
-                2 * MIN_HEDGE_DELAY,
-                cache.read_range(pack, 0..1, ReadClass::Foreground, fetch),
-            );
+            let read =
+                tokio::time::timeout(2 * MIN_HEDGE_DELAY, cache.read_range(pack, 0..1, fetch));
             assert!(matches!(read.await, Ok(Some(_))), "serial={serial}");
         }
-    }
-
-    /// Reads 100 ranges of 250 kB for repair, and 1 MB for a seek after 1 s. Each request has a
-    /// latency of 40 ms and an equal share of `link_bytes_per_s`. Returns both durations.
-    async fn measure_seek_during_repair(link_bytes_per_s: u32) -> (Duration, Duration) {
-        const CHUNK_LENGTH: u64 = 10_000;
-        let (cache, start) = (RangeCache::default(), Instant::now());
-        let idle_time = Arc::new(Mutex::new(start));
-        let fetch = |range: Range<u64>, _| {
-            let idle_time = idle_time.clone();
-            let send_chunk = move |offset| {
-                let latency = Duration::from_millis(if offset == range.start { 40 } else { 0 });
-                let idle_time = idle_time.clone();
-                async move {
-                    tokio::time::sleep(latency).await;
-                    let arrival_time = {
-                        let mut time = idle_time.lock().unwrap();
-                        *time = Instant::now().max(*time)
-                            + Duration::from_secs(CHUNK_LENGTH) / link_bytes_per_s;
-                        *time
-                    };
-                    sleep_until(arrival_time).await;
-                    Ok(Bytes::from(vec![0; CHUNK_LENGTH as usize]))
-                }
-            };
-            stream::iter((range.start..range.end).step_by(CHUNK_LENGTH as usize))
-                .then(send_chunk)
-                .boxed()
-        };
-        let read_pack = async |serial, length, class| {
-            let pack = PackRef { serial: PackSerial(serial), id: PackId([0; 32]), length: 1 };
-            cache.read_range(pack, 0..length, class, fetch).await.unwrap();
-        };
-        let measure_seek = async {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            // Repair's read of these bytes is still queued on a slow link.
-            tokio::join!(
-                read_pack(99, 250_000, ReadClass::Foreground),
-                read_pack(100, 750_000, ReadClass::Foreground)
-            );
-            start.elapsed() - Duration::from_secs(1)
-        };
-        let measure_repair = async {
-            join_all((0..100).map(|serial| read_pack(serial, 250_000, ReadClass::Repair))).await;
-            start.elapsed()
-        };
-        tokio::join!(measure_seek, measure_repair)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn seek_overtakes_repair_which_still_fills_the_link() {
-        let (seek_duration, repair_duration) = measure_seek_during_repair(2_500_000).await;
-        assert!(seek_duration < Duration::from_millis(1500), "seek_duration={seek_duration:?}");
-        assert!(repair_duration < Duration::from_secs(12), "repair_duration={repair_duration:?}");
-        let (_, repair_duration) = measure_seek_during_repair(1_000_000_000).await;
-        assert!(repair_duration < Duration::from_secs(1), "repair_duration={repair_duration:?}");
     }
 
     /// Reads 1 MB in chunks of 1,000 bytes, each after `get_interval(request_index)`. Returns the
@@ -606,10 +491,7 @@ mod tests {
             };
             stream::iter(chunks).then(delay_chunk).boxed()
         };
-        assert!(
-            cache.read_range(pack, 0..1_000_000, ReadClass::Foreground, fetch).await
-                == Some(record.clone())
-        );
+        assert!(cache.read_range(pack, 0..1_000_000, fetch).await == Some(record.clone()));
         (start.elapsed(), *request_count.lock().unwrap())
     }
 
@@ -636,10 +518,7 @@ mod tests {
             true => stream::pending().boxed(),
             false => stream::iter([Ok(Bytes::from_static(b"a"))]).boxed(),
         };
-        let read = tokio::time::timeout(
-            2 * HEDGE_TIMEOUT,
-            cache.read_range(pack, 0..1, ReadClass::Foreground, fetch),
-        );
+        let read = tokio::time::timeout(2 * HEDGE_TIMEOUT, cache.read_range(pack, 0..1, fetch));
         assert!(matches!(read.await, Ok(Some(_))));
     }
 
@@ -653,10 +532,8 @@ mod tests {
             }
             stream::iter([Ok(Bytes::from_static(b"a"))]).boxed()
         };
-        let read = tokio::time::timeout(
-            Duration::from_secs(30),
-            cache.read_range(pack, 0..1, ReadClass::Foreground, fetch),
-        );
+        let read =
+            tokio::time::timeout(Duration::from_secs(30), cache.read_range(pack, 0..1, fetch));
         assert_eq!(read.await, Ok(Some(Bytes::from_static(b"a"))));
     }
 }

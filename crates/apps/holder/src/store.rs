@@ -78,17 +78,7 @@ pub trait Store: Send + Sync + 'static {
         blocks: BlockRange,
     ) -> impl Future<Output = Result<Slice, StoreError>> + Send;
 
-    /// Like `read_slice`, but may wait for other reads.
-    fn read_repair_slice(
-        &self,
-        pack: PackRef,
-        blocks: BlockRange,
-    ) -> impl Future<Output = Result<Slice, StoreError>> + Send {
-        self.read_slice(pack, blocks)
-    }
-
-    /// Returns whether bytes of the record of `pack` have arrived over a network, or their download
-    /// has been queued, since `start`.
+    /// Returns whether bytes of the record of `pack` have arrived over a network since `start`.
     fn has_downloaded_since(&self, _pack: PackRef, _start: Instant) -> bool {
         false
     }
@@ -167,14 +157,8 @@ async fn answer_read(
             sleep(CANCELLATION_INTERVAL).await;
         }
     };
-    let read = async {
-        match token.is_repair() {
-            true => store.read_repair_slice(pack, blocks).await,
-            false => store.read_slice(pack, blocks).await,
-        }
-    };
     let result = tokio::select! {
-        result = read => result,
+        result = store.read_slice(pack, blocks) => result,
         () = wait_for_cancellation => return,
     };
     if let Err(error) = &result {

@@ -11,13 +11,6 @@ pub struct StoreToken {
     pub(crate) blocks: BlockRange,
 }
 
-impl StoreToken {
-    /// Returns whether the read is for a peer's copy, for which no viewer waits.
-    pub fn is_repair(&self) -> bool {
-        matches!(self.purpose, ReadPurpose::Peer(token) if token.get_priority().is_repair())
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadPurpose {
     Peer(ReadToken),
