@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_holder_core::{ReadError, Tab, Usage};
+use blindcast_holder_core::{Tab, Usage};
 use blindcast_native::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -90,7 +90,7 @@ pub(crate) async fn report_missing_records(tab: &Handle<Tab>, store: &PackStore)
                 for serial in missing_serials {
                     checked_fault_count += tab.call(|tab, now| {
                         let previous_count = tab.get_recorded_fault_count();
-                        tab.report_fault(now, serial, ReadError::Unavailable);
+                        tab.report_missing_record(now, serial);
                         tab.get_recorded_fault_count() - previous_count
                     });
                     tokio::task::yield_now().await;

@@ -39,6 +39,14 @@ impl Tab {
         self.record_fault(now, serial, Fault { error, blocks: pack.get_all_blocks() });
     }
 
+    /// Reports a record that is absent or has a wrong length. A retry reads only its last block.
+    pub fn report_missing_record(&mut self, now: Timestamp, serial: PackSerial) {
+        let Some(pack) = self.inventory.get(serial) else { return };
+        let end = pack.get_all_blocks().end;
+        let blocks = BlockRange { start: end.saturating_sub(1), end };
+        self.record_fault(now, serial, Fault { error: ReadError::Unavailable, blocks });
+    }
+
     /// Returns the number of stored packs that are corrupt or unavailable.
     pub fn get_unreadable_pack_count(&self) -> usize {
         self.inventory.get_fault_count()

@@ -99,6 +99,29 @@ fn full_tab_gives_up_a_damaged_replica_for_an_intact_one() {
 }
 
 #[test]
+fn retry_of_a_missing_record_reads_only_its_last_block() {
+    use blindcast_protocol::Node;
+
+    let (mut cluster, revision) = start_cluster(3);
+    let pack = revision.packs[0];
+    let ranges = cluster.world.call_tab(cluster.tabs[0], |tab, now| {
+        tab.report_missing_record(now, pack.serial);
+        tab.handle_timeout(now + seconds(1));
+        Vec::from_iter(std::iter::from_fn(|| tab.poll_event()).filter_map(|event| match event {
+            blindcast_holder_core::TabEvent::ReadSlice { pack: read, blocks, .. }
+                if read == pack =>
+            {
+                Some((blocks.start, blocks.end))
+            }
+            _ => None,
+        }))
+    });
+    let end = pack.get_all_blocks().end;
+    assert!(end > 1);
+    assert_eq!(ranges.unwrap(), [(end - 1, end)]);
+}
+
+#[test]
 fn scrub_finds_damage_that_no_peer_reads() {
     let mut cluster = Cluster::start_with_title(3, 6);
     for (block, (serial, holders)) in (0..7).cycle().zip(cluster.list_holders()) {
