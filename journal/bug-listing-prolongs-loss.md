@@ -11,3 +11,5 @@
 **Cost.** Returned packs still count again one after another, at one request each. A restart of the node lists them at once.
 
 **Test.** `retry_of_a_missing_record_reads_only_its_last_block`, simulated.
+
+An object that returns with damage before its last block counts until a read or the scrub finds it, like any other damage.

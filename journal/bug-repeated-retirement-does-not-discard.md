@@ -1,15 +1,14 @@
-# Retiring a retired archive again did not discard its log
+# Retiring a retired archive again does not discard its log (open)
 
 **Found by** an independent model-run test of recent changes.
 
 **Symptom.** After a rollback, `archives retire --force` of the stopped archive succeeded, and its start still caused a
-conflict (2 of 2).
+conflict (2 of 2). One more retirement ends it.
 
 **Cause.** A regression of [the detection of readmissions](bug-rollback-to-retirement-serves-revoked-link.md): the second
-command kept the record that the first had discarded nothing.
+command keeps the record that the first had discarded nothing.
 
-**Fix.** It removes that record.
+**Attempt.** Removing that record (d38ddf37) was undone. Routers that were rolled back to a time after a needless second
+retirement then served a revoked link (2 of 2), which is worse than an outage that names its cause.
 
-**Cost.** Routers that are rolled back to a time after a needless second retirement do not notice a later readmission.
-
-**Test.** `second_retirement_discards_the_log_of_a_stopped_archive`.
+**Test.** `tests/known-bugs/operator/repeated-retirement-does-not-discard.py`, which is expected to fail.

@@ -76,3 +76,20 @@ The same comparison of 0.2.0 with 57e6101. These runs recorded each load's figur
 | CPU seconds of the machine | 2,294, 2,238, 2,251 | 2,276, 2,327, 2,292 |
 
 No seek failed or took over 2 s, and no chunk was lost or wrong. Five of the six runs warned that the machine ran out of CPU.
+
+## The release
+
+Two more comparisons with 0.2.0, by the same method.
+
+| | 0.2.0 | a49fecaa | 0.2.0 again | 5f047d32 |
+| --- | --- | --- | --- | --- |
+| Cold seeks, p50 | 384, 376, 365 | 365, 373, 354 | 388, 396, 371 | 360, 361, 363 |
+| Cold seeks, p99 | 801, 798, 810 | 747, 834, 780 | 790, 905, 767 | 821, 849, 878 |
+| Premiere, connected viewers, p99 | 556, 638, 536 | 711, 754, 431 | 694, 664, 558 | 502, 669, 452 |
+| Premiere, new viewers, p50 | 570, 695, 550 | 759, 879, 613 | 579, 736, 531 | 751, 785, 723 |
+| Premiere, new viewers, p99 | 909, 1,188, 983 | 1,148, 1,473, 1,149 | 1,009, 1,322, 959 | 1,160, 1,189, 1,246 |
+| Slowest | 1,194, 1,309, 1,251 | 1,241, 1,862, 1,361 | 1,140, 1,373, 1,144 | 1,429, 1,215, 1,246 |
+| Stalled share of all playback | 0.18%, 0.54%, 0.27% | 0.01%, 0.07%, 0.02% | 0.86%, 0.97%, 0.32% | 0.01%, 0.05%, 0.05% |
+
+No seek failed or took over 2 s, and no chunk was lost or wrong. At least ten of the twelve runs warned that the machine ran out of
+CPU. The second run of a49fecaa waited 417 s for its host's CPUs, against 9 to 127 s in the others.

@@ -172,8 +172,6 @@ impl<T: WriteTables> Transaction<'_, T> {
                 if self.has_term()? {
                     if is_compared {
                         self.tables.insert::<ComparedRetirements>(key, ())?;
-                    } else {
-                        self.tables.remove::<ComparedRetirements>(&key)?;
                     }
                     hold_deleted_titles(self.tables, RetentionHold::AwaitsArchive)?;
                 }

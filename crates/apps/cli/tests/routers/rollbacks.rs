@@ -201,30 +201,16 @@ fn rollback_of_a_readmission_is_a_conflict_that_a_restore_ends() {
     fixture.assert_link_fails(&revoked_link, "revoked");
 }
 
-fn check_second_retirement(is_conflict_known: bool) {
+#[test]
+fn second_retirement_discards_the_log_of_a_readmitted_archive() {
     let (fixture, mut archive, _) = roll_back_past_readmission();
-    if is_conflict_known {
-        archive.start(&fixture);
-        fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
-    } else {
-        fixture.wait_for_routers();
-    }
-    fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
     archive.start(&fixture);
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
     wait_until("the archive knows that it is retired", || {
         fixture.cluster.get_path("first/catalog-retired").exists()
     });
     fixture.assert_recovery(1);
-}
-
-#[test]
-fn second_retirement_discards_the_log_of_a_readmitted_archive() {
-    check_second_retirement(true);
-}
-
-#[test]
-fn second_retirement_discards_the_log_of_a_stopped_archive() {
-    check_second_retirement(false);
 }
 
 #[test]

@@ -125,6 +125,8 @@ pub(crate) struct Probe {
     pub(super) disk: DiskState,
     pub(super) vote: Vote,
     pub(super) last_log_id: Option<LogId>,
+    /// Exceeds `last_log_id` if a rolled-back leader has truncated the log.
+    pub(super) last_applied: Option<LogId>,
     pub(super) membership: StoredMembership,
     /// A quorum acknowledged the router as leader after the probe arrived.
     pub(super) is_confirmed_leader: bool,

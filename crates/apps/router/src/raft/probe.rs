@@ -74,6 +74,7 @@ impl Replica {
             disk: if self.is_admitted() { DiskState::Original } else { self.store.initial_state },
             vote: metrics.vote,
             last_log_id: self.get_last_log_id(),
+            last_applied: self.store.catalog.get_version().read_meta()?.last_applied,
             membership: (*metrics.membership_config).clone(),
             is_confirmed_leader: is_confirmed && metrics.vote == vote,
         })
@@ -112,7 +113,8 @@ impl Replica {
         let is_outdated = |id: &NodeId| {
             probes.iter().any(|probe| {
                 (probe.id, probe.history) == (*id, meta.history)
-                    && get_index(probe.last_log_id) <= get_index(leader.last_log_id)
+                    && get_index(probe.last_log_id).max(get_index(probe.last_applied))
+                        <= get_index(leader.last_log_id)
             })
         };
         let voters = || meta.membership.voter_ids();
@@ -238,11 +240,12 @@ mod tests {
         let later_id = leader.last_log_id.map(|id| LogId { index: id.index + 100, ..id });
         let mut meta = replicas[0].store.catalog.get_version().read_meta().unwrap();
         (meta.last_applied, meta.membership) = (later_id, leader.membership.clone());
-        let check_beside_voter = |last_log_id| {
-            let probes = [leader.clone(), Probe { last_log_id, ..other.clone() }];
+        let check_beside_voter = |last_log_id, last_applied| {
+            let probes = [leader.clone(), Probe { last_log_id, last_applied, ..other.clone() }];
             replicas[0].check_applied_log(&meta, &probes)
         };
-        check_beside_voter(later_id).unwrap();
-        assert!(check_beside_voter(leader.last_log_id).unwrap_err().is::<StoreFailure>());
+        check_beside_voter(later_id, None).unwrap();
+        check_beside_voter(leader.last_log_id, later_id).unwrap();
+        assert!(check_beside_voter(leader.last_log_id, None).unwrap_err().is::<StoreFailure>());
     }
 }
