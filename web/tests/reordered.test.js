@@ -4,11 +4,11 @@ import assert from "node:assert/strict";
 import { stat } from "node:fs/promises";
 import { after, before, test } from "node:test";
 
-import { launchProfile } from "./support/browser.js";
+import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { launchDefaultBrowser, openDefaultPage } from "./support/default-browser.js";
 import { FRAME_RATE, generateFilm } from "./support/film.js";
-import { captureSeek, getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
+import { captureSeek, getTime, seekTo, waitForPlayback } from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
 const DURATION_S = 60;
@@ -30,8 +30,11 @@ async function openSourcePage() {
   return page;
 }
 
-async function openPausedPlayer() {
-  const page = await startWatching(context, url);
+async function openPausedPlayer({ isRelayOnly = false } = {}) {
+  const page = await openPage(context, url);
+  await page.getByLabel("Relay only").setChecked(isRelayOnly);
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(page);
   await page.keyboard.press("k");
   await page.evaluate(() => {
     window.seekByteCounts = [];
@@ -68,8 +71,7 @@ before(async () => {
 
 after(() => cluster?.stop());
 
-test("seeks in Chromium skip bytes, show the source's frame and play on", async () => {
-  const page = await openPausedPlayer();
+async function checkSeeks(page) {
   // Descending, so that no target is buffered.
   for (const timeS of [55.98, 49.02, 43.94, 36.02, 30.06, 25.9, 19.86, 12.5]) {
     await assertExactFrame(page, timeS);
@@ -77,6 +79,19 @@ test("seeks in Chromium skip bytes, show the source's frame and play on", async 
     await waitForPlayback(page, 1);
     await page.keyboard.press("k");
   }
+}
+
+test("seeks in Chromium show the source's frame and play on", async () => {
+  const page = await openPausedPlayer();
+  await checkSeeks(page);
+  assert.deepEqual(context.pageErrors, []);
+  await page.close();
+});
+
+// The counts include duplicates, which a viewer requests only if it has several paths.
+test("seeks in Chromium skip bytes", async () => {
+  const page = await openPausedPlayer({ isRelayOnly: true });
+  await checkSeeks(page);
   const segmentLength = ((await stat(sourcePath)).size * SEGMENT_DURATION_S) / DURATION_S;
   const byteCounts = await page.evaluate(() => window.seekByteCounts);
   assert.ok(Math.min(...byteCounts) < 0.9 * segmentLength, `${byteCounts} of ${segmentLength}`);
