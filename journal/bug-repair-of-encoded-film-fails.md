@@ -28,3 +28,5 @@ viewer of these sizes needs, and repair no saved film, so H.264 stays.
 
 **Test.** `repair::source_that_yields_other_bytes_restores_the_rest_and_names_what_stays_lost`, and
 `studio-repair.test.js`.
+
+**Expected failure.** `tests/known-bugs/studio/repair-of-encoded-film-fails.mjs`.
