@@ -113,6 +113,6 @@ The checker still reports such a seed as a failure.
 
 `sweep --first-seed 31000000 --count 1000` had 210,295 seeks, none of them late, and one failure. In seed 31000317 (wide area) the catalog is unavailable for over a minute, and one of three racing devices
 is still uploading when the run ends, so its 5 chunks count as orphans. Its commit is refused twice, and each further attempt takes about 20 s: the receiving tab keeps one 64 KiB read in flight
-and sends the next after 1 to 3 s, although the uploader answers at once. [bug-upload-never-ends.md](bug-upload-never-ends.md) has the cause.
+and sends the next after 1 to 3 s, although the uploader answers at once. [bugs/upload-never-ends.md](bugs/upload-never-ends.md) has the cause.
 
 Earlier fresh seeds that still fail: 25001693 (2,073 ms), 25001437 (2,036 ms), and 24003052 (2,114 ms and a stalled premiere, because viewers assume 27 Mbit/s for a restarted 4 Mbit/s archive until it is measured).

@@ -49,6 +49,6 @@ Not covered: DTLS, ICE and WebSocket framing, which are libraries', and sequence
 
 - `revision` expected an invalid revision to decode unchanged, but the decoder drops the stripes after an invalid one. The target now requires that it stays invalid.
 - `subtitles` found a text with NUL bytes that converts, but whose result is refused as UTF-32. See
-  [its entry](bug-subtitle-with-nul-refused-later.md).
+  [its entry](bugs/subtitle-with-nul-refused-later.md).
 
 Not covered: sequences of messages into a tab, signed owner requests in a sequence, invitation links and the storefront's requests.

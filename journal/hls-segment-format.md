@@ -23,7 +23,7 @@ viewer learns only per read, and it is not HLS. We did not build it.
 `play` converts each H.264, AAC or Opus segment to MPEG-TS with one ffmpeg process. That is five lines of options instead of a
 transport stream muxer, and it is off the seek path that matters, the browser's. `--cmaf` skips the conversion for players that do not need it. VP9 and AV1 do not
 fit in MPEG-TS, so they are always served as CMAF, and ffmpeg 5.1 plays but cannot seek them over HLS. It is now
-[served DASH](bug-hls-seeks-late.md).
+[served DASH](bugs/hls-seeks-late.md).
 
 ## Real players, and DASH
 

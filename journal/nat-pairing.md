@@ -13,7 +13,7 @@ a symmetric NAT also failed its first probes, concluded that it had no UDP, and 
 | | The STUN servers of two routers | Chosen. Every description then shows it, in all three drivers |
 | Filtering | STUN's CHANGE-REQUEST (RFC 5780) | A page cannot send it |
 | | Learning from symmetric peers' successes | Each lesson costs a viewer a handshake |
-| | A channel whose offerer discards the answer's candidates | Chosen. It costs one handshake per peer, and [four](bug-open-nat-shown-as-restricted.md) for a volunteer's page behind a filter |
+| | A channel whose offerer discards the answer's candidates | Chosen. It costs one handshake per peer, and [four](bugs/open-nat-shown-as-restricted.md) for a volunteer's page behind a filter |
 
 The test takes a NAT that filters by address but not by port for a restricted one, which loses some possible pairs and causes no
 failure. A native node has one socket, so its filter may be open from an earlier channel; the target must be a new peer. My first
@@ -60,4 +60,4 @@ had the unpaced BBR model and an earlier fetcher, so the comparison must be repe
 
 Chromium stops gathering candidates once ICE has connected. Between pages on one LAN that took 5 to 35 ms, and sometimes preceded the IPv6
 address or the second IPv4 mapping. A tab whose only channels are of that kind had an incomplete profile. An unanswered offer beside the first channel
-of each session [now avoids that](bug-lan-page-misses-its-addresses.md).
+of each session [now avoids that](bugs/lan-page-misses-its-addresses.md).

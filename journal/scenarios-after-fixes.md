@@ -54,11 +54,11 @@ The archive restores 1.95 packs of 3.6 MB per second, which is 57 of its 62 Mbit
 60 s are too short for this scenario. The checker is unchanged.
 
 The variant still ends with 381 packs that would fit into the last 67 MB of 122 GB. That remainder is a small bug,
-[long-pack-blocks-short-copies](bug-long-pack-blocks-short-copies.md).
+[long-pack-blocks-short-copies](bugs/long-pack-blocks-short-copies.md).
 
 ## Sweep seed 569
 
-Its stall of 2.78% at 7e6fd27 comes from [premiere-few-caches](bug-premiere-few-caches.md). Two of a pack's three holders pause just before 16 viewers play into
+Its stall of 2.78% at 7e6fd27 comes from [premiere-few-caches](bugs/premiere-few-caches.md). Two of a pack's three holders pause just before 16 viewers play into
 it. No playback read gets a cache, so the third holder, of 5 Mbit/s, is asked for 181 blocks of this 13-block pack in 4 s. The runs in this file precede that fix.
 
 ## The full population

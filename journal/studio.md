@@ -56,7 +56,7 @@ The upload that lost its router did not recur in five runs on the emulated link.
 Nor did it recur in 97 uploads on loopback around which all routers (one or three) were killed, paused, or paused and then killed, for up to 50 s. The fault began before the
 reading in 28, during it in 11, during the frame check in 25, the sending in 19, the confirmation in 4, and after the end in 10. 84 were saved within 23 s of the routers' return.
 The other 13 began in an outage of 20 s or more, and failed after 20 s with that cause and "Try again". Four of the seven runs ended early in the test script, one because of
-[a blocked port](bug-cluster-picks-blocked-port.md); two file dialogs that did not open and a restarted router that had exited were not traced.
+[a blocked port](bugs/cluster-picks-blocked-port.md); two file dialogs that did not open and a restarted router that had exited were not traced.
 Nor did it recur in 24 uploads of about 50 MB on loopback, each with a fault of 3 or 20 s while it checked frames, copied them or uploaded:
 a blocked worker, a blocked main thread, a paused router, and TCP to the router that was dropped or reset. All were saved within 18 s of the fault's end.
 Nor did it recur in seven uploads of 3 or 30 MB behind a kernel NAT, on starved cores, with recurring faults. Six were saved: with TCP reset every 1.4 s, with the

@@ -1,7 +1,7 @@
 //! The command with which a leader starts, before it accepts another or confirms a read.
 //!
 //! A rollback of most voters looks like their reboot. The leader says whether one is possible, and
-//! the catalog then awaits the archives. See `journal/bug-rollback-serves-revoked-link.md`.
+//! the catalog then awaits the archives. See `journal/bugs/rollback-serves-revoked-link.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
