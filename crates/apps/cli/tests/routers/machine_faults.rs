@@ -43,7 +43,7 @@ fn routers_with_full_disks_keep_serving_and_recover() {
     fixture.routers.iter_mut().for_each(Router::start);
     fixture.assert_recovery(3);
     for router in &fixture.routers {
-        assert!(!router.config.data_directory.join("damaged-catalog.redb").exists());
+        assert!(!router.config.data_directory.join("damaged-1/catalog.redb").exists());
     }
 }
 
@@ -95,7 +95,7 @@ fn damaged_catalog_is_not_backed_up_and_is_replaced_from_the_leader() {
     fixture.cluster.assert_failure(&["catalog", "backup", "--output=b", &argument], "is damaged");
     fixture.routers[1].start();
     fixture.assert_recovery(3);
-    assert!(fixture.routers[1].config.data_directory.join("damaged-catalog.redb").exists());
+    assert!(fixture.routers[1].config.data_directory.join("damaged-1/catalog.redb").exists());
     [0, 2].into_iter().for_each(|other| fixture.routers[other].stop(Signal::KILL));
     fixture.assert_files_are_readable();
 }

@@ -219,7 +219,7 @@ fn directory_without_its_log_is_restored_and_never_confirmed() {
     fs::write(path, bytes).unwrap();
     fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup", &argument]);
     fixture.routers[0].start();
-    fixture.routers[0].wait_for_response("/ready", "damaged-raft.redb");
+    fixture.routers[0].wait_for_response("/ready", "damaged-1");
     fixture.routers[0].stop(Signal::TERM);
     fixture.cluster.assert_failure(&["catalog", "confirm-directory", &argument], "is lost");
 

@@ -124,7 +124,7 @@ impl Replica {
         self.store.quarantine()?;
         let error = anyhow!(
             "the catalog has log entries that the leader lacks, so the voters of router {} were \
-             rolled back; the files damaged-*.redb may be their only copy",
+             rolled back; the files in damaged-* may be their only copy",
             leader.id
         );
         Err(error.context(StoreFailure))

@@ -95,12 +95,12 @@ impl Store {
         quarantine_files(self.catalog.get_directory(), &[LOG_FILE_NAME, CATALOG_FILE_NAME])
     }
 
-    /// Names the file that was last moved aside, if there is one.
+    /// Names the directory to which files were last moved, if there is one.
     pub(crate) fn describe_quarantine(&self) -> Option<String> {
-        let paths = [CATALOG_FILE_NAME, LOG_FILE_NAME]
-            .map(|name| self.catalog.get_directory().join(format!("{QUARANTINE_PREFIX}{name}")));
-        let path = paths.iter().find(|path| path.exists())?;
-        Some(format!("a damaged file was moved to {}", path.display()))
+        let directory = self.catalog.get_directory();
+        let number = find_last_quarantine(directory).ok()??;
+        let path = directory.join(format!("{QUARANTINE_PREFIX}{number}"));
+        Some(format!("damaged files were moved to {}", path.display()))
     }
 
     /// From now on, a write that finds no space records that in `faults` and waits.
@@ -241,11 +241,27 @@ fn read_directory_id(directory: &Path) -> io::Result<(u64, u64)> {
     fs::metadata(directory).map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
-/// Replaces the files of an earlier quarantine, which bounds the space that they take.
-fn quarantine_files(directory: &Path, names: &[&str]) -> io::Result<()> {
-    for name in names.iter().filter(|name| directory.join(name).exists()) {
-        fs::rename(directory.join(name), directory.join(format!("{QUARANTINE_PREFIX}{name}")))?;
+/// Returns the highest number of a quarantine in `directory`.
+fn find_last_quarantine(directory: &Path) -> io::Result<Option<u64>> {
+    let mut last_number = None;
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        let suffix = name.to_str().and_then(|name| name.strip_prefix(QUARANTINE_PREFIX));
+        last_number = last_number.max(suffix.and_then(|suffix| suffix.parse().ok()));
     }
+    Ok(last_number)
+}
+
+/// Moves the files `names` to a new subdirectory, because those of an earlier quarantine may be the
+/// only copy of confirmed commands. `catalog backup` can read it as a data directory.
+fn quarantine_files(directory: &Path, names: &[&str]) -> io::Result<()> {
+    let number = find_last_quarantine(directory)?.map_or(1, |number| number + 1);
+    let destination = directory.join(format!("{QUARANTINE_PREFIX}{number}"));
+    fs::create_dir(&destination)?;
+    for name in names.iter().filter(|name| directory.join(name).exists()) {
+        fs::rename(directory.join(name), destination.join(name))?;
+    }
+    sync_directory(&destination)?;
     sync_directory(directory)
 }
 
@@ -257,4 +273,22 @@ fn remove_files(directory: &Path, is_obsolete: impl Fn(&str) -> bool) -> io::Res
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quarantine_keeps_the_files_of_every_earlier_one() {
+        let directory = tempfile::tempdir().unwrap();
+        for number in 1..=11 {
+            fs::write(directory.path().join(CATALOG_FILE_NAME), [number]).unwrap();
+            quarantine_files(directory.path(), &[LOG_FILE_NAME, CATALOG_FILE_NAME]).unwrap();
+        }
+        for number in 1..=11 {
+            let path = directory.path().join(format!("damaged-{number}/{CATALOG_FILE_NAME}"));
+            assert_eq!(fs::read(path).unwrap(), [number]);
+        }
+    }
 }
