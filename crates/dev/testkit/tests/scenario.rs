@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use blindcast_protocol::Timestamp;
 use blindcast_testkit::{
     Plan, Scenario, ScenarioArguments,
-    network::compute_failed_pair_ratio,
+    network::{AccessLink, LinkQueue, compute_failed_pair_ratio},
     plan::Action,
-    scenario::{Distribution, Load},
+    scenario::{Distribution, LinkClass, Load},
 };
+use blindcast_transport::{ConnectionKind, shaping::Direction};
 
 const SMOKE: &str = include_str!("../../../../scenarios/smoke.toml");
 const FAULTS: &str = include_str!("../../../../scenarios/faults.toml");
@@ -188,4 +190,17 @@ fn cold_start_gives_each_seek_its_own_viewer() {
 fn a_quarter_of_the_pairs_cannot_connect_on_the_internet() {
     let actual = compute_failed_pair_ratio(&parse_scenario(INTERNET, &[]).unwrap());
     assert!((actual - 0.251).abs() < 0.001, "{actual}");
+}
+
+#[test]
+fn queue_ms_sets_the_queue_of_both_directions() {
+    let scenario = parse_scenario(INTERNET, &["links.1.queue_ms=200"]).unwrap();
+    for direction in [Direction::Uplink, Direction::Downlink] {
+        let [default_length, long_length] = [None, scenario.links[1].queue_ms].map(|queue_ms| {
+            let link = AccessLink::from(&LinkClass { queue_ms, ..scenario.links[1] });
+            LinkQueue::new(&link, direction)
+                .get_free_length(Timestamp::default(), ConnectionKind::WebSocket)
+        });
+        assert!(long_length.abs_diff(4 * default_length) <= 4, "{long_length}, {default_length}");
+    }
 }

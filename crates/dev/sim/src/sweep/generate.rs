@@ -175,6 +175,7 @@ fn generate_base(seed: u64, profile: FaultProfile, rng: &mut StdRng) -> Scenario
         downlink_mbit_s: 100.0,
         rtt_ms,
         loss_ratio,
+        queue_ms: None,
         relay_only,
         download_limit_mbit_s: None,
     };

@@ -173,6 +173,7 @@ impl From<&LinkClass> for AccessLink {
     fn from(class: &LinkClass) -> Self {
         Self {
             downlink_bytes_per_s: convert_mbit_s_to_bytes_per_s(class.downlink_mbit_s),
+            buffer_s: class.queue_ms.map_or(DEFAULT_BUFFER_S, |queue_ms| queue_ms / 1e3),
             loss_ratio: class.loss_ratio,
             is_relay_only: class.relay_only,
             ..Self::new(class.uplink_mbit_s, class.rtt_ms)

@@ -111,6 +111,8 @@ pub struct LinkClass {
     pub rtt_ms: f64,
     #[serde(default)]
     pub loss_ratio: f64,
+    /// Length of the drop-tail queue in each direction. Without it, that of a home gateway.
+    pub queue_ms: Option<f64>,
     #[serde(default)]
     pub relay_only: bool,
     /// The limit that the volunteers of its tabs have set.

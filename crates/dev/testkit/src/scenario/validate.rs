@@ -191,6 +191,7 @@ impl Scenario {
             check_fields!(Section(format!("links[{index}].")), link, {
                 share: RATIO, uplink_mbit_s: RATE_MBIT_S, downlink_mbit_s: RATE_MBIT_S,
                 rtt_ms: DELAY_MS, loss_ratio: 0.0..=0.5, download_limit_mbit_s: RATE_MBIT_S,
+                queue_ms: 1.0..=1e4,
             });
         }
         let share_sum = self.links.iter().map(|link| link.share).sum();

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use blindcast_client_core::{
-    playback::PlaybackPolicy,
+    playback::{PlaybackPolicy, PlayerState},
     reader::{ReadMode, ReadOptions},
 };
 use blindcast_format::SegmentIndex;
@@ -13,6 +13,9 @@ use crate::{TitleContent, plan::ViewerPlan};
 
 /// Without `buffer_s`, the next segment is read once the buffer holds no more than this many.
 const BUFFERED_SEGMENT_COUNT: u32 = 2;
+
+/// The interval at which a browser reports the playhead.
+const PLAYHEAD_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 pub(super) struct PlaybackConfig {
@@ -64,7 +67,17 @@ impl Playback {
     pub(super) fn get_next_read(&self) -> (Option<SegmentIndex>, Timestamp) {
         let PlaybackConfig { segment_count, segment_duration, buffer_duration, .. } = self.config;
         let lead = buffer_duration.unwrap_or(segment_duration * BUFFERED_SEGMENT_COUNT);
-        let time = Timestamp(self.buffered_until.0.saturating_sub(lead.as_micros() as u64));
+        let mut time = Timestamp(self.buffered_until.0.saturating_sub(lead.as_micros() as u64));
+        if let Some(buffer_duration) = buffer_duration {
+            let policy = PlaybackPolicy { buffer_duration, ..PlaybackPolicy::default() };
+            let origin = self.started_at + self.stalled;
+            time = time.max(origin);
+            while self.buffered_until - time
+                > policy.get_read_ahead(PlayerState::Playing, time - origin)
+            {
+                time += PLAYHEAD_INTERVAL;
+            }
+        }
         let segment = self.remaining_segments.start;
         match self.get_end_time() {
             Some(end) if end <= time || segment >= segment_count => (None, end),
@@ -152,6 +165,12 @@ mod tests {
     #[test]
     fn reads_ahead_by_the_buffer_duration_until_playback_ends() {
         let actual = play(5, Some(10 * SECOND), SECOND / 10);
+        assert_eq!(actual, ((6..=13).collect(), (7 * SECOND, Duration::ZERO)));
+    }
+
+    #[test]
+    fn grows_the_buffer_by_the_media_played() {
+        let actual = play(5, Some(30 * SECOND), SECOND / 10);
         assert_eq!(actual, ((6..=13).collect(), (7 * SECOND, Duration::ZERO)));
     }
 
