@@ -1,6 +1,6 @@
 //! Sequences of well-formed messages from the sessions of one router.
 
-#[path = "../../crates/core/router-core/tests/support/mod.rs"]
+#[path = "../../crates/core/router/router-core/tests/support/mod.rs"]
 pub(crate) mod support;
 
 use std::{

@@ -49,10 +49,8 @@ fn list_helper_counts(cluster: &Cluster) -> Vec<u64> {
 
 #[test]
 fn several_tabs_reconstruct_a_pack_that_lost_every_record() {
-    let environment = [
-        ("BLINDCAST_LOG", "warn,blindcast_router_core::storage=debug"),
-        ("BLINDCAST_LOG_FORMAT", "json"),
-    ];
+    let environment =
+        [("BLINDCAST_LOG", "warn,blindcast_router_repair=debug"), ("BLINDCAST_LOG_FORMAT", "json")];
     let cluster =
         Cluster::start_with(&["--routers=1", "--tabs=12", "--tab-quota-mib=64"], &environment);
     // With that quota each MiB is one pack, and 30 rows make three shares.

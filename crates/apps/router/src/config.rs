@@ -66,7 +66,7 @@ pub struct Limits {
     pub revision_cache_mib: u64,
     /// Memory for relayed ciphertext, from which seeks to popular scenes are answered.
     pub scene_cache_mib: usize,
-    /// See `DeliveryConfig::relay_share`.
+    /// See `RouterConfig::relay_share`.
     pub relay_share: f64,
 }
 
@@ -80,7 +80,7 @@ impl Default for Limits {
             request_burst_per_address: 1000,
             revision_cache_mib: 256,
             scene_cache_mib: 256,
-            relay_share: blindcast_router_core::DeliveryConfig::default().relay_share,
+            relay_share: blindcast_router_core::DEFAULT_RELAY_SHARE,
         }
     }
 }

@@ -1,0 +1,15 @@
+//! Verifies what tabs state about their packs and links, and gates every deletion of a replica.
+
+mod challenges;
+mod claim_budget;
+mod deletion;
+mod evidence;
+mod inventory;
+mod measurement;
+
+pub use challenges::{Auditor, Challenge, Purpose, Verdict};
+pub use claim_budget::{CLAIM_BYTES, ClaimBudget};
+pub use deletion::{Cause, Deletions, Plan};
+pub use evidence::{EvidenceRequests, Requester, send_evidence};
+pub use inventory::Inventory;
+pub use measurement::Measurement;

@@ -1,0 +1,216 @@
+//! The titles that each session has opened with a ticket.
+
+use blindcast_catalog::AccessError;
+use blindcast_format::{MerkleRoot, PackSerial, Ticket, TitleId, VerifiedTicket};
+use blindcast_protocol::{
+    ConnectionId, RequestId, Timestamp,
+    locate::{Denial, LocateMessage},
+    session::CredentialId,
+};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    context::{BarrierId, Context},
+    playhead::Playhead,
+};
+
+/// Open titles per session. Opening another closes the oldest.
+const MAX_TITLE_COUNT: usize = 16;
+
+/// Opens that wait for a read barrier. Further ones are refused.
+const MAX_PENDING_COUNT: usize = 4096;
+
+pub(crate) struct OpenTitle {
+    title: TitleId,
+    pub(crate) ticket: VerifiedTicket,
+    /// The pack of the session's latest request.
+    pub(crate) last_pack: Option<PackSerial>,
+    pub(crate) playhead: Playhead,
+    /// Until when the viewer keeps channels to caches, for a coming premiere.
+    pub(crate) warm_until: Timestamp,
+}
+
+impl OpenTitle {
+    pub(crate) fn get_root(&self) -> MerkleRoot {
+        self.ticket.get_claims().root
+    }
+
+    fn check(&self, context: &Context) -> Result<(), Denial> {
+        (context.network.denials.check_ticket(context.catalog, self.title, &self.ticket))
+            .and_then(|()| {
+                context.catalog.check_access(context.wall_time, self.title, &self.ticket)
+            })
+            .map_err(|error| match error {
+                // A later command may have ended these. The viewer opens the title again, which
+                // passes a read barrier.
+                AccessError::Suspended | AccessError::TakenDown { .. } => Denial::Unavailable,
+                error => error.into(),
+            })
+    }
+}
+
+struct PendingOpen {
+    connection: ConnectionId,
+    request: RequestId,
+    ticket: Ticket,
+    needs_header: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Access {
+    sessions: FxHashMap<ConnectionId, Vec<OpenTitle>>,
+    pending: FxHashMap<BarrierId, PendingOpen>,
+}
+
+impl Access {
+    pub(crate) fn count_viewers(&self) -> u64 {
+        self.sessions.len() as u64
+    }
+
+    pub(crate) fn list_viewers(&self, root: MerkleRoot) -> Vec<ConnectionId> {
+        self.sessions.keys().copied().filter(|&connection| self.is_open(connection, root)).collect()
+    }
+
+    pub(crate) fn list_open_titles(
+        &mut self,
+    ) -> impl Iterator<Item = (ConnectionId, &mut OpenTitle)> {
+        self.sessions.iter_mut().flat_map(|(&connection, titles)| {
+            titles.iter_mut().map(move |title| (connection, title))
+        })
+    }
+
+    pub(crate) fn is_open(&self, connection: ConnectionId, root: MerkleRoot) -> bool {
+        self.sessions
+            .get(&connection)
+            .is_some_and(|titles| titles.iter().any(|title| title.get_root() == root))
+    }
+
+    /// Returns the title if its ticket is still valid.
+    pub(crate) fn authorize(
+        &mut self,
+        context: &Context,
+        connection: ConnectionId,
+        root: MerkleRoot,
+    ) -> Result<&mut OpenTitle, Denial> {
+        let titles = self.sessions.get_mut(&connection).ok_or(Denial::NotOpen)?;
+        let title =
+            titles.iter_mut().find(|title| title.get_root() == root).ok_or(Denial::NotOpen)?;
+        title.check(context).map(|()| title).map_err(|denial| qualify_denial(context, denial))
+    }
+
+    pub(crate) fn open(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        request: RequestId,
+        ticket: Ticket,
+        needs_header: bool,
+    ) {
+        let open = PendingOpen { connection, request, ticket, needs_header };
+        let Err(error) = self.try_open(context, &open) else { return };
+        if !needs_barrier(context, &error) {
+            refuse_open(context, &open, convert_access_error(context, error));
+        } else if self.pending.len() < MAX_PENDING_COUNT {
+            self.pending.insert(context.catalog_client.request_read_barrier(), open);
+        } else {
+            refuse_open(context, &open, Denial::Unavailable);
+        }
+    }
+
+    pub(crate) fn handle_barrier(
+        &mut self,
+        context: &mut Context,
+        barrier: BarrierId,
+        is_current: bool,
+    ) {
+        let Some(open) = self.pending.remove(&barrier) else { return };
+        if context.network.get_session(open.connection).is_none() {
+            return;
+        }
+        match self.try_open(context, &open) {
+            Ok(()) => {}
+            Err(error) if !is_current && needs_barrier(context, &error) => {
+                refuse_open(context, &open, Denial::Unavailable)
+            }
+            Err(error) => refuse_open(context, &open, convert_access_error(context, error)),
+        }
+    }
+
+    fn try_open(&mut self, context: &mut Context, open: &PendingOpen) -> Result<(), AccessError> {
+        let (revision, ticket) = context.catalog.check_ticket(context.wall_time, &open.ticket)?;
+        context.network.denials.check_ticket(
+            context.catalog,
+            revision.get_header().get_title_id(),
+            &ticket,
+        )?;
+        context.catalog_client.register_credential(context.catalog, (&ticket).into());
+        if ticket.get_delegate().is_some() {
+            let (owner, title) = (ticket.get_owner(), revision.get_header().get_title_id());
+            context.catalog_client.register_credential(
+                context.catalog,
+                CredentialId::for_delegated_title(owner, title),
+            );
+        }
+        let titles = self.sessions.entry(open.connection).or_default();
+        titles.retain(|title| title.get_root() != revision.get_root());
+        if titles.len() == MAX_TITLE_COUNT {
+            titles.remove(0);
+        }
+        titles.push(OpenTitle {
+            title: revision.get_header().get_title_id(),
+            ticket,
+            last_pack: None,
+            playhead: Playhead::default(),
+            warm_until: Timestamp::default(),
+        });
+        let header =
+            open.needs_header.then(|| Box::new(revision.get_header().get_signed().clone()));
+        context
+            .network
+            .send_control(open.connection, LocateMessage::Opened { request: open.request, header });
+        Ok(())
+    }
+
+    pub(crate) fn remove_session(&mut self, connection: ConnectionId) {
+        self.sessions.remove(&connection);
+    }
+}
+
+/// The local replica may lack a revision that has just been saved, or the command that has just
+/// ended a suspension or a takedown.
+fn needs_barrier(context: &Context, error: &AccessError) -> bool {
+    match error {
+        AccessError::NotFound { .. } => true,
+        AccessError::Suspended | AccessError::TakenDown { .. } => {
+            context.network.has_majority() && !context.network.is_catalog_behind()
+        }
+        _ => false,
+    }
+}
+
+/// A router without a majority cannot tell whether a suspension has ended.
+fn convert_access_error(context: &Context, error: AccessError) -> Denial {
+    match error {
+        AccessError::Suspended if !context.network.has_majority() => Denial::Unavailable,
+        error => error.into(),
+    }
+}
+
+/// Returns `Unavailable` for a denial that a command which this router lacks may have ended, so that
+/// the viewer asks another router.
+fn qualify_denial(context: &Context, denial: Denial) -> Denial {
+    let is_behind = context.network.is_catalog_behind();
+    match denial {
+        Denial::TakenDown if is_behind || !context.network.has_majority() => Denial::Unavailable,
+        Denial::Revoked if is_behind => Denial::Unavailable,
+        denial => denial,
+    }
+}
+
+fn refuse_open(context: &mut Context, open: &PendingOpen, denial: Denial) {
+    let denial = qualify_denial(context, denial);
+    context.network.send_control(
+        open.connection,
+        LocateMessage::OpenRefused { request: open.request, denial },
+    );
+}

@@ -1,0 +1,171 @@
+//! Decides whether a router serves a read, and at which priority.
+
+use std::time::Duration;
+
+use blindcast_format::BLOCK_LENGTH;
+use blindcast_protocol::{
+    ConnectionId, Priority, Timestamp,
+    locate::LocateMessage,
+    transfer::{EchoReply, MAX_READ_DEADLINE, Read, ReadOrigin, RefusalReason, TransferMessage},
+};
+use blindcast_router_membership::{RelayBucket, Session, TokenBucket};
+
+use crate::{Delivery, context::Context, locate::broadcast};
+
+/// Concurrent fetches above which reads are refused as `Busy`.
+const MAX_FILL_COUNT: usize = 8192;
+
+/// The same for the reads that wait for those fetches.
+const MAX_WAITER_COUNT: usize = 8 * MAX_FILL_COUNT;
+
+/// Seek bytes per session: a burst of several segments, then a segment each half second. Reads
+/// beyond that have playback priority, so one client cannot delay the seeks of others.
+const SEEK_BURST_BYTES: f64 = 8e6;
+const SEEK_BYTES_PER_S: f64 = 2e6;
+
+#[derive(Default)]
+pub(crate) struct SessionLimits {
+    seek_bytes: TokenBucket,
+    relay_bytes: RelayBucket,
+    /// When the reads so far would end at `SEEK_BYTES_PER_S`. No further read is due earlier, so a
+    /// client gains little by understating its deadlines.
+    virtual_time: Timestamp,
+}
+
+impl Delivery {
+    pub(crate) fn handle_transfer(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        mut message: TransferMessage,
+    ) {
+        if let TransferMessage::Echo { sent_at } = message {
+            let reply = EchoReply { sent_at, remote_time: context.now, has_spare_capacity: false };
+            return context.network.send_control(connection, TransferMessage::EchoReply(reply));
+        }
+        if let TransferMessage::Read(read) = &mut message
+            && let Err(reason) = self.admit_read(context, connection, read)
+        {
+            let refusal = TransferMessage::Refuse { request: read.request, reason };
+            return context.network.send_control(connection, refusal);
+        }
+        self.relay.handle_message(context, connection, message);
+    }
+
+    /// Reserves egress for `read`, or refuses it.
+    fn admit_read(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        read: &mut Read,
+    ) -> Result<(), RefusalReason> {
+        let origin = match read.origin {
+            ReadOrigin::UpstreamIfIdle => ReadOrigin::Upstream,
+            ReadOrigin::HoldersIfIdle => ReadOrigin::Holders,
+            origin => origin,
+        };
+        let is_hedge = std::mem::replace(&mut read.origin, origin) != origin;
+        if is_hedge && !self.relay.budget.is_idle(context.now, read.priority) {
+            return Err(RefusalReason::Busy);
+        }
+        if !read.is_valid() || read.origin == ReadOrigin::Store {
+            return Err(RefusalReason::Denied);
+        }
+        match (context.network.get_session(connection), read.origin) {
+            (Some(&Session { peer, .. }), _) => {
+                self.authorizer.authorize_read(
+                    context.now,
+                    &*context.network,
+                    (connection, peer),
+                    read,
+                )?;
+                // The router reads upstream in its own name, for all readers together.
+                read.capability = None;
+                self.admit_session_read(context, connection, read)?;
+                if read.origin == ReadOrigin::Upstream && self.lanes.is_cache(peer) {
+                    self.lanes.record_fill(peer, read);
+                    if !is_hedge {
+                        self.promote_fill(read);
+                    }
+                }
+            }
+            // A read passes through at most two routers, so it cannot loop.
+            (None, ReadOrigin::Relay(peer))
+                if context.network.get_peer_connection(peer.id).is_some() => {}
+            (None, _) => return Err(RefusalReason::Missing),
+        }
+        self.reserve_egress(context, read);
+        Ok(())
+    }
+
+    /// A cache's fill outranks the reads of its viewers, whose hedges would otherwise delay it. Blocks for
+    /// other routers are due at once, and so precede it. A fill for a long buffer takes turns with the
+    /// playback that is due, because it runs at several times the title's rate.
+    fn promote_fill(&self, read: &mut Read) {
+        let is_buffer_long = read.deadline > Some(self.config.backlog_horizon);
+        (read.priority, read.deadline) = match read.priority {
+            Priority::Seek => (Priority::Fill, Some(self.config.start_deadline)),
+            Priority::Prefill if is_buffer_long => {
+                (Priority::Prefill, Some(self.config.push_deadline))
+            }
+            Priority::Prefill => (Priority::Seek, Some(self.config.push_deadline)),
+            _ => return,
+        };
+    }
+
+    pub(crate) fn reserve_egress(&mut self, context: &mut Context, read: &Read) {
+        self.relay.budget.reserve_egress(context.now, read);
+        if self.relay.budget.is_report_due(context.now) {
+            self.report_load(context);
+        }
+    }
+
+    pub fn set_sent_control_bytes(&mut self, wire_byte_count: u64) {
+        self.relay.budget.set_sent_control_bytes(wire_byte_count);
+    }
+
+    pub(crate) fn report_load(&mut self, context: &mut Context) {
+        broadcast(
+            context,
+            &LocateMessage::EgressLoad(self.relay.budget.create_report(context.now)),
+        );
+    }
+
+    /// Checks the limits, and lowers the priority of an excessive read.
+    pub(crate) fn admit_session_read(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        read: &mut Read,
+    ) -> Result<(), RefusalReason> {
+        let Context { now, network, .. } = context;
+        let limits = self.session_limits.entry(connection).or_default();
+        let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);
+        let fill_count = self.relay.get_fill_count();
+        let waiter_count = self.relay.proxy.get_waiter_count();
+        let is_contended = 2 * fill_count >= MAX_FILL_COUNT || 2 * waiter_count >= MAX_WAITER_COUNT;
+        if fill_count >= MAX_FILL_COUNT
+            || waiter_count >= MAX_WAITER_COUNT
+            || self.relay.proxy.has_max_waiters(connection)
+            || !limits.relay_bytes.try_spend(*now, byte_count, network.get_uplink_bytes_per_s())
+            || !network.admit_relay(*now, connection, byte_count, is_contended)
+        {
+            return Err(RefusalReason::Busy);
+        }
+        if read.priority <= Priority::Seek
+            && !(limits.seek_bytes.try_spend(*now, byte_count, SEEK_BYTES_PER_S, SEEK_BURST_BYTES)
+                && network.admit_seek(*now, connection, byte_count))
+        {
+            read.priority = Priority::Playback;
+        }
+        if let Some(deadline) = &mut read.deadline {
+            let lead = (limits.virtual_time - *now).min(MAX_READ_DEADLINE);
+            *deadline = (*deadline).clamp(lead, MAX_READ_DEADLINE);
+            limits.virtual_time =
+                *now + lead + Duration::from_secs_f64(byte_count / SEEK_BYTES_PER_S);
+        }
+        // Only the router decides what is a fill.
+        read.priority = read.priority.max(Priority::Seek);
+        Ok(())
+    }
+}

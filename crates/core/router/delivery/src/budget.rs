@@ -1,0 +1,203 @@
+//! Rations router egress among the viewers who could also use data channels.
+//!
+//! A router relays what peers would deliver after a deadline. It raises that deadline as its budget
+//! is spent or its backlog grows, so its egress goes to the slowest seeks, whatever the links and
+//! bitrates are (journal/egress-scheduling.md).
+
+use std::time::Duration;
+
+use blindcast_format::BLOCK_LENGTH;
+use blindcast_protocol::{Priority, RouterId, Timestamp, locate::EgressLoad, transfer::Read};
+use rustc_hash::FxHashMap;
+
+use crate::config::DeliveryConfig;
+
+/// Bounds the backlog, from which canceled reads are not removed.
+const MAX_BACKLOG: Duration = Duration::from_secs(1);
+
+/// Share of the uplink that is left for payload by the pacer's margin and by the packets' headers.
+pub(crate) const PAYLOAD_SHARE: f64 = 0.9;
+
+/// Growth of the backlog after which the other routers are told.
+const LOAD_REPORT_STEP: Duration = Duration::from_millis(25);
+
+/// A forecast of one router's urgent egress.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Uplink {
+    pub(crate) bytes_per_s: u64,
+    busy_until: Timestamp,
+}
+
+impl Uplink {
+    pub(crate) fn get_backlog(&self, now: Timestamp) -> Duration {
+        self.busy_until - now
+    }
+
+    pub(crate) fn reserve_bytes(&mut self, now: Timestamp, byte_count: u32) {
+        let duration = self.get_send_duration(byte_count.into());
+        self.busy_until = now + (self.get_backlog(now) + duration).min(MAX_BACKLOG);
+    }
+
+    fn get_send_duration(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / (PAYLOAD_SHARE * self.bytes_per_s as f64))
+    }
+}
+
+/// Returns a ratio that rises from 0 toward 1, and is one half if `value` is `half_value`.
+fn saturate_ratio(value: Duration, half_value: Duration) -> f64 {
+    value.div_duration_f64((value + half_value).max(Duration::from_nanos(1)))
+}
+
+pub(crate) struct EgressBudget {
+    config: DeliveryConfig,
+    pub(crate) uplink: Uplink,
+    /// The part of `uplink` for seeks and fills.
+    seek_uplink: Uplink,
+    pub(crate) remote_uplinks: FxHashMap<RouterId, Uplink>,
+    /// The end of the backlog in the latest report.
+    reported_until: Timestamp,
+    /// Totals that decay with `DeliveryConfig::budget_window`.
+    located_bytes: f64,
+    sent_bytes: f64,
+    /// Since the router started.
+    sent_control_bytes: u64,
+}
+
+impl EgressBudget {
+    pub(crate) fn new(config: DeliveryConfig, bytes_per_s: u64) -> Self {
+        let uplink = Uplink { bytes_per_s, busy_until: Timestamp::default() };
+        Self {
+            config,
+            uplink,
+            seek_uplink: uplink,
+            remote_uplinks: FxHashMap::default(),
+            reported_until: Timestamp::default(),
+            located_bytes: 0.0,
+            sent_bytes: 0.0,
+            sent_control_bytes: 0,
+        }
+    }
+
+    pub(crate) fn record_demand(&mut self, byte_count: u64) {
+        self.located_bytes += byte_count as f64;
+    }
+
+    pub(crate) fn record_egress(&mut self, byte_count: usize) {
+        self.sent_bytes += byte_count as f64;
+    }
+
+    pub(crate) fn decay_totals(&mut self, elapsed: Duration) {
+        let factor = (-elapsed.div_duration_f64(self.config.budget_window)).exp();
+        self.located_bytes *= factor;
+        self.sent_bytes *= factor;
+    }
+
+    /// Adds `read` to the backlog if it is urgent. Full buffers and downloads delay no waiting viewer.
+    pub(crate) fn reserve_egress(&mut self, now: Timestamp, read: &Read) {
+        let byte_count = read.get_block_count() * BLOCK_LENGTH;
+        if read.deadline.is_some_and(|deadline| deadline <= self.config.backlog_horizon) {
+            self.uplink.reserve_bytes(now, byte_count);
+        }
+        if read.priority <= Priority::Seek {
+            self.seek_uplink.reserve_bytes(now, byte_count);
+        }
+    }
+
+    /// Control messages precede all blocks, so they delay the end of the backlog. On an idle uplink that
+    /// end stays in the past.
+    pub(crate) fn set_sent_control_bytes(&mut self, total_bytes: u64) {
+        let previous_bytes = std::mem::replace(&mut self.sent_control_bytes, total_bytes);
+        let duration = self.uplink.get_send_duration(total_bytes.saturating_sub(previous_bytes));
+        for uplink in [&mut self.uplink, &mut self.seek_uplink] {
+            uplink.busy_until += duration;
+        }
+    }
+
+    /// Returns whether to serve a reader of `priority` that has another path. A seek precedes playback,
+    /// unless so much of that is due that viewers without another path would stall.
+    pub(crate) fn is_idle(&self, now: Timestamp, priority: Priority) -> bool {
+        let uplink = if priority <= Priority::Seek { self.seek_uplink } else { self.uplink };
+        uplink.get_backlog(now) <= self.config.max_idle_backlog
+            && self.uplink.get_backlog(now) <= MAX_BACKLOG / 2
+    }
+
+    /// Returns whether the other routers underestimate the backlog.
+    pub(crate) fn is_report_due(&self, now: Timestamp) -> bool {
+        self.uplink.busy_until - self.reported_until.max(now) >= LOAD_REPORT_STEP
+    }
+
+    pub(crate) fn create_report(&mut self, now: Timestamp) -> EgressLoad {
+        self.reported_until = self.uplink.busy_until;
+        EgressLoad { bytes_per_s: self.uplink.bytes_per_s, backlog: self.uplink.get_backlog(now) }
+    }
+
+    pub(crate) fn record_report(&mut self, now: Timestamp, router: RouterId, load: EgressLoad) {
+        let busy_until = now + load.backlog.min(MAX_BACKLOG);
+        self.remote_uplinks
+            .insert(router, Uplink { bytes_per_s: load.bytes_per_s.max(1), busy_until });
+    }
+
+    /// Returns the share of the budget that is spent, which may exceed 1.
+    pub(crate) fn get_usage(&self) -> f64 {
+        let DeliveryConfig { relay_share, min_uplink_share, budget_window, .. } = self.config;
+        let min_bytes =
+            min_uplink_share * self.uplink.bytes_per_s as f64 * budget_window.as_secs_f64();
+        self.sent_bytes / (relay_share * self.located_bytes).max(min_bytes).max(1.0)
+    }
+
+    /// Returns the time from the start of a seek after which its bytes are worth relaying behind
+    /// `backlog`. The first half of the budget is spent freely.
+    pub(crate) fn get_relay_deadline(&self, backlog: Duration) -> Duration {
+        let scarcity = (2.0 * self.get_usage() - 1.0).clamp(0.0, 1.0);
+        let load = saturate_ratio(backlog, self.config.half_load_backlog);
+        self.config
+            .max_budget_deadline
+            .mul_f64(scarcity)
+            .max(self.config.max_load_deadline.mul_f64(load))
+    }
+
+    /// Returns the backlog up to which a seek gets a push, if it is late by `lateness` and its channels
+    /// deliver after `first_byte`.
+    pub(crate) fn get_push_limit(&self, lateness: Duration, first_byte: Duration) -> Duration {
+        let DeliveryConfig { max_push_backlog, lateness_weight, .. } = self.config;
+        max_push_backlog.mul_f64(saturate_ratio(first_byte, max_push_backlog))
+            + lateness.min(max_push_backlog).mul_f64(lateness_weight)
+    }
+
+    /// Returns `Located::seek_deadline` for a viewer that opens new channels.
+    pub(crate) fn get_hedge_deadline(&self, now: Timestamp) -> Duration {
+        self.get_relay_deadline(self.uplink.get_backlog(now)).max(self.config.min_hedge_deadline)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn control_messages_prolong_a_backlog_and_start_none() {
+        let mut budget = EgressBudget::new(DeliveryConfig::default(), 1_000_000);
+        let (now, duration) = (Timestamp(10_000_000), Duration::from_millis(500));
+        budget.set_sent_control_bytes(450_000);
+        assert_eq!(budget.uplink.get_backlog(now), Duration::ZERO);
+        budget.uplink.reserve_bytes(now, 450_000);
+        budget.set_sent_control_bytes(675_000);
+        assert_eq!(budget.uplink.get_backlog(now + duration), duration / 2);
+    }
+
+    #[test]
+    fn deadline_rises_as_the_budget_is_spent_and_falls_with_demand_and_time() {
+        let config = DeliveryConfig { relay_share: 0.2, ..DeliveryConfig::default() };
+        let mut budget = EgressBudget::new(config, 1_000_000);
+        budget.record_egress(1_000_000);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
+        budget.record_demand(500_000_000);
+        budget.record_egress(100_000_000);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), config.max_budget_deadline);
+        budget.record_demand(600_000_000);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
+        budget.record_egress(200_000_000);
+        budget.decay_totals(5 * config.budget_window);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
+    }
+}

@@ -1,0 +1,152 @@
+//! Sends the viewer of a hot pack to its lanes, and starts the fills that a seek will wait for.
+
+use std::time::Duration;
+
+use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, Revision};
+use blindcast_protocol::{
+    ConnectionId, Priority, RequestId,
+    locate::{LANE_COUNT, Locate, Located, ReadMode},
+    signal::Source,
+    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
+};
+use blindcast_transfer::{Affinity, UNIT_BLOCK_COUNT};
+
+use crate::{Delivery, context::Context, lane::LaneRequest};
+
+impl Delivery {
+    /// Fills `located.lanes` if a pack is hot. The holders serve it instead if the lanes would be late.
+    pub(crate) fn assign_lanes(
+        &mut self,
+        context: &mut Context,
+        (connection, viewer): (ConnectionId, PeerId),
+        locate: &Locate,
+        revision: &Revision,
+        spans: &[(PackRef, BlockRange)],
+        located: &mut Located,
+    ) {
+        let Some(hot_index) = located.packs.iter().position(|pack| pack.is_hot) else { return };
+        let (pack, blocks) = spans[hot_index];
+        let mut lane_units: [Vec<BlockRange>; LANE_COUNT] = Default::default();
+        let is_reading = locate.mode != ReadMode::Prepare;
+        let capability = located.capability.clone();
+        let granted = capability.get_unverified().grant.ranges.iter();
+        let units: Vec<_> = granted
+            .filter(|(serial, _)| is_reading && *serial == pack.serial)
+            .flat_map(|(_, blocks)| blocks.split_aligned(UNIT_BLOCK_COUNT))
+            .collect();
+        for &unit in &units {
+            lane_units[Affinity::get_residue(unit, LANE_COUNT as u32) as usize].push(unit);
+        }
+        let count_lane_bytes = |units: &Vec<BlockRange>| {
+            units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum()
+        };
+        let (holders, nat) =
+            (&located.packs[hot_index].holders, context.network.get_nat(connection));
+        let reachable = Vec::from_iter(
+            holders.iter().copied().filter(|holder| locate.can_connect(nat, holder)),
+        );
+        let holder_bytes_per_s = reachable.iter().map(Source::get_payload_bytes_per_s).sum::<u64>()
+            as f64
+            / context.network.list_live_routers().count().max(1) as f64;
+        let is_in_demand = self.demand.is_hot(context.now, pack.serial);
+        let request = LaneRequest {
+            title_id: revision.get_header().get_title_id(),
+            root: locate.root,
+            connection,
+            viewer,
+            is_sharing: self.lanes.is_sharer(viewer),
+            access: &self.access,
+            nat,
+            current_lanes: &locate.lanes,
+            failed_peers: &locate.failed_peers,
+            holders,
+            reachable_holders: &reachable,
+            holder_bytes_per_s,
+            deadline: match locate.mode {
+                ReadMode::Seek => self.config.max_peer_duration,
+                _ => Duration::from_millis(located.chunks[0].leaf.duration_ms.into()),
+            },
+            pack,
+            units: &units,
+            lane_bytes: lane_units.each_ref().map(count_lane_bytes),
+            is_seek: locate.mode == ReadMode::Seek,
+            is_in_demand,
+            is_reading,
+            playback_bytes_per_s: estimate_bytes_per_s(revision),
+        };
+        let fill_backlog = self.lanes.get_fill_backlog(context.now);
+        let Some(new_caches) = self.lanes.assign(context, &request) else {
+            // An audience that prepares must not connect to the holders.
+            return located.packs.iter_mut().for_each(|pack| pack.is_hot &= !is_reading);
+        };
+        located.lanes = new_caches.to_vec();
+        if !request.is_seek {
+            return;
+        }
+        located.seek_deadline += fill_backlog;
+        if has_connected_lanes(locate, located) {
+            // Handshakes are half of a seek's time.
+            located.seek_deadline /= 2;
+        }
+        let mut caches: Vec<_> = new_caches
+            .iter()
+            .enumerate()
+            .filter_map(|(lane, cache)| Some((lane, (*cache)?)))
+            .collect();
+        // The caches of a waiting audience have their viewers already, so they all need its scene.
+        if is_in_demand
+            && let Some(all) = self.lanes.start_scene(context.now, locate.root, pack.serial, blocks)
+        {
+            caches = all;
+        }
+        if !caches.is_empty() {
+            self.relay.prefetch(context, create_prefetch(pack, &units));
+        }
+        for (lane, cache) in caches {
+            let capability = Some(capability.clone());
+            send_prefetch(
+                context,
+                &cache,
+                Read { capability, ..create_prefetch(pack, &lane_units[lane]) },
+            );
+        }
+    }
+}
+
+/// Returns whether the viewer of a hot pack has channels to most of its lanes already.
+pub(crate) fn has_connected_lanes(locate: &Locate, located: &Located) -> bool {
+    3 * located.lanes.iter().flatten().count() < locate.lanes.iter().flatten().count()
+}
+
+/// Returns the mean rate of all tracks together, which bounds what one viewer plays.
+fn estimate_bytes_per_s(revision: &Revision) -> u64 {
+    let header = revision.get_header();
+    let (track, _) = header.get_position(0);
+    let (_, last_segment) = header.get_position(header.get_leaf_range(track).end - 1);
+    let end_ms = revision
+        .manifest
+        .prove(track, last_segment)
+        .map_or(0, |(leaf, _)| u64::from(leaf.start_ms) + u64::from(leaf.duration_ms));
+    let byte_count: u64 = revision.packs.iter().map(|pack| u64::from(pack.length)).sum();
+    (byte_count * 1000).checked_div(end_ms).unwrap_or(0)
+}
+
+/// Has a cache fill its lane before the viewer's handshake ends.
+fn send_prefetch(context: &mut Context, cache: &Source, read: Read) {
+    let Some(connection) = context.network.get_peer_connection(cache.get_id()) else { return };
+    context.network.send_control(connection, TransferMessage::Prefetch(Box::new(read)));
+}
+
+fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
+    let slices =
+        units.iter().copied().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
+    Read {
+        request: RequestId(0),
+        pack,
+        slices,
+        priority: Priority::Seek,
+        deadline: Some(Duration::ZERO),
+        origin: ReadOrigin::Upstream,
+        capability: None,
+    }
+}

@@ -1,0 +1,194 @@
+//! The caches of one lane: their load, the tree that fills them, and the choice of one for a viewer.
+
+use std::time::Duration;
+
+use blindcast_format::{BlockRange, MerkleRoot, PackRef, PeerId, TitleId};
+use blindcast_protocol::{
+    ConnectionId, Timestamp,
+    locate::{CacheParent, LANE_COUNT, LocateMessage},
+    nat::{NatBehavior, NatProfile},
+    signal::Source,
+};
+
+use crate::{access::Access, context::Context};
+
+/// Connections per cache. Browsers slow down with more than a few dozen.
+const MAX_VIEWER_COUNT: usize = 48;
+
+/// The same when no further cache is available. A peer accepts a few more, for children and seeks.
+const MAX_OVERLOADED_VIEWER_COUNT: usize = 88;
+
+/// Share of a cache's uplink that its viewers may use on average. Near saturation the uplink's queue
+/// drops packets, and a seek waits for a retransmission timeout.
+const UPLINK_SHARE: f64 = 0.35;
+
+/// A cache with more queued seek work takes no new viewer.
+const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
+
+/// Caches that one cache fills. Only the first cache of a lane is filled by the router.
+const MAX_CHILD_COUNT: usize = 4;
+
+/// A viewer's need for caches.
+#[derive(Clone, Copy)]
+pub(crate) struct LaneRequest<'a> {
+    pub(crate) title_id: TitleId,
+    pub(crate) root: MerkleRoot,
+    pub(crate) connection: ConnectionId,
+    pub(crate) viewer: PeerId,
+    /// The viewer has agreed that other viewers learn its address.
+    pub(crate) is_sharing: bool,
+    pub(crate) access: &'a Access,
+    pub(crate) nat: NatProfile,
+    pub(crate) current_lanes: &'a [Option<PeerId>],
+    pub(crate) failed_peers: &'a [PeerId],
+    /// Holders of the hot pack. Their uplinks are needed to fill the caches.
+    pub(crate) holders: &'a [Source],
+    /// The holders that the viewer can connect to, and this router's share of their uplinks.
+    pub(crate) reachable_holders: &'a [Source],
+    pub(crate) holder_bytes_per_s: f64,
+    /// Lanes that deliver within this time are used even if the holders are faster.
+    pub(crate) deadline: Duration,
+    /// The hot pack, and its units that the viewer reads now.
+    pub(crate) pack: PackRef,
+    pub(crate) units: &'a [BlockRange],
+    /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
+    pub(crate) lane_bytes: [u64; LANE_COUNT],
+    pub(crate) is_seek: bool,
+    /// False if the pack is hot only because its title is announced or awaited.
+    pub(crate) is_in_demand: bool,
+    /// False if the viewer only connects.
+    pub(crate) is_reading: bool,
+    pub(crate) playback_bytes_per_s: u64,
+}
+
+impl LaneRequest<'_> {
+    pub(crate) fn allows(&self, cache: &Source) -> bool {
+        let id = cache.get_id();
+        id != self.viewer && self.nat.can_connect(cache.nat) && !self.failed_peers.contains(&id)
+    }
+
+    fn allows_cache(&self, cache: &Cache) -> bool {
+        self.allows(&cache.source) && (self.is_sharing || !cache.is_viewer)
+    }
+}
+
+pub(crate) struct Cache {
+    pub(crate) source: Source,
+    /// The cache is a viewer that shares, and not a tab.
+    pub(crate) is_viewer: bool,
+    pub(crate) viewers: Vec<(ConnectionId, Timestamp)>,
+    /// When the cache would finish the seeks that were sent to it, and all reads at its share of the
+    /// uplink.
+    seeks_until: Timestamp,
+    busy_until: Timestamp,
+    /// The first of the two viewers whose reports retire the cache.
+    pub(crate) reporter: Option<PeerId>,
+    /// An earlier cache of the lane, `remote_parent`, or `None` for the router.
+    parent: Option<PeerId>,
+    /// For the first cache of a lane, that of another router.
+    pub(crate) remote_parent: Option<Source>,
+}
+
+impl Cache {
+    pub(crate) fn new(now: Timestamp, source: Source, is_viewer: bool) -> Self {
+        // The cache may remember a parent from an earlier title, so it needs a message in any case.
+        let parent = Some(source.get_id());
+        Self {
+            source,
+            is_viewer,
+            viewers: Vec::new(),
+            seeks_until: now,
+            busy_until: now,
+            reporter: None,
+            remote_parent: None,
+            parent,
+        }
+    }
+
+    fn get_send_duration(&self, byte_count: f64) -> Duration {
+        Duration::from_secs_f64(byte_count / self.source.get_payload_bytes_per_s() as f64)
+    }
+
+    /// Returns the time to send `byte_count` bytes after the fill and the queued seeks, which overlap.
+    pub(crate) fn predict_duration(
+        &self,
+        now: Timestamp,
+        fill_duration: Duration,
+        byte_count: f64,
+    ) -> Duration {
+        (self.seeks_until - now).max(fill_duration) + self.get_send_duration(byte_count)
+    }
+
+    pub(crate) fn record_read(&mut self, now: Timestamp, request: &LaneRequest, byte_count: f64) {
+        self.viewers.retain(|(connection, _)| *connection != request.connection);
+        self.viewers.push((request.connection, now));
+        let duration = self.get_send_duration(byte_count);
+        self.busy_until = self.busy_until.max(now) + duration.div_f64(UPLINK_SHARE);
+        if request.is_seek {
+            self.seeks_until = self.seeks_until.max(now) + duration;
+        }
+    }
+}
+
+/// Gives each cache without a valid parent an earlier cache as its parent, which excludes cycles.
+///
+/// `is_renewal` also names the unchanged parents, which keeps the channels to them open.
+pub(crate) fn assign_parents(context: &mut Context, caches: &mut [Cache], is_renewal: bool) {
+    for index in 0..caches.len() {
+        let Cache { source, parent: previous, remote_parent, .. } = caches[index];
+        let earlier = caches[..index].iter().map(|cache| cache.source);
+        let mut reachable = earlier.filter(|parent| parent.nat.can_connect(source.nat));
+        let count_children = |id| caches.iter().filter(|cache| cache.parent == Some(id)).count();
+        let parent = (reachable.clone().find(|parent| Some(parent.get_id()) == previous))
+            .or_else(|| reachable.find(|parent| count_children(parent.get_id()) < MAX_CHILD_COUNT))
+            .map(|source| CacheParent { source, is_playback_only: false })
+            .or(remote_parent.map(|source| CacheParent { source, is_playback_only: true }));
+        caches[index].parent = parent.map(|parent| parent.source.get_id());
+        if (caches[index].parent != previous || (is_renewal && parent.is_some()))
+            && let Some(connection) = context.network.get_peer_connection(source.get_id())
+        {
+            context.network.send_control(connection, LocateMessage::SetParent(parent));
+        }
+    }
+}
+
+/// Returns the cache with the fewest viewers for its uplink. Even a full one is faster than holders.
+pub(crate) fn find_least_loaded_cache(caches: &[Cache], request: &LaneRequest) -> Option<usize> {
+    let get_load = |cache: &Cache| {
+        (cache.viewers.len() + 1) as f64 / cache.source.get_payload_bytes_per_s() as f64
+    };
+    let candidates = caches.iter().enumerate().filter(|(_, cache)| {
+        cache.viewers.len() < MAX_OVERLOADED_VIEWER_COUNT && request.allows_cache(cache)
+    });
+    let best = candidates.min_by(|left, right| get_load(left.1).total_cmp(&get_load(right.1)));
+    best.map(|(index, _)| index)
+}
+
+/// Returns the least busy cache that has room for the viewer, and whose queued seeks exceed their
+/// limit by at most `slack`.
+pub(crate) fn find_cache(
+    now: Timestamp,
+    caches: &[Cache],
+    request: &LaneRequest,
+    slack: Option<Duration>,
+) -> Option<usize> {
+    let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
+    let has_room = |cache: &Cache| {
+        let capacity = (UPLINK_SHARE * cache.source.get_payload_bytes_per_s() as f64
+            / lane_bytes_per_s)
+            .min(MAX_VIEWER_COUNT as f64);
+        (cache.viewers.len() + 1) as f64 <= capacity
+            && slack.is_none_or(|slack| cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack)
+            && request.allows_cache(cache)
+    };
+    let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
+    let get_load = |cache: &Cache| {
+        (
+            request.nat.ipv4 == NatBehavior::Unknown && !cache.source.nat.is_open(),
+            cache.seeks_until.max(now),
+            cache.busy_until.max(now),
+            cache.viewers.len(),
+        )
+    };
+    candidates.min_by_key(|(_, cache)| get_load(cache)).map(|(index, _)| index)
+}

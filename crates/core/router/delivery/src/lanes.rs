@@ -1,0 +1,522 @@
+//! Assigns this router's tabs as caches of hot titles, and viewers to those caches.
+//!
+//! A title's blocks are striped over `LANE_COUNT` lanes, and a cache serves one lane. One copy of a
+//! segment from the router therefore supplies `LANE_COUNT` uplinks, and each of a viewer's channels
+//! carries little enough to finish in a few slow-start rounds.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
+use blindcast_protocol::{
+    PeerAddress, Timestamp,
+    locate::{LANE_COUNT, LaneRoots, LocateMessage},
+    nat::{NatBehavior, NatProfile},
+    signal::Source,
+    transfer::Read,
+};
+use blindcast_transfer::{Affinity, CacheModel};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    config::DeliveryConfig,
+    context::Context,
+    fill_forecast::FillForecast,
+    lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
+    lane_roots::RemoteRoots,
+    locate::broadcast,
+    signaling::can_detect_symmetric_nat,
+};
+
+/// A viewer that has not located a chunk for this long no longer counts toward a cache's load.
+const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Round trips of a seek from a new cache, which weigh its latency against its uplink.
+const SEEK_RTT_COUNT: f64 = 5.0;
+
+/// Lanes that the routers serve for a viewer without any cache. A cache also serves its empty neighbors.
+const MAX_EMPTY_LANE_COUNT: usize = LANE_COUNT / 3;
+
+/// Failed peers from which a viewer whose NAT may be symmetric gets only the caches that such a NAT
+/// reaches, even busy ones. Behind a restricted NAT, only a few lanes fail.
+const MIN_SYMMETRIC_FAILURE_COUNT: usize = LANE_COUNT / 2;
+
+/// Least interval between two checks of all of a title's caches. A premiere brings a router a
+/// request every millisecond, and hundreds of caches.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A cache that was dropped is not used again for this long.
+const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotTitle {
+    pub title_id: TitleId,
+    pub viewer_count: u64,
+    pub cache_count: u64,
+}
+
+struct TitleLanes {
+    title_id: TitleId,
+    lanes: [Vec<Cache>; LANE_COUNT],
+    refresh_at: Timestamp,
+    /// Until when the caches have viewers that are only connected.
+    waiting_until: Timestamp,
+    /// The latest scene that every cache was told to fill.
+    scene: Option<(PackSerial, BlockRange)>,
+    /// When each holder would finish the reads that it got instead of the lanes.
+    holders_until: FxHashMap<PeerId, Timestamp>,
+    /// The latest viewer that read each segment from the holders, by the segment's first unit.
+    holder_reads: FxHashMap<(PackSerial, BlockRange), (PeerId, Timestamp)>,
+}
+
+/// The part of a viewer's read that one cache serves: its own lane, and the empty ones next to it.
+struct CacheShare {
+    lane: usize,
+    /// In the lane's caches, or `None` if another router assigned the cache.
+    cache_index: Option<usize>,
+    lane_count: usize,
+    byte_count: f64,
+}
+
+impl TitleLanes {
+    /// Returns whether the holders serve `request` instead of the caches of `shares`: if the caches would be
+    /// late, cannot sustain their viewers' playback or need an avoidable fill, and the holders are faster.
+    /// Speed alone does not suffice, because one outdated measurement of a holder's uplink would then make
+    /// every viewer late.
+    fn try_assign_holders(
+        &mut self,
+        now: Timestamp,
+        request: &LaneRequest,
+        shares: &[CacheShare],
+        fill_duration: Duration,
+        is_fill_avoidable: bool,
+    ) -> bool {
+        if !request.is_reading || request.holder_bytes_per_s == 0.0 {
+            return false;
+        }
+        let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
+        let mut duration = fill_duration;
+        for share in shares {
+            let Some(index) = share.cache_index else { continue };
+            let caches = &self.lanes[share.lane];
+            let rates = caches.iter().map(|cache| cache.source.get_payload_bytes_per_s() as f64);
+            let load_ratio = share.lane_count as f64 / LANE_COUNT as f64;
+            let viewer_count: usize = caches.iter().map(|cache| cache.viewers.len()).sum();
+            let playback_bytes_per_s = viewer_count as f64 * request.playback_bytes_per_s as f64;
+            if !request.is_seek
+                && rates.sum::<f64>()
+                    < load_ratio * request.holder_bytes_per_s.min(playback_bytes_per_s)
+            {
+                return true;
+            }
+            duration =
+                duration.max(caches[index].predict_duration(now, fill_duration, share.byte_count));
+        }
+        let send_duration = Duration::from_secs_f64(byte_count / request.holder_bytes_per_s);
+        let holders = request.reachable_holders;
+        let is_assigned = (is_fill_avoidable || duration > request.deadline)
+            && duration > self.get_holder_backlog(now, holders) + send_duration;
+        for holder in holders.iter().filter(|_| is_assigned) {
+            let busy_until = self.holders_until.entry(holder.get_id()).or_default();
+            *busy_until = now.max(*busy_until) + send_duration;
+        }
+        is_assigned
+    }
+
+    /// Returns the mean backlog of `holders`, weighted by their uplinks.
+    fn get_holder_backlog(&self, now: Timestamp, holders: &[Source]) -> Duration {
+        let total_bytes_per_s: u64 = holders.iter().map(Source::get_payload_bytes_per_s).sum();
+        let backlogs = holders.iter().filter_map(|holder| {
+            let share = holder.get_payload_bytes_per_s() as f64 / total_bytes_per_s as f64;
+            Some((*self.holders_until.get(&holder.get_id())? - now).mul_f64(share))
+        });
+        backlogs.sum()
+    }
+}
+
+pub(crate) struct Lanes {
+    config: DeliveryConfig,
+    uplink_bytes_per_s: f64,
+    /// When this router would finish filling the caches that it has allocated for seeks.
+    fills_until: Timestamp,
+    /// The fills that a seek waits for, and those that playback waits for, which include the former.
+    seek_fills: FillForecast,
+    all_fills: FillForecast,
+    /// What each peer has cached of this router's fills. It keeps them while it is not allocated.
+    cache_models: FxHashMap<PeerId, CacheModel>,
+
+    titles: BTreeMap<MerkleRoot, TitleLanes>,
+    /// Peers that are not available as new caches: those in use, and retired ones until a time.
+    unavailable: FxHashMap<PeerId, Option<Timestamp>>,
+    sharers: BTreeMap<PeerId, Source>,
+    pub(crate) remote_roots: RemoteRoots,
+}
+
+impl Lanes {
+    pub(crate) fn new(config: DeliveryConfig, uplink_bytes_per_s: u64) -> Self {
+        Self {
+            config,
+            uplink_bytes_per_s: uplink_bytes_per_s as f64,
+            fills_until: Timestamp::default(),
+            seek_fills: FillForecast::new(uplink_bytes_per_s),
+            all_fills: FillForecast::new(uplink_bytes_per_s),
+            cache_models: FxHashMap::default(),
+
+            titles: BTreeMap::new(),
+            unavailable: FxHashMap::default(),
+            sharers: BTreeMap::new(),
+            remote_roots: RemoteRoots::default(),
+        }
+    }
+
+    /// Beyond the router's idle backlog, parents fill the new caches.
+    pub(crate) fn get_fill_backlog(&self, now: Timestamp) -> Duration {
+        (self.fills_until - now).min(self.config.max_idle_backlog)
+    }
+
+    pub(crate) fn add_sharer(&mut self, context: &Context, id: PeerId, rtt_ms: u16) {
+        let address = PeerAddress { id, gateway: context.network.get_router_id(), standby: None };
+        let nat = context
+            .network
+            .get_peer_connection(id)
+            .map(|connection| context.network.get_nat(connection))
+            .unwrap_or_default();
+        self.sharers.insert(
+            id,
+            Source { address, uplink_kbit_s: 0, rtt_ms, is_direct: true, nat, is_fallback: false },
+        );
+    }
+
+    pub(crate) fn is_sharer(&self, id: PeerId) -> bool {
+        self.sharers.contains_key(&id)
+    }
+
+    pub(crate) fn remove_peer(&mut self, id: PeerId) {
+        self.sharers.remove(&id);
+        self.cache_models.remove(&id);
+    }
+
+    /// Returns each lane's cache if it is new to the viewer, or `None` if it gets no cache and needs
+    /// too many lanes, or if the holders serve it instead.
+    /// A lane that another router assigned stays as it is.
+    pub(crate) fn assign(
+        &mut self,
+        context: &mut Context,
+        request: &LaneRequest,
+    ) -> Option<[Option<Source>; LANE_COUNT]> {
+        let now = context.now;
+        let mut title = self.titles.remove(&request.root).unwrap_or_else(|| TitleLanes {
+            title_id: request.title_id,
+            lanes: Default::default(),
+            refresh_at: now,
+            waiting_until: now,
+            scene: None,
+            holders_until: FxHashMap::default(),
+            holder_reads: FxHashMap::default(),
+        });
+
+        if !request.is_reading {
+            title.waiting_until = now + VIEWER_TIMEOUT;
+        }
+        if now >= title.refresh_at {
+            title.refresh_at = now + REFRESH_INTERVAL;
+            for caches in &mut title.lanes {
+                self.refresh_caches(context, request, caches);
+                assign_parents(context, caches, false);
+            }
+        }
+        // A viewer whose NAT may be symmetric prefers the caches that every viewer reaches.
+        let nat = NatProfile { ipv4: NatBehavior::Symmetric, ..request.nat };
+        let may_be_symmetric = match request.nat.ipv4 {
+            NatBehavior::Unknown => true,
+            NatBehavior::Restricted => {
+                !can_detect_symmetric_nat(context) && !request.failed_peers.is_empty()
+            }
+            NatBehavior::Open | NatBehavior::Symmetric => false,
+        };
+        let strict = may_be_symmetric.then_some(LaneRequest { nat, ..*request });
+        let is_symmetric = request.nat.ipv4 == NatBehavior::Restricted
+            && request.failed_peers.len() >= MIN_SYMMETRIC_FAILURE_COUNT;
+        let request = strict.as_ref().filter(|_| is_symmetric).unwrap_or(request);
+        let mut attempts: Vec<_> =
+            strict.iter().chain([request]).map(|request| (request, None)).collect();
+        let mut new_caches = [None; LANE_COUNT];
+        let (mut shares, mut empty_lanes) = (Vec::new(), Vec::new());
+        // A new cache's fill competes with the fills in progress, so a busy cache may be the faster one.
+        let slack = self.get_fill_backlog(now);
+
+        for (lane, caches) in title.lanes.iter_mut().enumerate() {
+            let current = request.current_lanes.get(lane).copied().flatten();
+            let current_index =
+                caches.iter().position(|cache| Some(cache.source.get_id()) == current);
+            let byte_count = request.lane_bytes[lane] as f64;
+            let share = CacheShare { lane, cache_index: None, lane_count: 1, byte_count };
+            if current_index.is_none()
+                && current.is_some_and(|peer| !self.unavailable.contains_key(&peer))
+            {
+                shares.push(share);
+                continue;
+            }
+            // A seek does not pay for the handshakes of lanes that only later segments need.
+            if request.is_seek && byte_count == 0.0 && current_index.is_none() {
+                continue;
+            }
+            let index = current_index.or_else(|| {
+                attempts.iter_mut().find_map(|(request, idle_peers)| {
+                    if let Some(index) = find_cache(now, caches, request, Some(slack)) {
+                        return Some(index);
+                    }
+                    caches.push(self.allocate_cache(context, request, idle_peers)?);
+                    self.fills_until = self.fills_until.max(now)
+                        + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
+                    assign_parents(context, caches, false);
+                    Some(caches.len() - 1)
+                })
+            });
+            let Some(index) = index
+                .or_else(|| find_cache(now, caches, request, None))
+                .or_else(|| find_least_loaded_cache(caches, request))
+            else {
+                empty_lanes.push(lane);
+                continue;
+            };
+            shares.push(CacheShare { cache_index: Some(index), ..share });
+            new_caches[lane] = current_index.is_none().then_some(caches[index].source);
+        }
+        // A lane's fills pass through its first cache.
+        let mut first_caches = [None; LANE_COUNT];
+        for share in shares.iter().filter(|share| share.cache_index.is_some()) {
+            first_caches[share.lane] = Some(title.lanes[share.lane][0].source.get_id());
+        }
+        for &lane in &empty_lanes {
+            let index = shares.partition_point(|share| share.lane < lane).saturating_sub(1);
+            if let Some(neighbor) = shares.get_mut(index) {
+                first_caches[lane] = first_caches[neighbor.lane];
+                neighbor.lane_count += 1;
+                neighbor.byte_count += request.lane_bytes[lane] as f64;
+            }
+        }
+        let get_first_cache =
+            |unit| first_caches[Affinity::get_residue(unit, LANE_COUNT as u32) as usize];
+        let LaneRequest { pack, units, .. } = *request;
+        let is_cached = |unit| {
+            let model = get_first_cache(unit).and_then(|peer| self.cache_models.get(&peer));
+            model.is_some_and(|model| model.has_unit(pack, unit))
+                && !self.all_fills.is_queued(now, pack.serial, unit)
+        };
+        let uncached_units = Vec::from_iter(units.iter().copied().filter(|unit| !is_cached(*unit)));
+        let fills = if request.is_seek { &self.seek_fills } else { &self.all_fills };
+        let fill_duration = fills.predict_duration(now, pack.serial, units, &uncached_units);
+        // A fill for one viewer relieves no holder, so it is not worth a share of a busy uplink.
+        // Adjacent segments share a unit, so a segment with mostly new units counts as new.
+        let new_units =
+            uncached_units.iter().filter(|unit| !self.all_fills.contains(pack.serial, **unit));
+        let segment = units.first().map(|unit| (pack.serial, *unit));
+        let last_read = segment.and_then(|segment| title.holder_reads.get(&segment));
+        let is_fill_avoidable = !request.is_seek
+            && !request.is_in_demand
+            && 2 * new_units.count() > units.len()
+            && last_read.is_none_or(|(viewer, _)| *viewer == request.viewer)
+            && (self.all_fills.has_backlog(now)
+                || title.holders_until.values().any(|until| *until > now));
+        let uses_lanes = (!shares.is_empty() || empty_lanes.len() <= MAX_EMPTY_LANE_COUNT)
+            && !title.try_assign_holders(now, request, &shares, fill_duration, is_fill_avoidable);
+        if uses_lanes {
+            self.all_fills.record_fill(now, pack.serial, &uncached_units);
+            if request.is_seek {
+                self.seek_fills.record_fill(now, pack.serial, &uncached_units);
+            }
+            for &unit in units {
+                if let Some(model) =
+                    get_first_cache(unit).and_then(|peer| self.cache_models.get_mut(&peer))
+                {
+                    model.record_read(pack, unit);
+                }
+            }
+        } else if let Some(segment) = segment {
+            title.holder_reads.insert(segment, (request.viewer, now));
+        }
+        // The holders' viewers count too, so that the lanes grow until they are the faster source.
+        for CacheShare { lane, cache_index, byte_count, .. } in shares {
+            if let Some(index) = cache_index {
+                let byte_count = if uses_lanes { byte_count } else { 0.0 };
+                title.lanes[lane][index].record_read(now, request, byte_count);
+            }
+        }
+        self.titles.insert(request.root, title);
+        uses_lanes.then_some(new_caches)
+    }
+
+    pub(crate) fn renew_parents(&mut self, context: &mut Context) {
+        self.remote_roots.remove_expired(context.now);
+        let router = context.network.get_router_id();
+        for (&root, title) in &mut self.titles {
+            for (lane, caches) in title.lanes.iter_mut().enumerate() {
+                if let Some(first) = caches.first_mut() {
+                    first.remote_parent =
+                        self.remote_roots.find_parent(router, root, lane, &first.source);
+                }
+                assign_parents(context, caches, true);
+            }
+            let caches = title.lanes.each_ref().map(|caches| Some(caches.first()?.source));
+            broadcast(context, &LocateMessage::LaneRoots(Box::new(LaneRoots { root, caches })));
+        }
+    }
+
+    /// Returns every cache of a waiting audience with its lane, unless the scene has started.
+    pub(crate) fn start_scene(
+        &mut self,
+        now: Timestamp,
+        root: MerkleRoot,
+        serial: PackSerial,
+        blocks: BlockRange,
+    ) -> Option<Vec<(usize, Source)>> {
+        let title = self.titles.get_mut(&root).filter(|title| now < title.waiting_until)?;
+        if title.scene.replace((serial, blocks)) == Some((serial, blocks)) {
+            return None;
+        }
+        let lanes = title.lanes.iter().enumerate();
+        Some(
+            lanes
+                .flat_map(|(lane, caches)| caches.iter().map(move |cache| (lane, cache.source)))
+                .collect(),
+        )
+    }
+
+    /// `idle_peers` keeps the ranking of idle peers between the lanes of one request.
+    fn allocate_cache(
+        &mut self,
+        context: &Context,
+        request: &LaneRequest,
+        idle_peers: &mut Option<Vec<Source>>,
+    ) -> Option<Cache> {
+        let source =
+            idle_peers.get_or_insert_with(|| self.rank_idle_peers(context, request)).pop()?;
+        self.unavailable.insert(source.get_id(), None);
+        tracing::debug!(cache = ?source.get_id(), source.uplink_kbit_s, source.rtt_ms, "allocated a cache");
+        let is_viewer = context.directory.get_cache_tab(source.get_id()).is_none();
+        Some(Cache::new(context.now, source, is_viewer))
+    }
+
+    /// Updates the caches' addresses and rates, and retires those that left this router.
+    fn refresh_caches(
+        &mut self,
+        context: &Context,
+        request: &LaneRequest,
+        caches: &mut Vec<Cache>,
+    ) {
+        caches.retain_mut(|cache| {
+            let id = cache.source.get_id();
+            let tab = context.directory.get_cache_tab(id);
+            let sharer = || self.sharers.get(&id).filter(|_| has_open_title(context, request, id));
+            let source = tab.or_else(|| sharer().copied());
+            cache.is_viewer = tab.is_none();
+            match source {
+                Some(source) => cache.source = source,
+                None => drop(self.unavailable.insert(id, Some(context.now + RETIREMENT_DURATION))),
+            }
+            source.is_some()
+        });
+    }
+
+    /// Returns up to `LANE_COUNT` idle peers, the best one last.
+    fn rank_idle_peers(&self, context: &Context, request: &LaneRequest) -> Vec<Source> {
+        let sharers = (self.sharers.iter())
+            .filter(|(id, _)| request.is_sharing && has_open_title(context, request, **id))
+            .map(|(_, source)| *source);
+        let candidates = context.directory.list_cache_tabs().chain(sharers).filter(|source| {
+            let id = source.get_id();
+            request.allows(source) && !self.unavailable.contains_key(&id)
+        });
+        let mut ranked: Vec<_> = candidates
+            .map(|source| {
+                let is_holder =
+                    request.holders.iter().any(|holder| holder.get_id() == source.get_id());
+                // Seconds for a seek while the cache serves a few others.
+                let transfer_s = request.playback_bytes_per_s.max(request.lane_bytes.iter().sum())
+                    as f64
+                    / source.get_payload_bytes_per_s() as f64;
+                let seek_s = SEEK_RTT_COUNT * source.get_rtt().as_secs_f64() + transfer_s;
+                // A sharing viewer's uplink is not measured, and its own playback has priority.
+                (
+                    (
+                        is_holder,
+                        source.nat.ipv4 == NatBehavior::Symmetric,
+                        source.uplink_kbit_s == 0,
+                        (seek_s * 1e6) as u64,
+                        source.get_id(),
+                    ),
+                    source,
+                )
+            })
+            .collect();
+        if ranked.len() > LANE_COUNT {
+            ranked.select_nth_unstable_by_key(LANE_COUNT, |(rank, _)| *rank);
+            ranked.truncate(LANE_COUNT);
+        }
+        ranked.sort_unstable_by_key(|(rank, _)| *rank);
+        ranked.into_iter().rev().map(|(_, source)| source).collect()
+    }
+
+    pub(crate) fn is_cache(&self, peer: PeerId) -> bool {
+        self.unavailable.get(&peer) == Some(&None)
+    }
+
+    /// Records that the cache `peer` fetches `read` from this router.
+    pub(crate) fn record_fill(&mut self, peer: PeerId, read: &Read) {
+        let model = self.cache_models.entry(peer).or_default();
+        read.slices.iter().for_each(|blocks| model.record_fill(read.pack, *blocks));
+    }
+
+    /// Retires the cache `suspect` once two different viewers have reported it.
+    pub(crate) fn record_report(&mut self, now: Timestamp, suspect: PeerId, reporter: PeerId) {
+        if !self.is_cache(suspect) {
+            return;
+        }
+        for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
+            let is_confirmed = |cache: &mut Cache| {
+                cache.source.get_id() == suspect
+                    && *cache.reporter.get_or_insert(reporter) != reporter
+            };
+            if caches.extract_if(.., is_confirmed).next().is_some() {
+                self.unavailable.insert(suspect, Some(now + RETIREMENT_DURATION));
+            }
+        }
+    }
+
+    pub(crate) fn remove_expired(&mut self, now: Timestamp) {
+        self.seek_fills.remove_expired(now, VIEWER_TIMEOUT);
+        self.all_fills.remove_expired(now, VIEWER_TIMEOUT);
+        self.unavailable.retain(|_, until| until.is_none_or(|until| until > now));
+        for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
+            caches.retain_mut(|cache| {
+                cache.viewers.retain(|(_, located_at)| now - *located_at < VIEWER_TIMEOUT);
+                let is_idle = cache.viewers.is_empty();
+                if is_idle {
+                    self.unavailable.remove(&cache.source.get_id());
+                }
+                !is_idle
+            });
+        }
+        self.titles.retain(|_, title| {
+            title.holder_reads.retain(|_, (_, read_at)| now - *read_at < VIEWER_TIMEOUT);
+            title.holders_until.retain(|_, busy_until| *busy_until > now);
+            title.lanes.iter().any(|caches| !caches.is_empty())
+        });
+    }
+
+    pub(crate) fn list_hot_titles(&self) -> Vec<HotTitle> {
+        let summarize = |title: &TitleLanes| HotTitle {
+            title_id: title.title_id,
+            viewer_count: title.lanes[0].iter().map(|cache| cache.viewers.len() as u64).sum(),
+            cache_count: title.lanes.iter().map(|caches| caches.len() as u64).sum(),
+        };
+        self.titles.values().map(summarize).collect()
+    }
+}
+
+/// Returns whether `peer` has opened the revision of `request` with a ticket of its own.
+fn has_open_title(context: &Context, request: &LaneRequest, peer: PeerId) -> bool {
+    let connection = context.network.get_peer_connection(peer);
+    connection.is_some_and(|connection| request.access.is_open(connection, request.root))
+}

@@ -1,0 +1,250 @@
+//! Serves viewers: signaling, locating chunks, relay and hot content.
+
+mod access;
+mod admission;
+mod announce;
+mod audience;
+mod budget;
+mod chunk_trees;
+mod config;
+mod context;
+mod demand;
+mod fill_forecast;
+mod holder_paths;
+mod hot;
+mod lane;
+mod lane_roots;
+mod lanes;
+mod locate;
+mod peer_forecast;
+mod playhead;
+mod push;
+mod relay;
+mod session_warm_up;
+mod signaling;
+
+use std::time::Duration;
+
+use blindcast_format::PeerId;
+use blindcast_protocol::{
+    ConnectionId, Message, Timestamp,
+    locate::{LocateMessage, ReadMode},
+};
+use blindcast_router_membership::{RouterConfig, Sender};
+use blindcast_transfer::ReadAuthorizer;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use self::{
+    access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
+    config::DeliveryConfig, demand::DemandTracker, lanes::Lanes, relay::Relay,
+    session_warm_up::SessionWarmUp, signaling::ProbeTargets,
+};
+
+pub use self::{
+    context::{BarrierId, CatalogClient, Context},
+    lanes::HotTitle,
+};
+
+/// Period at which expired demand, lanes and announcements are removed.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DeliveryStatistics {
+    /// Offers and answers forwarded.
+    pub signal_count: u64,
+    pub seek_count: u64,
+    /// Seeks that were sent to caches and not to holders.
+    pub hot_seek_count: u64,
+    pub locate_count: u64,
+    pub denied_count: u64,
+    /// Chunk bytes queued for viewers, caches and other routers, repair aside.
+    pub viewer_bytes: u64,
+    /// Chunk bytes relayed for repair and uploads.
+    pub repair_bytes: u64,
+    pub cached_bytes: u64,
+    /// Sessions that have a title open.
+    pub viewer_count: u64,
+    pub hot_titles: Vec<HotTitle>,
+    /// Seeks by the latency that their viewers reported, for the bounds in `SEEK_LATENCY_BOUNDS_MS`
+    /// and then for longer ones. The counts are not cumulative.
+    pub seek_latency_counts: [u64; SEEK_LATENCY_BOUNDS_MS.len() + 1],
+    pub seek_latency_sum_ms: u64,
+}
+
+/// Inclusive upper bounds of the seek latency histogram.
+pub const SEEK_LATENCY_BOUNDS_MS: [u32; 10] = [100, 200, 300, 400, 500, 600, 700, 1000, 1500, 2000];
+
+pub struct Delivery {
+    config: DeliveryConfig,
+    access: Access,
+    authorizer: ReadAuthorizer,
+    session_limits: FxHashMap<ConnectionId, SessionLimits>,
+    announcements: Announcements,
+    chunk_trees: ChunkTrees,
+    demand: DemandTracker,
+    lanes: Lanes,
+    probe_targets: ProbeTargets,
+    relay: Relay,
+    session_warm_up: SessionWarmUp,
+    sweep_at: Timestamp,
+    statistics: DeliveryStatistics,
+}
+
+impl Delivery {
+    pub fn new(config: &RouterConfig) -> Self {
+        let uplink_bytes_per_s = config.get_uplink_bytes_per_s();
+        Self {
+            config: DeliveryConfig::new(config),
+            access: Access::default(),
+            authorizer: ReadAuthorizer::default(),
+            session_limits: FxHashMap::default(),
+            announcements: Announcements::default(),
+            chunk_trees: ChunkTrees::default(),
+            demand: DemandTracker::default(),
+            lanes: Lanes::new(DeliveryConfig::new(config), uplink_bytes_per_s),
+            probe_targets: ProbeTargets::default(),
+            relay: Relay::new(config),
+            session_warm_up: SessionWarmUp::default(),
+            sweep_at: Timestamp::default(),
+            statistics: DeliveryStatistics::default(),
+        }
+    }
+
+    /// Handles a `Transfer`, `Signal` or `Locate` message.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        sender: Sender,
+        message: Message,
+    ) {
+        match (message, sender) {
+            (Message::Signal(signal), _) => {
+                self.forward_signal(context, connection, sender, signal)
+            }
+            (Message::Transfer(message), _) => self.handle_transfer(context, connection, message),
+            (Message::Locate(LocateMessage::Demand(demand)), Sender::Router(_)) => {
+                let holders = context.directory.get_sources(demand.serial);
+                self.demand.record_remote(context.now, demand, &holders);
+            }
+            (Message::Locate(LocateMessage::Announce { root }), Sender::Router(_)) => {
+                self.warm_premiere(context, root)
+            }
+            (Message::Locate(LocateMessage::ReadChunkTree(request)), Sender::Router(_)) => {
+                self.chunk_trees.send_trees(context, &mut self.relay.proxy, connection, &[*request])
+            }
+            (Message::Locate(LocateMessage::PushOrder(order)), Sender::Router(_)) => {
+                self.serve_push(context, *order)
+            }
+            (Message::Locate(LocateMessage::EgressLoad(load)), Sender::Router(router)) => {
+                self.relay.budget.record_report(context.now, router, load)
+            }
+            (Message::Locate(LocateMessage::LaneRoots(roots)), Sender::Router(router))
+                if context.network.get_router_rtt(router) < self.config.max_region_rtt =>
+            {
+                self.lanes.remote_roots.record_report(context.now, router, roots)
+            }
+            (Message::Locate(LocateMessage::ChunkTree(tree)), _) => {
+                self.chunk_trees.handle_tree(context, tree)
+            }
+            (Message::Locate(message), Sender::Peer(peer)) => match message {
+                LocateMessage::Open { request, ticket, needs_header } => {
+                    let root = ticket.get_root();
+                    self.access.open(context, connection, request, *ticket, needs_header);
+                    self.notify_premiere(context, connection, root);
+                    self.session_warm_up.record_open(context.now, connection);
+                }
+                LocateMessage::Locate(locate) => {
+                    if locate.mode != ReadMode::Prepare {
+                        self.session_warm_up.record_read(connection);
+                    }
+                    self.handle_locate(context, connection, peer, *locate)
+                }
+                LocateMessage::Report { peer: suspect, pack, .. } => {
+                    self.lanes.record_report(context.now, suspect, peer);
+                    context.directory.report_source(suspect, pack.serial);
+                }
+                LocateMessage::SeekCompleted { latency_ms } => {
+                    let bucket =
+                        SEEK_LATENCY_BOUNDS_MS.partition_point(|bound| *bound < latency_ms.into());
+                    self.statistics.seek_latency_counts[bucket] += 1;
+                    self.statistics.seek_latency_sum_ms += u64::from(latency_ms);
+                }
+                LocateMessage::Share { rtt_ms } => self.lanes.add_sharer(context, peer, rtt_ms),
+                LocateMessage::FindProbeTargets => {
+                    self.probe_targets.send_targets(context, connection, peer)
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    pub fn handle_connection_closed(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        sender: Sender,
+    ) {
+        self.access.remove_session(connection);
+        self.session_warm_up.remove_session(connection);
+        self.authorizer.remove_connection(connection);
+        self.session_limits.remove(&connection);
+        self.relay.handle_connection_closed(context, connection);
+        if let Sender::Peer(peer) = sender {
+            self.lanes.remove_peer(peer);
+        }
+    }
+
+    pub fn handle_barrier(&mut self, context: &mut Context, barrier: BarrierId, has_passed: bool) {
+        self.access.handle_barrier(context, barrier, has_passed);
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        self.relay.handle_timeout(context);
+        self.session_warm_up.handle_timeout(context);
+        if self.sweep_at <= context.now {
+            self.sweep_at = context.now + SWEEP_INTERVAL;
+            self.relay.budget.decay_totals(SWEEP_INTERVAL);
+            self.report_load(context);
+            tracing::debug!(
+                now = context.now.0,
+                router = context.network.get_router_id().0,
+                viewer_bytes = self.relay.viewer_bytes,
+                budget_usage = self.relay.budget.get_usage(),
+                "egress"
+            );
+            self.demand.remove_expired(context.now);
+            self.chunk_trees.remove_expired(context.now);
+            self.lanes.remove_expired(context.now);
+            self.lanes.renew_parents(context);
+            self.warm_audiences(context);
+            self.announcements.remove_expired(context.now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        [Some(self.sweep_at), self.relay.poll_timeout(), self.session_warm_up.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Returns whether `peer` caches a hot title for this router's viewers.
+    pub fn is_cache(&self, peer: PeerId) -> bool {
+        self.lanes.is_cache(peer)
+    }
+
+    pub fn get_statistics(&self) -> DeliveryStatistics {
+        DeliveryStatistics {
+            viewer_bytes: self.relay.viewer_bytes,
+            repair_bytes: self.relay.repair_bytes,
+            cached_bytes: self.relay.get_cached_bytes(),
+            viewer_count: self.access.count_viewers(),
+            hot_titles: self.lanes.list_hot_titles(),
+            ..self.statistics.clone()
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! Answers a reader's request with proofs and sources, and forwards its offers to those sources.
+
+use std::time::Duration;
+
+use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId};
+use blindcast_protocol::{
+    ConnectionId, PeerAddress,
+    capability::ReadGrant,
+    locate::{
+        Demand, Denial, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
+        MAX_LOCATE_PEER_COUNT, PackSources, ReadMode, get_chunk_blocks, list_block_ranges,
+    },
+    nat::NatProfile,
+    signal::{SignalBody, SignalMessage, Source},
+};
+use blindcast_router_membership::Sender;
+
+use crate::{
+    Delivery, chunk_trees::list_tree_requests, context::Context, holder_paths::is_mesh_cheap,
+    peer_forecast::predict_slow_start,
+};
+
+/// A new channel delivers this much in three round trips, so a further one would gain little.
+const MIN_CHANNEL_BYTES: u64 = 48 * 1024;
+pub(crate) const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
+
+/// Share of a segment's duration that slow start may take between its holder and the router. The
+/// viewer's own round trip and Chromium's slower growth about triple it.
+const MAX_SLOW_START_SHARE: f64 = 0.25;
+
+impl Delivery {
+    pub(crate) fn handle_locate(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        peer: PeerId,
+        locate: Locate,
+    ) {
+        self.statistics.locate_count += 1;
+        let mut located = match self.locate_chunks(context, connection, peer, &locate) {
+            Ok(located) => located,
+            Err(denial) => {
+                self.statistics.denied_count += 1;
+                return context.network.send_control(
+                    connection,
+                    LocateMessage::LocateRefused { request: locate.request, denial },
+                );
+            }
+        };
+        let (orders, tree_requests) =
+            if locate.mode == ReadMode::Seek && locate.urgent_percent.is_some() {
+                (
+                    self.plan_pushes(context, (connection, peer), &locate, &mut located),
+                    list_tree_requests(&located),
+                )
+            } else {
+                Default::default()
+            };
+        located.pushes = orders.iter().map(|order| order.push.clone()).collect();
+        let targets = choose_offer_targets(
+            &locate,
+            &located,
+            context.network.get_nat(connection),
+            is_mesh_cheap(context),
+        );
+        if locate.mode == ReadMode::Seek {
+            context.network.pad_reply(connection);
+        }
+        located.forwarded_offers =
+            locate.offers.iter().map(|offer| offer.id).zip(targets.iter().copied()).collect();
+        context.network.send_control(connection, LocateMessage::Located(Box::new(located)));
+        self.chunk_trees.send_trees(context, &mut self.relay.proxy, connection, &tree_requests);
+        for order in orders {
+            self.dispatch_push(context, order);
+        }
+        let from =
+            PeerAddress { id: peer, gateway: context.network.get_router_id(), standby: None };
+        for (offer, to) in locate.offers.into_iter().zip(targets) {
+            let signal = SignalMessage {
+                from,
+                to,
+                offer: offer.id,
+                body: SignalBody::Offer(offer.description),
+            };
+            self.forward_signal(context, connection, Sender::Peer(peer), signal);
+        }
+    }
+
+    fn locate_chunks(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        peer: PeerId,
+        locate: &Locate,
+    ) -> Result<Located, Denial> {
+        check_limits(locate)?;
+        let title = self.access.authorize(context, connection, locate.root)?;
+        let revision = context.catalog.get_revision(locate.root).ok_or(Denial::Unavailable)?;
+        let locate_chunk = |&(track, segment)| {
+            let chunk =
+                title.ticket.allows(track, segment).then(|| revision.locate(track, segment));
+            chunk.flatten().ok_or(Denial::NotGranted { track, segment })
+        };
+        let chunks = locate.chunks.iter().map(locate_chunk).collect::<Result<Vec<_>, _>>()?;
+        // Every viewer of an overloaded router runs out of buffer, and then requests its segments as seeks.
+        let is_rebuffering = locate.mode == ReadMode::Seek
+            && title.playhead.is_next(&chunks)
+            && self.relay.budget.uplink.get_backlog(context.now) > self.config.max_push_backlog;
+        let mode = if is_rebuffering { ReadMode::Playback } else { locate.mode };
+        let (priority, buffer) = title.playhead.record_request(context.now, mode, &chunks);
+        let is_warming = locate.mode == ReadMode::Prepare && context.now < title.warm_until;
+        let previous_pack = title.last_pack.replace(chunks[0].pack.serial);
+
+        // The viewers of a hot scene play on into the next pack, so it is hot from its first request.
+        let is_following = locate.mode == ReadMode::Playback
+            && previous_pack.is_some_and(|serial| {
+                serial != chunks[0].pack.serial && self.demand.is_popular(context.now, serial)
+            });
+        let is_announced =
+            self.announcements.contains(locate.root) && locate.mode != ReadMode::Download;
+        let spans = list_spans(&chunks);
+        let mut packs = Vec::new();
+        for &(pack, blocks) in &spans {
+            let holders = context.network.add_distances(match locate.mode {
+                ReadMode::Seek => context.directory.get_seek_sources(pack.serial),
+                _ => context.directory.get_sources(pack.serial),
+            });
+            if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
+                context
+                    .directory
+                    .record_demand(pack.serial, blocks.to_byte_range(pack.length).len() as u64);
+                let is_seek = locate.mode == ReadMode::Seek;
+                let demand = Demand {
+                    serial: pack.serial,
+                    viewer: peer,
+                    blocks,
+                    is_seek,
+                    is_hot: is_following,
+                    request_count: 1,
+                };
+                if let Some(demand) = self.demand.record_local(context.now, demand, &holders) {
+                    broadcast(context, &LocateMessage::Demand(demand));
+                }
+            }
+            let is_hot = is_announced
+                || is_warming
+                || (locate.mode != ReadMode::Download
+                    && self.demand.is_hot(context.now, pack.serial));
+            packs.push(PackSources { serial: pack.serial, holders, is_hot });
+        }
+        let seek_deadline = self.relay.budget.get_hedge_deadline(context.now);
+        if locate.mode != ReadMode::Prepare {
+            self.relay.budget.record_demand(count_bytes(&chunks));
+        }
+        let ranges = list_block_ranges(&chunks).into_iter();
+        let grant = ReadGrant {
+            peer,
+            ranges: ranges.map(|(pack, blocks)| (pack.serial, blocks)).collect(),
+            priority,
+            is_forwardable: !locate.lanes.is_empty() && packs.iter().any(|pack| pack.is_hot),
+        };
+        let mut located = Located {
+            request: locate.request,
+            chunks,
+            packs,
+            capability: context.network.issue_capability(context.now, grant),
+            lanes: Vec::new(),
+            forwarded_offers: Vec::new(),
+            pushes: Vec::new(),
+            seek_deadline: seek_deadline.max(buffer / 2),
+        };
+        if !locate.lanes.is_empty() {
+            self.assign_lanes(context, (connection, peer), locate, &revision, &spans, &mut located);
+        }
+        if locate.mode == ReadMode::Seek {
+            self.statistics.seek_count += 1;
+            self.statistics.hot_seek_count +=
+                u64::from(located.packs.iter().any(|pack| pack.is_hot));
+        }
+        Ok(located)
+    }
+}
+
+/// Returns the addressee of each offer: every new source once, and for a seek or a prepared one,
+/// further channels to the holders whose uplinks are furthest from full.
+fn choose_offer_targets(
+    locate: &Locate,
+    located: &Located,
+    nat: NatProfile,
+    is_router_fast: bool,
+) -> Vec<PeerAddress> {
+    let is_useful = |source: &&Source| {
+        locate.can_connect(nat, source) && !locate.connected_peers.contains(&source.get_id())
+    };
+    let mut targets: Vec<PeerAddress> =
+        located.lanes.iter().flatten().filter(is_useful).map(|source| source.address).collect();
+    let cold_packs = located.packs.iter().filter(|pack| !pack.is_hot);
+    let mut holders: Vec<(&Source, u64)> = Vec::new();
+    for source in cold_packs.flat_map(|pack| &pack.holders).filter(is_useful) {
+        if !targets.contains(&source.address) {
+            targets.push(source.address);
+            holders.push((source, 1));
+        }
+    }
+    let pushed_bytes: u32 = located
+        .pushes
+        .iter()
+        .flat_map(|push| &push.units)
+        .map(|unit| unit.len() * BLOCK_LENGTH)
+        .sum();
+    let segment_bytes = count_bytes(&located.chunks);
+    // One channel per holder may deliver the next segment late, over a long or lossy path. Only a fast
+    // router can then relay it.
+    let duration = Duration::from_millis(located.chunks[0].leaf.duration_ms.into());
+    let is_distant = holders.iter().all(|(source, _)| {
+        predict_slow_start(source.get_rtt(), segment_bytes as f64)
+            > duration.mul_f64(MAX_SLOW_START_SHARE)
+    });
+    let byte_count = if is_distant || !is_router_fast {
+        segment_bytes
+    } else {
+        segment_bytes.saturating_sub(pushed_bytes.into())
+    };
+    let is_seek = matches!(locate.mode, ReadMode::Seek | ReadMode::Prepare);
+    let channel_count = if is_seek {
+        locate.offers.len().min((byte_count / MIN_CHANNEL_BYTES) as usize)
+    } else {
+        0
+    };
+    while targets.len() < channel_count {
+        let available = holders.iter_mut().filter(|(_, count)| *count < MAX_HOLDER_CHANNEL_COUNT);
+        let Some((source, count)) =
+            available.max_by_key(|(source, count)| source.get_payload_bytes_per_s() / *count)
+        else {
+            break;
+        };
+        *count += 1;
+        targets.push(source.address);
+    }
+    targets
+}
+
+fn count_bytes(chunks: &[LocatedChunk]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.leaf.length)).sum()
+}
+
+fn check_limits(locate: &Locate) -> Result<(), Denial> {
+    let chunk_count = locate.chunks.len();
+    if !(1..=MAX_LOCATE_CHUNK_COUNT).contains(&chunk_count) {
+        return Err(Denial::LimitExceeded(format!(
+            "{chunk_count} chunks, expected 1 to {MAX_LOCATE_CHUNK_COUNT}"
+        )));
+    }
+    let peer_count = locate.connected_peers.len().max(locate.failed_peers.len());
+    match locate.offers.len().max(peer_count).max(locate.lanes.len()) {
+        count if count > MAX_LOCATE_PEER_COUNT => Err(Denial::LimitExceeded(format!(
+            "{count} peers, expected at most {MAX_LOCATE_PEER_COUNT}"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Returns each pack of `chunks` with the blocks from its first requested chunk to its last.
+fn list_spans(chunks: &[LocatedChunk]) -> Vec<(PackRef, BlockRange)> {
+    let mut spans: Vec<(PackRef, BlockRange)> = Vec::new();
+    for chunk in chunks {
+        let blocks = get_chunk_blocks(chunk);
+        match spans.iter_mut().find(|(pack, _)| *pack == chunk.pack) {
+            Some((_, span)) => {
+                *span = BlockRange {
+                    start: span.start.min(blocks.start),
+                    end: span.end.max(blocks.end),
+                }
+            }
+            None => spans.push((chunk.pack, blocks)),
+        }
+    }
+    spans
+}
+
+pub(crate) fn broadcast(context: &mut Context, message: &LocateMessage) {
+    let connections: Vec<ConnectionId> = context
+        .network
+        .list_live_routers()
+        .filter_map(|router| context.network.get_router_connection(router))
+        .collect();
+    for connection in connections {
+        context.network.send_control(connection, message.clone());
+    }
+}

@@ -1,0 +1,528 @@
+//! The replicated directory: every live tab, and the holders of every pack.
+//!
+//! Only a tab's gateway changes its entry. A registration with a higher counter changes the
+//! gateway, so replicas converge in whatever order they receive different gateways' streams.
+
+use std::{
+    collections::{BTreeSet, hash_map::Entry},
+    ops::RangeInclusive,
+};
+
+use blindcast_format::{PackSerial, PeerId};
+use blindcast_protocol::{
+    PeerAddress, RouterId, Timestamp,
+    mesh::{DirectoryUpdate, Exclusion, TabRecord, TransferKey},
+    signal::Source,
+    storage::{MAX_INVENTORY_LENGTH, REPLICA_COUNT},
+};
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{
+    pack_table::{Contribution, PackEntry, PackState, PackTable, PackTotals, TabIndex},
+    popularity::Popularity,
+    statistics::TabCounts,
+    transfers::Transfers,
+};
+
+/// Sources per pack that are given to readers and tabs.
+pub const MAX_SOURCE_COUNT: usize = 8;
+
+pub struct TabEntry {
+    pub record: TabRecord,
+    pub packs: FxHashSet<PackSerial>,
+    /// Stored replicas that do not count. Disjoint from `packs`.
+    pub excluded_packs: FxHashMap<PackSerial, Exclusion>,
+    /// Since when no gateway is known to have a session with the tab.
+    detached_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Replica {
+    Absent,
+    Excluded(Exclusion),
+    Whole,
+}
+
+#[derive(Default)]
+pub struct Directory {
+    tabs: Vec<Option<TabEntry>>,
+    free_indices: Vec<TabIndex>,
+    indices: FxHashMap<PeerId, TabIndex>,
+    packs: PackTable,
+    /// The inverse of the tabs' `excluded_packs`.
+    excluded_holders: FxHashMap<PackSerial, Vec<TabIndex>>,
+    /// The keys of `excluded_holders` that had a `DirectoryUpdate::RepairFailed`.
+    unrepairable_packs: FxHashSet<PackSerial>,
+    detached: FxHashSet<PeerId>,
+    archives: BTreeSet<PeerId>,
+    /// Packs whose state or number of counted holders changed. The consumer drains it.
+    pub changed_packs: Vec<PackSerial>,
+    pub transfers: Transfers,
+    pub popularity: Popularity,
+}
+
+impl Directory {
+    pub fn get_tab(&self, peer: PeerId) -> Option<&TabEntry> {
+        self.tabs[*self.indices.get(&peer)? as usize].as_ref()
+    }
+
+    /// Returns the record of a later registration of the same tab.
+    pub fn find_newer_record(&self, record: &TabRecord) -> Option<&TabRecord> {
+        let known = &self.get_tab(record.address.id)?.record;
+        (known.get_version() > record.get_version()).then_some(known)
+    }
+
+    pub fn is_holder(&self, peer: PeerId, serial: PackSerial) -> bool {
+        self.get_tab(peer).is_some_and(|tab| tab.packs.contains(&serial))
+    }
+
+    pub fn get_exclusion(&self, peer: PeerId, serial: PackSerial) -> Option<Exclusion> {
+        let mut holders = self.list_excluded(serial);
+        holders.find(|(record, _)| record.address.id == peer).map(|(_, reason)| reason)
+    }
+
+    pub fn get_tab_count(&self) -> usize {
+        self.indices.len()
+    }
+
+    pub fn list_tabs(&self) -> impl Iterator<Item = &TabEntry> {
+        self.tabs.iter().flatten()
+    }
+
+    pub fn list_archives(&self) -> impl Iterator<Item = &TabRecord> {
+        let nodes = self.archives.iter().filter_map(|peer| self.get_tab(*peer));
+        nodes.map(|node| &node.record).filter(|record| record.is_archive)
+    }
+
+    pub fn count_free_transfers(&self, key: TransferKey) -> usize {
+        self.get_tab(key.node)
+            .map_or(usize::MAX, |node| self.transfers.count_free(&node.record, key))
+    }
+
+    pub fn has_replica_in(&self, serial: PackSerial, domain: u32) -> bool {
+        self.packs
+            .list_contributions(serial)
+            .any(|holder| holder == Contribution::Replica { domain })
+    }
+
+    /// Returns the packs that have an excluded replica.
+    pub fn list_excluded_serials(&self) -> impl Iterator<Item = PackSerial> {
+        self.excluded_holders.keys().copied()
+    }
+
+    pub fn has_failed_repair(&self, serial: PackSerial) -> bool {
+        self.unrepairable_packs.contains(&serial)
+    }
+
+    /// Returns whether a tab has a surplus or excluded replica of the pack.
+    pub fn has_extra_replica(&self, serial: PackSerial) -> bool {
+        self.get_pack(serial).get_replica_count() > REPLICA_COUNT
+            || self.list_excluded(serial).any(|(holder, _)| !holder.is_archive)
+    }
+
+    pub fn get_packs(&self) -> &PackTable {
+        &self.packs
+    }
+
+    pub fn get_pack(&self, serial: PackSerial) -> PackEntry {
+        self.packs.get(serial)
+    }
+
+    /// Returns every tab that claims the whole pack, counted or not.
+    pub fn list_holders(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
+        let tabs = self.packs.list_holders(serial).flat_map(|index| &self.tabs[index as usize]);
+        tabs.map(|tab| &tab.record)
+    }
+
+    pub fn list_excluded(
+        &self,
+        serial: PackSerial,
+    ) -> impl Iterator<Item = (&TabRecord, Exclusion)> {
+        let indices = self.excluded_holders.get(&serial).into_iter().flatten();
+        let tabs = indices.flat_map(|index| &self.tabs[*index as usize]);
+        tabs.filter_map(move |tab| Some((&tab.record, *tab.excluded_packs.get(&serial)?)))
+    }
+
+    pub fn has_copy(&self, serial: PackSerial) -> bool {
+        self.list_holders(serial).next().is_some() || self.list_excluded(serial).next().is_some()
+    }
+
+    pub fn list_counted(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
+        self.list_holders(serial).filter(|record| record.is_counted())
+    }
+
+    /// Returns the counted holders, fastest first, and then the other candidates.
+    ///
+    /// An archive is no fallback if the holders' uplinks sum to less than its own, which is first
+    /// limited to `archive_kbit_s`. If there are too many, `seed` decides which are left out.
+    pub fn get_sources(
+        &self,
+        serial: PackSerial,
+        archive_kbit_s: RangeInclusive<u64>,
+        seed: u64,
+    ) -> Vec<Source> {
+        let mut holders: Vec<_> = self.list_holders(serial).collect();
+        let mut excluded: Vec<_> = self.list_excluded(serial).map(|(record, _)| record).collect();
+        if holders.len() + excluded.len() > MAX_SOURCE_COUNT {
+            let sample = sample_sources(&holders, &excluded, seed);
+            holders.retain(|record| sample.contains(&record.address.id));
+            excluded.retain(|record| sample.contains(&record.address.id));
+        }
+        holders.sort_by_key(|record| {
+            let rank = (record.is_counted(), record.is_responsive, record.is_trusted);
+            std::cmp::Reverse((rank, record.uplink_kbit_s))
+        });
+        let excluded = (excluded.into_iter())
+            .map(|record| Source { is_fallback: true, ..create_source(record) });
+        let direct = holders.iter().filter(|record| record.is_counted() && record.is_direct);
+        let sum_kbit_s: u64 = direct.map(|record| u64::from(record.uplink_kbit_s)).sum();
+        let (min_kbit_s, max_kbit_s) = archive_kbit_s.into_inner();
+        let describe_holder = |record: &TabRecord| {
+            let is_faster =
+                sum_kbit_s < u64::from(record.uplink_kbit_s).min(max_kbit_s).max(min_kbit_s);
+            let is_fallback = !(record.is_counted() || (is_faster && record.is_reliable()));
+            Source { is_fallback, ..create_source(record) }
+        };
+        holders.into_iter().map(describe_holder).chain(excluded).collect()
+    }
+
+    /// Returns whether a tab has a replica of any archived pack.
+    pub fn has_archived_replica(&self) -> bool {
+        self.packs.get_totals(PackState::Saved).archived_counts[1..] != [0; 4]
+    }
+
+    /// Returns the updates that rebuild the part of `router`, whose tabs `is_local` accepts.
+    pub fn create_snapshot(
+        &self,
+        router: RouterId,
+        is_local: impl Fn(PeerId) -> bool,
+    ) -> Vec<DirectoryUpdate> {
+        let mut updates = Vec::new();
+        for entry in self.list_tabs().filter(|entry| is_local(entry.record.address.id)) {
+            let (tab, mut packs) = (entry.record.address.id, entry.packs.iter().copied());
+            let serials = packs.by_ref().take(MAX_INVENTORY_LENGTH).collect();
+            updates.push(DirectoryUpdate::Register { record: Box::new(entry.record), serials });
+            updates.extend(packs.map(|serial| DirectoryUpdate::Add { tab, serial }));
+            let exclude = |(&serial, &reason)| DirectoryUpdate::Exclude { tab, serial, reason };
+            updates.extend(entry.excluded_packs.iter().map(exclude));
+        }
+        // Every snapshot has these, because they apply only after one of the pack's exclusions.
+        let unrepairable = self.unrepairable_packs.iter();
+        updates.extend(unrepairable.map(|&serial| DirectoryUpdate::RepairFailed { serial }));
+        updates.extend(
+            self.transfers.create_snapshot(router).chain(self.popularity.create_snapshot()),
+        );
+        updates
+    }
+
+    /// Returns the packs of `node`, excluded ones too, of which no other node has a counted copy.
+    pub fn list_sole_copies(&self, node: &TabEntry) -> impl Iterator<Item = PackEntry> {
+        let held = node.packs.iter().map(|serial| (serial, node.record.is_reliable()));
+        let excluded = node.excluded_packs.keys().map(|serial| (serial, false));
+        held.chain(excluded).filter_map(|(serial, is_counted)| {
+            let entry = self.get_pack(*serial);
+            let count = entry.get_replica_count() + usize::from(entry.health.archive_count);
+            (count == usize::from(is_counted)).then_some(entry)
+        })
+    }
+
+    pub fn count_tabs(&self) -> TabCounts {
+        let mut counts = TabCounts::default();
+        for TabEntry { record, .. } in self.list_tabs() {
+            if !record.is_responsive {
+                counts.unresponsive_count += 1;
+            } else if record.is_archive && record.is_trusted {
+                counts.archive_count += 1;
+            } else if record.is_unverified {
+                counts.unverified_count += 1;
+            } else if !record.is_trusted {
+                counts.probation_count += 1;
+            } else {
+                counts.counted_count += 1;
+                counts.relay_only_count += u64::from(!record.is_direct);
+            }
+        }
+        let saved = self.packs.get_totals(PackState::Saved);
+        let retained = self.packs.get_totals(PackState::Retained);
+        let archive_count = self.list_archives().count().max(1);
+        counts.archived_pack_count = saved.count_archived(archive_count);
+        // A deleted title's pack that has no copy is gone for good.
+        let gone_count = retained.counts_by_replica_count[0] - retained.archived_counts[0];
+        let count_unarchived =
+            |totals: PackTotals| totals.count_archived(0) - totals.count_archived(archive_count);
+        counts.unarchived_pack_count =
+            count_unarchived(saved) + count_unarchived(retained) - gone_count;
+        counts
+    }
+
+    pub fn set_pack_state(&mut self, serial: PackSerial, state: PackState) {
+        self.packs.set_state(serial, state);
+        self.changed_packs.push(serial);
+    }
+
+    pub fn set_pack_length(&mut self, serial: PackSerial, length: u32) {
+        self.packs.set_length(serial, length);
+    }
+
+    /// Replaces the state of every pack. Does not add to `changed_packs`.
+    pub fn load_pack_states(&mut self, packs: impl Iterator<Item = (PackSerial, PackState)>) {
+        self.packs.clear_states();
+        packs.for_each(|(serial, state)| self.packs.set_state(serial, state));
+    }
+
+    /// Starts the grace period of every tab of `gateway`, and forgets that router's transfers.
+    pub fn detach_gateway(&mut self, now: Timestamp, gateway: RouterId) {
+        self.transfers.remove_coordinator(gateway);
+        for tab in self.tabs.iter_mut().flatten() {
+            if tab.record.address.gateway == gateway && tab.detached_at.is_none() {
+                tab.detached_at = Some(now);
+                self.detached.insert(tab.record.address.id);
+            }
+        }
+    }
+
+    /// Removes the detached tabs for which `is_expired` accepts the address and the time of
+    /// detachment, which it may also change.
+    pub(crate) fn remove_detached(
+        &mut self,
+        is_expired: impl Fn(PeerAddress, &mut Timestamp) -> bool,
+    ) {
+        let is_expired = |peer: &PeerId| {
+            let tab = self.indices.get(peer).and_then(|index| self.tabs[*index as usize].as_mut());
+            tab.is_some_and(|tab| {
+                tab.detached_at.as_mut().is_some_and(|time| is_expired(tab.record.address, time))
+            })
+        };
+        let expired: Vec<_> = self.detached.iter().copied().filter(is_expired).collect();
+        expired.into_iter().for_each(|peer| self.remove_tab(peer));
+    }
+
+    /// Applies an update from the gateway `origin`.
+    pub fn apply_update(&mut self, now: Timestamp, origin: RouterId, update: &DirectoryUpdate) {
+        let peer = match update {
+            DirectoryUpdate::Register { record, serials } => {
+                return self.register_tab(record, serials);
+            }
+            DirectoryUpdate::AddTransfers { key, change } => {
+                return self.transfers.add_transfers(origin, *key, *change);
+            }
+            DirectoryUpdate::AddDemand { group, byte_count, is_total } => {
+                return self.popularity.add_demand(*group, *byte_count, *is_total);
+            }
+            DirectoryUpdate::RepairFailed { serial } => {
+                let has_excluded = self.excluded_holders.contains_key(serial);
+                return self.unrepairable_packs.extend(has_excluded.then_some(*serial));
+            }
+            DirectoryUpdate::SetRecord(record) => record.address.id,
+            DirectoryUpdate::Add { tab, .. }
+            | DirectoryUpdate::Remove { tab, .. }
+            | DirectoryUpdate::Exclude { tab, .. }
+            | DirectoryUpdate::Detach { tab }
+            | DirectoryUpdate::Depart { tab } => *tab,
+        };
+        let Some(&index) = self.indices.get(&peer) else { return };
+        let Some(tab) = &mut self.tabs[index as usize] else { return };
+        if tab.record.address.gateway != origin {
+            return;
+        }
+        match *update {
+            DirectoryUpdate::SetRecord(ref record) => self.set_record(index, record),
+            DirectoryUpdate::Add { serial, .. } => self.set_replica(index, serial, Replica::Whole),
+            DirectoryUpdate::Remove { serial, .. } => {
+                self.set_replica(index, serial, Replica::Absent)
+            }
+            DirectoryUpdate::Exclude { serial, reason, .. } => {
+                self.set_replica(index, serial, Replica::Excluded(reason))
+            }
+            DirectoryUpdate::Detach { .. } => {
+                tab.detached_at.get_or_insert(now);
+                self.detached.insert(peer);
+            }
+            DirectoryUpdate::Depart { .. } => self.remove_tab(peer),
+            DirectoryUpdate::Register { .. }
+            | DirectoryUpdate::AddTransfers { .. }
+            | DirectoryUpdate::AddDemand { .. }
+            | DirectoryUpdate::RepairFailed { .. } => {}
+        }
+    }
+
+    fn set_replica(&mut self, index: TabIndex, serial: PackSerial, replica: Replica) {
+        let Some(tab) = &mut self.tabs[index as usize] else { return };
+        self.changed_packs.push(serial);
+        if replica == Replica::Whole && tab.packs.insert(serial) {
+            self.packs.add_holder(serial, index);
+        } else if replica != Replica::Whole && tab.packs.remove(&serial) {
+            self.packs.remove_holder(serial, index);
+        }
+        if let Replica::Excluded(reason) = replica {
+            if tab.excluded_packs.insert(serial, reason).is_none() {
+                self.excluded_holders.entry(serial).or_default().push(index);
+            }
+        } else if tab.excluded_packs.remove(&serial).is_some()
+            && let Entry::Occupied(mut holders) = self.excluded_holders.entry(serial)
+        {
+            holders.get_mut().retain(|holder| *holder != index);
+            if holders.get().is_empty() {
+                holders.remove();
+                self.unrepairable_packs.remove(&serial);
+            }
+        }
+    }
+
+    fn remove_excluded_replicas(&mut self, index: TabIndex) {
+        let tab = self.tabs[index as usize].iter();
+        let serials: Vec<_> = tab.flat_map(|tab| tab.excluded_packs.keys()).copied().collect();
+        serials.into_iter().for_each(|serial| self.set_replica(index, serial, Replica::Absent));
+    }
+
+    fn register_tab(&mut self, record: &TabRecord, serials: &[PackSerial]) {
+        let peer = record.address.id;
+        if self.find_newer_record(record).is_some() {
+            return;
+        }
+        let index = *self.indices.entry(peer).or_insert_with(|| {
+            self.free_indices.pop().unwrap_or_else(|| {
+                self.tabs.push(None);
+                self.tabs.len() as TabIndex - 1
+            })
+        });
+        self.set_record(index, record);
+        self.archives.extend(record.is_archive.then_some(peer));
+        self.remove_excluded_replicas(index);
+        self.detached.remove(&peer);
+        self.packs.prefetch(serials);
+        let packs: FxHashSet<_> = serials.iter().copied().collect();
+        let Some(tab) = &mut self.tabs[index as usize] else { return };
+        for &serial in tab.packs.difference(&packs) {
+            self.packs.remove_holder(serial, index);
+            self.changed_packs.push(serial);
+        }
+        for &serial in packs.difference(&tab.packs) {
+            self.packs.add_holder(serial, index);
+            self.changed_packs.push(serial);
+        }
+        (tab.packs, tab.detached_at) = (packs, None);
+    }
+
+    fn set_record(&mut self, index: TabIndex, record: &TabRecord) {
+        let tab = self.tabs[index as usize].get_or_insert_with(|| TabEntry {
+            record: *record,
+            packs: FxHashSet::default(),
+            excluded_packs: FxHashMap::default(),
+            detached_at: None,
+        });
+        tab.record = *record;
+        let contribution = match (record.is_reliable(), record.is_archive) {
+            (false, _) => Contribution::None,
+            (true, true) => Contribution::Archive,
+            (true, false) => Contribution::Replica { domain: record.domain },
+        };
+        if self.packs.set_contribution(index, contribution, &tab.packs) {
+            self.changed_packs.extend(&tab.packs);
+            let surplus =
+                tab.excluded_packs.iter().filter(|(_, reason)| **reason == Exclusion::Surplus);
+            self.changed_packs.extend(surplus.map(|(serial, _)| *serial));
+        }
+    }
+
+    fn remove_tab(&mut self, peer: PeerId) {
+        let Some(index) = self.indices.remove(&peer) else { return };
+        self.remove_excluded_replicas(index);
+        let Some(tab) = self.tabs[index as usize].take() else { return };
+        self.free_indices.push(index);
+        self.archives.remove(&peer);
+        self.detached.remove(&peer);
+        self.packs.prefetch(&tab.packs);
+        for &serial in &tab.packs {
+            self.packs.remove_holder(serial, index);
+        }
+        self.changed_packs.extend(&tab.packs);
+    }
+}
+
+/// Selects `MAX_SOURCE_COUNT` sources by nothing that a tab can merely state: the archives, the counted
+/// holders of distinct domains, the other counted ones, and then the rest, each in a random order.
+pub fn sample_sources(holders: &[&TabRecord], excluded: &[&TabRecord], seed: u64) -> Vec<PeerId> {
+    let holders = holders.iter().map(|record| (*record, record.is_reliable()));
+    let mut sources = Vec::from_iter(holders.chain(excluded.iter().map(|record| (*record, false))));
+    sources.shuffle(&mut StdRng::seed_from_u64(seed));
+    let mut domains = FxHashSet::default();
+    sources.sort_by_cached_key(|&(record, is_reliable)| {
+        let is_repeated = !domains.insert((is_reliable, record.domain));
+        (!is_reliable, !record.is_archive, is_repeated)
+    });
+    sources.iter().take(MAX_SOURCE_COUNT).map(|(record, _)| record.address.id).collect()
+}
+
+pub fn create_source(record: &TabRecord) -> Source {
+    Source {
+        address: record.address,
+        uplink_kbit_s: record.uplink_kbit_s,
+        rtt_ms: record.rtt_ms,
+        is_direct: record.is_direct,
+        nat: record.nat,
+        is_fallback: !record.is_counted(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_record(number: u8, domain: u32, mbit_s: u32, is_archive: bool) -> TabRecord {
+        let id = PeerId([number; _]);
+        TabRecord {
+            address: PeerAddress { id, gateway: RouterId(0), standby: None },
+            counter: 1,
+            domain,
+            uplink_kbit_s: 1000 * mbit_s,
+            rtt_ms: 0,
+            send_limit: 1,
+            receive_limit: 1,
+            is_direct: true,
+            nat: Default::default(),
+            is_archive,
+            is_store_redundant: false,
+            is_responsive: true,
+            is_trusted: true,
+            is_unverified: false,
+            unpassed_challenge_count: 0,
+        }
+    }
+
+    /// Returns whether readers use an archive beside one tab, given both uplinks in Mbit/s.
+    fn is_archive_read(tab_mbit_s: u32, archive_mbit_s: u32) -> bool {
+        let (mut directory, serial) = (Directory::default(), PackSerial(0));
+        for (mbit_s, is_archive) in [(tab_mbit_s, false), (archive_mbit_s, true)] {
+            let record = create_record(is_archive.into(), 0, mbit_s, is_archive);
+            directory.register_tab(&record, &[serial]);
+        }
+        !directory.get_sources(serial, 24_000..=80_000, 0)[1].is_fallback
+    }
+
+    #[test]
+    fn archive_joins_very_slow_holders_and_moderate_ones_that_it_outruns() {
+        assert!(is_archive_read(10, 5) && is_archive_read(60, 250));
+        assert!(!is_archive_read(60, 50) && !is_archive_read(100, 250));
+    }
+
+    #[test]
+    fn stated_uplinks_hide_no_source() {
+        let (mut directory, serial) = (Directory::default(), PackSerial(0));
+        let fast_tabs = (0..20).map(|number| create_record(number, 0, 1_000_000, false));
+        let others = [create_record(20, 1, 1, false), create_record(21, 2, 1, true)];
+        fast_tabs.chain(others).for_each(|record| directory.register_tab(&record, &[serial]));
+        let mut listed = BTreeSet::new();
+        for seed in 0..50 {
+            let sources = directory.get_sources(serial, 0..=0, seed);
+            let numbers = Vec::from_iter(sources.iter().map(|source| source.address.id.0[0]));
+            assert!(
+                numbers.len() == MAX_SOURCE_COUNT && numbers.ends_with(&[20, 21]),
+                "{numbers:?}"
+            );
+            listed.extend(numbers);
+        }
+        assert_eq!(listed.len(), 22);
+    }
+}

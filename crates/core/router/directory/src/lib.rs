@@ -1,0 +1,32 @@
+//! The replicated directory: every live tab, and the holders of every pack.
+//!
+//! Every router has all of it. The crates that change it do so through a [`Scope`], and those that
+//! serve readers see it through a [`SourceDirectory`].
+
+mod directory;
+mod pack_table;
+mod partitions;
+mod popularity;
+mod replication;
+mod scope;
+mod source_directory;
+mod statistics;
+mod storage_config;
+mod synchronization;
+mod title_health;
+mod transfers;
+
+pub use directory::{Directory, MAX_SOURCE_COUNT, TabEntry, create_source, sample_sources};
+pub use pack_table::{LengthTotals, PackEntry, PackHealth, PackState, PackTable, PackTotals};
+pub use partitions::{PARTITION_COUNT, Partitions, mix_bits};
+pub use popularity::{ESSENTIAL_VALUE, LEVELS_PER_DOUBLING, Popularity};
+pub use replication::Replication;
+pub use scope::{SCAN_INTERVAL, Scope, TabSession};
+pub use source_directory::SourceDirectory;
+pub use statistics::{
+    ArchivePacks, CapacityStatistics, HealthStatistics, RepairStatistics, TabCounts,
+};
+pub use storage_config::{CopyConfig, PlacementConfig, StorageConfig};
+pub use synchronization::Synchronization;
+pub use title_health::{classify_pack, classify_stripe};
+pub use transfers::Transfers;

@@ -1,0 +1,149 @@
+//! How much viewers watch each pack, and so what a replica of an archived pack is worth.
+//!
+//! One pack is requested too rarely to estimate that. Consecutive serials mostly belong to one title,
+//! so demand is summed over groups of them. See `journal/archive-tier.md`.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_format::PackSerial;
+use blindcast_protocol::{Timestamp, mesh::DirectoryUpdate, storage::REPLICA_COUNT};
+
+use crate::storage_config::TierConfig;
+
+/// The value of a replica of an unarchived pack. It exceeds that of any archived one.
+pub const ESSENTIAL_VALUE: i16 = i16::MAX / 2;
+
+/// Serials per group: about half of a film.
+const GROUP_LENGTH: u64 = 128;
+
+const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A level is a logarithm of demand: this many levels double it.
+pub const LEVELS_PER_DOUBLING: i16 = 4;
+
+/// A third replica is worth an eighth of the first two. Those keep a pack on tabs through churn,
+/// whereas a single replica must soon be read from an archive again.
+const THIRD_REPLICA_DISCOUNT: i16 = 3 * LEVELS_PER_DOUBLING;
+
+#[derive(Clone, Copy, Default)]
+struct Group {
+    byte_count: f64,
+    level: i16,
+}
+
+#[derive(Default)]
+pub struct Popularity {
+    groups: BTreeMap<u64, Group>,
+    /// Bytes that viewers have requested from this router since the last update.
+    unpublished_bytes: BTreeMap<u64, u64>,
+    last_update: Timestamp,
+    /// The level of the least watched group among those that make up `tab_demand_share`.
+    pub cutoff_level: i16,
+}
+
+impl Popularity {
+    pub fn record_request(&mut self, serial: PackSerial, byte_count: u64) {
+        *self.unpublished_bytes.entry(serial.0 / GROUP_LENGTH).or_default() += byte_count;
+    }
+
+    pub(crate) fn add_demand(&mut self, group: u64, byte_count: u64, is_total: bool) {
+        let known = &mut self.groups.entry(group).or_default().byte_count;
+        *known = if is_total { known.max(byte_count as f64) } else { *known + byte_count as f64 };
+    }
+
+    pub fn create_snapshot(&self) -> impl Iterator<Item = DirectoryUpdate> {
+        self.groups.iter().map(|(&group, known)| DirectoryUpdate::AddDemand {
+            group,
+            byte_count: known.byte_count as u64,
+            is_total: true,
+        })
+    }
+
+    /// Returns the worth, in levels, of the replica that brings the pack to `replica_count`.
+    pub fn get_value(&self, serial: PackSerial, replica_count: usize) -> i16 {
+        let level = self.groups.get(&(serial.0 / GROUP_LENGTH)).map_or(0, |group| group.level);
+        match replica_count {
+            ..REPLICA_COUNT => level,
+            REPLICA_COUNT => level - THIRD_REPLICA_DISCOUNT,
+            _ => -2 * THIRD_REPLICA_DISCOUNT,
+        }
+    }
+
+    /// Adds the packs whose values changed to `changed_packs`. Returns the updates to publish.
+    pub fn update_levels(
+        &mut self,
+        config: &TierConfig,
+        now: Timestamp,
+        changed_packs: &mut impl Extend<PackSerial>,
+    ) -> Vec<DirectoryUpdate> {
+        if now - self.last_update < UPDATE_INTERVAL {
+            return Vec::new();
+        }
+        let elapsed = now - std::mem::replace(&mut self.last_update, now);
+        let decay =
+            (-elapsed.min(2 * UPDATE_INTERVAL).div_duration_f64(config.demand_half_life)).exp2();
+        self.groups.retain(|index, group| {
+            group.byte_count *= decay;
+            let level = f64::from(LEVELS_PER_DOUBLING)
+                * (1.0 + group.byte_count / config.prior_demand_bytes).log2();
+            // The margin keeps a steady demand from reordering its packs again and again.
+            if (level - f64::from(group.level)).abs() > 0.75 {
+                group.level = level.round() as i16;
+                changed_packs.extend(
+                    (0..GROUP_LENGTH).map(|offset| PackSerial(index * GROUP_LENGTH + offset)),
+                );
+            }
+            group.byte_count >= 1.0
+        });
+        self.cutoff_level =
+            find_cutoff_level(self.groups.values().copied().collect(), config.tab_demand_share);
+        let requests = std::mem::take(&mut self.unpublished_bytes).into_iter();
+        requests
+            .map(|(group, byte_count)| DirectoryUpdate::AddDemand {
+                group,
+                byte_count,
+                is_total: false,
+            })
+            .collect()
+    }
+}
+
+/// Returns at least 1, so that packs without demand are below it.
+fn find_cutoff_level(mut groups: Vec<Group>, share: f64) -> i16 {
+    groups.sort_by_key(|group| group.level);
+    let mut remaining_bytes =
+        (1.0 - share) * groups.iter().map(|group| group.byte_count).sum::<f64>();
+    // A level is kept or dropped whole, whichever comes closer to `share`.
+    let first_kept = groups.chunk_by(|left, right| left.level == right.level).find(|level| {
+        let byte_count: f64 = level.iter().map(|group| group.byte_count).sum();
+        remaining_bytes -= byte_count;
+        remaining_bytes < -byte_count / 2.0
+    });
+    first_kept.map_or(1, |level| level[0].level.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage_config::StorageConfig;
+
+    #[test]
+    fn cutoff_keeps_the_groups_with_most_of_the_demand_and_levels_decay() {
+        let (mut popularity, mut changed) = (Popularity::default(), Vec::new());
+        let config = StorageConfig::default().tier;
+        let get_bytes = |group: u64| 100_000_000_000 / (group + 1);
+        (0..400).for_each(|group| popularity.add_demand(group, get_bytes(group), false));
+        popularity.update_levels(&config, Timestamp::from_seconds(5), &mut changed);
+        let is_kept = |group: &u64| {
+            popularity.get_value(PackSerial(group * GROUP_LENGTH), 2) >= popularity.cutoff_level
+        };
+        let share = (0..400).filter(is_kept).map(get_bytes).sum::<u64>() as f64
+            / (0..400).map(get_bytes).sum::<u64>() as f64;
+        assert!((share - config.tab_demand_share).abs() < 0.015, "{share}");
+        let level = popularity.get_value(PackSerial(0), 1);
+        for time_s in (10..config.demand_half_life.as_secs()).step_by(5) {
+            popularity.update_levels(&config, Timestamp::from_seconds(time_s), &mut changed);
+        }
+        assert!((3..=4).contains(&(level - popularity.get_value(PackSerial(0), 1))));
+    }
+}

@@ -1,0 +1,185 @@
+//! Issues read capabilities, and distributes the clocks on which they expire.
+//!
+//! Each router sends the other routers its own clock and those that it has read directly, so that a
+//! restarted router honors earlier capabilities. Its sessions get all clocks that it knows.
+//! A capability on an unknown clock is refused.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use blindcast_format::{BlockRange, PackSerial, PeerId, PublicKey, SigningKey};
+use blindcast_protocol::{
+    ConnectionId, Priority, RouterId, Timestamp,
+    capability::{
+        Capability, ClockId, ClockReading, LIFETIME, ReadGrant, RouterClocks, SignedCapability,
+    },
+};
+use blindcast_transfer::Issuers;
+
+use crate::{
+    config::RouterConfig,
+    sessions::VIEW_COUNT_PER_TICK,
+    state::{CapabilityIssuer, Network},
+};
+
+/// Interval between readings to the other routers. It bounds the time for which they refuse the
+/// capabilities of a router whose machine was suspended.
+const MESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Interval between readings to the sessions, which correct for drift and short suspensions.
+const SESSION_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A reading that differs from the expected one by more than this is sent to the sessions at once.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
+
+impl CapabilityIssuer {
+    pub(crate) fn new(config: &RouterConfig, now: Timestamp) -> Self {
+        let key_seed = blake3::derive_key("blindcast v2 capability key", &config.cluster_secret);
+        let clock_seed = config.derive_seed(&format!("clock {}", now.0));
+        Self {
+            key: SigningKey::from_seed(&key_seed),
+            clock: ClockId(*clock_seed.first_chunk().expect("a seed is longer than a clock ID")),
+            remote_clocks: BTreeMap::new(),
+            ended_clocks: Vec::new(),
+            indirect_clocks: BTreeMap::new(),
+            announced_clocks: Vec::new(),
+            next_mesh_update: now,
+            next_session_update: now,
+            outdated_connections: Vec::new(),
+        }
+    }
+
+    fn list_readings(&self, now: Timestamp) -> impl Iterator<Item = ClockReading> {
+        let direct = self.remote_clocks.values().chain(&self.ended_clocks).copied();
+        let indirect = self.indirect_clocks.values().flat_map(|(readings, received_at)| {
+            readings.iter().map(|reading| (*reading, *received_at))
+        });
+        let remote = direct.chain(indirect);
+        std::iter::once(ClockReading { clock: self.clock, time: now })
+            .chain(remote.map(move |(reading, received_at)| reading.advance(now - received_at)))
+    }
+
+    /// Keeps the first, most direct reading of each clock.
+    fn list_distinct_readings(&self, now: Timestamp) -> Vec<ClockReading> {
+        let mut clocks = BTreeSet::new();
+        self.list_readings(now).filter(|reading| clocks.insert(reading.clock.0)).collect()
+    }
+}
+
+impl Issuers for Network {
+    fn is_capability_key(&self, key: PublicKey) -> bool {
+        key == self.issuer.key.get_public_key()
+    }
+
+    fn read_clock(&self, now: Timestamp, clock: ClockId) -> Option<Timestamp> {
+        Some(self.issuer.list_readings(now).find(|reading| reading.clock == clock)?.time)
+    }
+}
+
+impl Network {
+    pub fn issue_capability(&self, now: Timestamp, grant: ReadGrant) -> SignedCapability {
+        let expiry = ClockReading { clock: self.issuer.clock, time: now + LIFETIME };
+        Arc::new(self.issuer.key.sign(Capability { grant, expiry }))
+    }
+
+    /// Lets the tab `peer` read all blocks of the packs `serials`.
+    pub fn issue_copy_capability(
+        &self,
+        now: Timestamp,
+        peer: PeerId,
+        priority: Priority,
+        serials: impl IntoIterator<Item = PackSerial>,
+    ) -> SignedCapability {
+        let all_blocks = BlockRange { start: 0, end: u32::MAX };
+        let ranges = serials.into_iter().map(|serial| (serial, all_blocks)).collect();
+        self.issue_capability(now, ReadGrant { peer, ranges, priority, is_forwardable: false })
+    }
+
+    pub(crate) fn send_clocks(&mut self, now: Timestamp, connection: ConnectionId) {
+        let capability_key = self.issuer.key.get_public_key();
+        let readings = self.issuer.list_distinct_readings(now);
+        self.send_control(connection, RouterClocks { capability_key, readings });
+    }
+
+    /// Omits indirect readings, which would circulate for ever, and those that a stall has delayed.
+    pub(crate) fn send_direct_clocks(&mut self, now: Timestamp) {
+        let issuer = &self.issuer;
+        let direct = (issuer.remote_clocks.values().chain(&issuer.ended_clocks))
+            .filter(|(_, received_at)| {
+                self.last_stall.is_none_or(|end| *received_at - end > MAX_CLOCK_ERROR)
+            })
+            .map(|(reading, received_at)| reading.advance(now - *received_at));
+        let own = ClockReading { clock: issuer.clock, time: now };
+        let clocks = RouterClocks {
+            capability_key: issuer.key.get_public_key(),
+            readings: std::iter::once(own).chain(direct).collect(),
+        };
+        let connections: Vec<_> =
+            self.remotes.keys().filter_map(|router| self.get_mesh_connection(*router)).collect();
+        connections
+            .into_iter()
+            .for_each(|connection| self.send_control(connection, clocks.clone()));
+    }
+
+    pub(crate) fn handle_clocks(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        clocks: &RouterClocks,
+    ) {
+        let Some((&reading, indirect)) = clocks.readings.split_first() else { return };
+        let expected = self.read_clock(now, reading.clock);
+        let previous = self.issuer.remote_clocks.insert(router, (reading, now));
+        self.issuer
+            .ended_clocks
+            .extend(previous.filter(|(previous, _)| previous.clock != reading.clock));
+        self.issuer.indirect_clocks.insert(router, (indirect.to_vec(), now));
+        if expected
+            .is_none_or(|time| (time - reading.time).max(reading.time - time) > MAX_CLOCK_ERROR)
+        {
+            self.issuer.next_session_update = now;
+        }
+    }
+
+    /// A router that has no contact with this one, directly or through tabs, may have missed
+    /// denials. Only the capabilities that it issued before the contact ended keep their lifetime.
+    fn expire_remote_clocks(&mut self, now: Timestamp) {
+        let mut clocks = std::mem::take(&mut self.issuer.remote_clocks);
+        clocks.retain(|router, (reading, received_at)| {
+            if self.is_router_alive_through_tabs(now, *router) {
+                (*reading, *received_at) = (reading.advance(now - *received_at), now);
+            }
+            now - *received_at < LIFETIME
+        });
+        let issuer = &mut self.issuer;
+        issuer.remote_clocks = clocks;
+        issuer.ended_clocks.retain(|(_, received_at)| now - *received_at < LIFETIME);
+        issuer.indirect_clocks.retain(|_, (_, received_at)| now - *received_at < 2 * MESH_INTERVAL);
+        let mut ids: Vec<_> =
+            issuer.list_distinct_readings(now).iter().map(|reading| reading.clock).collect();
+        ids.sort_unstable_by_key(|clock| clock.0);
+        if ids != issuer.announced_clocks {
+            (issuer.announced_clocks, issuer.next_session_update) = (ids, now);
+        }
+    }
+
+    /// Called on every tick. Sessions are updated at the pace of cluster views.
+    pub(crate) fn distribute_clocks(&mut self, now: Timestamp) {
+        self.expire_remote_clocks(now);
+        if self.issuer.next_session_update <= now {
+            self.issuer.next_session_update = now + SESSION_INTERVAL;
+            self.issuer.outdated_connections = self.peer_connections.values().copied().collect();
+        }
+        let remaining_count =
+            self.issuer.outdated_connections.len().saturating_sub(VIEW_COUNT_PER_TICK);
+        let connections = self.issuer.outdated_connections.split_off(remaining_count);
+        if self.issuer.next_mesh_update <= now {
+            self.issuer.next_mesh_update = now + MESH_INTERVAL;
+            self.send_direct_clocks(now);
+        }
+        connections.into_iter().for_each(|connection| self.send_clocks(now, connection));
+    }
+}

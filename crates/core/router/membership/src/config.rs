@@ -1,0 +1,92 @@
+//! Configuration of a router.
+
+use std::time::Duration;
+
+use blindcast_protocol::RouterId;
+use serde::{Deserialize, Serialize};
+
+use crate::network_config::{AddressLimits, LivenessConfig, RebalancingConfig};
+
+/// Sizes the relay limits if no uplink is configured: 1 Gbit/s.
+const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
+
+/// The default of [`RouterConfig::relay_share`] (journal/egress-scheduling.md).
+pub const DEFAULT_RELAY_SHARE: f64 = 0.18;
+
+/// Which archived packs the tabs keep. All routers should have the same value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicationMode {
+    /// Three replicas of every pack that fits.
+    #[default]
+    Full,
+    /// Only the most watched packs, which saves most of the volunteers' traffic. It is not the
+    /// default because the archives then serve the other packs and hold their only copies. It
+    /// affects packs that two archives or a bucket have. See `journal/archive-tier.md`.
+    Demand,
+}
+
+#[derive(Clone)]
+pub struct RouterConfig {
+    pub id: RouterId,
+    /// Shared by all routers. It authenticates mesh connections and keys the deletion order.
+    pub cluster_secret: [u8; 32],
+    /// Rate of all egress, or `None` to send without pacing.
+    pub uplink_bytes_per_s: Option<u64>,
+    /// Memory for the ciphertext that the router has relayed. The default holds a premiere's first minutes.
+    pub scene_cache_bytes: usize,
+    /// Random, except in simulations.
+    pub seed: u64,
+    /// Silence after which another router is declared dead. It must exceed several round trips.
+    pub router_timeout: Duration,
+    pub liveness: LivenessConfig,
+    pub rebalancing: RebalancingConfig,
+    /// Sessions of tabs and clients, standby sessions included.
+    pub max_session_count: usize,
+    /// Sustained rate of messages from one client; tabs may send more. Block data is not counted.
+    pub max_requests_per_s: u32,
+    pub address_limits: AddressLimits,
+    /// Whether `address_limits` apply.
+    pub has_address_limits: bool,
+    pub replication: ReplicationMode,
+    /// Bytes that the router may send for each byte that its viewers locate. The starts of seeks,
+    /// and viewers that reach no peer, are served beyond it.
+    pub relay_share: f64,
+}
+
+impl RouterConfig {
+    pub fn new(id: RouterId, cluster_secret: [u8; 32], seed: u64) -> Self {
+        Self {
+            id,
+            cluster_secret,
+            uplink_bytes_per_s: None,
+            scene_cache_bytes: 256 << 20,
+            seed,
+            router_timeout: Duration::from_millis(400),
+            liveness: LivenessConfig::default(),
+            rebalancing: RebalancingConfig::default(),
+            max_session_count: 100_000,
+            max_requests_per_s: 2000,
+            address_limits: AddressLimits::default(),
+            has_address_limits: true,
+            replication: ReplicationMode::Full,
+            relay_share: DEFAULT_RELAY_SHARE,
+        }
+    }
+
+    pub fn get_uplink_bytes_per_s(&self) -> u64 {
+        self.uplink_bytes_per_s.unwrap_or(DEFAULT_UPLINK_BYTES_PER_S).max(1)
+    }
+
+    /// Returns a seed that is distinct for each `purpose` and router, and secret.
+    pub fn derive_seed(&self, purpose: &str) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_derive_key("blindcast v1 router seed");
+        hasher.update(&self.cluster_secret).update(&self.seed.to_le_bytes());
+        hasher.update(&self.id.0.to_le_bytes()).update(purpose.as_bytes()).finalize().into()
+    }
+}
+
+/// Returns the token with which an archive node registers. It does not reveal the secret.
+pub fn derive_archive_token(cluster_secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("blindcast v1 archive token", cluster_secret)
+}

@@ -1,0 +1,28 @@
+//! A router's authenticated connections to peers and to other routers, and their liveness.
+
+mod capabilities;
+mod catalog_lag;
+mod config;
+mod deadlines;
+mod denials;
+mod distances;
+mod freshness;
+mod heartbeats;
+mod majority;
+mod mesh;
+mod network;
+mod network_config;
+mod quotas;
+mod redirects;
+mod relayed_heartbeats;
+mod sessions;
+mod state;
+mod token_bucket;
+
+pub use config::{DEFAULT_RELAY_SHARE, ReplicationMode, RouterConfig, derive_archive_token};
+pub use deadlines::DeadlineQueue;
+pub use freshness::CatalogFreshness;
+pub use majority::is_majority;
+pub use network_config::RebalancingConfig;
+pub use state::{Network, NetworkEvent, NetworkStatistics, Sender, Session};
+pub use token_bucket::{RelayBucket, TokenBucket};

@@ -1,0 +1,345 @@
+//! Authenticated connections to peers and to other routers, and their liveness.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::IpAddr,
+    time::Duration,
+};
+
+use blindcast_catalog::CatalogView;
+use blindcast_format::{ClusterId, PeerId};
+use blindcast_protocol::{
+    ConnectionId, EgressRate, Input, Message, Outbox, Output, PeerAddress, Priority, RequestId,
+    RouterId, Timestamp,
+    mesh::MeshMessage,
+    session::{ClusterView, SessionMessage},
+    storage::{StorageMessage, TabMessage},
+    transfer::TransferMessage,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    config::RouterConfig,
+    deadlines::DeadlineQueue,
+    denials::RelayedDenials,
+    freshness::CatalogFreshness,
+    sessions::VIEW_COUNT_PER_TICK,
+    state::{
+        CapabilityIssuer, Connection, Dial, Network, NetworkEvent, NetworkStatistics, Quotas,
+        RelayedHeartbeats, Sender, Session,
+    },
+};
+
+/// Share of the configured uplink that is used, so that queues form where priorities apply.
+const EGRESS_PERCENT: u64 = 94;
+
+/// Time after an overload in which its backlog may still be draining.
+const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_millis(700);
+
+/// Lower request IDs belong to the fetcher of `delivery`.
+const FIRST_REQUEST: u64 = 1 << 62;
+
+impl Network {
+    pub fn new(config: &RouterConfig, now: Timestamp) -> Self {
+        let mut outbox = Outbox::default();
+        if let Some(bytes_per_s) = config.uplink_bytes_per_s {
+            let rate = EgressRate::limit_all(bytes_per_s / 100 * EGRESS_PERCENT);
+            outbox.push(Output::SetEgressRate(rate));
+        }
+        let mut random = StdRng::from_seed(config.derive_seed(&format!("network {}", now.0)));
+        Self {
+            config: config.clone(),
+            cluster: None,
+            relayed: RelayedHeartbeats::new(config, random.random()),
+            denials: RelayedDenials::default(),
+            random,
+            outbox,
+            events: VecDeque::new(),
+            connections: FxHashMap::default(),
+            peer_connections: FxHashMap::default(),
+            checks: DeadlineQueue::default(),
+            quotas: Quotas::default(),
+            issuer: CapabilityIssuer::new(config, now),
+            remotes: BTreeMap::new(),
+            recent_deaths: Vec::new(),
+            view: ClusterView { routers: Vec::new(), is_degraded: true },
+            outdated_connections: Vec::new(),
+            remaining_view_count: 0,
+            is_draining: false,
+            has_machine_fault: false,
+            is_synchronized: false,
+            catalog_freshness: CatalogFreshness::Current,
+            catalog_lag: Default::default(),
+            last_tick: now,
+            last_stall: None,
+            last_overload: None,
+            suspended_duration: Duration::ZERO,
+            last_request: FIRST_REQUEST,
+            statistics: NetworkStatistics::default(),
+        }
+    }
+
+    pub fn get_router_id(&self) -> RouterId {
+        self.config.id
+    }
+
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    pub fn get_session(&self, connection: ConnectionId) -> Option<&Session> {
+        match self.connections.get(&connection)? {
+            Connection::Session(session) => Some(session),
+            _ => None,
+        }
+    }
+
+    pub fn get_sender(&self, connection: ConnectionId) -> Option<Sender> {
+        match self.connections.get(&connection)? {
+            Connection::Session(session) => Some(Sender::Peer(session.peer)),
+            Connection::Mesh(router) => Some(Sender::Router(*router)),
+            Connection::Challenged { .. } | Connection::Dialed(_) => None,
+        }
+    }
+
+    /// Returns the session of `peer` with this router, as its gateway or as its standby.
+    pub fn get_peer_connection(&self, peer: PeerId) -> Option<ConnectionId> {
+        self.peer_connections.get(&peer).copied()
+    }
+
+    /// Returns the next hop to a peer: its session, or the connection to its live gateway or standby.
+    ///
+    /// A session that `address` does not name comes last, because a peer that departed silently and
+    /// returned through other routers has left it behind.
+    pub fn find_route(&self, address: &PeerAddress) -> Option<ConnectionId> {
+        let session = self.get_peer_connection(address.id);
+        (session.filter(|_| address.uses_router(self.get_router_id())))
+            .or_else(|| self.get_router_connection(address.gateway))
+            .or_else(|| self.get_router_connection(address.standby?))
+            .or(session)
+    }
+
+    pub fn record_overload(&mut self, now: Timestamp) {
+        self.statistics.overload_count += u64::from(!self.is_overloaded(now));
+        let gap = self.last_overload.replace(now).map_or(Duration::MAX, |time| now - time);
+        self.suspended_duration += gap.min(OVERLOAD_RECOVERY_DURATION);
+    }
+
+    /// Returns the total time in which replies may have been unread. A timeout is extended by its growth.
+    pub fn get_suspended_duration(&self) -> Duration {
+        self.suspended_duration
+    }
+
+    /// Returns whether replies may be waiting unread, so that no peer is to blame for a delay.
+    pub fn is_overloaded(&self, now: Timestamp) -> bool {
+        self.last_overload.is_some_and(|time| now - time < OVERLOAD_RECOVERY_DURATION)
+    }
+
+    /// Returns an ID for a request that this router sends on any connection.
+    pub fn allocate_request(&mut self) -> RequestId {
+        self.last_request += 1;
+        RequestId(self.last_request)
+    }
+
+    pub fn send(
+        &mut self,
+        connection: ConnectionId,
+        priority: Priority,
+        message: impl Into<Message>,
+    ) {
+        self.push_output(Output::Send {
+            connection,
+            priority,
+            deadline: None,
+            message: message.into(),
+        });
+    }
+
+    pub fn send_control(&mut self, connection: ConnectionId, message: impl Into<Message>) {
+        self.send(connection, Priority::Control, message);
+    }
+
+    pub fn push_output(&mut self, output: Output) {
+        if matches!(&output, Output::Send { message, .. } if !is_data(message)) {
+            self.statistics.sent_control_message_count += 1;
+        }
+        self.outbox.push(output);
+    }
+
+    /// Sends `reason` and closes the connection.
+    pub fn refuse_connection(&mut self, connection: ConnectionId, reason: &str) {
+        tracing::debug!(?connection, reason, "refusing connection");
+        self.statistics.refused_connection_count += 1;
+        self.send_control(connection, SessionMessage::Refuse { reason: reason.to_owned() });
+        self.close_connection(connection);
+    }
+
+    pub fn close_connection(&mut self, connection: ConnectionId) {
+        self.outbox.push(Output::Close { connection });
+        self.remove_connection(connection);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.pop()
+    }
+
+    pub fn poll_event(&mut self) -> Option<NetworkEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn has_event(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    pub fn get_statistics(&self) -> NetworkStatistics {
+        NetworkStatistics {
+            router: self.config.id.0,
+            is_degraded: self.is_degraded(),
+            router_count: self.view.routers.len() as u32,
+            live_routers: self.list_live_routers().map(|router| router.0).collect(),
+            relayed_router_count: (self.remotes.keys())
+                .filter(|router| self.is_router_alive_through_tabs(self.last_tick, **router))
+                .count() as u32,
+            session_count: self.peer_connections.len() as u64,
+            ..self.statistics
+        }
+    }
+
+    /// Returns a message that another part of the router handles, with its connection and sender.
+    pub fn handle_input(
+        &mut self,
+        now: Timestamp,
+        input: Input,
+    ) -> Option<(ConnectionId, Sender, Message)> {
+        self.detect_stall(now);
+        match input {
+            Input::Accepted { connection, remote_ip } => {
+                self.challenge_connection(now, connection, remote_ip)
+            }
+            Input::Received { connection, message } => {
+                return self.handle_message(now, connection, message);
+            }
+            Input::Closed { connection, .. } => self.remove_connection(connection),
+            Input::Described { .. } | Input::Opened { .. } => {}
+        }
+        None
+    }
+
+    pub fn handle_tick(&mut self, now: Timestamp, catalog: &dyn CatalogView) {
+        self.detect_stall(now);
+        self.last_tick = now;
+        if self.cluster.is_none() {
+            self.load_routers(now, catalog);
+        }
+        while let Some(connection) = self.checks.pop_expired(now) {
+            match self.connections.get(&connection) {
+                Some(Connection::Session(_)) => self.check_session(now, connection),
+                Some(Connection::Challenged { .. }) => {
+                    self.refuse_connection(connection, "handshake timed out")
+                }
+                _ => {}
+            }
+        }
+        self.quotas.remove_unused(now);
+        self.maintain_mesh_connections(now);
+        self.ping_routers(now);
+        self.distribute_clocks(now);
+        self.remaining_view_count = VIEW_COUNT_PER_TICK;
+        self.update_view(now);
+        self.send_heartbeats();
+        self.send_relayed_heartbeats(now, catalog);
+        self.send_views();
+    }
+
+    fn challenge_connection(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        remote_ip: IpAddr,
+    ) {
+        let Some(cluster) = self.cluster else {
+            return self.refuse_connection(connection, "the router has not joined its cluster yet");
+        };
+        let nonce = self.random.random();
+        self.connections
+            .insert(connection, Connection::Challenged { nonce, remote_ip, sent_at: now });
+        self.checks.push(now + self.config.liveness.handshake_timeout, connection);
+        self.send_control(
+            connection,
+            SessionMessage::Challenge { cluster, router: self.config.id, nonce },
+        );
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        message: Message,
+    ) -> Option<(ConnectionId, Sender, Message)> {
+        self.statistics.received_control_message_count += u64::from(!is_data(&message));
+        match (self.connections.get(&connection)?, message) {
+            (Connection::Session(_), message) => {
+                return self.handle_session_message(now, connection, message);
+            }
+            (&Connection::Mesh(router), Message::Mesh(MeshMessage::Heartbeat(heartbeat))) => {
+                self.handle_heartbeat(now, router, heartbeat);
+            }
+            (&Connection::Mesh(router), Message::Clocks(clocks)) => {
+                self.handle_clocks(now, router, &clocks)
+            }
+            (Connection::Mesh(_), Message::Session(SessionMessage::Relay { heartbeat, .. })) => {
+                self.handle_relayed_heartbeat(now, connection, &heartbeat);
+            }
+            (Connection::Mesh(_), Message::Session(SessionMessage::Ping { sequence })) => {
+                self.answer_router_ping(connection, sequence);
+            }
+            (&Connection::Mesh(router), Message::Session(SessionMessage::Pong { sequence })) => {
+                self.handle_router_pong(now, router, sequence);
+            }
+            (&Connection::Mesh(router), message) => {
+                // A heartbeat may be waiting behind megabytes that this router has yet to apply.
+                self.remotes.entry(router).and_modify(|remote| remote.record_message(now));
+                return Some((connection, Sender::Router(router), message));
+            }
+            (&Connection::Dialed(dial), message) => {
+                self.continue_dial(now, connection, dial, message)
+            }
+            (
+                &Connection::Challenged { nonce, remote_ip, sent_at },
+                Message::Session(SessionMessage::Hello(hello)),
+            ) => self.open_session(now, connection, nonce, remote_ip, now - sent_at, &hello),
+            (
+                &Connection::Challenged { nonce: challenge, .. },
+                Message::Mesh(MeshMessage::Hello { router, nonce, mac }),
+            ) => self.accept_router(now, connection, router, [challenge, nonce], mac),
+            (Connection::Challenged { .. }, _) => {
+                self.refuse_connection(connection, "expected a hello message")
+            }
+        }
+        None
+    }
+
+    fn remove_connection(&mut self, connection: ConnectionId) {
+        let sender = self.get_sender(connection);
+        self.events
+            .extend(sender.map(|sender| NetworkEvent::ConnectionClosed { connection, sender }));
+        match self.connections.remove(&connection) {
+            Some(Connection::Session(session)) => {
+                self.peer_connections.remove(&session.peer);
+            }
+            Some(Connection::Mesh(router) | Connection::Dialed(Dial { router, .. })) => {
+                self.detach_mesh_connection(router);
+            }
+            Some(Connection::Challenged { .. }) | None => {}
+        }
+    }
+}
+
+fn is_data(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Transfer(TransferMessage::Data { .. })
+            | Message::Storage(StorageMessage::FromTab(TabMessage::Padding(_)))
+    )
+}

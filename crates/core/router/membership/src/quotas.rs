@@ -1,0 +1,109 @@
+//! Rate limits that all sessions of one client network share.
+//!
+//! Identities are free, so a limit per session bounds nothing. These limits protect what the
+//! driver's fair scheduling does not: the access links of tabs, the caches and the router's uplink
+//! (journal/abusive-clients.md).
+
+use std::time::Duration;
+
+use blindcast_format::PeerId;
+use blindcast_protocol::{
+    ConnectionId, Timestamp,
+    session::{get_client_network, is_local_network},
+};
+
+use crate::{
+    network_config::AddressLimits,
+    state::{ADDRESSEE_BUCKET_COUNT, Network, Quota, Quotas},
+};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+impl Quotas {
+    pub(crate) fn remove_unused(&mut self, now: Timestamp) {
+        if now < self.sweep_at {
+            return;
+        }
+        self.sweep_at = now + SWEEP_INTERVAL;
+        self.by_network.retain(|_, quota| {
+            let Quota { locates, signals, seek_bytes, relay_bytes, contended_reads } = &**quota;
+            let mut buckets =
+                signals.iter().chain([locates, seek_bytes, &relay_bytes.0, contended_reads]);
+            !buckets.all(|bucket| bucket.is_full(now))
+        });
+    }
+}
+
+impl Network {
+    pub fn get_uplink_bytes_per_s(&self) -> u64 {
+        self.config.get_uplink_bytes_per_s()
+    }
+
+    /// Returns true also if `connection` has no quota, as another router's has none.
+    fn spend_quota(
+        &mut self,
+        connection: ConnectionId,
+        try_spend: impl FnOnce(&mut Quota, &AddressLimits) -> bool,
+    ) -> bool {
+        let session = self.get_session(connection).filter(|_| self.config.has_address_limits);
+        let network = session.map(|session| get_client_network(session.remote_ip));
+        (network.filter(|network| !is_local_network(*network))).is_none_or(|network| {
+            try_spend(
+                self.quotas.by_network.entry(network).or_default(),
+                &self.config.address_limits,
+            )
+        })
+    }
+
+    pub(crate) fn admit_locate(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
+        self.spend_quota(connection, |quota, limits| {
+            quota.locates.try_spend(now, 1.0, limits.locates_per_s, limits.locate_burst)
+        })
+    }
+
+    pub fn admit_signal(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        addressee: PeerId,
+    ) -> bool {
+        let bucket = usize::from(addressee.0[0]) % ADDRESSEE_BUCKET_COUNT;
+        self.spend_quota(connection, |quota, limits| {
+            quota.signals[bucket].try_spend(now, 1.0, limits.signals_per_s, limits.signal_burst)
+        })
+    }
+
+    pub fn admit_relay(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        byte_count: f64,
+        is_contended: bool,
+    ) -> bool {
+        let uplink_bytes_per_s = self.get_uplink_bytes_per_s();
+        self.spend_quota(connection, |quota, limits| {
+            (!is_contended
+                || quota.contended_reads.try_spend(
+                    now,
+                    1.0,
+                    limits.contended_reads_per_s,
+                    limits.contended_read_burst,
+                ))
+                && quota.relay_bytes.try_spend(now, byte_count, uplink_bytes_per_s)
+        })
+    }
+
+    /// Returns whether an admitted read may keep seek priority.
+    pub fn admit_seek(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        byte_count: f64,
+    ) -> bool {
+        let bytes_per_s =
+            self.config.address_limits.seek_uplink_share * self.get_uplink_bytes_per_s() as f64;
+        self.spend_quota(connection, |quota, limits| {
+            quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, limits.seek_burst_bytes)
+        })
+    }
+}

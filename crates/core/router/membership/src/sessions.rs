@@ -1,0 +1,266 @@
+//! Sessions of tabs and clients: authentication, rate limits and pings.
+
+use std::{net::IpAddr, time::Duration};
+
+use blindcast_format::Signed;
+use blindcast_protocol::{
+    ConnectionId, Message, Timestamp,
+    locate::LocateMessage,
+    nat::NatProfile,
+    session::{Hello, Role, SessionMessage},
+    transfer::TransferMessage,
+};
+use bytes::Bytes;
+
+use crate::{
+    freshness::CatalogFreshness,
+    state::{Connection, Network, NetworkEvent, RedirectBackoff, Sender, Session},
+    token_bucket::TokenBucket,
+};
+
+/// Seconds of its sustained rate that a session may send at once.
+const BURST_DURATION_S: f64 = 4.0;
+
+/// Multiple of the client request rate that a tab may send, since it signals for many viewers.
+const TAB_RATE_FACTOR: u32 = 4;
+
+/// Sessions that are told of a changed view in one tick: about 40 Mbit/s with 12 routers.
+pub(crate) const VIEW_COUNT_PER_TICK: usize = 700;
+
+/// Fills two TCP segments on any Internet path.
+static REPLY_PADDING: [u8; 2920] = [0; _];
+
+impl Network {
+    /// Turns fast silence detection on or off. Turning it on sends a ping, which measures the RTT.
+    pub fn set_monitored(&mut self, now: Timestamp, connection: ConnectionId, is_monitored: bool) {
+        let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
+            return;
+        };
+        session.is_monitored = is_monitored;
+        if is_monitored {
+            // The tab has just registered, which may have been a move.
+            session.redirects = RedirectBackoff::new(now);
+            self.send_ping(now, connection);
+            self.schedule_check(connection, now + self.config.liveness.tab_ping_interval_step);
+        }
+    }
+
+    /// Returns the round trip of a session, which need not have been pinged.
+    pub fn get_session_rtt(&self, connection: ConnectionId) -> Duration {
+        self.get_session(connection)
+            .map_or(Duration::ZERO, |session| session.rtt.unwrap_or(session.handshake_rtt))
+    }
+
+    pub fn get_nat(&self, connection: ConnectionId) -> NatProfile {
+        self.get_session(connection).map(|session| session.nat).unwrap_or_default()
+    }
+
+    /// Call it before a short reply that blocks will follow. Linux's BBR takes no RTT sample from a
+    /// short packet, so after 10 idle seconds it would hold the blocks to four packets per round trip
+    /// (journal/router-sockets.md).
+    pub fn pad_reply(&mut self, connection: ConnectionId) {
+        self.send_control(connection, SessionMessage::Padding(Bytes::from_static(&REPLY_PADDING)));
+    }
+
+    pub(crate) fn open_session(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        nonce: [u8; 16],
+        remote_ip: IpAddr,
+        handshake_rtt: Duration,
+        hello: &Signed<Hello>,
+    ) {
+        if self.peer_connections.len() >= self.config.max_session_count {
+            let limit = self.config.max_session_count;
+            return self.refuse_connection(
+                connection,
+                &format!("the router is at its limit of {limit} sessions"),
+            );
+        }
+        let role = match hello.verify() {
+            Ok(hello) if hello.router == self.config.id && hello.nonce == nonce => hello.role,
+            _ => {
+                return self.refuse_connection(
+                    connection,
+                    "the hello message does not sign the challenge",
+                );
+            }
+        };
+        if let Some(reason) = self.catalog_freshness.describe_refusal()
+            && (role, self.catalog_freshness) != (Role::Tab, CatalogFreshness::Unconfirmed)
+        {
+            return self.refuse_connection(connection, reason);
+        }
+        let peer = hello.get_signer().to_peer_id();
+        if let Some(previous) = self.get_peer_connection(peer) {
+            self.refuse_connection(previous, "a newer session has the same identity");
+        }
+        let session = Session {
+            peer,
+            role,
+            remote_ip,
+            rtt: None,
+            handshake_rtt,
+            nat: NatProfile::default(),
+            is_monitored: false,
+            ping_interval: self.config.liveness.ping_interval,
+            is_silent: false,
+            last_received: now,
+            last_ping: now,
+            suspended_before_ping: self.suspended_duration,
+            is_pong_pending: false,
+            next_check: now,
+            requests: TokenBucket::default(),
+            redirects: RedirectBackoff::new(now),
+        };
+        self.connections.insert(connection, Connection::Session(session));
+        self.peer_connections.insert(peer, connection);
+        self.schedule_check(connection, now + self.config.liveness.ping_interval);
+        self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
+        self.send_clocks(now, connection);
+        // Peers allow a large router the same extra time as its fellow routers do.
+        let margin = self.get_router_timeout().saturating_sub(self.config.router_timeout);
+        if !margin.is_zero() {
+            self.send_control(connection, SessionMessage::ReplyMargin(margin));
+        }
+    }
+
+    pub(crate) fn handle_session_message(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        message: Message,
+    ) -> Option<(ConnectionId, Sender, Message)> {
+        let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
+            return None;
+        };
+        let sender = Sender::Peer(session.peer);
+        session.last_received = now;
+        session.is_pong_pending = false;
+        if !matches!(message, Message::Transfer(TransferMessage::Data { .. })) {
+            let factor = if session.role == Role::Tab { TAB_RATE_FACTOR } else { 1 };
+            let rate = f64::from(self.config.max_requests_per_s.saturating_mul(factor).max(1));
+            if !session.requests.try_spend(now, 1.0, rate, rate * BURST_DURATION_S) {
+                self.refuse_connection(
+                    connection,
+                    &format!("more than {rate} requests per second"),
+                );
+                return None;
+            }
+        }
+        if let Message::Session(SessionMessage::Pong { sequence }) = message
+            && sequence == session.last_ping.0 as u32
+        {
+            // Queues inflate samples, so the estimate falls at once and rises slowly.
+            let sample = now - session.last_ping;
+            session.rtt = Some(session.rtt.map_or(sample, |rtt| sample.min(rtt + rtt / 32)));
+        }
+        if let Message::Session(SessionMessage::Nat(nat)) = message {
+            session.nat = nat;
+        }
+        if std::mem::take(&mut session.is_silent) {
+            self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: false });
+            self.schedule_check(connection, now + self.config.liveness.tab_ping_interval_step);
+        }
+        match message {
+            Message::Session(SessionMessage::Ping { sequence }) => {
+                self.send_control(connection, SessionMessage::Pong { sequence });
+            }
+            Message::Session(SessionMessage::Pong { .. } | SessionMessage::Nat(_)) => {}
+            Message::Session(SessionMessage::Relay { heartbeat, .. }) => {
+                self.handle_relayed_heartbeat(now, connection, &heartbeat);
+            }
+            // A peer chooses its role, so a client may have opened a tab's session.
+            Message::Locate(LocateMessage::Open { .. }) | Message::Owner(_)
+                if let Some(reason) = self.catalog_freshness.describe_refusal() =>
+            {
+                self.refuse_connection(connection, reason);
+            }
+            Message::Locate(_) if !self.admit_locate(now, connection) => {
+                let reason = format!(
+                    "more than {} locate requests per second from this address",
+                    self.config.address_limits.locates_per_s
+                );
+                self.refuse_connection(connection, &reason);
+            }
+            message => return Some((connection, sender, message)),
+        }
+        None
+    }
+
+    pub(crate) fn check_session(&mut self, now: Timestamp, connection: ConnectionId) {
+        let step_count = self.peer_connections.len().div_ceil(1000) as u32;
+        let monitored_interval = (self.config.liveness.tab_ping_interval_step * step_count)
+            .min(self.config.liveness.max_tab_ping_interval);
+        let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
+            return;
+        };
+        if now < session.next_check {
+            return;
+        }
+        let interval = if session.is_monitored {
+            monitored_interval
+        } else {
+            self.config.liveness.ping_interval
+        };
+        if std::mem::replace(&mut session.ping_interval, interval) != interval {
+            self.outbox.send_control(connection, SessionMessage::PingInterval(interval));
+        }
+        // Pongs that arrived while this process did not run, or was overloaded, are still unread.
+        let wait_start =
+            session.last_ping + (self.suspended_duration - session.suspended_before_ping);
+        let next_check = if !session.is_pong_pending {
+            let due = session.last_received + interval;
+            if now < due {
+                due
+            } else {
+                self.send_ping(now, connection);
+                now + interval.min(self.config.liveness.pong_timeout)
+            }
+        } else if now - wait_start < self.config.liveness.pong_timeout {
+            (wait_start + self.config.liveness.pong_timeout).min(now + interval)
+        } else if now - wait_start < self.config.liveness.close_timeout {
+            if session.is_monitored && !std::mem::replace(&mut session.is_silent, true) {
+                self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: true });
+            }
+            wait_start + self.config.liveness.close_timeout
+        } else {
+            return self.close_connection(connection);
+        };
+        self.schedule_check(connection, next_check);
+    }
+
+    /// Replaces a broadcast in progress, so that a session receives only the latest view.
+    pub(crate) fn broadcast_view(&mut self) {
+        self.outdated_connections = self.peer_connections.values().copied().collect();
+        self.send_views();
+    }
+
+    /// Small clusters are told at once. In a large one, the views are paced so that they do not
+    /// delay the heartbeats, which would change the view again.
+    pub(crate) fn send_views(&mut self) {
+        let is_small = self.peer_connections.len() <= VIEW_COUNT_PER_TICK;
+        while (is_small || self.remaining_view_count > 0)
+            && let Some(connection) = self.outdated_connections.pop()
+        {
+            self.remaining_view_count = self.remaining_view_count.saturating_sub(1);
+            self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
+        }
+    }
+
+    fn send_ping(&mut self, now: Timestamp, connection: ConnectionId) {
+        if let Some(Connection::Session(session)) = self.connections.get_mut(&connection) {
+            (session.last_ping, session.is_pong_pending) = (now, true);
+            session.suspended_before_ping = self.suspended_duration;
+            self.send_control(connection, SessionMessage::Ping { sequence: now.0 as u32 });
+        }
+    }
+
+    fn schedule_check(&mut self, connection: ConnectionId, time: Timestamp) {
+        if let Some(Connection::Session(session)) = self.connections.get_mut(&connection) {
+            session.next_check = time;
+            self.checks.push(time, connection);
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Cluster-wide capacity, from the catalog's totals and the gateways' loads.
+
+use std::{collections::VecDeque, time::Duration};
+
+use blindcast_protocol::{Timestamp, storage::REPLICA_COUNT};
+use blindcast_router_directory::{CapacityStatistics, LengthTotals, PackState, Scope};
+
+use crate::lost_packs::LostPacks;
+
+/// Bytes. Smaller packs are repaired sooner; see `journal/pack-length.md`.
+const MAX_RECOMMENDED_PACK_LENGTH: u64 = 16 << 20;
+const MIN_RECOMMENDED_PACK_LENGTH: u64 = 256 << 10;
+
+/// Packs in the median quota. Control messages and data channels per tab grow with this number.
+const PACKS_PER_QUOTA: u64 = 256;
+
+/// Bytes. Shorter packs hold about one segment, so playback needs a new channel for each.
+const SMALL_PACK_LENGTH: u64 = 2 << 20;
+
+/// Packs that fit in the median quota, at least, which bounds the space lost to fragmentation.
+const MIN_PACKS_PER_QUOTA: u64 = 8;
+
+/// Time between headroom samples, which is long enough to span several departures.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Headroom samples from which the time to exhaustion is extrapolated.
+const MIN_SAMPLE_COUNT: usize = 6;
+const MAX_SAMPLE_COUNT: usize = 90;
+
+/// Entries of the pack table whose lengths one tick may read from the catalog.
+const LENGTH_LOOKUP_COUNT: usize = 128;
+
+pub(crate) struct Capacity {
+    pub(crate) statistics: CapacityStatistics,
+    pub(crate) mean_pack_length: u32,
+    /// The free space is kept for the unarchived packs with one replica.
+    pub(crate) is_space_reserved: bool,
+    /// Some missing replicas do not fit, or little space is left.
+    pub(crate) is_space_low: bool,
+    /// Three replicas of every pack do not fit.
+    pub(crate) is_catalog_too_large: bool,
+    /// A tab has a replica that would give way to an upload.
+    pub(crate) has_evictable_replica: bool,
+    /// Replicas remain on tabs because one directory archive has their packs' only other copy.
+    pub(crate) has_single_archive: bool,
+    /// An enrolled archive is online and stores its packs in a bucket.
+    pub(crate) has_bucket: bool,
+    /// `None` while a router or an enrolled archive is missing, which may have any pack.
+    pub(crate) lost_packs: Option<LostPacks>,
+    length_cursor: usize,
+    samples: VecDeque<(Timestamp, f64)>,
+}
+
+impl Default for Capacity {
+    fn default() -> Self {
+        let recommended_pack_length = MAX_RECOMMENDED_PACK_LENGTH as u32;
+        Self {
+            statistics: CapacityStatistics { recommended_pack_length, ..Default::default() },
+            mean_pack_length: recommended_pack_length,
+            is_space_reserved: false,
+            is_space_low: false,
+            is_catalog_too_large: false,
+            has_evictable_replica: false,
+            has_single_archive: false,
+            has_bucket: false,
+            lost_packs: None,
+            length_cursor: 0,
+            samples: VecDeque::new(),
+        }
+    }
+}
+
+impl Capacity {
+    pub(crate) fn update(&mut self, scope: &Scope, is_view_complete: bool) {
+        let spaces = scope.list_loads().flat_map(|load| [load.direct, load.relay_only]);
+        let quota_bytes: u64 = spaces.clone().map(|space| space.quota_bytes).sum();
+        let free_bytes: u64 = spaces.clone().map(|space| space.free_bytes).sum();
+        let totals = scope.catalog.get_totals();
+        let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
+        let usable_bytes = quota_bytes / 100 * (100 - scope.config.space.repair_reserve_percent);
+        let saved = scope.directory.get_packs().get_totals(PackState::Saved);
+        let enrolled = scope.list_enrolled_archives();
+        let archives = Vec::from_iter(enrolled.iter().flatten());
+        self.has_bucket = archives.iter().any(|archive| scope.is_bucket(archive.id));
+        // Such packs keep their last replica, and those without one need space for it.
+        let (last_count, held_last_count) = match self.has_bucket {
+            true => (0, 0),
+            false => {
+                (saved.count_archived(1) - saved.count_archived(2), saved.single_archive_count)
+            }
+        };
+        self.has_single_archive = last_count > 0;
+        self.has_evictable_replica = saved.counts_by_replica_count[REPLICA_COUNT + 1] > 0
+            || saved.archived_counts[2..] != [0; 3]
+            || saved.archived_counts[1] > held_last_count;
+        // Archived packs make room for others.
+        let archived_bytes = estimate_archived_bytes(scope, 1);
+        let last_bytes = match self.has_bucket {
+            true => 0,
+            false => archived_bytes - estimate_archived_bytes(scope, 2),
+        };
+        let lost_bytes = if is_view_complete && enrolled.len() == archives.len() {
+            let packs = self.lost_packs.get_or_insert_with(|| LostPacks::new(scope.directory));
+            packs.examine_stripes(scope);
+            packs.get_byte_count()
+        } else {
+            self.lost_packs = None;
+            0
+        };
+        let kept_bytes = totals.pack_bytes.saturating_sub(archived_bytes + lost_bytes)
+            * REPLICA_COUNT as u64
+            + last_bytes;
+        let headroom_bytes = usable_bytes as i64 - kept_bytes as i64;
+        self.is_catalog_too_large = required_bytes > usable_bytes;
+        let recommended_pack_length =
+            recommend_pack_length(scope.list_loads().map(|load| load.median_quota_bytes));
+        self.statistics = CapacityStatistics {
+            quota_bytes,
+            relay_only_quota_bytes: scope
+                .list_loads()
+                .map(|load| load.relay_only.quota_bytes)
+                .sum(),
+            free_bytes,
+            open_tab_count: spaces.map(|space| space.open_tab_count).sum(),
+            required_bytes,
+            headroom_bytes,
+            exhaustion_s: self.estimate_exhaustion(scope.now, headroom_bytes, usable_bytes),
+            recommended_pack_length,
+        };
+        let mean_length = totals.pack_bytes.checked_div(totals.pack_count);
+        self.mean_pack_length =
+            mean_length.map_or(recommended_pack_length, |mean| mean as u32).max(1);
+
+        let counts = saved.counts_by_replica_count;
+        let endangered_count = counts[1] - saved.archived_counts[1];
+        let free_pack_count: u64 = scope.list_loads().map(|load| load.direct.free_pack_count).sum();
+        // The factor allows for free space that is on a pack's own holder, or too short for it.
+        self.is_space_reserved = free_pack_count < 4 * endangered_count;
+        self.is_space_low = free_bytes < quota_bytes / 100 * scope.config.space.low_space_percent
+            || free_pack_count < 3 * counts[0] + 2 * counts[1] + counts[2];
+    }
+
+    /// Reads further pack lengths while `estimate_archived_bytes` is inexact: the packs of unknown
+    /// length differ in their numbers of archives.
+    pub(crate) fn load_pack_lengths(&mut self, scope: &mut Scope) {
+        let saved = scope.directory.get_packs().get_totals(PackState::Saved);
+        let [unknown_count, archived_counts @ ..] = [0, 1, 2].map(|archive_count| {
+            let known = saved.known_lengths[archive_count..].iter();
+            saved.count_archived(archive_count) - known.map(|part| part.pack_count).sum::<u64>()
+        });
+        if archived_counts.iter().all(|count| [0, unknown_count].contains(count)) {
+            return;
+        }
+        for serial in scope
+            .directory
+            .get_packs()
+            .list_unknown_lengths(self.length_cursor, LENGTH_LOOKUP_COUNT)
+        {
+            if let Some(pack) = scope.catalog.get_pack(serial).to_pack_ref() {
+                scope.directory.set_pack_length(serial, pack.length);
+            }
+        }
+        self.length_cursor = self.length_cursor.wrapping_add(LENGTH_LOOKUP_COUNT);
+    }
+
+    /// Extrapolates the headroom's share of `usable_bytes`, which departures lower only as far as
+    /// the tabs must keep packs.
+    fn estimate_exhaustion(
+        &mut self,
+        now: Timestamp,
+        headroom_bytes: i64,
+        usable_bytes: u64,
+    ) -> Option<u64> {
+        let headroom_ratio = headroom_bytes as f64 / usable_bytes as f64;
+        if usable_bytes == 0 {
+            self.samples.clear();
+        } else if self.samples.back().is_none_or(|(time, _)| now - *time >= SAMPLE_INTERVAL) {
+            self.samples.push_back((now, headroom_ratio));
+            if self.samples.len() > MAX_SAMPLE_COUNT {
+                self.samples.pop_front();
+            }
+        }
+        if headroom_bytes < 0 {
+            return Some(0);
+        }
+        let (start, start_ratio) = *self.samples.front()?;
+        let decline_per_s = (start_ratio - headroom_ratio) / (now - start).as_secs_f64();
+        (self.samples.len() >= MIN_SAMPLE_COUNT && decline_per_s > 0.0)
+            .then(|| (headroom_ratio / decline_per_s) as u64)
+    }
+}
+
+/// Returns the length of the saved packs that at least `archive_count` archives have, for an
+/// `archive_count` of 1 or 2. Packs of unknown length count at the mean of those packs alone.
+fn estimate_archived_bytes(scope: &Scope, archive_count: usize) -> u64 {
+    let sum_lengths = |parts: &[LengthTotals]| {
+        let counts = parts.iter().map(|part| part.pack_count);
+        (counts.sum::<u64>(), parts.iter().map(|part| part.byte_count).sum::<u64>())
+    };
+    let [saved, unsaved] = [PackState::Saved, PackState::Unsaved]
+        .map(|state| scope.directory.get_packs().get_totals(state));
+    let (known_count, known_bytes) =
+        sum_lengths([saved.known_lengths, unsaved.known_lengths].as_flattened());
+    let (exact_count, exact_bytes) = sum_lengths(&saved.known_lengths[archive_count..]);
+    let totals = scope.catalog.get_totals();
+    let estimated_bytes = u128::from(totals.pack_bytes.saturating_sub(known_bytes))
+        * u128::from(saved.count_archived(archive_count) - exact_count)
+        / u128::from(totals.pack_count.saturating_sub(known_count).max(1));
+    exact_bytes + estimated_bytes as u64
+}
+
+/// Returns the target pack length for tabs with the given quotas in bytes.
+///
+/// It is a power of two, so that concurrent uploaders of one file almost always agree.
+pub fn recommend_pack_length(quotas: impl IntoIterator<Item = u64>) -> u32 {
+    let mut quotas: Vec<_> = quotas.into_iter().filter(|quota| *quota > 0).collect();
+    quotas.sort_unstable();
+    let quota = quotas.get(quotas.len() / 2).copied().unwrap_or(u64::MAX);
+    let length = (quota / PACKS_PER_QUOTA).max(SMALL_PACK_LENGTH).min(quota / MIN_PACKS_PER_QUOTA);
+    1 << length.clamp(MIN_RECOMMENDED_PACK_LENGTH, MAX_RECOMMENDED_PACK_LENGTH).ilog2()
+}

@@ -1,0 +1,284 @@
+//! A gateway's choice of the tab that stores a replica, and the free space that it advertises.
+
+use blindcast_format::{MAX_PACK_LENGTH, PackSerial, PeerId};
+use blindcast_protocol::{
+    Timestamp,
+    mesh::{Destination, GatewayLoad, Placement, PlacementOutcome, TabFilter, TaskId, TransferKey},
+    storage::{CopySources, REPLICA_COUNT},
+};
+use blindcast_router_directory::{CopyConfig, Directory, PackState, Scope};
+use rustc_hash::FxHashMap;
+
+use super::tab::{LocalTab, Tabs};
+use crate::{
+    placement::{Candidate, HolderSet, UplinkProfile},
+    pool::{Pool, SAMPLE_COUNT},
+    scheduler::has_fast_tab,
+    sources::is_lost,
+};
+
+#[derive(Default)]
+pub(super) struct Destinations {
+    /// Tabs with a free slot: the direct ones, then the relay-only ones.
+    pools: [Pool<PeerId>; 2],
+    /// The copies in progress to relay-only tabs. An archive has its own `receive_limit`.
+    relayed_tasks: Vec<(TaskId, PeerId)>,
+    /// Until when the space that an eviction freed on a tab is kept for unarchived packs, and the
+    /// saved packs without a copy that caused it. No other pack gets the space before those have one.
+    reservations: FxHashMap<PeerId, (Timestamp, Vec<PackSerial>)>,
+    // Results of the latest scan.
+    profile: UplinkProfile,
+    load: GatewayLoad,
+    mean_pack_length: u32,
+}
+
+impl Destinations {
+    pub(super) fn index_tab(&mut self, tab: &LocalTab) {
+        let is_open = tab.accepts_orders() && tab.count_free_slots() > 0;
+        let free_bytes = if is_open { tab.get_free_bytes() } else { 0 };
+        self.pools[usize::from(!tab.record.is_direct)].set(tab.session.peer, free_bytes);
+        self.pools[usize::from(tab.record.is_direct)].set(tab.session.peer, 0);
+    }
+
+    pub(super) fn remove_tab(&mut self, peer: PeerId) {
+        self.pools.iter_mut().for_each(|pool| pool.set(peer, 0));
+    }
+
+    pub(super) fn finish_task(&mut self, task: TaskId) {
+        self.relayed_tasks.retain(|(relayed, _)| *relayed != task);
+    }
+
+    pub(super) fn reserve_space(&mut self, scope: &Scope, peer: PeerId, waiting: PackSerial) {
+        let (end, serials) = self.reservations.entry(peer).or_default();
+        *end = scope.now + scope.config.space.reservation_duration;
+        serials.retain(|serial| *serial != waiting && is_lost(scope.directory, *serial));
+        if scope.directory.get_pack(waiting).state == PackState::Saved
+            && is_lost(scope.directory, waiting)
+        {
+            serials.push(waiting);
+        }
+    }
+
+    pub(super) fn get_load(&self, tabs: &Tabs) -> GatewayLoad {
+        GatewayLoad { tab_count: tabs.len() as u32, ..self.load }
+    }
+
+    /// Returns how many further copies can start now.
+    pub(super) fn compute_credit(&self, scope: &Scope, tabs: &Tabs) -> u32 {
+        let count_placements = |(peer, free_bytes): &(PeerId, u64)| {
+            let pack_count = free_bytes / u64::from(self.mean_pack_length.max(1));
+            pack_count.min(tabs[peer].count_free_slots() as u64) as u32
+        };
+        let open_tabs = self.pools[0].list_members().take(scope.config.copy.advertised_tab_count);
+        // The further credit serves short packs and relay-only tabs.
+        open_tabs.map(count_placements).sum::<u32>() + 1
+    }
+
+    pub(super) fn scan_tabs(&mut self, scope: &Scope, tabs: &Tabs, mean_pack_length: u32) {
+        let (mut load, mut quotas, mut uplinks) = (GatewayLoad::default(), Vec::new(), Vec::new());
+        for tab in tabs.values().filter(|tab| tab.record.is_counted()) {
+            let space = if tab.record.is_direct { &mut load.direct } else { &mut load.relay_only };
+            // A quota that neither free space nor packs account for would make space seem short.
+            let entry = scope.directory.get_tab(tab.session.peer);
+            let held_count =
+                entry.map_or(0, |entry| entry.packs.len() + entry.excluded_packs.len());
+            let pack_count = tab.orders.get_count() + held_count;
+            let free_bytes = tab.get_free_bytes();
+            let quota_bytes = tab
+                .get_quota_bytes()
+                .min(free_bytes + pack_count as u64 * u64::from(MAX_PACK_LENGTH));
+            space.quota_bytes += quota_bytes;
+            space.free_bytes += free_bytes;
+            record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
+            if !tab.is_known_slow(&scope.config.copy, mean_pack_length) {
+                record_free_space(&mut space.emptiest_fast_tabs, tab.record.domain, free_bytes);
+                if !tab.record.is_direct
+                    && tab.orders.is_proven_fast(&scope.config.copy, mean_pack_length)
+                {
+                    record_free_space(
+                        &mut load.proven_relay_only_tabs,
+                        tab.record.domain,
+                        free_bytes,
+                    );
+                }
+                if held_count > 0 {
+                    let byte_count = u64::from(MAX_PACK_LENGTH).saturating_sub(free_bytes);
+                    record_free_space(&mut space.fullest_fast_tabs, tab.record.domain, byte_count);
+                }
+            } else if !tab.orders.is_slow() {
+                let byte_count = free_bytes.min(tab.get_free_backlog_bytes(&scope.config.copy));
+                record_free_space(&mut space.emptiest_limited_tabs, tab.record.domain, byte_count);
+            }
+            space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
+            space.free_pack_count += free_bytes / u64::from(mean_pack_length);
+            quotas.push(quota_bytes);
+            if tab.record.is_direct && tab.accepts_orders() && tab.count_free_slots() > 0 {
+                if !tab.is_downlink_slow(&scope.config.copy, mean_pack_length) {
+                    record_free_space(&mut load.fast_tabs, tab.record.domain, free_bytes);
+                } else if let Some(rate) = tab.get_limited_copy_rate()
+                    && free_bytes >= mean_pack_length.into()
+                {
+                    record_free_space(&mut load.fastest_limited_tabs, tab.record.domain, rate);
+                }
+            }
+            if tab.record.is_direct && tab.record.uplink_kbit_s > 0 {
+                uplinks.push((tab.record.uplink_kbit_s, quota_bytes));
+            }
+        }
+        quotas.sort_unstable();
+        load.median_quota_bytes = quotas.get(quotas.len() / 2).copied().unwrap_or(0);
+        let used_bytes = load.direct.quota_bytes.saturating_sub(load.direct.free_bytes);
+        self.profile = UplinkProfile::compute(scope.config.placement, uplinks, used_bytes);
+        (self.load, self.mean_pack_length) = (load, mean_pack_length);
+        self.reservations.retain(|_, (end, _)| *end > scope.now);
+    }
+
+    /// After a success, the caller starts the copy and later calls `finish_task`.
+    pub(super) fn choose_destination(
+        &mut self,
+        scope: &mut Scope,
+        tabs: &Tabs,
+        placement: &Placement,
+        destination: Destination,
+    ) -> Result<PeerId, PlacementOutcome> {
+        let pack = placement.pack;
+        let peer = match destination {
+            Destination::AnyTab(filter) => self.choose_tab(scope, tabs, placement, filter)?,
+            Destination::Node(peer) => {
+                let is_open = |node: &&LocalTab| {
+                    node.record.is_reliable()
+                        && !node.orders.is_suspended()
+                        && node.orders.find_pack(pack.serial).is_none()
+                };
+                let node = tabs.get(&peer).filter(is_open).ok_or(PlacementOutcome::Busy)?;
+                let has_space = node.get_free_bytes() >= pack.length.into()
+                    || scope.directory.get_exclusion(peer, pack.serial).is_some();
+                has_space.then_some(peer).ok_or(PlacementOutcome::NoSpace)?
+            }
+        };
+        if !tabs[&peer].record.is_direct && placement.task.archive.is_none() {
+            self.relayed_tasks.push((placement.task, peer));
+        }
+        Ok(peer)
+    }
+
+    /// Returns whether a further copy to a relay-only tab may start. For an urgent one, up to
+    /// `max_relayed_count` copies to slow tabs do not count.
+    fn can_relay_copy(&self, config: &CopyConfig, tabs: &Tabs, is_urgent: bool) -> bool {
+        let destinations = self.relayed_tasks.iter().filter_map(|(_, peer)| tabs.get(peer));
+        let exempt = destinations.filter(|tab| is_urgent && tab.is_known_slow(config, 0));
+        let exempt_count = exempt.take(config.max_relayed_count).count();
+        self.relayed_tasks.len() - exempt_count < config.max_relayed_count
+    }
+
+    /// Returns the best of a sample of the tabs with space and a free slot.
+    fn choose_tab(
+        &self,
+        scope: &mut Scope,
+        tabs: &Tabs,
+        placement: &Placement,
+        filter: TabFilter,
+    ) -> Result<PeerId, PlacementOutcome> {
+        let (pack, serial, directory) = (placement.pack, placement.pack.serial, &*scope.directory);
+        let mut holders = HolderSet::default();
+        for holder in directory.list_counted(serial) {
+            holders.add(holder.uplink_kbit_s, holder.nat);
+        }
+        let is_eligible = |tab: &&LocalTab| {
+            tab.get_free_bytes() >= pack.length.into()
+                && self.reservations.get(&tab.session.peer).is_none_or(|(_, serials)| {
+                    filter.allows_reserved_space
+                        && (serials.contains(&serial)
+                            || !serials.iter().any(|other| is_lost(directory, *other)))
+                })
+                && (filter.allows_shared_domain
+                    || !directory.has_replica_in(serial, tab.record.domain))
+                && !directory.is_holder(tab.session.peer, serial)
+                && tab.orders.find_pack(serial).is_none()
+        };
+        let is_slow = |tab: &LocalTab| tab.is_downlink_slow(&scope.config.copy, pack.length);
+        let compute_cost = |tab: &LocalTab| {
+            let cost = self.profile.compute_cost(&holders, &create_candidate(tab));
+            // A partial copy adds nothing on a tab with a damaged replica, and little in its domain.
+            let overlap = placement.allows_missing_blocks.then(|| {
+                let damaged = directory.list_excluded(serial).map(|(holder, _)| holder);
+                let neighbors = damaged.filter(|holder| holder.domain == tab.record.domain);
+                neighbors.map(|holder| holder.address.id == tab.session.peer).max()
+            });
+            // Floats that are not negative have the order of their bits.
+            (overlap, is_slow(tab), cost.to_bits())
+        };
+        let is_first_replica = matches!(placement.sources, CopySources::Uploaders(_));
+        let is_open = !filter.is_relay_only
+            || self.can_relay_copy(&scope.config.copy, tabs, placement.is_urgent);
+        // Most of a sample is ineligible only where one household has most of the tabs.
+        for _ in (0..SAMPLE_COUNT).filter(|_| is_open) {
+            let sample =
+                self.pools[usize::from(filter.is_relay_only)].sample(scope.random, pack.length);
+            let best = (sample.iter().map(|peer| &tabs[peer]).filter(is_eligible))
+                .filter(|tab| {
+                    filter.allows_unconnectable || placement.sources.can_connect(tab.record.nat)
+                })
+                .filter(|tab| !is_first_replica || can_forward_replica(directory, tab))
+                .min_by_key(|tab| compute_cost(tab));
+            if let Some(tab) = best {
+                let is_accepted = (filter.allows_slow_downlink || !is_slow(tab))
+                    && (filter.allows_slow_holders
+                        || !self.profile.is_too_slow(&holders, tab.record.uplink_kbit_s));
+                return is_accepted.then_some(tab.session.peer).ok_or(PlacementOutcome::Busy);
+            }
+        }
+        let mut tabs = tabs.values().filter(|tab| tab.record.is_direct != filter.is_relay_only);
+        let has_space = tabs.any(|tab| tab.record.is_counted() && is_eligible(&tab));
+        Err(if has_space { PlacementOutcome::Busy } else { PlacementOutcome::NoSpace })
+    }
+}
+
+/// Returns whether `placement`, which `tab` is copying slowly, is urgent and has a fast destination.
+///
+/// Slow sources make every destination appear saturated, and a move discards the copy's progress.
+/// Only a volunteer's limit therefore moves a copy that was already urgent.
+pub(super) fn has_faster_destination(scope: &Scope, tab: &LocalTab, placement: &Placement) -> bool {
+    let config = &scope.config.copy;
+    let is_slow = match tab.orders.is_urgent(placement.pack.serial) {
+        true => tab.exceeds_backlog(config, tab.status.max_downlink_kbit_s, 0),
+        false => tab.is_downlink_slow(config, 0),
+    };
+    placement.is_urgent
+        && placement.task.archive.is_none()
+        && tab.orders.list_unwritten().any(|pack| pack == placement.pack)
+        && is_slow
+        && scope.list_loads().any(|load| has_fast_tab(scope, load, placement.pack))
+}
+
+/// Returns whether `tab` has a free transfer for one more pack from an uploader. It becomes that
+/// pack's only source, so it must not receive such packs faster than it sends them.
+fn can_forward_replica(directory: &Directory, tab: &LocalTab) -> bool {
+    let key = TransferKey {
+        node: tab.session.peer,
+        is_inbound: false,
+        is_expedited: true,
+        is_for_archive: false,
+    };
+    directory.count_free_transfers(key) > tab.orders.count_copies_from_uploaders()
+}
+
+fn create_candidate(tab: &LocalTab) -> Candidate {
+    let free_ratio = tab.get_free_bytes() as f32 / tab.get_quota_bytes().max(1) as f32;
+    Candidate {
+        uplink_kbit_s: tab.record.uplink_kbit_s,
+        nat: tab.record.nat,
+        fill_ratio: 1.0 - free_ratio.min(1.0),
+        load_ratio: tab.orders.get_count() as f32 / tab.get_slot_count() as f32,
+    }
+}
+
+/// Keeps `emptiest` the tabs with the most free bytes in distinct domains, in descending order.
+fn record_free_space(emptiest: &mut [(u32, u64); REPLICA_COUNT], domain: u32, free_bytes: u64) {
+    let index =
+        emptiest.iter().position(|(other, _)| *other == domain).unwrap_or(REPLICA_COUNT - 1);
+    if free_bytes > emptiest[index].1 {
+        emptiest[index] = (domain, free_bytes);
+        emptiest.sort_by_key(|(_, free_bytes)| std::cmp::Reverse(*free_bytes));
+    }
+}

@@ -1,0 +1,26 @@
+//! Keeps every saved pack on three tabs.
+//!
+//! Every router has the whole directory and two roles. As the `coordinator` of a share of the
+//! packs, it decides that a pack needs a replica and asks a gateway for one. As the `gateway` of
+//! its tabs, it chooses the tab, orders the copy and challenges the result.
+
+mod capacity;
+mod confirmation;
+mod coordinator;
+mod decoding_queue;
+mod eviction;
+mod gateway;
+mod lost_packs;
+mod placement;
+mod pool;
+mod preload;
+mod queue;
+mod risk;
+mod scheduler;
+mod sources;
+mod storage;
+
+pub use capacity::recommend_pack_length;
+pub use confirmation::{ConfirmationError, ConfirmationId, ConfirmationResult};
+pub use preload::{PlannedTab, plan_placement};
+pub use storage::{Environment, Storage};

@@ -1,0 +1,186 @@
+//! The placement policy: the cost of giving a pack's next replica to a tab.
+//!
+//! Readers and repairs stripe over all holders, so their speed depends on the sum of the holders'
+//! uplinks. The policy steers that sum to the same value for every pack. It avoids two
+//! slow holders, which would be left alone with the pack when the fast one departs. It spreads
+//! the tabs that every viewer can reach over as many packs as it can. While space allows, it fills
+//! tabs in proportion to their uplinks, so that each can send its packs in about the same time.
+
+use blindcast_protocol::{
+    nat::{NatBehavior, NatProfile},
+    storage::REPLICA_COUNT,
+};
+use blindcast_router_directory::{PlacementConfig, StorageConfig};
+
+/// Uplinks above this rate do not shorten a seek.
+const MAX_USEFUL_UPLINK_KBIT_S: u32 = 200_000;
+
+/// The uplinks that placement can expect, in kbit/s.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct UplinkProfile {
+    config: PlacementConfig,
+    slow: f32,
+    fast: f32,
+    target_sum: f32,
+}
+
+impl Default for UplinkProfile {
+    fn default() -> Self {
+        let config = StorageConfig::default().placement;
+        Self { config, slow: 0.0, fast: MAX_USEFUL_UPLINK_KBIT_S as f32, target_sum: 1.0 }
+    }
+}
+
+impl UplinkProfile {
+    /// `tabs` lists the uplink in kbit/s and the quota of each tab.
+    pub(crate) fn compute(
+        config: PlacementConfig,
+        mut tabs: Vec<(u32, u64)>,
+        used_bytes: u64,
+    ) -> Self {
+        tabs.sort_unstable_by(|left, right| right.cmp(left));
+        let quota_bytes: f32 = tabs.iter().map(|(_, quota)| *quota as f32).sum();
+        let mut profile = Self { config, ..Self::default() };
+        if quota_bytes == 0.0 {
+            return profile;
+        }
+        let target_bytes = (used_bytes as f32 * config.target_space_factor)
+            .clamp(quota_bytes * config.min_target_share, quota_bytes);
+        let (mut bytes, mut weighted_sum) = (0.0, 0.0);
+        for (uplink_kbit_s, quota) in tabs {
+            let uplink = get_useful_uplink(uplink_kbit_s);
+            // The 10th and 90th percentiles.
+            if bytes <= 0.1 * target_bytes {
+                profile.fast = uplink;
+            }
+            if bytes <= 0.9 * target_bytes {
+                profile.slow = uplink;
+            }
+            weighted_sum += uplink * (quota as f32).min(target_bytes - bytes).max(0.0);
+            bytes += quota as f32;
+        }
+        Self {
+            target_sum: (REPLICA_COUNT as f32 * weighted_sum / target_bytes).max(1.0),
+            ..profile
+        }
+    }
+
+    /// Returns half of the mean uplink. A last replica on a slower tab takes long to copy.
+    pub(crate) fn get_slow_threshold_kbit_s(&self) -> u32 {
+        self.get_mean_kbit_s() / 2
+    }
+
+    fn get_mean_kbit_s(&self) -> u32 {
+        (self.target_sum / REPLICA_COUNT as f32) as u32
+    }
+
+    pub(crate) fn compute_cost(&self, holders: &HolderSet, candidate: &Candidate) -> f32 {
+        let relative_uplink = get_useful_uplink(candidate.uplink_kbit_s.max(1))
+            / self.get_mean_kbit_s().max(1) as f32;
+        self.compute_uplink_cost(holders, candidate.uplink_kbit_s)
+            + self.config.unreached_weight * holders.compute_unreached_ratio(candidate.nat)
+            + self.config.fill_weight * candidate.fill_ratio / relative_uplink
+            + self.config.headroom_weight / (1.0 - candidate.fill_ratio).max(f32::EPSILON)
+            + self.config.load_weight * candidate.load_ratio
+    }
+
+    /// Returns whether a tab with `uplink_kbit_s` would leave the pack so slow that a faster tab is
+    /// worth a short wait.
+    pub(crate) fn is_too_slow(&self, holders: &HolderSet, uplink_kbit_s: u32) -> bool {
+        uplink_kbit_s < self.get_mean_kbit_s()
+            && self.compute_uplink_cost(holders, uplink_kbit_s) >= self.config.slow_holders_cost
+    }
+
+    fn compute_uplink_cost(&self, holders: &HolderSet, uplink_kbit_s: u32) -> f32 {
+        let sum = holders.uplink_sum + get_useful_uplink(uplink_kbit_s);
+        let later_count = REPLICA_COUNT - 1 - holders.count;
+        let shortfall = self.target_sum - (sum + later_count as f32 * self.fast);
+        let excess = sum + later_count as f32 * self.slow - self.target_sum;
+        let uplink_cost = (self.config.shortfall_weight * shortfall)
+            .max(self.config.excess_weight * excess)
+            .max(0.0);
+        let is_slow = |uplink_kbit_s| uplink_kbit_s < self.get_slow_threshold_kbit_s();
+        let is_second_slow =
+            holders.min_uplink_kbit_s.is_some_and(is_slow) && is_slow(uplink_kbit_s);
+        uplink_cost / self.target_sum
+            + if is_second_slow { self.config.second_slow_holder_weight } else { 0.0 }
+    }
+}
+
+/// The holders that a pack already has.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct HolderSet {
+    uplink_sum: f32,
+    min_uplink_kbit_s: Option<u32>,
+    count: usize,
+    nats: [NatProfile; REPLICA_COUNT - 1],
+}
+
+impl HolderSet {
+    /// Returns the share of the kinds of viewers behind NATs that reach neither a holder nor `nat`.
+    fn compute_unreached_ratio(&self, nat: NatProfile) -> f32 {
+        let viewers = [NatBehavior::Restricted, NatBehavior::Symmetric]
+            .map(|ipv4| [false, true].map(|has_ipv6| NatProfile { ipv4, has_ipv6 }));
+        let (viewers, holders) =
+            (viewers.as_flattened(), self.nats[..self.count].iter().chain([&nat]));
+        let unreached = viewers
+            .iter()
+            .filter(|viewer| holders.clone().all(|holder| !viewer.can_connect(*holder)));
+        unreached.count() as f32 / viewers.len() as f32
+    }
+
+    pub(crate) fn add(&mut self, uplink_kbit_s: u32, nat: NatProfile) {
+        if self.count < REPLICA_COUNT - 1 {
+            self.nats[self.count] = nat;
+            self.count += 1;
+            self.min_uplink_kbit_s =
+                Some(uplink_kbit_s.min(self.min_uplink_kbit_s.unwrap_or(u32::MAX)));
+            self.uplink_sum += get_useful_uplink(uplink_kbit_s);
+        }
+    }
+}
+
+pub(crate) struct Candidate {
+    pub(crate) uplink_kbit_s: u32,
+    pub(crate) nat: NatProfile,
+    /// Used share of the quota.
+    pub(crate) fill_ratio: f32,
+    /// Used share of the copy slots.
+    pub(crate) load_ratio: f32,
+}
+
+fn get_useful_uplink(uplink_kbit_s: u32) -> f32 {
+    uplink_kbit_s.min(MAX_USEFUL_UPLINK_KBIT_S) as f32
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    const UPLINKS_KBIT_S: [u32; 4] = [3_000, 10_000, 30_000, 100_000];
+
+    #[test]
+    fn slower_holders_never_get_a_slower_third_one() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..200 {
+            let tabs = (0..20).map(|_| (UPLINKS_KBIT_S[random.random_range(0..4)], 100)).collect();
+            let profile = UplinkProfile::compute(
+                StorageConfig::default().placement,
+                tabs,
+                random.random_range(0..2000),
+            );
+            let choose_third = |holder_kbit_s| {
+                let mut holders = HolderSet::default();
+                (0..2).for_each(|_| holders.add(holder_kbit_s, NatProfile::default()));
+                assert!(!profile.is_too_slow(&holders, UPLINKS_KBIT_S[3]));
+                let get_cost = |uplink_kbit_s| profile.compute_uplink_cost(&holders, uplink_kbit_s);
+                UPLINKS_KBIT_S
+                    .into_iter()
+                    .min_by(|left, right| get_cost(*left).total_cmp(&get_cost(*right)))
+            };
+            assert!(UPLINKS_KBIT_S.into_iter().rev().map(choose_third).is_sorted(), "{profile:?}");
+        }
+    }
+}

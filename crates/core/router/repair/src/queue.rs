@@ -1,0 +1,193 @@
+//! A coordinator's tasks, indexed by what each one waits for.
+
+use std::{cmp::Reverse, collections::BTreeSet, ops::Bound};
+
+use blindcast_format::PackSerial;
+use blindcast_protocol::{
+    RequestId, RouterId, Timestamp,
+    mesh::{TaskId, TransferKey},
+};
+use blindcast_router_directory::{PackHealth, SCAN_INTERVAL};
+use rustc_hash::FxHashMap;
+
+use crate::risk::{DECODED_VALUE, Risk};
+
+/// The position of a task in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    /// With `is_for_tab`, the task's class. A class that cannot proceed does not hold up the next.
+    pub(crate) risk: Risk,
+    pub(crate) is_for_tab: bool,
+    /// What viewers gain from a copy of an archived pack; at least `ESSENTIAL_VALUE` for any other.
+    pub(crate) value: Reverse<i16>,
+    /// The task found no source or space. Such tasks take turns behind the others.
+    pub(crate) is_deferred: bool,
+    /// Microseconds: the time at which the task began to wait, less its advance.
+    pub(crate) start_us: i64,
+}
+
+pub(crate) struct Attempt {
+    pub(crate) gateway: RouterId,
+    pub(crate) request: RequestId,
+    /// The transfers that are counted for it.
+    pub(crate) transfers: Vec<TransferKey>,
+    /// No source counts, so each may be damaged.
+    pub(crate) is_fallback: bool,
+}
+
+pub(crate) enum Wait {
+    /// For its turn.
+    Ready,
+    Until(Timestamp),
+    /// For the end of any transfer of one of these kinds.
+    Transfer(Vec<TransferKey>),
+}
+
+pub(crate) struct Task {
+    pub(crate) rank: Rank,
+    /// The health from which `rank` was derived.
+    pub(crate) health: PackHealth,
+    pub(crate) wait: Wait,
+    /// Tabs keep the pack's decoded parts in memory, and it has no replica.
+    pub(crate) is_decoded: bool,
+    pub(crate) attempt: Option<Attempt>,
+    pub(crate) failure_count: u8,
+    pub(crate) rejection_count: u8,
+    /// The latest result of `count_corrupt_replicas`.
+    pub(crate) corrupt_count: u8,
+    /// The next attempt copies the damaged replicas. Such copies alternate with block repairs.
+    pub(crate) skips_block_repair: bool,
+    /// When a gateway first answered `NoSpace`, unless another outcome followed.
+    pub(crate) shortage_start: Option<Timestamp>,
+    /// Since when only slow tabs have had space for the copy.
+    pub(crate) fast_shortage_start: Option<Timestamp>,
+    /// The latest result of `find_reusable_holder` was a tab.
+    pub(crate) has_reusable_holder: bool,
+}
+
+impl Task {
+    /// Returns whether gateways have answered nothing but `NoSpace` for longer than their loads lag.
+    pub(crate) fn has_shortage(&self, now: Timestamp) -> bool {
+        self.shortage_start.is_some_and(|start| now - start > SCAN_INTERVAL)
+    }
+
+    /// Returns whether the task can proceed while no other of its class can start: a copy in
+    /// progress gets its new sources, and one onto an excluded replica needs no space.
+    fn precedes_class(&self) -> bool {
+        self.attempt.is_some()
+            || (self.has_reusable_holder
+                && self.rank.risk == Risk::Archived
+                && self.rank.is_for_tab)
+    }
+
+    fn get_ready_rank(&self) -> Rank {
+        match self.precedes_class() {
+            true => Rank {
+                value: Reverse(i16::MAX),
+                is_deferred: false,
+                start_us: i64::MIN,
+                ..self.rank
+            },
+            // Second replicas would spend the credit for the space that is reserved for this pack.
+            false if self.is_decoded => {
+                Rank { risk: Risk::LastDomain, value: Reverse(DECODED_VALUE), ..self.rank }
+            }
+            false => self.rank,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct TaskQueue {
+    tasks: FxHashMap<TaskId, Task>,
+    ready: BTreeSet<(Rank, TaskId)>,
+    timers: BTreeSet<(Timestamp, TaskId)>,
+    blocked: FxHashMap<TransferKey, BTreeSet<(Rank, TaskId)>>,
+}
+
+impl TaskQueue {
+    pub(crate) fn list_tasks(&self) -> impl ExactSizeIterator<Item = (TaskId, &Task)> {
+        self.tasks.iter().map(|(id, task)| (*id, task))
+    }
+
+    pub(crate) fn get_task(&self, id: TaskId) -> Option<&Task> {
+        self.tasks.get(&id)
+    }
+
+    /// `id` must not be in the queue.
+    pub(crate) fn insert_task(&mut self, id: TaskId, task: Task) {
+        match &task.wait {
+            Wait::Ready => self.ready.extend([(task.get_ready_rank(), id)]),
+            Wait::Until(time) => self.timers.extend([(*time, id)]),
+            Wait::Transfer(keys) => {
+                for key in keys {
+                    self.blocked.entry(*key).or_default().insert((task.rank, id));
+                }
+            }
+        }
+        self.tasks.insert(id, task);
+    }
+
+    pub(crate) fn remove_task(&mut self, id: TaskId) -> Option<Task> {
+        let task = self.tasks.remove(&id)?;
+        match &task.wait {
+            Wait::Ready => _ = self.ready.remove(&(task.get_ready_rank(), id)),
+            Wait::Until(time) => _ = self.timers.remove(&(*time, id)),
+            Wait::Transfer(keys) => {
+                for key in keys {
+                    self.blocked.entry(*key).or_default().remove(&(task.rank, id));
+                }
+            }
+        }
+        Some(task)
+    }
+
+    /// Returns the values and packs of the first `count` copies to tabs of each class that wait for their turn.
+    pub(crate) fn list_ready_values(&self, count: usize) -> Vec<(i16, PackSerial)> {
+        let classes =
+            std::iter::successors(self.find_ready(None), |first| self.find_ready(Some(*first)));
+        let tasks = classes.filter(|(rank, _)| rank.is_for_tab).flat_map(|first| {
+            self.ready.range(first..).take(count).filter(move |(rank, _)| rank.risk == first.0.risk)
+        });
+        tasks
+            .filter(|(_, id)| !self.tasks[id].precedes_class())
+            .map(|(rank, id)| (rank.value.0, id.serial))
+            .collect()
+    }
+
+    pub(crate) fn list_ready_after(
+        &self,
+        start: (Rank, TaskId),
+    ) -> impl Iterator<Item = (Rank, TaskId)> {
+        self.ready.range((Bound::Excluded(start), Bound::Unbounded)).copied()
+    }
+
+    /// Returns the first ready task whose class follows that of `skipped`.
+    pub(crate) fn find_ready(&self, skipped: Option<(Rank, TaskId)>) -> Option<(Rank, TaskId)> {
+        match skipped {
+            None => self.ready.first().copied(),
+            Some((rank, id)) => {
+                let end = Rank {
+                    value: Reverse(i16::MIN),
+                    is_deferred: true,
+                    start_us: i64::MAX,
+                    ..rank
+                };
+                self.ready.range((end, id)..).next().copied()
+            }
+        }
+    }
+
+    /// Makes ready the tasks that are due, and for each free transfer the first task that waits for it.
+    pub(crate) fn wake_tasks(&mut self, now: Timestamp, count_free: impl Fn(TransferKey) -> usize) {
+        self.blocked.retain(|_, tasks| !tasks.is_empty());
+        let due = self.timers.iter().take_while(|(time, _)| *time <= now).map(|(_, id)| *id);
+        let unblocked =
+            self.blocked.iter().flat_map(|(key, tasks)| tasks.iter().take(count_free(*key)));
+        for id in due.chain(unblocked.map(|(_, id)| *id)).collect::<Vec<_>>() {
+            if let Some(task) = self.remove_task(id) {
+                self.insert_task(id, Task { wait: Wait::Ready, ..task });
+            }
+        }
+    }
+}
