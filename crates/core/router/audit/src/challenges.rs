@@ -29,6 +29,30 @@ const MAX_WINDOW_COUNT: usize = 64;
 /// Unpassed challenges that start probation: those of a failover, and two more.
 const MAX_UNPASSED_COUNT: u8 = 3;
 
+/// One block at seek priority takes milliseconds; the rest allows for retransmissions.
+pub(crate) const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Time between unprompted challenges of a tab.
+const MEAN_CHALLENGE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Time between challenges that reports cause, and between failures that count separately.
+const MIN_CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Consecutive passes after which a failure is forgotten and new replicas are only sampled.
+const CLEAN_PASS_COUNT: u32 = 8;
+
+/// One in this many new replicas of a tab with `CLEAN_PASS_COUNT` passes is challenged.
+const SAMPLING_PERIOD: u32 = 8;
+
+/// Passes that end the probation of a tab with no failure.
+const MIN_PROBATION_PASS_COUNT: u32 = 2;
+
+/// Failures that each double a probation.
+const MAX_BACKOFF_EXPONENT: u32 = 8;
+
+/// The shortest probation of a tab that failed, and has no pack to be challenged for.
+const EMPTY_PROBATION_DELAY: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Audit,
@@ -77,7 +101,7 @@ pub struct Auditor {
     has_recent_failure: bool,
     /// See `TabRecord::unpassed_challenge_count`.
     unpassed_count: u8,
-    /// Falls by one for each `AuditConfig::clean_pass_count` consecutive passes outside probation.
+    /// Falls by one for each `CLEAN_PASS_COUNT` consecutive passes outside probation.
     failure_count: u32,
     consecutive_pass_count: u32,
     next_audit: Timestamp,
@@ -148,14 +172,14 @@ impl Auditor {
 
     /// Returns whether the tab's next new replica is challenged before it counts.
     pub fn requires_challenge(&self, scope: &mut Scope) -> bool {
-        self.consecutive_pass_count < scope.config.audit.clean_pass_count
-            || scope.random.random_ratio(1, scope.config.audit.sampling_period)
+        self.consecutive_pass_count < CLEAN_PASS_COUNT
+            || scope.random.random_ratio(1, SAMPLING_PERIOD)
     }
 
     pub fn handle_report(&mut self, scope: &mut Scope, serial: PackSerial) {
         if let Some(tab) = scope.directory.get_tab(self.session.peer)
             && tab.record.is_counted()
-            && scope.now - self.last_report >= scope.config.audit.min_interval
+            && scope.now - self.last_report >= MIN_CHALLENGE_INTERVAL
         {
             self.last_report = scope.now;
             self.start_audit(scope, tab.packs.get(&serial).copied());
@@ -172,7 +196,7 @@ impl Auditor {
     pub fn start_audit(&mut self, scope: &mut Scope, serial: Option<PackSerial>) {
         // A tab on probation is due again soon, in case this call sends no challenge.
         self.next_audit = match self.is_on_probation {
-            true => scope.now + scope.config.audit.challenge_timeout,
+            true => scope.now + CHALLENGE_TIMEOUT,
             false => draw_audit_time(scope),
         };
         let tab = scope.directory.get_tab(self.session.peer);
@@ -185,8 +209,7 @@ impl Auditor {
             Some(None) => {}
             None => {
                 // Its next replicas are challenged before they count.
-                let delay =
-                    scope.config.audit.empty_probation_delay * self.get_backoff_factor(scope);
+                let delay = EMPTY_PROBATION_DELAY * self.get_backoff_factor(scope);
                 self.is_on_probation &=
                     self.failure_count > 0 && scope.now - self.last_failure < delay;
             }
@@ -232,8 +255,7 @@ impl Auditor {
         {
             let is_awaited = |(purpose, time): &(Purpose, Timestamp)| {
                 !matches!(purpose, Purpose::Evidence { .. })
-                    || (record.is_reliable()
-                        && scope.now - *time < scope.config.audit.challenge_timeout)
+                    || (record.is_reliable() && scope.now - *time < CHALLENGE_TIMEOUT)
             };
             let purposes = purposes.into_iter().filter(is_awaited).map(|(purpose, _)| purpose);
             let purposes = Vec::from_iter(purposes);
@@ -247,7 +269,7 @@ impl Auditor {
         let start = scope.random.random_range(0..pack.get_all_blocks().end.max(1));
         let (request, blocks) =
             (scope.network.allocate_request(), BlockRange { start, end: start + 1 });
-        let (sent_at, deadline) = (scope.now, scope.now + scope.config.audit.challenge_timeout);
+        let (sent_at, deadline) = (scope.now, scope.now + CHALLENGE_TIMEOUT);
         let suspended_duration = scope.network.get_suspended_duration();
         // The router's own fills can delay `Priority::Seek` beyond `challenge_timeout`, which must not
         // start probation. Other challenges may be many, and would starve seeks at `Priority::Fill`.
@@ -316,17 +338,16 @@ impl Auditor {
         challenge: &Challenge,
         verdict: Verdict,
     ) -> bool {
-        let (now, config, serial) = (scope.now, &scope.config.audit, challenge.pack.serial);
+        let (now, serial) = (scope.now, challenge.pack.serial);
         if verdict == Verdict::Passed {
             scope.statistics.passed_challenge_count += 1;
             self.unpassed_count = 0;
             self.consecutive_pass_count = self.consecutive_pass_count.saturating_add(1);
-            let required_count = config.min_probation_pass_count * self.get_backoff_factor(scope);
+            let required_count = MIN_PROBATION_PASS_COUNT * self.get_backoff_factor(scope);
             self.is_on_probation &= self.consecutive_pass_count < required_count;
             self.has_recent_failure &=
-                self.is_on_probation || self.consecutive_pass_count < config.clean_pass_count;
-            if !self.is_on_probation
-                && self.consecutive_pass_count.is_multiple_of(config.clean_pass_count)
+                self.is_on_probation || self.consecutive_pass_count < CLEAN_PASS_COUNT;
+            if !self.is_on_probation && self.consecutive_pass_count.is_multiple_of(CLEAN_PASS_COUNT)
             {
                 self.failure_count = self.failure_count.saturating_sub(1);
             }
@@ -342,17 +363,17 @@ impl Auditor {
         self.is_unverified = false;
         self.record_unpassed();
         self.failure_count +=
-            u32::from(self.failure_count == 0 || now - self.last_failure >= config.min_interval);
+            u32::from(self.failure_count == 0 || now - self.last_failure >= MIN_CHALLENGE_INTERVAL);
         (self.consecutive_pass_count, self.last_failure) = (0, now);
-        self.next_audit = now + config.min_interval * self.get_backoff_factor(scope);
+        self.next_audit = now + MIN_CHALLENGE_INTERVAL * self.get_backoff_factor(scope);
         !self.is_on_probation
     }
 
     fn get_backoff_factor(&self, scope: &Scope) -> u32 {
-        1 << self.failure_count.saturating_sub(1).min(scope.config.audit.max_backoff_exponent)
+        1 << self.failure_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT)
     }
 }
 
 fn draw_audit_time(scope: &mut Scope) -> Timestamp {
-    scope.now + scope.config.audit.mean_interval.mul_f64(scope.random.random_range(0.5..1.5))
+    scope.now + MEAN_CHALLENGE_INTERVAL.mul_f64(scope.random.random_range(0.5..1.5))
 }

@@ -34,6 +34,9 @@ pub(crate) const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Packs of deleted titles that one tick examines.
 const RETAINED_PACKS_PER_TICK: usize = 64;
 
+/// Deletions that one coordinator starts per second.
+pub const MAX_DELETION_COUNT: usize = 512;
+
 /// A pack, and the only tab whose replica is deleted, or `None` for all tabs.
 type DeletionKey = (PackSerial, Option<PeerId>);
 
@@ -190,7 +193,7 @@ impl Deletions {
     ) -> usize {
         let plans: Vec<_> = (serials.iter())
             .flat_map(|serial| self.plan_cleanup(scope.directory, *serial, is_space_low))
-            .take(scope.config.space.max_deletion_count)
+            .take(MAX_DELETION_COUNT)
             .collect();
         let count = plans.len();
         plans.into_iter().for_each(|plan| self.start_deletion(scope, plan, Cause::Cleanup));
@@ -208,8 +211,7 @@ impl Deletions {
         if serials.is_empty()
             || !scope.is_catalog_current()
             || self.pending.values().any(awaits_receipt)
-            || self.pending.keys().filter(|(_, tab)| tab.is_none()).count()
-                >= scope.config.space.max_deletion_count
+            || self.pending.keys().filter(|(_, tab)| tab.is_none()).count() >= MAX_DELETION_COUNT
         {
             return;
         }

@@ -10,7 +10,7 @@ use blindcast_protocol::{
 };
 use blindcast_router_directory::{Scope, TabSession};
 
-use crate::deletion::DELETION_TIMEOUT;
+use crate::{challenges::CHALLENGE_TIMEOUT, deletion::DELETION_TIMEOUT};
 
 /// The router that requested evidence, and its ID for the request.
 pub type Requester = (RouterId, RequestId);
@@ -93,7 +93,7 @@ impl EvidenceRequests {
             ),
             _ => return send_evidence(scope, requester, Evidence::Passed),
         };
-        let deadline = scope.now + scope.config.audit.challenge_timeout;
+        let deadline = scope.now + CHALLENGE_TIMEOUT;
         self.pending.retain(|pending| pending.deadline > scope.now);
         self.pending.push(PendingRequest { request, requester, expected_receipt, deadline });
         scope.send_to_tab(self.session, message);

@@ -15,6 +15,9 @@ use crate::claim_budget::{CLAIM_BYTES, EXCLUSION_BYTES, SERIAL_BYTES};
 /// Unknown serials that one scan looks up in the catalog.
 const UNKNOWN_SERIALS_PER_SCAN: usize = 256;
 
+/// Replicas that move off a tab above its quota at a time.
+const MAX_MOVE_COUNT: usize = 16;
+
 pub struct Inventory {
     session: TabSession,
     is_archive: bool,
@@ -236,9 +239,7 @@ impl Inventory {
                 status => Some((status.to_pack_ref()?, is_moving)),
             });
         let mut updates = Vec::new();
-        for (PackRef { serial, length, .. }, is_moving) in
-            candidates.take(scope.config.space.max_move_count)
-        {
+        for (PackRef { serial, length, .. }, is_moving) in candidates.take(MAX_MOVE_COUNT) {
             if excess_bytes > 0 && has_copies(serial, REPLICA_COUNT - 1) {
                 excess_bytes = excess_bytes.saturating_sub(length.into());
                 if !(is_moving || (entry.record.is_trusted && entry.packs.contains(&serial))) {

@@ -9,7 +9,7 @@ mod measurement;
 
 pub use challenges::{Auditor, Challenge, Purpose, Verdict};
 pub use claim_budget::{CLAIM_BYTES, ClaimBudget};
-pub use deletion::{Cause, Deletions, Plan};
+pub use deletion::{Cause, Deletions, MAX_DELETION_COUNT, Plan};
 pub use evidence::{EvidenceRequests, Requester, send_evidence};
 pub use inventory::Inventory;
 pub use measurement::Measurement;

@@ -23,6 +23,35 @@ const MIN_GAP_DURATION: Duration = Duration::from_millis(1);
 /// Bursts that are repeated because they waited in a queue. A standing queue delays every burst.
 const MAX_QUEUED_BURST_COUNT: u32 = 2;
 
+/// Bytes of a measurement's first burst, which suffice for a slow uplink.
+const FIRST_BURST_LENGTH: u32 = 256 << 10;
+
+/// The same for a tab with packs, whose seeks wait behind the padding.
+const HOLDER_BURST_LENGTH: u32 = 64 << 10;
+
+/// Duration from which a burst is long enough.
+const MIN_BURST_DURATION: Duration = Duration::from_millis(120);
+
+/// Bursts of at least `MIN_BURST_DURATION` per measurement.
+const LONG_BURST_COUNT: u32 = 2;
+
+/// A burst is sized for this multiple of `MIN_BURST_DURATION`, because earlier ones understate the
+/// rate.
+const BURST_MARGIN_FACTOR: f64 = 1.5;
+
+/// A tab that does not finish a burst in this time gets the rate of what it has sent.
+const BURST_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// A tab counts with this rate toward the limit of concurrent measurements until its burst shows a
+/// lower one.
+const ASSUMED_KBIT_S: u32 = 40_000;
+
+/// Longest time between updates of a tab's round-trip time.
+const MAX_RTT_INTERVAL: Duration = Duration::from_secs(360);
+
+/// Time for which a new tab that has not tested data channels gets no order.
+const CONNECTIVITY_TEST_TIMEOUT: Duration = Duration::from_secs(8);
+
 #[derive(Clone, Copy, Default)]
 struct Burst {
     length: u32,
@@ -84,7 +113,7 @@ impl Measurement {
             next_rtt_update: scope.now,
             // The first tab has no peer to test against.
             test_deadline: (scope.directory.get_tab_count() > 0)
-                .then(|| scope.now + scope.config.measurement.connectivity_test_timeout),
+                .then(|| scope.now + CONNECTIVITY_TEST_TIMEOUT),
         }
     }
 
@@ -110,19 +139,17 @@ impl Measurement {
     }
 
     pub fn handle_timeouts(&mut self, scope: &mut Scope) {
-        let (now, config) = (scope.now, &scope.config.measurement);
+        let now = scope.now;
         if let Some(rtt) = self.get_session_rtt(scope) {
             let rtt_ms = rtt.as_millis().min(u16::MAX.into()) as u16;
             if rtt_ms.abs_diff(self.rtt_ms) > self.rtt_ms / 4 {
                 self.rtt_ms = rtt_ms;
             }
             // Early samples include the queue that the first burst and the first copies cause.
-            self.next_rtt_update = now + (now - self.registered_at).min(config.max_rtt_interval);
+            self.next_rtt_update = now + (now - self.registered_at).min(MAX_RTT_INTERVAL);
         }
         self.test_deadline.take_if(|deadline| *deadline <= now);
-        if let Some(burst) =
-            self.burst.take_if(|burst| now - burst.requested_at >= config.burst_timeout)
-        {
+        if let Some(burst) = self.burst.take_if(|burst| now - burst.requested_at >= BURST_TIMEOUT) {
             let byte_count = burst.length / PADDING_MESSAGE_COUNT * burst.received_count.max(1);
             let kbit_s = compute_rate(byte_count, now - burst.requested_at);
             self.finish_measurement(scope, kbit_s.max(burst.max_kbit_s));
@@ -136,23 +163,20 @@ impl Measurement {
         allows_start: bool,
         status: &TabStatus,
     ) -> Option<u32> {
-        let config = &scope.config.measurement;
         if allows_start && self.uplink_kbit_s.is_none() && self.burst.is_none() {
             let has_packs = status.capacity.free_bytes < status.quota_bytes;
-            let length =
-                if has_packs { config.holder_burst_length } else { config.first_burst_length };
+            let length = if has_packs { HOLDER_BURST_LENGTH } else { FIRST_BURST_LENGTH };
             self.request_burst(scope, Burst { length, ..Burst::default() });
         }
         let burst = self.burst.as_ref()?;
         let byte_count = burst.length / PADDING_MESSAGE_COUNT * (burst.received_count + 1);
         // The factor allows for the round trip and slow start in the elapsed time.
         let kbit_s = compute_rate(3 * byte_count, scope.now - burst.requested_at);
-        Some(kbit_s.max(burst.max_kbit_s).min(config.assumed_kbit_s))
+        Some(kbit_s.max(burst.max_kbit_s).min(ASSUMED_KBIT_S))
     }
 
     pub fn handle_padding(&mut self, scope: &mut Scope, length: usize) {
-        let (config, rtt) =
-            (&scope.config.measurement, self.get_session_rtt(scope).unwrap_or_default());
+        let rtt = self.get_session_rtt(scope).unwrap_or_default();
         let Some(burst) = self.burst.as_deref_mut() else { return };
         let message_length = burst.length / PADDING_MESSAGE_COUNT;
         if length != message_length as usize {
@@ -172,7 +196,7 @@ impl Measurement {
             return;
         }
         burst.max_kbit_s = burst.max_kbit_s.max(burst.compute_spacing_kbit_s().unwrap_or(0));
-        let min_duration = config.min_burst_duration.max(2 * rtt);
+        let min_duration = MIN_BURST_DURATION.max(2 * rtt);
         // A burst that mostly waited behind earlier traffic has measured that queue, and not the uplink.
         let is_queued = 2 * (burst.received_at[0] - burst.requested_at) > elapsed;
         if duration >= min_duration
@@ -184,11 +208,11 @@ impl Measurement {
             burst.long_burst_count += 1;
         }
         let burst = *burst;
-        if burst.long_burst_count >= config.long_burst_count {
+        if burst.long_burst_count >= LONG_BURST_COUNT {
             return self.finish_measurement(scope, burst.max_kbit_s);
         }
         let bytes_per_s = f64::from(burst.max_kbit_s) * BYTES_PER_KBIT as f64;
-        let length = (bytes_per_s * config.burst_margin_factor * min_duration.as_secs_f64()) as u32;
+        let length = (bytes_per_s * BURST_MARGIN_FACTOR * min_duration.as_secs_f64()) as u32;
         let length = length.max(burst.length + burst.length / 8).min(MAX_PADDING_LENGTH);
         self.request_burst(scope, Burst { length, ..burst });
     }

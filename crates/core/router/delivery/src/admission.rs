@@ -10,7 +10,13 @@ use blindcast_protocol::{
 };
 use blindcast_router_membership::{RelayBucket, Session, TokenBucket};
 
-use crate::{Delivery, context::Context, locate::broadcast};
+use crate::{
+    Delivery,
+    budget::BACKLOG_HORIZON,
+    context::Context,
+    locate::broadcast,
+    push::{PUSH_DEADLINE, START_DEADLINE},
+};
 
 /// Concurrent fetches above which reads are refused as `Busy`.
 const MAX_FILL_COUNT: usize = 8192;
@@ -102,13 +108,11 @@ impl Delivery {
     /// other routers are due at once, and so precede it. A fill for a long buffer takes turns with the
     /// playback that is due, because it runs at several times the title's rate.
     fn promote_fill(&self, read: &mut Read) {
-        let is_buffer_long = read.deadline > Some(self.config.backlog_horizon);
+        let is_buffer_long = read.deadline > Some(BACKLOG_HORIZON);
         (read.priority, read.deadline) = match read.priority {
-            Priority::Seek => (Priority::Fill, Some(self.config.start_deadline)),
-            Priority::Prefill if is_buffer_long => {
-                (Priority::Prefill, Some(self.config.push_deadline))
-            }
-            Priority::Prefill => (Priority::Seek, Some(self.config.push_deadline)),
+            Priority::Seek => (Priority::Fill, Some(START_DEADLINE)),
+            Priority::Prefill if is_buffer_long => (Priority::Prefill, Some(PUSH_DEADLINE)),
+            Priority::Prefill => (Priority::Seek, Some(PUSH_DEADLINE)),
             _ => return,
         };
     }

@@ -10,8 +10,6 @@ use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{Priority, RouterId, Timestamp, locate::EgressLoad, transfer::Read};
 use rustc_hash::FxHashMap;
 
-use crate::config::DeliveryConfig;
-
 /// Bounds the backlog, from which canceled reads are not removed.
 const MAX_BACKLOG: Duration = Duration::from_secs(1);
 
@@ -20,6 +18,39 @@ pub(crate) const PAYLOAD_SHARE: f64 = 0.9;
 
 /// Growth of the backlog after which the other routers are told.
 const LOAD_REPORT_STEP: Duration = Duration::from_millis(25);
+
+/// Share of the uplink that the router may use however little its viewers locate.
+const MIN_UPLINK_SHARE: f64 = 0.01;
+
+/// Time constant over which `RouterConfig::relay_share` and `MIN_UPLINK_SHARE` are averaged.
+const BUDGET_WINDOW: Duration = Duration::from_secs(900);
+
+/// A seek that peers would complete later is relayed even if the budget is spent.
+const MAX_BUDGET_DEADLINE: Duration = Duration::from_millis(600);
+
+/// The same for a router with a long backlog.
+const MAX_LOAD_DEADLINE: Duration = Duration::from_millis(900);
+
+/// The backlog at which that deadline is half of its maximum.
+const HALF_LOAD_BACKLOG: Duration = Duration::from_millis(40);
+
+/// Backlog above which a viewer whose peers would be late gets no push. The limit is lower if its
+/// channels open soon.
+pub(crate) const MAX_PUSH_BACKLOG: Duration = Duration::from_millis(200);
+
+/// That limit rises by this multiple of the seek's lateness, of which at most `MAX_PUSH_BACKLOG`
+/// counts.
+const LATENESS_WEIGHT: f64 = 2.0;
+
+/// A viewer does not relay bytes that new channels deliver by this time.
+const MIN_HEDGE_DEADLINE: Duration = Duration::from_millis(420);
+
+/// Reads that are due within this time are the router's backlog.
+pub(crate) const BACKLOG_HORIZON: Duration = Duration::from_millis(2500);
+
+/// Backlog up to which the router serves readers that have another path. Beyond it, their reads
+/// would delay the fills that end the overload (journal/premiere-overload.md).
+pub(crate) const MAX_IDLE_BACKLOG: Duration = Duration::from_millis(100);
 
 /// A forecast of one router's urgent egress.
 #[derive(Clone, Copy, Debug)]
@@ -49,14 +80,15 @@ fn saturate_ratio(value: Duration, half_value: Duration) -> f64 {
 }
 
 pub(crate) struct EgressBudget {
-    config: DeliveryConfig,
+    /// See `RouterConfig::relay_share`.
+    relay_share: f64,
     pub(crate) uplink: Uplink,
     /// The part of `uplink` for seeks and fills.
     seek_uplink: Uplink,
     pub(crate) remote_uplinks: FxHashMap<RouterId, Uplink>,
     /// The end of the backlog in the latest report.
     reported_until: Timestamp,
-    /// Totals that decay with `DeliveryConfig::budget_window`.
+    /// Totals that decay with `BUDGET_WINDOW`.
     located_bytes: f64,
     sent_bytes: f64,
     /// Since the router started.
@@ -64,10 +96,10 @@ pub(crate) struct EgressBudget {
 }
 
 impl EgressBudget {
-    pub(crate) fn new(config: DeliveryConfig, bytes_per_s: u64) -> Self {
+    pub(crate) fn new(relay_share: f64, bytes_per_s: u64) -> Self {
         let uplink = Uplink { bytes_per_s, busy_until: Timestamp::default() };
         Self {
-            config,
+            relay_share,
             uplink,
             seek_uplink: uplink,
             remote_uplinks: FxHashMap::default(),
@@ -87,7 +119,7 @@ impl EgressBudget {
     }
 
     pub(crate) fn decay_totals(&mut self, elapsed: Duration) {
-        let factor = (-elapsed.div_duration_f64(self.config.budget_window)).exp();
+        let factor = (-elapsed.div_duration_f64(BUDGET_WINDOW)).exp();
         self.located_bytes *= factor;
         self.sent_bytes *= factor;
     }
@@ -95,7 +127,7 @@ impl EgressBudget {
     /// Adds `read` to the backlog if it is urgent. Full buffers and downloads delay no waiting viewer.
     pub(crate) fn reserve_egress(&mut self, now: Timestamp, read: &Read) {
         let byte_count = read.get_block_count() * BLOCK_LENGTH;
-        if read.deadline.is_some_and(|deadline| deadline <= self.config.backlog_horizon) {
+        if read.deadline.is_some_and(|deadline| deadline <= BACKLOG_HORIZON) {
             self.uplink.reserve_bytes(now, byte_count);
         }
         if read.priority <= Priority::Seek {
@@ -117,7 +149,7 @@ impl EgressBudget {
     /// unless so much of that is due that viewers without another path would stall.
     pub(crate) fn is_idle(&self, now: Timestamp, priority: Priority) -> bool {
         let uplink = if priority <= Priority::Seek { self.seek_uplink } else { self.uplink };
-        uplink.get_backlog(now) <= self.config.max_idle_backlog
+        uplink.get_backlog(now) <= MAX_IDLE_BACKLOG
             && self.uplink.get_backlog(now) <= MAX_BACKLOG / 2
     }
 
@@ -139,34 +171,29 @@ impl EgressBudget {
 
     /// Returns the share of the budget that is spent, which may exceed 1.
     pub(crate) fn get_usage(&self) -> f64 {
-        let DeliveryConfig { relay_share, min_uplink_share, budget_window, .. } = self.config;
         let min_bytes =
-            min_uplink_share * self.uplink.bytes_per_s as f64 * budget_window.as_secs_f64();
-        self.sent_bytes / (relay_share * self.located_bytes).max(min_bytes).max(1.0)
+            MIN_UPLINK_SHARE * self.uplink.bytes_per_s as f64 * BUDGET_WINDOW.as_secs_f64();
+        self.sent_bytes / (self.relay_share * self.located_bytes).max(min_bytes).max(1.0)
     }
 
     /// Returns the time from the start of a seek after which its bytes are worth relaying behind
     /// `backlog`. The first half of the budget is spent freely.
     pub(crate) fn get_relay_deadline(&self, backlog: Duration) -> Duration {
         let scarcity = (2.0 * self.get_usage() - 1.0).clamp(0.0, 1.0);
-        let load = saturate_ratio(backlog, self.config.half_load_backlog);
-        self.config
-            .max_budget_deadline
-            .mul_f64(scarcity)
-            .max(self.config.max_load_deadline.mul_f64(load))
+        let load = saturate_ratio(backlog, HALF_LOAD_BACKLOG);
+        MAX_BUDGET_DEADLINE.mul_f64(scarcity).max(MAX_LOAD_DEADLINE.mul_f64(load))
     }
 
     /// Returns the backlog up to which a seek gets a push, if it is late by `lateness` and its channels
     /// deliver after `first_byte`.
     pub(crate) fn get_push_limit(&self, lateness: Duration, first_byte: Duration) -> Duration {
-        let DeliveryConfig { max_push_backlog, lateness_weight, .. } = self.config;
-        max_push_backlog.mul_f64(saturate_ratio(first_byte, max_push_backlog))
-            + lateness.min(max_push_backlog).mul_f64(lateness_weight)
+        MAX_PUSH_BACKLOG.mul_f64(saturate_ratio(first_byte, MAX_PUSH_BACKLOG))
+            + lateness.min(MAX_PUSH_BACKLOG).mul_f64(LATENESS_WEIGHT)
     }
 
     /// Returns `Located::seek_deadline` for a viewer that opens new channels.
     pub(crate) fn get_hedge_deadline(&self, now: Timestamp) -> Duration {
-        self.get_relay_deadline(self.uplink.get_backlog(now)).max(self.config.min_hedge_deadline)
+        self.get_relay_deadline(self.uplink.get_backlog(now)).max(MIN_HEDGE_DEADLINE)
     }
 }
 
@@ -176,7 +203,7 @@ mod tests {
 
     #[test]
     fn control_messages_prolong_a_backlog_and_start_none() {
-        let mut budget = EgressBudget::new(DeliveryConfig::default(), 1_000_000);
+        let mut budget = EgressBudget::new(0.2, 1_000_000);
         let (now, duration) = (Timestamp(10_000_000), Duration::from_millis(500));
         budget.set_sent_control_bytes(450_000);
         assert_eq!(budget.uplink.get_backlog(now), Duration::ZERO);
@@ -187,17 +214,16 @@ mod tests {
 
     #[test]
     fn deadline_rises_as_the_budget_is_spent_and_falls_with_demand_and_time() {
-        let config = DeliveryConfig { relay_share: 0.2, ..DeliveryConfig::default() };
-        let mut budget = EgressBudget::new(config, 1_000_000);
+        let mut budget = EgressBudget::new(0.2, 1_000_000);
         budget.record_egress(1_000_000);
         assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
         budget.record_demand(500_000_000);
         budget.record_egress(100_000_000);
-        assert_eq!(budget.get_relay_deadline(Duration::ZERO), config.max_budget_deadline);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), MAX_BUDGET_DEADLINE);
         budget.record_demand(600_000_000);
         assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
         budget.record_egress(200_000_000);
-        budget.decay_totals(5 * config.budget_window);
+        budget.decay_totals(5 * BUDGET_WINDOW);
         assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
     }
 }

@@ -11,7 +11,7 @@ use blindcast_protocol::{
 };
 use blindcast_transfer::{Affinity, UNIT_BLOCK_COUNT};
 
-use crate::{Delivery, context::Context, lane::LaneRequest};
+use crate::{Delivery, context::Context, lane::LaneRequest, peer_forecast::MAX_PEER_DURATION};
 
 impl Delivery {
     /// Fills `located.lanes` if a pack is hot. The holders serve it instead if the lanes would be late.
@@ -63,7 +63,7 @@ impl Delivery {
             reachable_holders: &reachable,
             holder_bytes_per_s,
             deadline: match locate.mode {
-                ReadMode::Seek => self.config.max_peer_duration,
+                ReadMode::Seek => MAX_PEER_DURATION,
                 _ => Duration::from_millis(located.chunks[0].leaf.duration_ms.into()),
             },
             pack,

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    config::DeliveryConfig,
+    budget::MAX_IDLE_BACKLOG,
     context::Context,
     fill_forecast::FillForecast,
     lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
@@ -135,7 +135,6 @@ impl TitleLanes {
 }
 
 pub(crate) struct Lanes {
-    config: DeliveryConfig,
     uplink_bytes_per_s: f64,
     /// When this router would finish filling the caches that it has allocated for seeks.
     fills_until: Timestamp,
@@ -153,9 +152,8 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
-    pub(crate) fn new(config: DeliveryConfig, uplink_bytes_per_s: u64) -> Self {
+    pub(crate) fn new(uplink_bytes_per_s: u64) -> Self {
         Self {
-            config,
             uplink_bytes_per_s: uplink_bytes_per_s as f64,
             fills_until: Timestamp::default(),
             seek_fills: FillForecast::new(uplink_bytes_per_s),
@@ -171,7 +169,7 @@ impl Lanes {
 
     /// Beyond the router's idle backlog, parents fill the new caches.
     pub(crate) fn get_fill_backlog(&self, now: Timestamp) -> Duration {
-        (self.fills_until - now).min(self.config.max_idle_backlog)
+        (self.fills_until - now).min(MAX_IDLE_BACKLOG)
     }
 
     pub(crate) fn add_sharer(&mut self, context: &Context, id: PeerId, rtt_ms: u16) {

@@ -6,7 +6,6 @@ mod announce;
 mod audience;
 mod budget;
 mod chunk_trees;
-mod config;
 mod context;
 mod demand;
 mod fill_forecast;
@@ -37,8 +36,8 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
-    config::DeliveryConfig, demand::DemandTracker, lanes::Lanes, relay::Relay,
-    session_warm_up::SessionWarmUp, signaling::ProbeTargets,
+    demand::DemandTracker, lanes::Lanes, relay::Relay, session_warm_up::SessionWarmUp,
+    signaling::ProbeTargets,
 };
 
 pub use self::{
@@ -48,6 +47,9 @@ pub use self::{
 
 /// Period at which expired demand, lanes and announcements are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Routers within this round trip of each other share one cache tree.
+const MAX_REGION_RTT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -77,7 +79,6 @@ pub struct DeliveryStatistics {
 pub const SEEK_LATENCY_BOUNDS_MS: [u32; 10] = [100, 200, 300, 400, 500, 600, 700, 1000, 1500, 2000];
 
 pub struct Delivery {
-    config: DeliveryConfig,
     access: Access,
     authorizer: ReadAuthorizer,
     session_limits: FxHashMap<ConnectionId, SessionLimits>,
@@ -96,14 +97,13 @@ impl Delivery {
     pub fn new(config: &RouterConfig) -> Self {
         let uplink_bytes_per_s = config.get_uplink_bytes_per_s();
         Self {
-            config: DeliveryConfig::new(config),
             access: Access::default(),
             authorizer: ReadAuthorizer::default(),
             session_limits: FxHashMap::default(),
             announcements: Announcements::default(),
             chunk_trees: ChunkTrees::default(),
             demand: DemandTracker::default(),
-            lanes: Lanes::new(DeliveryConfig::new(config), uplink_bytes_per_s),
+            lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
             relay: Relay::new(config),
             session_warm_up: SessionWarmUp::default(),
@@ -142,7 +142,7 @@ impl Delivery {
                 self.relay.budget.record_report(context.now, router, load)
             }
             (Message::Locate(LocateMessage::LaneRoots(roots)), Sender::Router(router))
-                if context.network.get_router_rtt(router) < self.config.max_region_rtt =>
+                if context.network.get_router_rtt(router) < MAX_REGION_RTT =>
             {
                 self.lanes.remote_roots.record_report(context.now, router, roots)
             }

@@ -16,8 +16,8 @@ use blindcast_protocol::{
 use blindcast_router_membership::Sender;
 
 use crate::{
-    Delivery, chunk_trees::list_tree_requests, context::Context, holder_paths::is_mesh_cheap,
-    peer_forecast::predict_slow_start,
+    Delivery, budget::MAX_PUSH_BACKLOG, chunk_trees::list_tree_requests, context::Context,
+    holder_paths::is_mesh_cheap, peer_forecast::predict_slow_start,
 };
 
 /// A new channel delivers this much in three round trips, so a further one would gain little.
@@ -105,7 +105,7 @@ impl Delivery {
         // Every viewer of an overloaded router runs out of buffer, and then requests its segments as seeks.
         let is_rebuffering = locate.mode == ReadMode::Seek
             && title.playhead.is_next(&chunks)
-            && self.relay.budget.uplink.get_backlog(context.now) > self.config.max_push_backlog;
+            && self.relay.budget.uplink.get_backlog(context.now) > MAX_PUSH_BACKLOG;
         let mode = if is_rebuffering { ReadMode::Playback } else { locate.mode };
         let (priority, buffer) = title.playhead.record_request(context.now, mode, &chunks);
         let is_warming = locate.mode == ReadMode::Prepare && context.now < title.warm_until;

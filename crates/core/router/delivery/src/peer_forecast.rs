@@ -15,6 +15,10 @@ const FILL_RTT_COUNT: u32 = 2;
 /// Bytes that a sender may send in its first round trip (RFC 6928).
 const INITIAL_WINDOW: f64 = 14_600.0;
 
+/// A seek's lateness is the time that the viewer has waited, or that by which peers would exceed
+/// this duration, which leaves a margin below the limit of 2 s.
+pub(crate) const MAX_PEER_DURATION: Duration = Duration::from_millis(1400);
+
 #[derive(Clone, Copy)]
 pub(crate) struct ViewerPath {
     /// To the router.

@@ -18,15 +18,26 @@ use blindcast_transfer::{SendOrder, UNIT_BLOCK_COUNT, list_seek_units};
 
 use crate::{
     Delivery,
-    budget::Uplink,
-    config::DeliveryConfig,
+    budget::{MAX_IDLE_BACKLOG, Uplink},
     context::Context,
     holder_paths::REMOTE_PATH_DIVISOR,
     hot::has_connected_lanes,
-    peer_forecast::{PeerForecast, ViewerPath, predict_slow_start},
+    peer_forecast::{MAX_PEER_DURATION, PeerForecast, ViewerPath, predict_slow_start},
 };
 
 const UNIT_LENGTH: f64 = (UNIT_BLOCK_COUNT * BLOCK_LENGTH) as f64;
+
+/// Time from a seek's request at which the start of its push is due.
+pub(crate) const START_DEADLINE: Duration = Duration::from_millis(150);
+
+/// The same for the remainder.
+pub(crate) const PUSH_DEADLINE: Duration = Duration::from_millis(400);
+
+/// Added to both if data channels could take over, less the time that the viewer has waited.
+const PUSH_SLACK: Duration = Duration::from_millis(300);
+
+/// The least share of a seek that its first frame needs: the audio and a key frame.
+const FIRST_FRAME_SHARE: f64 = 0.2;
 
 /// One of the viewer's routers, and its part of a push.
 #[derive(Clone, Copy, Debug)]
@@ -158,12 +169,12 @@ impl Delivery {
         let remaining_bytes = (total_count - urgent_count) as f64 * UNIT_LENGTH;
         let completion = peers
             .map(|peers| locate.elapsed.saturating_add(peers.predict_completion(remaining_bytes)));
-        let excess = completion.unwrap_or_default().saturating_sub(self.config.max_peer_duration);
+        let excess = completion.unwrap_or_default().saturating_sub(MAX_PEER_DURATION);
         let lateness = locate.elapsed.max(excess);
         let pushed_count = match peers {
             None => total_count,
             // Peers are in time, so the push would only delay the viewers that have no other path.
-            Some(_) if excess.is_zero() && backlog > self.config.max_idle_backlog => 0,
+            Some(_) if excess.is_zero() && backlog > MAX_IDLE_BACKLOG => 0,
             // Playback that has no other path would stall.
             Some(peers)
                 if backlog > self.relay.budget.get_push_limit(lateness, peers.first_byte) =>
@@ -195,8 +206,7 @@ impl Delivery {
             "planned a push"
         );
 
-        let slack =
-            peers.map_or(Duration::ZERO, |_| self.config.push_slack.saturating_sub(locate.elapsed));
+        let slack = peers.map_or(Duration::ZERO, |_| PUSH_SLACK.saturating_sub(locate.elapsed));
         let priority = located.capability.get_unverified().grant.priority;
         let mut orders = Vec::new();
         let mut first_index = 0;
@@ -247,11 +257,11 @@ impl Delivery {
         located: &Located,
         peers: Option<PeerForecast>,
     ) -> f64 {
-        let first_frame_share = (f64::from(locate.urgent_percent.unwrap_or(0)) / 100.0)
-            .max(self.config.first_frame_share);
+        let first_frame_share =
+            (f64::from(locate.urgent_percent.unwrap_or(0)) / 100.0).max(FIRST_FRAME_SHARE);
         let duration_ms = located.chunks.iter().map(|chunk| chunk.leaf.duration_ms).max();
         let duration = Duration::from_millis(duration_ms.unwrap_or(0).max(1).into());
-        let wait = peers.map_or(self.config.push_deadline, |peers| peers.first_byte);
+        let wait = peers.map_or(PUSH_DEADLINE, |peers| peers.first_byte);
         (first_frame_share + wait.div_duration_f64(duration)).min(1.0)
     }
 
@@ -272,14 +282,13 @@ impl Delivery {
     pub(crate) fn serve_push(&mut self, context: &mut Context, order: PushOrder) {
         let Some(connection) = context.network.get_peer_connection(order.viewer) else { return };
         let Push { request, pack, units: slices, origin, .. } = order.push;
-        let DeliveryConfig { start_deadline, push_deadline, .. } = self.config;
         let urgent_count = order.urgent_count as usize;
         let remainder_delay = if urgent_count < slices.len() {
-            push_deadline.saturating_sub(start_deadline)
+            PUSH_DEADLINE.saturating_sub(START_DEADLINE)
         } else {
             Duration::ZERO
         };
-        let (priority, deadline) = (order.priority, Some(start_deadline + remainder_delay));
+        let (priority, deadline) = (order.priority, Some(START_DEADLINE + remainder_delay));
         let mut read = Read { request, pack, slices, priority, deadline, origin, capability: None };
         match self.admit_session_read(context, connection, &mut read) {
             Ok(()) => {

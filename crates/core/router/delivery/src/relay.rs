@@ -11,7 +11,6 @@ use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy, SendOrder};
 
 use crate::{
     budget::EgressBudget,
-    config::DeliveryConfig,
     context::Context,
     holder_paths::{LOOPBACK, build_paths, is_mesh_cheap, reserve_mesh_paths},
 };
@@ -38,7 +37,7 @@ impl Relay {
             proxy: Proxy::new(config.scene_cache_bytes),
             fetcher: Fetcher::default(),
             outbox: Outbox::default(),
-            budget: EgressBudget::new(DeliveryConfig::new(config), config.get_uplink_bytes_per_s()),
+            budget: EgressBudget::new(config.relay_share, config.get_uplink_bytes_per_s()),
 
             viewer_bytes: 0,
             repair_bytes: 0,

@@ -11,7 +11,6 @@ mod replication;
 mod scope;
 mod source_directory;
 mod statistics;
-mod storage_config;
 mod synchronization;
 mod title_health;
 mod transfers;
@@ -26,7 +25,6 @@ pub use source_directory::SourceDirectory;
 pub use statistics::{
     ArchivePacks, CapacityStatistics, HealthStatistics, RepairStatistics, TabCounts,
 };
-pub use storage_config::{CopyConfig, PlacementConfig, StorageConfig};
-pub use synchronization::Synchronization;
+pub use synchronization::{FAILOVER_GRACE_PERIOD, Synchronization};
 pub use title_health::{classify_pack, classify_stripe};
 pub use transfers::Transfers;

@@ -8,8 +8,6 @@ use std::{collections::BTreeMap, time::Duration};
 use blindcast_format::PackSerial;
 use blindcast_protocol::{Timestamp, mesh::DirectoryUpdate, storage::REPLICA_COUNT};
 
-use crate::storage_config::TierConfig;
-
 /// The value of a replica of an unarchived pack. It exceeds that of any archived one.
 pub const ESSENTIAL_VALUE: i16 = i16::MAX / 2;
 
@@ -24,6 +22,16 @@ pub const LEVELS_PER_DOUBLING: i16 = 4;
 /// A third replica is worth an eighth of the first two. Those keep a pack on tabs through churn,
 /// whereas a single replica must soon be read from an archive again.
 const THIRD_REPLICA_DISCOUNT: i16 = 3 * LEVELS_PER_DOUBLING;
+
+/// Half-life of recorded demand. It is long enough to remember the evening through the night.
+const DEMAND_HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
+
+/// Demand that every group of packs is assumed to have, so that a few requests evict nothing.
+const PRIOR_DEMAND_BYTES: f64 = 30e6;
+
+/// Share of the demand that is refilled with `ReplicationMode::Demand`. The tabs keep a little
+/// more, so the archives serve under a quarter.
+const TAB_DEMAND_SHARE: f64 = 0.76;
 
 #[derive(Clone, Copy, Default)]
 struct Group {
@@ -72,7 +80,6 @@ impl Popularity {
     /// Adds the packs whose values changed to `changed_packs`. Returns the updates to publish.
     pub fn update_levels(
         &mut self,
-        config: &TierConfig,
         now: Timestamp,
         changed_packs: &mut impl Extend<PackSerial>,
     ) -> Vec<DirectoryUpdate> {
@@ -80,12 +87,11 @@ impl Popularity {
             return Vec::new();
         }
         let elapsed = now - std::mem::replace(&mut self.last_update, now);
-        let decay =
-            (-elapsed.min(2 * UPDATE_INTERVAL).div_duration_f64(config.demand_half_life)).exp2();
+        let decay = (-elapsed.min(2 * UPDATE_INTERVAL).div_duration_f64(DEMAND_HALF_LIFE)).exp2();
         self.groups.retain(|index, group| {
             group.byte_count *= decay;
             let level = f64::from(LEVELS_PER_DOUBLING)
-                * (1.0 + group.byte_count / config.prior_demand_bytes).log2();
+                * (1.0 + group.byte_count / PRIOR_DEMAND_BYTES).log2();
             // The margin keeps a steady demand from reordering its packs again and again.
             if (level - f64::from(group.level)).abs() > 0.75 {
                 group.level = level.round() as i16;
@@ -96,7 +102,7 @@ impl Popularity {
             group.byte_count >= 1.0
         });
         self.cutoff_level =
-            find_cutoff_level(self.groups.values().copied().collect(), config.tab_demand_share);
+            find_cutoff_level(self.groups.values().copied().collect(), TAB_DEMAND_SHARE);
         let requests = std::mem::take(&mut self.unpublished_bytes).into_iter();
         requests
             .map(|(group, byte_count)| DirectoryUpdate::AddDemand {
@@ -125,24 +131,22 @@ fn find_cutoff_level(mut groups: Vec<Group>, share: f64) -> i16 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::storage_config::StorageConfig;
 
     #[test]
     fn cutoff_keeps_the_groups_with_most_of_the_demand_and_levels_decay() {
         let (mut popularity, mut changed) = (Popularity::default(), Vec::new());
-        let config = StorageConfig::default().tier;
         let get_bytes = |group: u64| 100_000_000_000 / (group + 1);
         (0..400).for_each(|group| popularity.add_demand(group, get_bytes(group), false));
-        popularity.update_levels(&config, Timestamp::from_seconds(5), &mut changed);
+        popularity.update_levels(Timestamp::from_seconds(5), &mut changed);
         let is_kept = |group: &u64| {
             popularity.get_value(PackSerial(group * GROUP_LENGTH), 2) >= popularity.cutoff_level
         };
         let share = (0..400).filter(is_kept).map(get_bytes).sum::<u64>() as f64
             / (0..400).map(get_bytes).sum::<u64>() as f64;
-        assert!((share - config.tab_demand_share).abs() < 0.015, "{share}");
+        assert!((share - TAB_DEMAND_SHARE).abs() < 0.015, "{share}");
         let level = popularity.get_value(PackSerial(0), 1);
-        for time_s in (10..config.demand_half_life.as_secs()).step_by(5) {
-            popularity.update_levels(&config, Timestamp::from_seconds(time_s), &mut changed);
+        for time_s in (10..DEMAND_HALF_LIFE.as_secs()).step_by(5) {
+            popularity.update_levels(Timestamp::from_seconds(time_s), &mut changed);
         }
         assert!((3..=4).contains(&(level - popularity.get_value(PackSerial(0), 1))));
     }

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 
 use crate::{
     directory::Directory, partitions::Partitions, replication::Replication,
-    statistics::RepairStatistics, storage_config::StorageConfig,
+    statistics::RepairStatistics,
 };
 
 /// Period of the work that visits every tab of a gateway, and of deletions.
@@ -28,7 +28,6 @@ pub struct TabSession {
 
 pub struct Scope<'a> {
     pub now: Timestamp,
-    pub config: &'a StorageConfig,
     pub catalog: &'a dyn CatalogView,
     pub partitions: &'a Partitions,
     pub network: &'a mut Network,

@@ -1,9 +1,30 @@
 //! Decides whether this router's directory is complete enough to act on missing replicas.
 
+use std::time::Duration;
+
 use blindcast_protocol::{PeerAddress, Timestamp};
 use blindcast_router_membership::CatalogFreshness;
 
-use crate::{pack_table::PackState, scope::Scope, storage_config::FailoverConfig};
+use crate::{pack_table::PackState, scope::Scope};
+
+/// Time in which the tabs of a failed gateway register elsewhere.
+pub const FAILOVER_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// The same for a tab whose standby failed too. Repair also waits at most this long on a router
+/// that is isolated or keeps stalling.
+const RECONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(20);
+
+/// Time after a change of the cluster view in which a closed session is probably a failover.
+const VIEW_CHANGE_PERIOD: Duration = Duration::from_secs(2);
+
+/// After a restart of all routers, repair waits until the counted replicas grow by less.
+const MIN_GROWTH_PERCENT: u64 = 1;
+
+/// The time over which that growth is measured.
+const GROWTH_PERIOD: Duration = Duration::from_secs(4);
+
+/// Limit of the wait for `MIN_GROWTH_PERCENT`.
+const MAX_STARTUP_WAIT: Duration = Duration::from_secs(60);
 
 pub struct Synchronization {
     started: Timestamp,
@@ -20,11 +41,11 @@ pub struct Synchronization {
 }
 
 impl Synchronization {
-    pub fn new(config: &FailoverConfig, now: Timestamp) -> Self {
+    pub fn new(now: Timestamp) -> Self {
         Self {
             started: now,
             last_view_change: now,
-            minority_grace_end: now + config.grace_period,
+            minority_grace_end: now + FAILOVER_GRACE_PERIOD,
             last_growth: (now, 0),
             last_tick: now,
             impaired_since: None,
@@ -49,7 +70,7 @@ impl Synchronization {
     pub fn are_tabs_moving(&self, scope: &Scope) -> bool {
         scope.network.is_recovering(scope.now)
             || scope.network.is_draining()
-            || scope.now - self.last_view_change < scope.config.failover.view_change_period
+            || scope.now - self.last_view_change < VIEW_CHANGE_PERIOD
     }
 
     pub fn handle_routers_changed(&mut self, scope: &mut Scope) {
@@ -62,10 +83,10 @@ impl Synchronization {
     pub fn update_readiness(&mut self, scope: &mut Scope) {
         // The router refuses all tabs meanwhile.
         if scope.network.get_catalog_freshness() == CatalogFreshness::RolledBack {
-            self.minority_grace_end = scope.now + scope.config.failover.grace_period;
+            self.minority_grace_end = scope.now + FAILOVER_GRACE_PERIOD;
         }
         if !scope.network.has_majority() {
-            self.minority_grace_end = scope.now + scope.config.failover.grace_period;
+            self.minority_grace_end = scope.now + FAILOVER_GRACE_PERIOD;
             scope.network.set_synchronized(scope.now, false);
         } else if scope.network.is_degraded()
             && has_all_snapshots(scope)
@@ -76,7 +97,7 @@ impl Synchronization {
     }
 
     pub fn handle_tick(&mut self, scope: &mut Scope) {
-        let (now, config) = (scope.now, &scope.config.failover);
+        let now = scope.now;
         self.update_readiness(scope);
         if !self.is_established {
             let counts =
@@ -84,23 +105,21 @@ impl Synchronization {
             let replica_count: u64 =
                 (0..).zip(counts).map(|(replicas, packs)| replicas * packs).sum();
             if may_miss_inventories(scope)
-                || 100 * replica_count > (100 + config.min_growth_percent) * self.last_growth.1
+                || 100 * replica_count > (100 + MIN_GROWTH_PERCENT) * self.last_growth.1
             {
                 self.last_growth = (now, replica_count);
             }
             self.is_established = scope.list_loads().any(|load| load.is_established)
-                || now - self.last_growth.0 >= config.growth_period
-                || now - self.started >= config.max_startup_wait;
+                || now - self.last_growth.0 >= GROWTH_PERIOD
+                || now - self.started >= MAX_STARTUP_WAIT;
         }
         // After a stall in which the tabs may have moved to other gateways, the wait starts again.
         let gap = now - std::mem::replace(&mut self.last_tick, now);
-        let since = self.impaired_since.filter(|_| gap < config.grace_period).unwrap_or(now);
+        let since = self.impaired_since.filter(|_| gap < FAILOVER_GRACE_PERIOD).unwrap_or(now);
         self.impaired_since = is_impaired(scope).then_some(since);
         let allows_repair = self.is_established
             && has_all_snapshots(scope)
-            && self
-                .impaired_since
-                .is_none_or(|since| now - since >= config.reconnection_grace_period);
+            && self.impaired_since.is_none_or(|since| now - since >= RECONNECTION_GRACE_PERIOD);
         if std::mem::replace(&mut self.allows_repair, allows_repair) != allows_repair {
             tracing::debug!(
                 router = scope.network.get_router_id().0,
@@ -117,7 +136,6 @@ impl Synchronization {
 /// Removes the tabs that no gateway has claimed within their grace period.
 fn remove_departed_tabs(scope: &mut Scope) {
     let (now, network, replication) = (scope.now, &*scope.network, &*scope.replication);
-    let config = &scope.config.failover;
     scope.directory.remove_detached(|PeerAddress { gateway, standby, .. }, detached_at| {
         let mut routers = [Some(gateway), standby].into_iter().flatten();
         // That router replaces the tab if it departs, though it cannot tell this one.
@@ -129,7 +147,7 @@ fn remove_departed_tabs(scope: &mut Scope) {
             && replication.get_load(gateway).is_none();
         let has_live_router = routers.any(|router| network.is_router_live(router));
         let grace_period =
-            if has_live_router { config.grace_period } else { config.reconnection_grace_period };
+            if has_live_router { FAILOVER_GRACE_PERIOD } else { RECONNECTION_GRACE_PERIOD };
         !is_snapshot_pending && now - *detached_at >= grace_period
     });
 }

@@ -5,8 +5,6 @@ use std::time::Duration;
 use blindcast_protocol::RouterId;
 use serde::{Deserialize, Serialize};
 
-use crate::network_config::{AddressLimits, LivenessConfig, RebalancingConfig};
-
 /// Sizes the relay limits if no uplink is configured: 1 Gbit/s.
 const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
 
@@ -39,14 +37,11 @@ pub struct RouterConfig {
     pub seed: u64,
     /// Silence after which another router is declared dead. It must exceed several round trips.
     pub router_timeout: Duration,
-    pub liveness: LivenessConfig,
-    pub rebalancing: RebalancingConfig,
     /// Sessions of tabs and clients, standby sessions included.
     pub max_session_count: usize,
     /// Sustained rate of messages from one client; tabs may send more. Block data is not counted.
     pub max_requests_per_s: u32,
-    pub address_limits: AddressLimits,
-    /// Whether `address_limits` apply.
+    /// Whether the sessions of one client network share rate limits.
     pub has_address_limits: bool,
     pub replication: ReplicationMode,
     /// Bytes that the router may send for each byte that its viewers locate. The starts of seeks,
@@ -63,11 +58,8 @@ impl RouterConfig {
             scene_cache_bytes: 256 << 20,
             seed,
             router_timeout: Duration::from_millis(400),
-            liveness: LivenessConfig::default(),
-            rebalancing: RebalancingConfig::default(),
             max_session_count: 100_000,
             max_requests_per_s: 2000,
-            address_limits: AddressLimits::default(),
             has_address_limits: true,
             replication: ReplicationMode::Full,
             relay_share: DEFAULT_RELAY_SHARE,

@@ -23,6 +23,20 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(300);
 /// Time after a stall in which unread messages may still change the directory.
 const STALL_RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
+/// Added to `RouterConfig::router_timeout` per full 1,000 sessions, and again for each recent death
+/// of a router. A busy router's heartbeats are late, and the failover of its peers would make the
+/// other routers late too (journal/real-machines.md).
+const ROUTER_TIMEOUT_STEP: Duration = Duration::from_millis(100);
+
+/// Time for which a death counts as recent.
+const RECENT_DEATH_DURATION: Duration = Duration::from_secs(20);
+
+/// Limit of the resulting timeout.
+const MAX_ROUTER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Duration of a partial partition after which the router with the higher ID sheds its peers.
+const PARTIAL_PARTITION_TIMEOUT: Duration = Duration::from_secs(2);
+
 impl Remote {
     pub(crate) fn record_message(&mut self, now: Timestamp) {
         (self.last_heard, self.has_timed_out) = (now, false);
@@ -229,8 +243,7 @@ impl Network {
         let session_count = session_counts.fold(self.peer_connections.len(), usize::max);
         let step_count = session_count / 1000 * (1 + self.recent_deaths.len());
         let base = self.config.router_timeout;
-        (base + self.config.liveness.router_timeout_step * step_count as u32)
-            .min(self.config.liveness.max_router_timeout.max(base))
+        (base + ROUTER_TIMEOUT_STEP * step_count as u32).min(MAX_ROUTER_TIMEOUT.max(base))
     }
 
     pub(crate) fn send_heartbeats(&mut self) {
@@ -277,8 +290,7 @@ impl Network {
 
     /// Returns whether the view changed.
     fn refresh_view(&mut self, now: Timestamp) -> bool {
-        self.recent_deaths
-            .retain(|(died_at, _)| now - *died_at < self.config.liveness.recent_death_duration);
+        self.recent_deaths.retain(|(died_at, _)| now - *died_at < RECENT_DEATH_DURATION);
         let (own_id, timeout) = (self.config.id, self.get_router_timeout());
         let mut is_changed = false;
         for info in &mut self.view.routers {
@@ -323,8 +335,8 @@ impl Network {
         for (router, remote) in &mut self.remotes {
             let since = remote.unreachable_since.unwrap_or(now);
             remote.unreachable_since = dead_routers.contains(router).then_some(since);
-            is_partitioned |= remote.unreachable_since.is_some()
-                && now - since >= self.config.liveness.partial_partition_timeout;
+            is_partitioned |=
+                remote.unreachable_since.is_some() && now - since >= PARTIAL_PARTITION_TIMEOUT;
         }
         is_partitioned
     }

@@ -11,7 +11,6 @@ mod heartbeats;
 mod majority;
 mod mesh;
 mod network;
-mod network_config;
 mod quotas;
 mod redirects;
 mod relayed_heartbeats;
@@ -23,6 +22,5 @@ pub use config::{DEFAULT_RELAY_SHARE, ReplicationMode, RouterConfig, derive_arch
 pub use deadlines::DeadlineQueue;
 pub use freshness::CatalogFreshness;
 pub use majority::is_majority;
-pub use network_config::RebalancingConfig;
 pub use state::{Network, NetworkEvent, NetworkStatistics, Sender, Session};
 pub use token_bucket::{RelayBucket, TokenBucket};

@@ -40,6 +40,9 @@ const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_millis(700);
 /// Lower request IDs belong to the fetcher of `delivery`.
 const FIRST_REQUEST: u64 = 1 << 62;
 
+/// Time in which a connection must authenticate.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
 impl Network {
     pub fn new(config: &RouterConfig, now: Timestamp) -> Self {
         let mut outbox = Outbox::default();
@@ -264,7 +267,7 @@ impl Network {
         let nonce = self.random.random();
         self.connections
             .insert(connection, Connection::Challenged { nonce, remote_ip, sent_at: now });
-        self.checks.push(now + self.config.liveness.handshake_timeout, connection);
+        self.checks.push(now + HANDSHAKE_TIMEOUT, connection);
         self.send_control(
             connection,
             SessionMessage::Challenge { cluster, router: self.config.id, nonce },

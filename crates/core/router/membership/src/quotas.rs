@@ -12,12 +12,34 @@ use blindcast_protocol::{
     session::{get_client_network, is_local_network},
 };
 
-use crate::{
-    network_config::AddressLimits,
-    state::{ADDRESSEE_BUCKET_COUNT, Network, Quota, Quotas},
-};
+use crate::state::{ADDRESSEE_BUCKET_COUNT, Network, Quota, Quotas};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Requests to open, locate or report. A playing viewer sends about one per second.
+pub(crate) const LOCATES_PER_S: f64 = 500.0;
+
+/// Such requests at once.
+const LOCATE_BURST: f64 = 2000.0;
+
+/// Offers and answers to one addressee. A seek sends at most four offers to a holder.
+const SIGNALS_PER_S: f64 = 50.0;
+
+/// Such messages at once.
+const SIGNAL_BURST: f64 = 200.0;
+
+/// Relayed bytes with seek priority, as a share of the uplink.
+const SEEK_UPLINK_SHARE: f64 = 0.05;
+
+/// Such bytes at once.
+const SEEK_BURST_BYTES: f64 = 16e6;
+
+/// Reads while the relay's table of fetches is half full. One network cannot fill the other half
+/// before its fetches time out.
+const CONTENDED_READS_PER_S: f64 = 50.0;
+
+/// Such reads at once.
+const CONTENDED_READ_BURST: f64 = 500.0;
 
 impl Quotas {
     pub(crate) fn remove_unused(&mut self, now: Timestamp) {
@@ -43,21 +65,17 @@ impl Network {
     fn spend_quota(
         &mut self,
         connection: ConnectionId,
-        try_spend: impl FnOnce(&mut Quota, &AddressLimits) -> bool,
+        try_spend: impl FnOnce(&mut Quota) -> bool,
     ) -> bool {
         let session = self.get_session(connection).filter(|_| self.config.has_address_limits);
         let network = session.map(|session| get_client_network(session.remote_ip));
-        (network.filter(|network| !is_local_network(*network))).is_none_or(|network| {
-            try_spend(
-                self.quotas.by_network.entry(network).or_default(),
-                &self.config.address_limits,
-            )
-        })
+        (network.filter(|network| !is_local_network(*network)))
+            .is_none_or(|network| try_spend(self.quotas.by_network.entry(network).or_default()))
     }
 
     pub(crate) fn admit_locate(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
-        self.spend_quota(connection, |quota, limits| {
-            quota.locates.try_spend(now, 1.0, limits.locates_per_s, limits.locate_burst)
+        self.spend_quota(connection, |quota| {
+            quota.locates.try_spend(now, 1.0, LOCATES_PER_S, LOCATE_BURST)
         })
     }
 
@@ -68,8 +86,8 @@ impl Network {
         addressee: PeerId,
     ) -> bool {
         let bucket = usize::from(addressee.0[0]) % ADDRESSEE_BUCKET_COUNT;
-        self.spend_quota(connection, |quota, limits| {
-            quota.signals[bucket].try_spend(now, 1.0, limits.signals_per_s, limits.signal_burst)
+        self.spend_quota(connection, |quota| {
+            quota.signals[bucket].try_spend(now, 1.0, SIGNALS_PER_S, SIGNAL_BURST)
         })
     }
 
@@ -81,13 +99,13 @@ impl Network {
         is_contended: bool,
     ) -> bool {
         let uplink_bytes_per_s = self.get_uplink_bytes_per_s();
-        self.spend_quota(connection, |quota, limits| {
+        self.spend_quota(connection, |quota| {
             (!is_contended
                 || quota.contended_reads.try_spend(
                     now,
                     1.0,
-                    limits.contended_reads_per_s,
-                    limits.contended_read_burst,
+                    CONTENDED_READS_PER_S,
+                    CONTENDED_READ_BURST,
                 ))
                 && quota.relay_bytes.try_spend(now, byte_count, uplink_bytes_per_s)
         })
@@ -100,10 +118,9 @@ impl Network {
         connection: ConnectionId,
         byte_count: f64,
     ) -> bool {
-        let bytes_per_s =
-            self.config.address_limits.seek_uplink_share * self.get_uplink_bytes_per_s() as f64;
-        self.spend_quota(connection, |quota, limits| {
-            quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, limits.seek_burst_bytes)
+        let bytes_per_s = SEEK_UPLINK_SHARE * self.get_uplink_bytes_per_s() as f64;
+        self.spend_quota(connection, |quota| {
+            quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, SEEK_BURST_BYTES)
         })
     }
 }

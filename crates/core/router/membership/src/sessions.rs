@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 use crate::{
     freshness::CatalogFreshness,
+    quotas::LOCATES_PER_S,
     state::{Connection, Network, NetworkEvent, RedirectBackoff, Sender, Session},
     token_bucket::TokenBucket,
 };
@@ -26,6 +27,23 @@ const TAB_RATE_FACTOR: u32 = 4;
 
 /// Sessions that are told of a changed view in one tick: about 40 Mbit/s with 12 routers.
 pub(crate) const VIEW_COUNT_PER_TICK: usize = 700;
+
+/// Idle time after which a gateway pings a tab, per 1,000 sessions, rounded up. A tab notices that
+/// both of its routers are silent only after this interval, but pings are a third of the control
+/// messages.
+const TAB_PING_INTERVAL_STEP: Duration = Duration::from_millis(250);
+
+/// Limit of that idle time.
+const MAX_TAB_PING_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// Idle time after which any other session is pinged, to release those of vanished peers.
+const PING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Time after a ping at which a tab counts as silent. It allows three TCP retransmissions.
+const PONG_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Time after a ping at which a session is closed.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Fills two TCP segments on any Internet path.
 static REPLY_PADDING: [u8; 2920] = [0; _];
@@ -41,7 +59,7 @@ impl Network {
             // The tab has just registered, which may have been a move.
             session.redirects = RedirectBackoff::new(now);
             self.send_ping(now, connection);
-            self.schedule_check(connection, now + self.config.liveness.tab_ping_interval_step);
+            self.schedule_check(connection, now + TAB_PING_INTERVAL_STEP);
         }
     }
 
@@ -104,7 +122,7 @@ impl Network {
             handshake_rtt,
             nat: NatProfile::default(),
             is_monitored: false,
-            ping_interval: self.config.liveness.ping_interval,
+            ping_interval: PING_INTERVAL,
             is_silent: false,
             last_received: now,
             last_ping: now,
@@ -116,7 +134,7 @@ impl Network {
         };
         self.connections.insert(connection, Connection::Session(session));
         self.peer_connections.insert(peer, connection);
-        self.schedule_check(connection, now + self.config.liveness.ping_interval);
+        self.schedule_check(connection, now + PING_INTERVAL);
         self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
         self.send_clocks(now, connection);
         // Peers allow a large router the same extra time as its fellow routers do.
@@ -161,7 +179,7 @@ impl Network {
         }
         if std::mem::take(&mut session.is_silent) {
             self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: false });
-            self.schedule_check(connection, now + self.config.liveness.tab_ping_interval_step);
+            self.schedule_check(connection, now + TAB_PING_INTERVAL_STEP);
         }
         match message {
             Message::Session(SessionMessage::Ping { sequence }) => {
@@ -180,7 +198,7 @@ impl Network {
             Message::Locate(_) if !self.admit_locate(now, connection) => {
                 let reason = format!(
                     "more than {} locate requests per second from this address",
-                    self.config.address_limits.locates_per_s
+                    LOCATES_PER_S
                 );
                 self.refuse_connection(connection, &reason);
             }
@@ -191,19 +209,14 @@ impl Network {
 
     pub(crate) fn check_session(&mut self, now: Timestamp, connection: ConnectionId) {
         let step_count = self.peer_connections.len().div_ceil(1000) as u32;
-        let monitored_interval = (self.config.liveness.tab_ping_interval_step * step_count)
-            .min(self.config.liveness.max_tab_ping_interval);
+        let monitored_interval = (TAB_PING_INTERVAL_STEP * step_count).min(MAX_TAB_PING_INTERVAL);
         let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
             return;
         };
         if now < session.next_check {
             return;
         }
-        let interval = if session.is_monitored {
-            monitored_interval
-        } else {
-            self.config.liveness.ping_interval
-        };
+        let interval = if session.is_monitored { monitored_interval } else { PING_INTERVAL };
         if std::mem::replace(&mut session.ping_interval, interval) != interval {
             self.outbox.send_control(connection, SessionMessage::PingInterval(interval));
         }
@@ -216,15 +229,15 @@ impl Network {
                 due
             } else {
                 self.send_ping(now, connection);
-                now + interval.min(self.config.liveness.pong_timeout)
+                now + interval.min(PONG_TIMEOUT)
             }
-        } else if now - wait_start < self.config.liveness.pong_timeout {
-            (wait_start + self.config.liveness.pong_timeout).min(now + interval)
-        } else if now - wait_start < self.config.liveness.close_timeout {
+        } else if now - wait_start < PONG_TIMEOUT {
+            (wait_start + PONG_TIMEOUT).min(now + interval)
+        } else if now - wait_start < CLOSE_TIMEOUT {
             if session.is_monitored && !std::mem::replace(&mut session.is_silent, true) {
                 self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: true });
             }
-            wait_start + self.config.liveness.close_timeout
+            wait_start + CLOSE_TIMEOUT
         } else {
             return self.close_connection(connection);
         };

@@ -30,6 +30,15 @@ const MAX_SAMPLE_COUNT: usize = 90;
 /// Entries of the pack table whose lengths one tick may read from the catalog.
 const LENGTH_LOOKUP_COUNT: usize = 128;
 
+/// Share of the quotas that uploads leave free, because new tabs take minutes to fill.
+const REPAIR_RESERVE_PERCENT: u64 = 6;
+
+/// Share of free space below which surplus replicas are deleted.
+const LOW_SPACE_PERCENT: u64 = 15;
+
+/// Last replicas on tabs that one coordinator evicts per second. The archives read each one whole.
+pub(crate) const MAX_LAST_EVICTION_COUNT: usize = 8;
+
 pub(crate) struct Capacity {
     pub(crate) statistics: CapacityStatistics,
     pub(crate) mean_pack_length: u32,
@@ -77,7 +86,7 @@ impl Capacity {
         let free_bytes: u64 = spaces.clone().map(|space| space.free_bytes).sum();
         let totals = scope.catalog.get_totals();
         let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
-        let usable_bytes = quota_bytes / 100 * (100 - scope.config.space.repair_reserve_percent);
+        let usable_bytes = quota_bytes / 100 * (100 - REPAIR_RESERVE_PERCENT);
         let saved = scope.directory.get_packs().get_totals(PackState::Saved);
         let enrolled = scope.list_enrolled_archives();
         let archives = Vec::from_iter(enrolled.iter().flatten());
@@ -136,7 +145,7 @@ impl Capacity {
         let free_pack_count: u64 = scope.list_loads().map(|load| load.direct.free_pack_count).sum();
         // The factor allows for free space that is on a pack's own holder, or too short for it.
         self.is_space_reserved = free_pack_count < 4 * endangered_count;
-        self.is_space_low = free_bytes < quota_bytes / 100 * scope.config.space.low_space_percent
+        self.is_space_low = free_bytes < quota_bytes / 100 * LOW_SPACE_PERCENT
             || free_pack_count < 3 * counts[0] + 2 * counts[1] + counts[2];
     }
 

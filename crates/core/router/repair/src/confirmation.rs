@@ -18,7 +18,7 @@ use blindcast_router_directory::{PackState, Scope};
 use blindcast_router_membership::DeadlineQueue;
 use rustc_hash::FxHashMap;
 
-use crate::capacity::Capacity;
+use crate::{capacity::Capacity, sources::OFFER_LIFETIME};
 
 /// Timeout of a pack's confirmation. It exceeds the timeout of the first copy from an uploader, for
 /// a pack of the recommended length.
@@ -30,6 +30,12 @@ const EVICTION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Minimum time between the progress reports of one confirmation.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Period at which a confirmation repeats its offers and failed requests.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Duration of a shortage of tabs or sources after which a confirmation fails.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConfirmationId(u64);
@@ -116,7 +122,7 @@ impl Confirmations {
         };
         self.pending.insert(id, confirmation);
         self.by_serial.insert((pack.serial, id));
-        self.retries.push(now + scope.config.queue.confirmation_interval, id);
+        self.retries.push(now + CONFIRMATION_INTERVAL, id);
         self.advance_confirmation(scope, id);
         id
     }
@@ -157,10 +163,10 @@ impl Confirmations {
         let Some(sent) = requests.find(|sent| sent.request == request) else { return };
         if let Evidence::Receipt(receipt) = evidence {
             sent.receipt = Some(*receipt);
-            sent.expiry = scope.now + scope.config.queue.offer_lifetime;
+            sent.expiry = scope.now + OFFER_LIFETIME;
             self.advance_confirmation(scope, id);
         } else {
-            sent.expiry = scope.now + scope.config.queue.confirmation_interval / 2;
+            sent.expiry = scope.now + CONFIRMATION_INTERVAL / 2;
         }
     }
 
@@ -172,7 +178,7 @@ impl Confirmations {
             } else {
                 self.progress_reports
                     .extend(confirmation.check_archive_progress(scope).then_some(id));
-                self.retries.push(scope.now + scope.config.queue.confirmation_interval, id);
+                self.retries.push(scope.now + CONFIRMATION_INTERVAL, id);
                 self.advance_confirmation(scope, id);
             }
         }
@@ -208,7 +214,7 @@ impl Confirmations {
         };
         let requests = &mut confirmation.requests;
         // A repetition keeps an unanswered request's position in its gateway's queue.
-        let repetition_time = scope.now + 2 * scope.config.queue.confirmation_interval;
+        let repetition_time = scope.now + 2 * CONFIRMATION_INTERVAL;
         for sent in requests.iter_mut() {
             if sent.expiry <= scope.now
                 && self.by_request.contains_key(&sent.request)
@@ -319,11 +325,7 @@ impl Confirmation {
             self.last_feasible = scope.now;
             return Ok(());
         };
-        if scope.now - self.last_feasible >= scope.config.queue.shortage_timeout {
-            Err(shortage)
-        } else {
-            Ok(())
-        }
+        if scope.now - self.last_feasible >= SHORTAGE_TIMEOUT { Err(shortage) } else { Ok(()) }
     }
 }
 

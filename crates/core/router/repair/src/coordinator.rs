@@ -22,21 +22,25 @@ use blindcast_protocol::{
     },
     storage::{CopySources, REPLICA_COUNT},
 };
+use blindcast_router_audit::MAX_DELETION_COUNT;
 use blindcast_router_directory::{
     Directory, ESSENTIAL_VALUE, PackState, SCAN_INTERVAL, Scope, mix_bits,
 };
 use blindcast_router_membership::ReplicationMode;
 
 use crate::{
-    capacity::Capacity,
+    capacity::{Capacity, MAX_LAST_EVICTION_COUNT},
     decoding_queue::DecodingQueue,
     queue::{Attempt, Rank, Task, TaskQueue, Wait},
     risk::{
         DECODED_VALUE, ENDANGERED_VALUE, Risk, SINGLE_DISK_VALUE, assess_risk, compute_exposure,
     },
-    scheduler::{GatewayScheduler, fits_limited_backlog, has_fast_space, has_full_fast_tab},
+    scheduler::{
+        GatewayScheduler, MAX_BACKLOG_DURATION, SELECTIVE_REJECTION_COUNT, fits_limited_backlog,
+        has_fast_space, has_full_fast_tab,
+    },
     sources::{
-        SourceChoice, Sources, count_corrupt_replicas, is_fallback_only, is_lost,
+        OFFER_LIFETIME, SourceChoice, Sources, count_corrupt_replicas, is_fallback_only, is_lost,
         may_repair_blocks, needs_partial_copy,
     },
 };
@@ -56,6 +60,27 @@ const EVICTION_MEMORY: Duration = Duration::from_secs(30);
 
 /// Time in which a pack is not evicted for the longer one that could not use its space.
 const BACKFILL_LIFETIME: Duration = Duration::from_secs(3600);
+
+/// A task's first delay, which doubles with each retry.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Limit of a task's delay after failures.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
+
+/// Limit of a task's delay after failures if every source is damaged or on probation.
+const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(300);
+
+/// Limit of a task's delay after rejections, which transfer no byte.
+const MAX_REJECTION_DELAY: Duration = Duration::from_millis(300);
+
+/// Delay of an archived pack that finds no connectable tab while space is short.
+const UNCONNECTABLE_DELAY: Duration = Duration::from_secs(60);
+
+/// Seconds in the queue that are worth one second less for copying a pack's last replica.
+const WAIT_PER_EXPOSURE: u32 = 32;
+
+/// Failed attempts after which one tab decodes a stripe alone.
+const MAX_SHARED_FAILURE_COUNT: u8 = 2;
 
 /// Why a task did not start.
 enum Obstacle {
@@ -128,8 +153,7 @@ impl Coordinator {
     ) -> Vec<(i16, PackSerial)> {
         // A tab refills at most about one replica per scan.
         let share = scope.directory.get_tab_count() / scope.partitions.get_router_count().max(1);
-        let config = &scope.config.space;
-        let max_count = share.max(config.max_last_eviction_count).min(config.max_deletion_count);
+        let max_count = share.max(MAX_LAST_EVICTION_COUNT).min(MAX_DELETION_COUNT);
         let requests = std::mem::take(&mut self.space_requests).into_iter();
         let mut values = Vec::from_iter(requests.map(|(serial, value)| (value, serial)));
         // While everything fits, a copy that waits for a slot gets one soon.
@@ -190,12 +214,7 @@ impl Coordinator {
         serial: PackSerial,
         offer: Offer,
     ) {
-        if self.sources.add_offer(
-            scope.now + scope.config.queue.offer_lifetime,
-            from,
-            serial,
-            offer,
-        ) {
+        if self.sources.add_offer(scope.now + OFFER_LIFETIME, from, serial, offer) {
             self.evaluate_pack(scope, serial);
         }
     }
@@ -240,7 +259,6 @@ impl Coordinator {
         }
         let transfers = task.attempt.take().map(|attempt| attempt.transfers).unwrap_or_default();
         self.sources.replace_transfers(scope, &transfers, &[]);
-        let config = &scope.config.queue;
         let delay = match outcome {
             PlacementOutcome::Stored => return self.evaluate_task(scope, id),
             PlacementOutcome::Failed => {
@@ -254,19 +272,17 @@ impl Coordinator {
                     record_failed_repair(scope, id.serial);
                 }
                 // A change of the pack's holders ends the delay.
-                let max_delay =
-                    if is_fallback { config.max_fallback_delay } else { config.max_retry_delay };
-                back_off(&mut task.failure_count, config.min_retry_delay..max_delay)
+                let max_delay = if is_fallback { MAX_FALLBACK_DELAY } else { MAX_RETRY_DELAY };
+                back_off(&mut task.failure_count, MIN_RETRY_DELAY..max_delay)
             }
             PlacementOutcome::TooSlow | PlacementOutcome::NoFastSpace => {
                 task.failure_count = task.failure_count.saturating_add(1);
                 (task.rejection_count, task.fast_shortage_start) = (0, None);
-                config.min_retry_delay
+                MIN_RETRY_DELAY
             }
-            PlacementOutcome::Busy | PlacementOutcome::NoSpace => back_off(
-                &mut task.rejection_count,
-                config.min_retry_delay..config.max_rejection_delay,
-            ),
+            PlacementOutcome::Busy | PlacementOutcome::NoSpace => {
+                back_off(&mut task.rejection_count, MIN_RETRY_DELAY..MAX_REJECTION_DELAY)
+            }
         };
         // The space that a gateway advertises is up to one scan old, and another gateway may have some.
         task.shortage_start = (outcome == PlacementOutcome::NoSpace)
@@ -286,13 +302,13 @@ impl Coordinator {
         record_failed_repair(scope, serial);
         self.sources.remove_decoding_offer(from, serial);
         self.decoding_queue.remove_pack(serial);
-        let (id, config) = (TaskId { serial, archive: None }, &scope.config.queue);
+        let id = TaskId { serial, archive: None };
         let Some(mut task) = self.queue.remove_task(id) else { return };
         task.skips_block_repair = true;
         task.wait = if task.attempt.is_some() || needs_partial_copy(scope, serial) {
             Wait::Ready
         } else {
-            let delays = config.min_retry_delay..config.max_fallback_delay;
+            let delays = MIN_RETRY_DELAY..MAX_FALLBACK_DELAY;
             Wait::Until(scope.now + back_off(&mut task.failure_count, delays))
         };
         self.queue.insert_task(id, task);
@@ -338,8 +354,7 @@ impl Coordinator {
     fn update_popularity(&mut self, scope: &mut Scope) {
         let popularity = &mut scope.directory.popularity;
         let previous_cutoff = popularity.cutoff_level;
-        let updates =
-            popularity.update_levels(&scope.config.tier, scope.now, &mut self.unevaluated);
+        let updates = popularity.update_levels(scope.now, &mut self.unevaluated);
         self.needs_scan |=
             self.mode == ReplicationMode::Demand && popularity.cutoff_level != previous_cutoff;
         updates.into_iter().for_each(|update| scope.publish_update(update));
@@ -468,7 +483,7 @@ impl Coordinator {
             previous => {
                 let min_uplink =
                     directory.list_counted(serial).map(|holder| holder.uplink_kbit_s).min();
-                let advance = scope.config.queue.wait_per_exposure
+                let advance = WAIT_PER_EXPOSURE
                     * compute_exposure(self.mean_pack_length, min_uplink.unwrap_or(0));
                 let start_us = scope.now.0 as i64 - advance.as_micros() as i64;
                 Task {
@@ -725,8 +740,8 @@ impl Coordinator {
         task.fast_shortage_start = is_slow.then(|| task.fast_shortage_start.unwrap_or(scope.now));
         // Up to this count, a gateway may reject a copy although a tab has a free slot. The count of
         // a lost pack includes its decoding requests.
-        let is_rejected = task.rank.risk != Risk::Lost
-            && task.rejection_count > 2 * scope.config.queue.selective_rejection_count;
+        let is_rejected =
+            task.rank.risk != Risk::Lost && task.rejection_count > 2 * SELECTIVE_REJECTION_COUNT;
         if !is_slow && !is_rejected {
             return Some(filter);
         }
@@ -734,7 +749,7 @@ impl Coordinator {
         let is_short = fits_limited_backlog(scope, pack, filter);
         let skips_slow_tabs = !(is_short && is_rejected)
             && (task.fast_shortage_start)
-                .is_some_and(|start| scope.now - start < scope.config.copy.max_backlog_duration);
+                .is_some_and(|start| scope.now - start < MAX_BACKLOG_DURATION);
         let is_endangered = task.rank.value.0 == ENDANGERED_VALUE;
         let can_relay = (is_slow || is_endangered) && has_space(true);
         if !(can_relay && skips_slow_tabs) {
@@ -827,8 +842,7 @@ impl Coordinator {
                 if !std::mem::replace(&mut is_requested, true)
                     && let Some(gateway) = self.scheduler.choose_decoding_gateway(key)
                 {
-                    let allows_sharing =
-                        task.failure_count < scope.config.reconstruction.max_shared_failure_count;
+                    let allows_sharing = task.failure_count < MAX_SHARED_FAILURE_COUNT;
                     let request = GatewayRequest::Reconstruct { serial, allows_sharing };
                     scope.send_request(gateway, request);
                 }
@@ -879,19 +893,16 @@ fn find_reusable_holder(scope: &Scope, serial: PackSerial) -> Option<PeerId> {
 }
 
 fn postpone_task(scope: &Scope, task: &mut Task, obstacle: &Obstacle) -> Wait {
-    let (now, config) = (scope.now, &scope.config.queue);
+    let now = scope.now;
     match obstacle {
         Obstacle::Saturated | Obstacle::NoSpace => Wait::Ready,
         Obstacle::Busy(keys) => Wait::Transfer(keys.clone()),
         Obstacle::NoCredit => Wait::Until(
-            now + back_off(
-                &mut task.rejection_count,
-                config.min_retry_delay..config.max_rejection_delay,
-            ),
+            now + back_off(&mut task.rejection_count, MIN_RETRY_DELAY..MAX_REJECTION_DELAY),
         ),
         Obstacle::Unconnectable => {
             task.rejection_count = 0;
-            Wait::Until(now + config.unconnectable_delay)
+            Wait::Until(now + UNCONNECTABLE_DELAY)
         }
         Obstacle::Infeasible => {
             task.rank = Rank { is_deferred: true, start_us: now.0 as i64, ..task.rank };

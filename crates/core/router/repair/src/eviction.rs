@@ -4,7 +4,7 @@
 //! under two replicas evicts those of unsaved packs, or an unarchived pack's third, which may be
 //! damaged. Only a decoded pack evicts an unarchived pack's second. See `journal/archive-tier.md`.
 
-use std::{cell::OnceCell, cmp::Reverse, collections::VecDeque};
+use std::{cell::OnceCell, cmp::Reverse, collections::VecDeque, time::Duration};
 
 use blindcast_catalog::PackStatus;
 use blindcast_format::PackSerial;
@@ -20,7 +20,7 @@ use blindcast_router_directory::{
 use rand::seq::SliceRandom;
 
 use crate::{
-    capacity::Capacity,
+    capacity::{Capacity, MAX_LAST_EVICTION_COUNT},
     coordinator::Coordinator,
     risk::{DECODED_VALUE, ENDANGERED_VALUE, SINGLE_DISK_VALUE},
     sources::{count_corrupt_replicas, is_lost},
@@ -28,6 +28,12 @@ use crate::{
 
 /// The value of a fourth or further replica.
 const SURPLUS_VALUE: i16 = i16::MIN;
+
+/// Packs among which one second's evictions are chosen, whatever the size of the catalog.
+const EVICTION_SAMPLE_COUNT: usize = 8192;
+
+/// Time for which a last replica finds no space before unarchived third replicas are evicted.
+const UNARCHIVED_EVICTION_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Evictor {
@@ -45,7 +51,7 @@ impl Evictor {
         deletions: &mut Deletions,
         requests: Vec<(i16, PackSerial)>,
     ) {
-        let (now, delay) = (scope.now, scope.config.space.unarchived_eviction_delay);
+        let (now, delay) = (scope.now, UNARCHIVED_EVICTION_DELAY);
         let has_shortage = requests.iter().any(|(value, _)| *value >= ENDANGERED_VALUE);
         self.shortage_start = self.shortage_start.or(has_shortage.then_some(now));
         let evicts_unarchived =
@@ -109,8 +115,7 @@ impl Evictor {
         let unserved = requests.into_iter().filter(|request| {
             request.0 >= SINGLE_DISK_VALUE && selected.iter().all(|(served, ..)| served != request)
         });
-        let mut unserved =
-            Vec::from_iter(unserved.take(scope.config.space.max_last_eviction_count));
+        let mut unserved = Vec::from_iter(unserved.take(MAX_LAST_EVICTION_COUNT));
         let is_spared = |serial| {
             coordinator.is_pinned(serial)
                 || leased_serials.contains(&serial)
@@ -125,7 +130,7 @@ impl Evictor {
         let mut last_count = 0;
         for ((waiting_value, waiting), value, plan) in selected {
             last_count += usize::from(plan.is_last());
-            if (!plan.is_last() || last_count <= scope.config.space.max_last_eviction_count)
+            if (!plan.is_last() || last_count <= MAX_LAST_EVICTION_COUNT)
                 && let Some(waiting_pack) = scope.catalog.get_pack(waiting).to_pack_ref()
             {
                 let is_reserved = waiting_value >= SINGLE_DISK_VALUE;
@@ -218,7 +223,7 @@ fn sample_packs(scope: &mut Scope, allows_foreign: bool) -> Vec<PackSerial> {
     let is_selected = |index: &u64| allows_foreign || scope.partitions.is_own(PackSerial(*index));
     let mut indices: Vec<_> = (0..PARTITION_COUNT).filter(is_selected).collect();
     indices.shuffle(scope.random);
-    let (table, count) = (scope.directory.get_packs(), scope.config.space.eviction_sample_count);
+    let (table, count) = (scope.directory.get_packs(), EVICTION_SAMPLE_COUNT);
     let packs =
         indices.into_iter().flat_map(|index| table.list_residue_class(index, PARTITION_COUNT));
     let mut sample: Vec<_> = packs

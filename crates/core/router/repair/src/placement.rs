@@ -10,15 +10,44 @@ use blindcast_protocol::{
     nat::{NatBehavior, NatProfile},
     storage::REPLICA_COUNT,
 };
-use blindcast_router_directory::{PlacementConfig, StorageConfig};
 
 /// Uplinks above this rate do not shorten a seek.
 const MAX_USEFUL_UPLINK_KBIT_S: u32 = 200_000;
 
+/// Weight of the holders' uplinks summing to less than the target. This and every other weighted
+/// term of the cost lies between 0 and about 1.
+const SHORTFALL_WEIGHT: f32 = 2.0;
+
+/// Weight of the holders' uplinks summing to more than the target.
+const EXCESS_WEIGHT: f32 = 1.0;
+
+/// Weight of a second holder with under half of the mean uplink.
+const SECOND_SLOW_HOLDER_WEIGHT: f32 = 1.0;
+
+/// Weight of the tab's used quota, over its uplink relative to the mean.
+const FILL_WEIGHT: f32 = 0.4;
+
+/// Weight of the inverse of the tab's free share, which keeps space for bursts on fast tabs too.
+const HEADROOM_WEIGHT: f32 = 0.2;
+
+/// Weight of the tab's used copy slots.
+const LOAD_WEIGHT: f32 = 0.3;
+
+/// Weight of the kinds of NAT that reach no holder.
+const UNREACHED_WEIGHT: f32 = 1.0;
+
+/// Cost of the uplinks from which a faster tab is worth a short wait.
+const SLOW_HOLDERS_COST: f32 = 1.0;
+
+/// The fastest tabs that offer this multiple of the used space define the target.
+const TARGET_SPACE_FACTOR: f32 = 1.4;
+
+/// Lower bound of those tabs' share of all space, so that a small catalog is not put on a few tabs.
+const MIN_TARGET_SHARE: f32 = 0.6;
+
 /// The uplinks that placement can expect, in kbit/s.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct UplinkProfile {
-    config: PlacementConfig,
     slow: f32,
     fast: f32,
     target_sum: f32,
@@ -26,26 +55,21 @@ pub(crate) struct UplinkProfile {
 
 impl Default for UplinkProfile {
     fn default() -> Self {
-        let config = StorageConfig::default().placement;
-        Self { config, slow: 0.0, fast: MAX_USEFUL_UPLINK_KBIT_S as f32, target_sum: 1.0 }
+        Self { slow: 0.0, fast: MAX_USEFUL_UPLINK_KBIT_S as f32, target_sum: 1.0 }
     }
 }
 
 impl UplinkProfile {
     /// `tabs` lists the uplink in kbit/s and the quota of each tab.
-    pub(crate) fn compute(
-        config: PlacementConfig,
-        mut tabs: Vec<(u32, u64)>,
-        used_bytes: u64,
-    ) -> Self {
+    pub(crate) fn compute(mut tabs: Vec<(u32, u64)>, used_bytes: u64) -> Self {
         tabs.sort_unstable_by(|left, right| right.cmp(left));
         let quota_bytes: f32 = tabs.iter().map(|(_, quota)| *quota as f32).sum();
-        let mut profile = Self { config, ..Self::default() };
+        let mut profile = Self { ..Self::default() };
         if quota_bytes == 0.0 {
             return profile;
         }
-        let target_bytes = (used_bytes as f32 * config.target_space_factor)
-            .clamp(quota_bytes * config.min_target_share, quota_bytes);
+        let target_bytes = (used_bytes as f32 * TARGET_SPACE_FACTOR)
+            .clamp(quota_bytes * MIN_TARGET_SHARE, quota_bytes);
         let (mut bytes, mut weighted_sum) = (0.0, 0.0);
         for (uplink_kbit_s, quota) in tabs {
             let uplink = get_useful_uplink(uplink_kbit_s);
@@ -78,17 +102,17 @@ impl UplinkProfile {
         let relative_uplink = get_useful_uplink(candidate.uplink_kbit_s.max(1))
             / self.get_mean_kbit_s().max(1) as f32;
         self.compute_uplink_cost(holders, candidate.uplink_kbit_s)
-            + self.config.unreached_weight * holders.compute_unreached_ratio(candidate.nat)
-            + self.config.fill_weight * candidate.fill_ratio / relative_uplink
-            + self.config.headroom_weight / (1.0 - candidate.fill_ratio).max(f32::EPSILON)
-            + self.config.load_weight * candidate.load_ratio
+            + UNREACHED_WEIGHT * holders.compute_unreached_ratio(candidate.nat)
+            + FILL_WEIGHT * candidate.fill_ratio / relative_uplink
+            + HEADROOM_WEIGHT / (1.0 - candidate.fill_ratio).max(f32::EPSILON)
+            + LOAD_WEIGHT * candidate.load_ratio
     }
 
     /// Returns whether a tab with `uplink_kbit_s` would leave the pack so slow that a faster tab is
     /// worth a short wait.
     pub(crate) fn is_too_slow(&self, holders: &HolderSet, uplink_kbit_s: u32) -> bool {
         uplink_kbit_s < self.get_mean_kbit_s()
-            && self.compute_uplink_cost(holders, uplink_kbit_s) >= self.config.slow_holders_cost
+            && self.compute_uplink_cost(holders, uplink_kbit_s) >= SLOW_HOLDERS_COST
     }
 
     fn compute_uplink_cost(&self, holders: &HolderSet, uplink_kbit_s: u32) -> f32 {
@@ -96,14 +120,11 @@ impl UplinkProfile {
         let later_count = REPLICA_COUNT - 1 - holders.count;
         let shortfall = self.target_sum - (sum + later_count as f32 * self.fast);
         let excess = sum + later_count as f32 * self.slow - self.target_sum;
-        let uplink_cost = (self.config.shortfall_weight * shortfall)
-            .max(self.config.excess_weight * excess)
-            .max(0.0);
+        let uplink_cost = (SHORTFALL_WEIGHT * shortfall).max(EXCESS_WEIGHT * excess).max(0.0);
         let is_slow = |uplink_kbit_s| uplink_kbit_s < self.get_slow_threshold_kbit_s();
         let is_second_slow =
             holders.min_uplink_kbit_s.is_some_and(is_slow) && is_slow(uplink_kbit_s);
-        uplink_cost / self.target_sum
-            + if is_second_slow { self.config.second_slow_holder_weight } else { 0.0 }
+        uplink_cost / self.target_sum + if is_second_slow { SECOND_SLOW_HOLDER_WEIGHT } else { 0.0 }
     }
 }
 
@@ -166,11 +187,7 @@ mod tests {
         let mut random = StdRng::seed_from_u64(1);
         for _ in 0..200 {
             let tabs = (0..20).map(|_| (UPLINKS_KBIT_S[random.random_range(0..4)], 100)).collect();
-            let profile = UplinkProfile::compute(
-                StorageConfig::default().placement,
-                tabs,
-                random.random_range(0..2000),
-            );
+            let profile = UplinkProfile::compute(tabs, random.random_range(0..2000));
             let choose_third = |holder_kbit_s| {
                 let mut holders = HolderSet::default();
                 (0..2).for_each(|_| holders.add(holder_kbit_s, NatProfile::default()));

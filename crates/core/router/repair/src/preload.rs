@@ -1,7 +1,6 @@
 //! Placement of a whole catalog at once, with which a simulation starts.
 
 use blindcast_protocol::{nat::NatProfile, storage::REPLICA_COUNT};
-use blindcast_router_directory::StorageConfig;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
@@ -31,7 +30,6 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
     let direct_tabs = tabs.iter().filter(|tab| tab.is_direct);
     let pack_bytes: u64 = pack_lengths.iter().copied().map(u64::from).sum();
     let profile = UplinkProfile::compute(
-        StorageConfig::default().placement,
         direct_tabs.map(|tab| (tab.uplink_kbit_s, tab.capacity_bytes)).collect(),
         pack_bytes * REPLICA_COUNT as u64,
     );

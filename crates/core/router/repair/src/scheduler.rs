@@ -16,6 +16,22 @@ use rand::seq::IndexedMutRandom;
 
 use crate::{queue::Task, risk::Risk};
 
+/// Rejections after which a pack may be left with slow holders. Routers relay its copy only after
+/// several times as many, and much later if it is archived.
+pub(crate) const SELECTIVE_REJECTION_COUNT: u8 = 4;
+
+/// Failed copies after which a replica in a holder's failure domain is better than none.
+const SELECTIVE_FAILURE_COUNT: u8 = 3;
+
+/// A tab whose downlink needs longer for its copies gets one only if no faster tab takes it.
+pub(crate) const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(10);
+
+/// Preference for a gateway that no holder uses, and again for one in no holder's region.
+const DISTINCT_GATEWAY_FACTOR: u64 = 64;
+
+/// Two gateways whose round trips differ by this much are in different regions.
+const MIN_REGION_DISTANCE: Duration = Duration::from_millis(30);
+
 #[derive(Default)]
 pub(crate) struct GatewayScheduler {
     /// The credits and decoders are those left of this coordinator's share.
@@ -53,14 +69,12 @@ impl GatewayScheduler {
         pack: PackRef,
         task: &Task,
     ) -> Option<TabFilter> {
-        let config = &scope.config.queue;
         let lacks_replica = usize::from(task.health.replica_count) < REPLICA_COUNT;
-        let is_selective = !lacks_replica || task.failure_count < config.selective_failure_count;
+        let is_selective = !lacks_replica || task.failure_count < SELECTIVE_FAILURE_COUNT;
         let is_archived = task.rank.risk == Risk::Archived;
-        let allows_slow_holders = task.rejection_count >= config.selective_rejection_count
+        let allows_slow_holders = task.rejection_count >= SELECTIVE_REJECTION_COUNT
             || (task.health.replica_count < 2 && !is_archived);
-        let max_rejection_count =
-            config.selective_rejection_count * if is_archived { 16 } else { 2 };
+        let max_rejection_count = SELECTIVE_REJECTION_COUNT * if is_archived { 16 } else { 2 };
         let filters = [(false, false), (false, true), (true, false), (true, true)].into_iter();
         let mut filters = filters
             .filter(
@@ -73,7 +87,7 @@ impl GatewayScheduler {
                 allows_shared_domain,
                 allows_slow_holders,
                 allows_slow_downlink: is_relay_only
-                    || task.rejection_count >= 2 * config.selective_rejection_count
+                    || task.rejection_count >= 2 * SELECTIVE_REJECTION_COUNT
                     || !self.loads.iter().any(|(_, load)| has_fast_tab(scope, load, pack)),
                 allows_unconnectable: is_relay_only || task.rejection_count >= max_rejection_count,
                 allows_reserved_space: false,
@@ -110,15 +124,14 @@ impl GatewayScheduler {
             .list_counted(pack.serial)
             .map(|holder| holder.address.gateway)
             .collect();
-        let config = &scope.config.placement;
         let get_weight = |(router, load): &&mut (RouterId, GatewayLoad)| {
             let get_rtt = |router| scope.network.get_router_rtt(router);
-            let is_new_region = holders.iter().all(|holder| {
-                get_rtt(*holder).abs_diff(get_rtt(*router)) >= config.min_region_distance
-            });
+            let is_new_region = holders
+                .iter()
+                .all(|holder| get_rtt(*holder).abs_diff(get_rtt(*router)) >= MIN_REGION_DISTANCE);
             let preference_count = u32::from(!holders.contains(router)) + u32::from(is_new_region);
             u64::from(load.credit)
-                * config.distinct_gateway_factor.pow(if is_retry { 0 } else { preference_count })
+                * DISTINCT_GATEWAY_FACTOR.pow(if is_retry { 0 } else { preference_count })
         };
         let (router, load) = candidates.choose_weighted_mut(scope.random, get_weight).ok()?;
         load.credit -= 1;

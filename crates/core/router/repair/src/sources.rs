@@ -1,5 +1,7 @@
 //! A coordinator's choice of the sources of a copy, within each source's limit on transfers.
 
+use std::time::Duration;
+
 use blindcast_format::{PackSerial, Stripe};
 use blindcast_protocol::{
     RouterId, Timestamp,
@@ -17,6 +19,9 @@ use crate::{
     decoding_queue::StripeStatus,
     risk::{Method, Supply, choose_method},
 };
+
+/// Time for which an offer or a receipt is valid unless it is repeated.
+pub(crate) const OFFER_LIFETIME: Duration = Duration::from_secs(3);
 
 pub(crate) enum SourceChoice {
     Copy(CopySources),

@@ -16,9 +16,9 @@ use blindcast_protocol::{
 };
 use blindcast_router_audit::Deletions;
 use blindcast_router_directory::{
-    ArchivePacks, CapacityStatistics, Directory, HealthStatistics, PackEntry, PackHealth,
-    PackState, Partitions, RepairStatistics, Replication, SCAN_INTERVAL, Scope, SourceDirectory,
-    StorageConfig, Synchronization, TabCounts,
+    ArchivePacks, CapacityStatistics, Directory, FAILOVER_GRACE_PERIOD, HealthStatistics,
+    PackEntry, PackHealth, PackState, Partitions, RepairStatistics, Replication, SCAN_INTERVAL,
+    Scope, SourceDirectory, Synchronization, TabCounts,
 };
 use blindcast_router_membership::{Network, NetworkEvent, RouterConfig, Sender};
 use rand::{SeedableRng, rngs::StdRng};
@@ -32,6 +32,14 @@ use crate::{
     sources::count_corrupt_replicas,
 };
 
+/// Sum of the holders' uplinks below which viewers also play from archives
+/// (journal/archive-tier.md).
+const MIN_PLAYBACK_KBIT_S: u64 = 24_000;
+
+/// The same for a seek in a pack with three replicas, if the archive is faster. A segment of 1 MB
+/// takes 100 ms at this rate.
+const MIN_SEEK_KBIT_S: u64 = 80_000;
+
 pub struct Environment<'a> {
     pub now: Timestamp,
     pub network: &'a mut Network,
@@ -40,7 +48,6 @@ pub struct Environment<'a> {
 
 /// State that all roles use.
 struct Shared {
-    config: StorageConfig,
     directory: Directory,
     partitions: Partitions,
     replication: Replication,
@@ -50,20 +57,10 @@ struct Shared {
 
 impl Shared {
     fn create_scope<'a>(&'a mut self, environment: &'a mut Environment) -> Scope<'a> {
-        let Self { config, partitions, directory, replication, random, statistics } = self;
+        let Self { partitions, directory, replication, random, statistics } = self;
         let (now, network, catalog) =
             (environment.now, &mut *environment.network, environment.catalog);
-        Scope {
-            now,
-            config,
-            partitions,
-            network,
-            catalog,
-            directory,
-            replication,
-            random,
-            statistics,
-        }
+        Scope { now, partitions, network, catalog, directory, replication, random, statistics }
     }
 }
 
@@ -86,7 +83,6 @@ impl Storage {
         load_leased_lengths(&mut directory, catalog);
         Self {
             shared: Shared {
-                config: StorageConfig::default(),
                 directory,
                 partitions: Partitions::default(),
                 replication: Replication::new(config.id),
@@ -95,7 +91,7 @@ impl Storage {
             },
             gateway: Gateway::new(config),
             coordinator: Coordinator::new(config.replication),
-            synchronization: Synchronization::new(&StorageConfig::default().failover, now),
+            synchronization: Synchronization::new(now),
             confirmations: Confirmations::default(),
             deletions: Deletions::new(config),
             evictor: Evictor::default(),
@@ -235,7 +231,7 @@ impl Storage {
         for router in network.list_live_routers() {
             has_passed &= self.shared.replication.poll_barrier(now, router, time);
         }
-        if has_passed || now - time >= self.shared.config.failover.grace_period {
+        if has_passed || now - time >= FAILOVER_GRACE_PERIOD {
             Poll::Ready(has_passed)
         } else {
             Poll::Pending
@@ -532,18 +528,17 @@ impl Storage {
 
 impl SourceDirectory for Storage {
     fn get_sources(&self, serial: PackSerial) -> Vec<Source> {
-        let min_kbit_s = self.shared.config.tier.min_playback_kbit_s;
+        let min_kbit_s = MIN_PLAYBACK_KBIT_S;
         self.shared.directory.get_sources(serial, min_kbit_s..=min_kbit_s, self.next_scan.0)
     }
 
     fn get_seek_sources(&self, serial: PackSerial) -> Vec<Source> {
-        let tier = &self.shared.config.tier;
         // The holders of a pack that lacks a replica are probably busy with repair.
         let is_degraded = usize::from(self.get_pack_health(serial).replica_count) < REPLICA_COUNT;
-        let max_kbit_s = if is_degraded { u64::MAX } else { tier.min_seek_kbit_s };
+        let max_kbit_s = if is_degraded { u64::MAX } else { MIN_SEEK_KBIT_S };
         self.shared.directory.get_sources(
             serial,
-            tier.min_playback_kbit_s..=max_kbit_s,
+            MIN_PLAYBACK_KBIT_S..=max_kbit_s,
             self.next_scan.0,
         )
     }

@@ -1,12 +1,14 @@
 //! A gateway's choice of the tab that stores a replica, and the free space that it advertises.
 
+use std::time::Duration;
+
 use blindcast_format::{MAX_PACK_LENGTH, PackSerial, PeerId};
 use blindcast_protocol::{
     Timestamp,
     mesh::{Destination, GatewayLoad, Placement, PlacementOutcome, TabFilter, TaskId, TransferKey},
     storage::{CopySources, REPLICA_COUNT},
 };
-use blindcast_router_directory::{CopyConfig, Directory, PackState, Scope};
+use blindcast_router_directory::{Directory, PackState, Scope};
 use rustc_hash::FxHashMap;
 
 use super::tab::{LocalTab, Tabs};
@@ -16,6 +18,15 @@ use crate::{
     scheduler::has_fast_tab,
     sources::is_lost,
 };
+
+/// Concurrent copies to relay-only tabs, whose bytes use the router's egress.
+const MAX_RELAYED_COUNT: usize = 2;
+
+/// Tabs whose free slots are advertised. They suffice for one tick.
+const ADVERTISED_TAB_COUNT: usize = 256;
+
+/// Time for which evicted space is kept for the unarchived packs that caused the eviction.
+const RESERVATION_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Destinations {
@@ -50,7 +61,7 @@ impl Destinations {
 
     pub(super) fn reserve_space(&mut self, scope: &Scope, peer: PeerId, waiting: PackSerial) {
         let (end, serials) = self.reservations.entry(peer).or_default();
-        *end = scope.now + scope.config.space.reservation_duration;
+        *end = scope.now + RESERVATION_DURATION;
         serials.retain(|serial| *serial != waiting && is_lost(scope.directory, *serial));
         if scope.directory.get_pack(waiting).state == PackState::Saved
             && is_lost(scope.directory, waiting)
@@ -69,7 +80,7 @@ impl Destinations {
             let pack_count = free_bytes / u64::from(self.mean_pack_length.max(1));
             pack_count.min(tabs[peer].count_free_slots() as u64) as u32
         };
-        let open_tabs = self.pools[0].list_members().take(scope.config.copy.advertised_tab_count);
+        let open_tabs = self.pools[0].list_members().take(ADVERTISED_TAB_COUNT);
         // The further credit serves short packs and relay-only tabs.
         open_tabs.map(count_placements).sum::<u32>() + 1
     }
@@ -90,11 +101,9 @@ impl Destinations {
             space.quota_bytes += quota_bytes;
             space.free_bytes += free_bytes;
             record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
-            if !tab.is_known_slow(&scope.config.copy, mean_pack_length) {
+            if !tab.is_known_slow(mean_pack_length) {
                 record_free_space(&mut space.emptiest_fast_tabs, tab.record.domain, free_bytes);
-                if !tab.record.is_direct
-                    && tab.orders.is_proven_fast(&scope.config.copy, mean_pack_length)
-                {
+                if !tab.record.is_direct && tab.orders.is_proven_fast(mean_pack_length) {
                     record_free_space(
                         &mut load.proven_relay_only_tabs,
                         tab.record.domain,
@@ -106,14 +115,14 @@ impl Destinations {
                     record_free_space(&mut space.fullest_fast_tabs, tab.record.domain, byte_count);
                 }
             } else if !tab.orders.is_slow() {
-                let byte_count = free_bytes.min(tab.get_free_backlog_bytes(&scope.config.copy));
+                let byte_count = free_bytes.min(tab.get_free_backlog_bytes());
                 record_free_space(&mut space.emptiest_limited_tabs, tab.record.domain, byte_count);
             }
             space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
             space.free_pack_count += free_bytes / u64::from(mean_pack_length);
             quotas.push(quota_bytes);
             if tab.record.is_direct && tab.accepts_orders() && tab.count_free_slots() > 0 {
-                if !tab.is_downlink_slow(&scope.config.copy, mean_pack_length) {
+                if !tab.is_downlink_slow(mean_pack_length) {
                     record_free_space(&mut load.fast_tabs, tab.record.domain, free_bytes);
                 } else if let Some(rate) = tab.get_limited_copy_rate()
                     && free_bytes >= mean_pack_length.into()
@@ -128,7 +137,7 @@ impl Destinations {
         quotas.sort_unstable();
         load.median_quota_bytes = quotas.get(quotas.len() / 2).copied().unwrap_or(0);
         let used_bytes = load.direct.quota_bytes.saturating_sub(load.direct.free_bytes);
-        self.profile = UplinkProfile::compute(scope.config.placement, uplinks, used_bytes);
+        self.profile = UplinkProfile::compute(uplinks, used_bytes);
         (self.load, self.mean_pack_length) = (load, mean_pack_length);
         self.reservations.retain(|_, (end, _)| *end > scope.now);
     }
@@ -164,11 +173,11 @@ impl Destinations {
 
     /// Returns whether a further copy to a relay-only tab may start. For an urgent one, up to
     /// `max_relayed_count` copies to slow tabs do not count.
-    fn can_relay_copy(&self, config: &CopyConfig, tabs: &Tabs, is_urgent: bool) -> bool {
+    fn can_relay_copy(&self, tabs: &Tabs, is_urgent: bool) -> bool {
         let destinations = self.relayed_tasks.iter().filter_map(|(_, peer)| tabs.get(peer));
-        let exempt = destinations.filter(|tab| is_urgent && tab.is_known_slow(config, 0));
-        let exempt_count = exempt.take(config.max_relayed_count).count();
-        self.relayed_tasks.len() - exempt_count < config.max_relayed_count
+        let exempt = destinations.filter(|tab| is_urgent && tab.is_known_slow(0));
+        let exempt_count = exempt.take(MAX_RELAYED_COUNT).count();
+        self.relayed_tasks.len() - exempt_count < MAX_RELAYED_COUNT
     }
 
     /// Returns the best of a sample of the tabs with space and a free slot.
@@ -196,7 +205,7 @@ impl Destinations {
                 && !directory.is_holder(tab.session.peer, serial)
                 && tab.orders.find_pack(serial).is_none()
         };
-        let is_slow = |tab: &LocalTab| tab.is_downlink_slow(&scope.config.copy, pack.length);
+        let is_slow = |tab: &LocalTab| tab.is_downlink_slow(pack.length);
         let compute_cost = |tab: &LocalTab| {
             let cost = self.profile.compute_cost(&holders, &create_candidate(tab));
             // A partial copy adds nothing on a tab with a damaged replica, and little in its domain.
@@ -209,8 +218,7 @@ impl Destinations {
             (overlap, is_slow(tab), cost.to_bits())
         };
         let is_first_replica = matches!(placement.sources, CopySources::Uploaders(_));
-        let is_open = !filter.is_relay_only
-            || self.can_relay_copy(&scope.config.copy, tabs, placement.is_urgent);
+        let is_open = !filter.is_relay_only || self.can_relay_copy(tabs, placement.is_urgent);
         // Most of a sample is ineligible only where one household has most of the tabs.
         for _ in (0..SAMPLE_COUNT).filter(|_| is_open) {
             let sample =
@@ -239,10 +247,9 @@ impl Destinations {
 /// Slow sources make every destination appear saturated, and a move discards the copy's progress.
 /// Only a volunteer's limit therefore moves a copy that was already urgent.
 pub(super) fn has_faster_destination(scope: &Scope, tab: &LocalTab, placement: &Placement) -> bool {
-    let config = &scope.config.copy;
     let is_slow = match tab.orders.is_urgent(placement.pack.serial) {
-        true => tab.exceeds_backlog(config, tab.status.max_downlink_kbit_s, 0),
-        false => tab.is_downlink_slow(config, 0),
+        true => tab.exceeds_backlog(tab.status.max_downlink_kbit_s, 0),
+        false => tab.is_downlink_slow(0),
     };
     placement.is_urgent
         && placement.task.archive.is_none()

@@ -3,7 +3,20 @@
 use std::time::Duration;
 
 use blindcast_protocol::{Timestamp, capability::RENEWAL_INTERVAL};
-use blindcast_router_directory::CopyConfig;
+
+use crate::scheduler::MAX_BACKLOG_DURATION;
+
+/// Steps into which the first attempt of a copy is divided.
+pub(super) const LEASE_STEP_COUNT: u64 = 8;
+
+/// Time for one step of a copy. Viewers may take all of an uplink for a while.
+pub(super) const LEASE_STEP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Consecutive failures that each double a tab's suspension, or the steps of a pack's copy.
+pub(super) const MAX_BACKOFF_EXPONENT: u8 = 6;
+
+/// A tab that needs this many times longer than its sources loses an urgent copy or a decoding.
+pub(super) const MAX_SLOWDOWN_FACTOR: u32 = 4;
 
 pub(super) struct Lease {
     next_renewal: Timestamp,
@@ -64,24 +77,19 @@ impl Lease {
     /// Returns whether the remaining bytes take far longer at the measured rate than `expected_s`,
     /// in which the sources could send all bytes. A source may be slower than its record, so each of
     /// `failure_count` doubles the limit.
-    pub(super) fn check_slowdown(
-        &mut self,
-        config: &CopyConfig,
-        expected_s: f64,
-        failure_count: u8,
-    ) -> bool {
+    pub(super) fn check_slowdown(&mut self, expected_s: f64, failure_count: u8) -> bool {
         self.max_expected_s = self.max_expected_s.max(expected_s);
         let exceeds_limit = |reports @ [(start, _), (end, _)]: [(Timestamp, u64); 2]| {
             let elapsed_s = (end - start).as_secs_f64();
             let remaining_s = self.extrapolate_reports(reports);
-            let limit_s = (self.max_expected_s * f64::from(config.max_slowdown_factor))
-                .max(config.max_backlog_duration.as_secs_f64());
+            let limit_s = (self.max_expected_s * f64::from(MAX_SLOWDOWN_FACTOR))
+                .max(MAX_BACKLOG_DURATION.as_secs_f64());
             // A source sends its copies in turn, so one may get nothing for `max_expected_s`.
             end - start >= RENEWAL_INTERVAL / 2
                 && elapsed_s >= 2.0 * self.max_expected_s
                 && remaining_s > limit_s * f64::from(1 << failure_count)
         };
-        failure_count < config.max_backoff_exponent
+        failure_count < MAX_BACKOFF_EXPONENT
             && (self.unanswered_count > 1 || self.reports.is_some_and(exceeds_limit))
     }
 

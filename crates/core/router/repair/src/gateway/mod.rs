@@ -31,6 +31,12 @@ use self::{
     tab::{LocalTab, Tabs, derive_domain},
 };
 
+/// Tabs whose uplinks are measured at a time.
+const MAX_MEASUREMENT_COUNT: usize = 128;
+
+/// The share of the router's ingress that uplink measurements may use.
+const MAX_MEASUREMENT_KBIT_S: u32 = 480_000;
+
 pub(crate) struct Gateway {
     archive_token: blake3::Hash,
     /// False if unrelated tabs share addresses, as behind a proxy.
@@ -228,12 +234,12 @@ impl Gateway {
             self.tabs.values().for_each(|tab| tab.inventory.collect_all_replicas(scope));
         }
         self.reconstructions.handle_tick(scope, &self.tabs);
-        let (config, mut active_count, mut total_kbit_s) = (&scope.config.measurement, 0, 0);
+        let (mut active_count, mut total_kbit_s) = (0, 0);
         self.unmeasured_tabs.retain(|peer| {
             let Some(tab) = self.tabs.get_mut(peer) else { return false };
             let allows_start = tab.record.is_responsive
-                && active_count < config.max_concurrent_count
-                && total_kbit_s < config.max_total_kbit_s;
+                && active_count < MAX_MEASUREMENT_COUNT
+                && total_kbit_s < MAX_MEASUREMENT_KBIT_S;
             if let Some(kbit_s) = tab.measurement.supervise_burst(scope, allows_start, &tab.status)
             {
                 (active_count, total_kbit_s) = (active_count + 1, total_kbit_s + kbit_s);

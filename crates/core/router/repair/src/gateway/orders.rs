@@ -1,5 +1,7 @@
 //! The copy orders of one tab, from their start to the outcome that their coordinators receive.
 
+use std::time::Duration;
+
 use blindcast_format::{PackRef, PackSerial};
 use blindcast_protocol::{
     Priority, RequestId, RouterId, Timestamp,
@@ -8,13 +10,21 @@ use blindcast_protocol::{
     signal::Source,
     storage::{CopyFailure, CopyOrder, CopySources, GatewayMessage, MAX_SLOT_COUNT},
 };
-use blindcast_router_directory::{CopyConfig, PackState, SCAN_INTERVAL, Scope, TabSession};
+use blindcast_router_directory::{PackState, SCAN_INTERVAL, Scope, TabSession};
 
-use super::lease::Lease;
+use super::lease::{
+    LEASE_STEP_COUNT, LEASE_STEP_TIMEOUT, Lease, MAX_BACKOFF_EXPONENT, MAX_SLOWDOWN_FACTOR,
+};
 use crate::{
-    scheduler::{has_fast_tab, has_limited_tab, is_relay_faster},
+    scheduler::{MAX_BACKLOG_DURATION, has_fast_tab, has_limited_tab, is_relay_faster},
     sources::{is_fallback_only, is_lost, list_recoverable},
 };
+
+/// Consecutive failures of a tab's sources after which the tab is the likelier cause.
+const MAX_SOURCE_FAILURE_COUNT: u8 = 3;
+
+/// Time for which a tab gets no order after `MAX_SOURCE_FAILURE_COUNT` failures.
+const MIN_SUSPENSION: Duration = Duration::from_millis(500);
 
 /// The properties of a tab that decide where its slow copies may move.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,11 +55,9 @@ struct Order {
 
 impl Order {
     fn new(scope: &Scope, pack: PackRef, placement: Option<(RouterId, Placement)>) -> Self {
-        let config = &scope.config.copy;
         let failure_count = placement.as_ref().map_or(0, |(_, placement)| placement.failure_count);
-        let step_count = config.lease_step_count << failure_count.min(config.max_backoff_exponent);
-        let lease =
-            Lease::new(scope.now, config.lease_step_timeout, pack.length.into(), step_count);
+        let step_count = LEASE_STEP_COUNT << failure_count.min(MAX_BACKOFF_EXPONENT);
+        let lease = Lease::new(scope.now, LEASE_STEP_TIMEOUT, pack.length.into(), step_count);
         Self { pack, placement, started: scope.now, lease, stage: Stage::Copying }
     }
 
@@ -107,17 +115,17 @@ impl Order {
             }
             CopySources::Uploaders(_) => f64::INFINITY,
         };
-        self.lease.check_slowdown(&scope.config.copy, expected_s, placement.failure_count)
+        self.lease.check_slowdown(expected_s, placement.failure_count)
     }
 
     /// Returns whether this slow copy, on a tab of `kind`, is worth starting again on another tab.
     fn has_faster_tab(&self, scope: &Scope, kind: TabKind) -> bool {
-        let (config, remaining_s) = (&scope.config.copy, self.lease.estimate_remaining_s());
+        let remaining_s = self.lease.estimate_remaining_s();
         // A coordinator prefers relay-only tabs to a limited one, so they have had the chance to
         // prove their rate. A move to a slow one loses the progress, and a wait for its slots.
-        let max_loss = scope.now - self.started + config.max_backlog_duration;
+        let max_loss = scope.now - self.started + MAX_BACKLOG_DURATION;
         let requires_proof = kind == TabKind::Limited
-            && remaining_s <= (max_loss * config.max_slowdown_factor).as_secs_f64();
+            && remaining_s <= (max_loss * MAX_SLOWDOWN_FACTOR).as_secs_f64();
         scope.list_loads().any(|load| has_fast_tab(scope, load, self.pack))
             || is_relay_faster(scope, self.pack, requires_proof)
             || (kind == TabKind::RelayOnly && has_limited_tab(scope, self.pack, remaining_s))
@@ -209,8 +217,8 @@ impl Orders {
     }
 
     /// Returns whether a finished copy shows that `pack_length` bytes take at most `max_backlog_duration`.
-    pub(super) fn is_proven_fast(&self, config: &CopyConfig, pack_length: u32) -> bool {
-        self.proven_bytes_per_s * config.max_backlog_duration.as_secs_f64() >= pack_length.into()
+    pub(super) fn is_proven_fast(&self, pack_length: u32) -> bool {
+        self.proven_bytes_per_s * MAX_BACKLOG_DURATION.as_secs_f64() >= pack_length.into()
     }
 
     pub(super) fn is_suspended(&self) -> bool {
@@ -341,7 +349,7 @@ impl Orders {
         for (pack, has_faster_tab) in slow_packs {
             self.proven_bytes_per_s = 0.0;
             let period = self.slow_period.get_or_insert(now..now);
-            period.end = now + scope.config.copy.lease_step_timeout;
+            period.end = now + LEASE_STEP_TIMEOUT;
             if !has_faster_tab {
                 let order = self.find_index(pack.serial).map(|index| &self.orders[index]);
                 if let Some(Order { placement: Some((coordinator, placement)), .. }) = order {
@@ -376,7 +384,7 @@ impl Orders {
                 self.proven_bytes_per_s = self.proven_bytes_per_s.max(bytes_per_s);
             }
             (order.stage, self.consecutive_failure_count) = (Stage::Written, 0);
-            order.lease = Lease::new(scope.now, scope.config.copy.lease_step_timeout, 0, 1);
+            order.lease = Lease::new(scope.now, LEASE_STEP_TIMEOUT, 0, 1);
         }
         is_new
     }
@@ -406,12 +414,10 @@ impl Orders {
             return self.finish_order(scope, serial, PlacementOutcome::Failed);
         }
         self.consecutive_failure_count = self.consecutive_failure_count.saturating_add(1);
-        let config = &scope.config.copy;
-        let tolerated_count =
-            config.max_source_failure_count * u8::from(reason != CopyFailure::Store);
+        let tolerated_count = MAX_SOURCE_FAILURE_COUNT * u8::from(reason != CopyFailure::Store);
         if let Some(excess) = self.consecutive_failure_count.checked_sub(tolerated_count + 1) {
-            let factor = 1 << excess.min(config.max_backoff_exponent);
-            self.suspend_until(scope.now + config.min_suspension * factor);
+            let factor = 1 << excess.min(MAX_BACKOFF_EXPONENT);
+            self.suspend_until(scope.now + MIN_SUSPENSION * factor);
         }
         let outcome = match reason {
             CopyFailure::Refused => PlacementOutcome::Busy,

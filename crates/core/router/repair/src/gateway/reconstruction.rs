@@ -21,11 +21,27 @@ use blindcast_router_directory::{
 use rand::RngExt;
 use rustc_hash::FxHashSet;
 
-use super::{lease::Lease, tab::Tabs};
+use super::{
+    lease::{LEASE_STEP_COUNT, LEASE_STEP_TIMEOUT, Lease, MAX_SLOWDOWN_FACTOR},
+    tab::Tabs,
+};
 use crate::sources::{is_lost, list_recoverable, may_repair_blocks};
 
 /// Allows for the error in a share's remaining bytes: local parity needs only half of the rows.
 const MIN_RESTART_SPEEDUP: f64 = 2.0;
+
+/// One in this many tabs may decode. After a mass closure, more helpers would only starve ordinary
+/// repair.
+const TABS_PER_HELPER: usize = 12;
+
+/// Rows of a stripe that justify a further helper, which opens a channel for every row.
+const ROWS_PER_HELPER: usize = 12;
+
+/// Helpers of one stripe. A gateway with few tabs may also have this many.
+const MAX_HELPER_COUNT: usize = 8;
+
+/// Time for which decoded parts wait for a tab with space.
+const PART_LIFETIME: Duration = Duration::from_secs(600);
 
 struct Share {
     blocks: BlockRange,
@@ -73,9 +89,7 @@ impl Reconstructions {
 
     /// Returns how many further helpers a gateway with `tab_count` tabs may have.
     pub(super) fn count_free_helpers(&self, scope: &Scope, tab_count: usize) -> usize {
-        let config = &scope.config.reconstruction;
-        let limit =
-            (tab_count / config.tabs_per_helper).max(config.max_helper_count).min(tab_count);
+        let limit = (tab_count / TABS_PER_HELPER).max(MAX_HELPER_COUNT).min(tab_count);
         limit.saturating_sub(self.list_helpers().count())
     }
 
@@ -86,8 +100,7 @@ impl Reconstructions {
         serial: PackSerial,
         allows_sharing: bool,
     ) {
-        let (config, free_count) =
-            (&scope.config.reconstruction, self.count_free_helpers(scope, tabs.len()));
+        let free_count = self.count_free_helpers(scope, tabs.len());
         if free_count == 0 || self.0.iter().any(|active| active.targets.contains(&serial)) {
             return;
         }
@@ -119,7 +132,7 @@ impl Reconstructions {
         let stripe_count =
             lost_count.div_ceil(targets.len().max(1) * scope.list_loads().count().max(1));
         let max_count = if allows_sharing && inputs == Inputs::Trusted {
-            stripe.data.len().div_ceil(config.rows_per_helper).clamp(1, config.max_helper_count)
+            stripe.data.len().div_ceil(ROWS_PER_HELPER).clamp(1, MAX_HELPER_COUNT)
         } else {
             1
         };
@@ -270,11 +283,10 @@ impl Reconstruction {
         let row_count = self.stripe.list_packs().count() as u64;
         let row_bytes = blocks.to_byte_range(self.stripe.get_shard_length()).len() as u64;
         // A block repair reads one pack at a time, as a copy does.
-        let steps_per_row =
-            if self.inputs == Inputs::Damaged { scope.config.copy.lease_step_count } else { 1 };
+        let steps_per_row = if self.inputs == Inputs::Damaged { LEASE_STEP_COUNT } else { 1 };
         let lease = Lease::new(
             scope.now,
-            scope.config.copy.lease_step_timeout,
+            LEASE_STEP_TIMEOUT,
             row_count * row_bytes,
             row_count * steps_per_row,
         );
@@ -347,7 +359,7 @@ impl Reconstruction {
         let DecodingStatus::Reading { byte_count } = share.status else { return None };
         let elapsed = (scope.now - share.started).saturating_sub(RENEWAL_INTERVAL);
         let row_bytes = share.blocks.to_byte_range(self.stripe.get_shard_length()).len() as u64;
-        let min_bytes = byte_count.saturating_mul(scope.config.copy.max_slowdown_factor.into());
+        let min_bytes = byte_count.saturating_mul(MAX_SLOWDOWN_FACTOR.into());
         if share.has_moved
             || self.inputs == Inputs::Damaged
             || elapsed < RENEWAL_INTERVAL
@@ -417,8 +429,7 @@ impl Reconstruction {
             }
         }
         self.drop_slow_helpers(scope);
-        self.finished_at
-            .is_none_or(|time| scope.now - time < scope.config.reconstruction.part_lifetime)
+        self.finished_at.is_none_or(|time| scope.now - time < PART_LIFETIME)
     }
 
     fn send_offers(&mut self, scope: &mut Scope, tabs: &Tabs) {

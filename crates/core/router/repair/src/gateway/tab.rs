@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    time::Duration,
 };
 
 use blindcast_format::{PackRef, PackSerial, PeerId};
@@ -20,13 +21,18 @@ use blindcast_router_audit::{
     Auditor, Challenge, EvidenceRequests, Inventory, Measurement, Purpose, Requester, Verdict,
     send_evidence,
 };
-use blindcast_router_directory::{CopyConfig, PackState, Scope, TabSession, create_source};
+use blindcast_router_directory::{PackState, Scope, TabSession, create_source};
 use rustc_hash::FxHashMap;
 
 use super::orders::{Orders, TabKind};
+use crate::scheduler::MAX_BACKLOG_DURATION;
 
 /// Cap on the quota that a tab reports, so that one tab cannot inflate the cluster's capacity.
 const MAX_QUOTA_BYTES: u64 = 1 << 40;
+
+/// Time after a redirect in which a closed session is probably a move. It exceeds the timeout of
+/// the tab's connection attempt.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) type Tabs = FxHashMap<PeerId, LocalTab>;
 
@@ -154,17 +160,16 @@ impl LocalTab {
     }
 
     /// Returns whether the downlink needs long for the copies in progress and `added_bytes`.
-    pub(super) fn is_downlink_slow(&self, config: &CopyConfig, added_bytes: u32) -> bool {
+    pub(super) fn is_downlink_slow(&self, added_bytes: u32) -> bool {
         self.orders.is_slow()
             || [self.status.max_downlink_kbit_s, self.status.saturated_downlink_kbit_s]
                 .into_iter()
-                .any(|kbit_s| self.exceeds_backlog(config, kbit_s, added_bytes))
+                .any(|kbit_s| self.exceeds_backlog(kbit_s, added_bytes))
     }
 
     /// Like `is_downlink_slow`, but ignores saturation, which heavy repair causes on every tab.
-    pub(super) fn is_known_slow(&self, config: &CopyConfig, added_bytes: u32) -> bool {
-        self.orders.is_slow()
-            || self.exceeds_backlog(config, self.status.max_downlink_kbit_s, added_bytes)
+    pub(super) fn is_known_slow(&self, added_bytes: u32) -> bool {
+        self.orders.is_slow() || self.exceeds_backlog(self.status.max_downlink_kbit_s, added_bytes)
     }
 
     /// Returns the uplink, which stands for the downlink, unless the tab reports a lower rate.
@@ -174,22 +179,16 @@ impl LocalTab {
         rates.fold(self.record.uplink_kbit_s, u32::min)
     }
 
-    pub(super) fn exceeds_backlog(
-        &self,
-        config: &CopyConfig,
-        kbit_s: Option<u32>,
-        added_bytes: u32,
-    ) -> bool {
+    pub(super) fn exceeds_backlog(&self, kbit_s: Option<u32>, added_bytes: u32) -> bool {
         kbit_s.is_some_and(|kbit_s| {
-            self.get_unwritten_bytes() + u64::from(added_bytes)
-                > compute_max_backlog(config, kbit_s)
+            self.get_unwritten_bytes() + u64::from(added_bytes) > compute_max_backlog(kbit_s)
         })
     }
 
     /// Returns the length of the longest further copy that the download limit does not make slow.
-    pub(super) fn get_free_backlog_bytes(&self, config: &CopyConfig) -> u64 {
+    pub(super) fn get_free_backlog_bytes(&self) -> u64 {
         self.status.max_downlink_kbit_s.map_or(u64::MAX, |kbit_s| {
-            compute_max_backlog(config, kbit_s).saturating_sub(self.get_unwritten_bytes())
+            compute_max_backlog(kbit_s).saturating_sub(self.get_unwritten_bytes())
         })
     }
 
@@ -240,7 +239,7 @@ impl LocalTab {
 
     /// Gives the tab no order, and takes the end of its session for a move, until the move times out.
     pub(crate) fn prepare_move(&mut self, scope: &mut Scope) {
-        self.move_deadline = scope.now + scope.config.failover.move_timeout;
+        self.move_deadline = scope.now + MOVE_TIMEOUT;
         self.orders.suspend_until(self.move_deadline);
     }
 
@@ -292,7 +291,7 @@ impl LocalTab {
         self.inventory.answer_count_request(scope);
         let kind = if !self.record.is_direct {
             TabKind::RelayOnly
-        } else if self.exceeds_backlog(&scope.config.copy, self.status.max_downlink_kbit_s, 0) {
+        } else if self.exceeds_backlog(self.status.max_downlink_kbit_s, 0) {
             TabKind::Limited
         } else {
             TabKind::Direct
@@ -600,8 +599,8 @@ impl LocalTab {
 }
 
 /// Returns the bytes that a downlink of `kbit_s` receives in `max_backlog_duration`.
-fn compute_max_backlog(config: &CopyConfig, kbit_s: u32) -> u64 {
-    u64::from(kbit_s) * BYTES_PER_KBIT * config.max_backlog_duration.as_secs()
+fn compute_max_backlog(kbit_s: u32) -> u64 {
+    u64::from(kbit_s) * BYTES_PER_KBIT * MAX_BACKLOG_DURATION.as_secs()
 }
 
 /// Returns the failure domain of a tab: its /24 or /48 network. A tab on the router's own machine,

@@ -3,12 +3,25 @@
 use std::collections::BTreeMap;
 
 use blindcast_protocol::{PeerAddress, RouterId, session::SessionSlot};
-use blindcast_router_membership::RebalancingConfig;
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+
+/// Mean number of tabs per router below which no session moves.
+const MIN_MEAN_COUNT: f64 = 50.0;
+
+/// Rebalancing starts when a router's count differs from the mean by this ratio of the mean.
+const START_DEVIATION_RATIO: f64 = 0.25;
+
+/// The difference must also exceed this many standard deviations of the tabs' random choice.
+const START_STANDARD_DEVIATION_COUNT: f64 = 4.0;
+
+/// Rebalancing stops when every count is within this ratio of the mean.
+const STOP_DEVIATION_RATIO: f64 = 0.1;
+
+/// Share of a router's surplus that moves in one round.
+const MOVED_SURPLUS_RATIO: f64 = 0.02;
 
 pub(super) struct Distribution {
     pub(super) slot: SessionSlot,
-    config: RebalancingConfig,
     pub(super) counts: BTreeMap<RouterId, u32>,
     mean_count: f64,
 }
@@ -16,7 +29,6 @@ pub(super) struct Distribution {
 impl Distribution {
     /// Counts the sessions in `slot` that are with one of `routers`.
     pub(super) fn new(
-        config: RebalancingConfig,
         slot: SessionSlot,
         routers: &[RouterId],
         addresses: impl Iterator<Item = PeerAddress>,
@@ -26,19 +38,18 @@ impl Distribution {
             counts.entry(router).and_modify(|count| *count += 1);
         }
         let mean_count = f64::from(counts.values().sum::<u32>()) / routers.len().max(1) as f64;
-        Self { config, slot, counts, mean_count }
+        Self { slot, counts, mean_count }
     }
 
     /// The tolerance is narrower while `is_rebalancing`.
     pub(super) fn is_uneven(&self, is_rebalancing: bool) -> bool {
         let mean = self.mean_count;
         let tolerance = if is_rebalancing {
-            self.config.stop_deviation_ratio * mean
+            STOP_DEVIATION_RATIO * mean
         } else {
-            (self.config.start_deviation_ratio * mean)
-                .max(self.config.start_standard_deviation_count * mean.sqrt())
+            (START_DEVIATION_RATIO * mean).max(START_STANDARD_DEVIATION_COUNT * mean.sqrt())
         };
-        mean >= self.config.min_mean_count
+        mean >= MIN_MEAN_COUNT
             && self.counts.values().any(|count| (f64::from(*count) - mean).abs() > tolerance)
     }
 
@@ -49,9 +60,7 @@ impl Distribution {
         random: &mut StdRng,
     ) -> Option<RouterId> {
         let count = f64::from(*self.counts.get(&address.get_router(self.slot)?)?);
-        if random.random::<f64>() * count
-            >= self.config.moved_surplus_ratio * (count - self.mean_count)
-        {
+        if random.random::<f64>() * count >= MOVED_SURPLUS_RATIO * (count - self.mean_count) {
             return None;
         }
         let deficits: Vec<_> = (self.counts.iter())

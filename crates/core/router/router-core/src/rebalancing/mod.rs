@@ -7,16 +7,30 @@
 
 mod distribution;
 
+use std::time::Duration;
+
 use blindcast_format::PeerId;
 use blindcast_protocol::{Timestamp, session::SessionSlot};
-use blindcast_router_membership::{RebalancingConfig, RouterConfig};
+use blindcast_router_membership::RouterConfig;
 use blindcast_router_repair::{Environment, Storage};
 use rand::{SeedableRng, rngs::StdRng};
 
 use self::distribution::Distribution;
 
+/// Time after a change of the cluster view, or an overload, in which no session moves. It exceeds a
+/// failover, and one step of a rolling restart.
+const STABILIZATION_DELAY: Duration = Duration::from_secs(30);
+
+/// Time between the checks of a balanced cluster. Each visits every tab of the directory.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Time between rounds. The directory shows a round's moves before the next one.
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Redirects by one router in a round. A tab sends its whole inventory to a new gateway.
+const MAX_REDIRECT_COUNT: usize = 100;
+
 pub(crate) struct Rebalancer {
-    config: RebalancingConfig,
     random: StdRng,
     is_active: bool,
     next_round: Timestamp,
@@ -25,12 +39,11 @@ pub(crate) struct Rebalancer {
 impl Rebalancer {
     pub(crate) fn new(config: &RouterConfig, now: Timestamp) -> Self {
         let random = StdRng::from_seed(config.derive_seed(&format!("rebalancing {}", now.0)));
-        let config = config.rebalancing;
-        Self { config, random, is_active: false, next_round: now + config.stabilization_delay }
+        Self { random, is_active: false, next_round: now + STABILIZATION_DELAY }
     }
 
     pub(crate) fn postpone_round(&mut self, now: Timestamp) {
-        self.next_round = now + self.config.stabilization_delay;
+        self.next_round = now + STABILIZATION_DELAY;
     }
 
     /// A tab for which `is_cache` is true stays, because its viewers would need another cache.
@@ -48,9 +61,8 @@ impl Rebalancer {
             return;
         }
         let routers = network.list_active_routers();
-        let distributions = [SessionSlot::Gateway, SessionSlot::Standby].map(|slot| {
-            Distribution::new(self.config, slot, &routers, storage.list_tab_addresses())
-        });
+        let distributions = [SessionSlot::Gateway, SessionSlot::Standby]
+            .map(|slot| Distribution::new(slot, &routers, storage.list_tab_addresses()));
         let was_active = self.is_active;
         self.is_active = distributions.iter().any(|sessions| sessions.is_uneven(was_active));
         if self.is_active != was_active {
@@ -58,8 +70,7 @@ impl Rebalancer {
             let [gateways, standbys] = distributions.each_ref().map(|sessions| &sessions.counts);
             tracing::info!(?now, ?gateways, ?standbys, "session rebalancing {change}");
         }
-        self.next_round = now
-            + if self.is_active { self.config.round_interval } else { self.config.check_interval };
+        self.next_round = now + if self.is_active { ROUND_INTERVAL } else { CHECK_INTERVAL };
         if !self.is_active {
             return;
         }
@@ -73,7 +84,7 @@ impl Rebalancer {
                     Some((connection, address.id, sessions.slot, target))
                 })
             })
-            .take(self.config.max_redirect_count)
+            .take(MAX_REDIRECT_COUNT)
             .collect();
         for (connection, peer, slot, target) in moves {
             storage.prepare_move(environment, peer);
