@@ -83,7 +83,7 @@ impl Evictor {
                 (1, 1) if !capacity.has_bucket => return None,
                 (2, 0) => compute_second_replica_value(scope, serial, decoded_length?),
                 (_, 0) => ESSENTIAL_VALUE,
-                _ => coordinator.get_replica_value(scope, serial),
+                _ => coordinator.space.get_replica_value(scope, serial),
             };
             // An uploader collects receipts again after its commit unless they are recent, and a
             // gateway refuses to evict a replica whose receipt is.

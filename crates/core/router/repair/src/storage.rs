@@ -442,7 +442,7 @@ impl Storage {
         self.capacity.update(scope, self.synchronization.is_view_complete(scope.now));
         let allows_repair = self.synchronization.allows_repair();
         if let Some(value) = self.deletions.take_evicted_value() {
-            self.coordinator.record_eviction(scope.now, value);
+            self.coordinator.space.record_eviction(scope.now, value);
         }
         self.coordinator.handle_tick(scope, allows_repair, &self.capacity);
         self.confirmations.handle_tick(scope, &self.capacity);
@@ -453,7 +453,7 @@ impl Storage {
         if allows_repair && is_scan_due {
             let surplus = self.coordinator.list_surplus(scope.directory);
             let count = self.deletions.delete_surplus(scope, surplus, self.capacity.is_space_low);
-            let requests = self.coordinator.take_space_requests(scope, &self.capacity, count);
+            let requests = self.coordinator.take_space_requests(scope, count);
             let (coordinator, deletions) = (&self.coordinator, &mut self.deletions);
             self.evictor.evict_replicas(scope, coordinator, &self.capacity, deletions, requests);
         }

@@ -1,0 +1,359 @@
+//! Orders the copies of the packs that this router coordinates: repair, uploads and archiving.
+//!
+//! The queue is derived from the directory, so a new coordinator rebuilds it with one scan. A task
+//! starts only when a source has a free transfer and a gateway has a free slot, so overload lengthens
+//! the queue and not the copies. A pack has at most one copy to a tab in progress: its second
+//! replica arrives sooner that way, and the third is then read from two sources.
+
+mod assessment;
+mod attempt;
+mod destination;
+mod retry;
+mod scan;
+mod space;
+
+use std::collections::BTreeSet;
+
+use blindcast_format::{PackSerial, PeerId};
+use blindcast_protocol::{
+    RequestId, RouterId,
+    mesh::{DirectoryUpdate, GatewayRequest, Offer, PlacementOutcome, TaskId},
+};
+use blindcast_router_directory::{Directory, PackState, SCAN_INTERVAL, Scope};
+use blindcast_router_membership::ReplicationMode;
+
+use self::{
+    assessment::{assess_task, is_task_possible, update_task},
+    retry::{Obstacle, record_failure, record_rejection, record_slow_copy},
+    scan::PackScan,
+    space::SpaceDemand,
+};
+use crate::{
+    capacity::Capacity,
+    decoding_queue::DecodingQueue,
+    queue::{Rank, Task, TaskQueue, Wait},
+    risk::{DECODED_VALUE, ENDANGERED_VALUE, Risk},
+    scheduler::GatewayScheduler,
+    sources::{
+        OFFER_LIFETIME, Sources, count_corrupt_replicas, is_lost, may_repair_blocks,
+        needs_partial_copy,
+    },
+};
+
+/// Tasks of one class that a tick may examine without starting a copy.
+const MAX_FAILED_START_COUNT: u32 = 512;
+
+/// The same for packs without a source, whose stripes are read from the catalog.
+pub(crate) const MAX_STRIPE_LOOKUP_COUNT: u32 = 32;
+
+/// Failed attempts after which one tab decodes a stripe alone.
+const MAX_SHARED_FAILURE_COUNT: u8 = 2;
+
+#[derive(Default)]
+pub(crate) struct Coordinator {
+    mode: ReplicationMode,
+    scheduler: GatewayScheduler,
+    sources: Sources,
+    queue: TaskQueue,
+    /// The archives that take copies.
+    archives: Vec<PeerId>,
+    decoding_queue: DecodingQueue,
+    scan: PackScan,
+    pub(crate) space: SpaceDemand,
+    /// Packs that had a surplus or excluded replica when they last changed.
+    surplus: BTreeSet<PackSerial>,
+    /// Packs of deleted titles that may have replicas on tabs.
+    pub(crate) retained: BTreeSet<PackSerial>,
+}
+
+impl Coordinator {
+    pub(crate) fn new(mode: ReplicationMode) -> Self {
+        Self { mode, ..Self::default() }
+    }
+
+    pub(crate) fn is_pinned(&self, serial: PackSerial) -> bool {
+        self.sources.is_pinned(serial)
+    }
+
+    pub(crate) fn list_surplus(&mut self, directory: &Directory) -> &BTreeSet<PackSerial> {
+        self.surplus.retain(|serial| directory.has_extra_replica(*serial));
+        &self.surplus
+    }
+
+    /// See [`SpaceDemand::take_requests`].
+    pub(crate) fn take_space_requests(
+        &mut self,
+        scope: &Scope,
+        deletion_count: usize,
+    ) -> Vec<(i16, PackSerial)> {
+        self.space.take_requests(scope, &self.queue, deletion_count)
+    }
+
+    pub(crate) fn get_task_count(&self) -> u64 {
+        self.queue.list_tasks().len() as u64
+    }
+
+    /// Has every pack of this coordinator evaluated again, once repair is allowed.
+    pub(crate) fn request_scan(&mut self) {
+        self.scan.is_requested = true;
+    }
+
+    /// Forgets the tasks of other coordinators, and the attempts at gateways that `is_failed` accepts.
+    pub(crate) fn restart_tasks(
+        &mut self,
+        scope: &mut Scope,
+        is_failed: impl Fn(RouterId) -> bool,
+    ) {
+        self.surplus.retain(|serial| scope.partitions.is_own(*serial));
+        let tasks = self.queue.list_tasks().filter(|(id, task)| {
+            !scope.partitions.is_own(id.serial)
+                || task.attempt.as_ref().is_some_and(|attempt| is_failed(attempt.gateway))
+        });
+        for id in tasks.map(|(id, _)| id).collect::<Vec<_>>() {
+            if let Some(attempt) = self.queue.remove_task(id).and_then(|task| task.attempt) {
+                self.sources.replace_transfers(scope, &attempt.transfers, &[]);
+            }
+            self.evaluate_pack(scope, id.serial);
+        }
+    }
+
+    pub(crate) fn add_offer(
+        &mut self,
+        scope: &mut Scope,
+        from: RouterId,
+        serial: PackSerial,
+        offer: Offer,
+    ) {
+        if self.sources.add_offer(scope.now + OFFER_LIFETIME, from, serial, offer) {
+            self.evaluate_pack(scope, serial);
+        }
+    }
+
+    /// Creates, reorders or ends the tasks of a pack whose holders or offers changed.
+    pub(crate) fn evaluate_pack(&mut self, scope: &mut Scope, serial: PackSerial) {
+        if !scope.partitions.is_own(serial) {
+            return;
+        }
+        if scope.directory.has_extra_replica(serial) {
+            self.surplus.insert(serial);
+        }
+        if scope.directory.get_pack(serial).state == PackState::Retained {
+            self.retained.insert(serial);
+        }
+        for index in 0..=self.archives.len() {
+            self.evaluate_task(
+                scope,
+                TaskId { serial, archive: self.archives.get(index).copied() },
+            );
+        }
+    }
+
+    pub(crate) fn handle_outcome(
+        &mut self,
+        scope: &mut Scope,
+        id: TaskId,
+        request: RequestId,
+        outcome: PlacementOutcome,
+    ) {
+        let attempt = self.queue.get_task(id).and_then(|task| task.attempt.as_ref());
+        let is_fallback = attempt.is_some_and(|attempt| attempt.is_fallback);
+        let is_current = attempt.is_some_and(|attempt| attempt.request == request);
+        let Some(mut task) = is_current.then(|| self.queue.remove_task(id)).flatten() else {
+            return;
+        };
+        if outcome == PlacementOutcome::NoFastSpace {
+            if task.rank.risk <= Risk::Unsaved {
+                self.space.request_space(id.serial, &task, ENDANGERED_VALUE);
+            }
+            return self.queue.insert_task(id, task);
+        }
+        let transfers = task.attempt.take().map(|attempt| attempt.transfers).unwrap_or_default();
+        self.sources.replace_transfers(scope, &transfers, &[]);
+        let delay = match outcome {
+            PlacementOutcome::Stored => return self.evaluate_task(scope, id),
+            PlacementOutcome::Failed => {
+                self.sources.discard_parts(scope, id.serial);
+                task.skips_block_repair = false;
+                if is_fallback
+                    && (scope.catalog.get_stripe(id.serial)).is_none_or(|stripe| {
+                        !may_repair_blocks(scope.directory, &stripe, id.serial)
+                    })
+                {
+                    record_failed_repair(scope, id.serial);
+                }
+                record_failure(&mut task, is_fallback)
+            }
+            PlacementOutcome::TooSlow | PlacementOutcome::NoFastSpace => {
+                record_slow_copy(&mut task)
+            }
+            PlacementOutcome::Busy | PlacementOutcome::NoSpace => record_rejection(&mut task),
+        };
+        // The space that a gateway advertises is up to one scan old, and another gateway may have some.
+        task.shortage_start = (outcome == PlacementOutcome::NoSpace)
+            .then(|| task.shortage_start.unwrap_or(scope.now));
+        if task.has_shortage(scope.now) {
+            self.space.request_space(id.serial, &task, DECODED_VALUE);
+        }
+        self.queue.insert_task(id, Task { wait: Wait::Until(scope.now + delay), ..task });
+    }
+
+    pub(crate) fn handle_block_repair_failure(
+        &mut self,
+        scope: &mut Scope,
+        from: RouterId,
+        serial: PackSerial,
+    ) {
+        record_failed_repair(scope, serial);
+        self.sources.remove_decoding_offer(from, serial);
+        self.decoding_queue.remove_pack(serial);
+        let id = TaskId { serial, archive: None };
+        let Some(mut task) = self.queue.remove_task(id) else { return };
+        task.skips_block_repair = true;
+        task.wait = if task.attempt.is_some() || needs_partial_copy(scope, serial) {
+            Wait::Ready
+        } else {
+            Wait::Until(scope.now + record_failure(&mut task, true))
+        };
+        self.queue.insert_task(id, task);
+    }
+
+    /// While `allows_repair` is false, only uploads proceed.
+    pub(crate) fn handle_tick(
+        &mut self,
+        scope: &mut Scope,
+        allows_repair: bool,
+        capacity: &Capacity,
+    ) {
+        self.mean_pack_length = capacity.mean_pack_length;
+        self.space.set_capacity(capacity);
+        let coordinator_count = scope.partitions.get_router_count();
+        self.scheduler.refill_credits(scope, coordinator_count as u32);
+        self.update_archives(scope);
+        self.update_popularity(scope);
+        if allows_repair {
+            for serial in self.scan.take_packs(scope, &self.archives, &self.queue) {
+                self.evaluate_pack(scope, serial);
+            }
+        } else {
+            self.space.requests.clear();
+        }
+        for serial in self.sources.handle_tick(scope.now, coordinator_count) {
+            self.evaluate_pack(scope, serial);
+        }
+        self.queue.wake_tasks(scope.now, |key| scope.directory.count_free_transfers(key));
+        let mut previous = None;
+        while let Some(first @ (rank, _)) = self.queue.find_ready(previous) {
+            if allows_repair || rank.risk == Risk::Unsaved {
+                self.start_class(scope, previous, rank);
+            }
+            previous = Some(first);
+        }
+        if allows_repair {
+            self.request_decodings(scope);
+        }
+    }
+
+    fn update_popularity(&mut self, scope: &mut Scope) {
+        let popularity = &mut scope.directory.popularity;
+        let previous_cutoff = popularity.cutoff_level;
+        let updates = popularity.update_levels(scope.now, &mut self.scan.unevaluated);
+        self.scan.is_requested |=
+            self.mode == ReplicationMode::Demand && popularity.cutoff_level != previous_cutoff;
+        updates.into_iter().for_each(|update| scope.publish_update(update));
+    }
+
+    fn update_archives(&mut self, scope: &mut Scope) {
+        let archives = scope
+            .directory
+            .list_archives()
+            .filter(|archive| archive.is_reliable() && archive.receive_limit > 0);
+        let archives: Vec<_> = archives.map(|archive| archive.address.id).collect();
+        if archives != self.archives {
+            (self.archives, self.scan.is_requested) = (archives, true);
+            let ids = self.queue.list_tasks().map(|(id, _)| id);
+            let ended: Vec<_> = ids
+                .filter(|id| id.archive.is_some_and(|archive| !self.archives.contains(&archive)))
+                .collect();
+            ended.into_iter().for_each(|id| self.evaluate_task(scope, id));
+        }
+    }
+
+    fn evaluate_task(&mut self, scope: &mut Scope, id: TaskId) {
+        let (directory, serial) = (&*scope.directory, id.serial);
+        let (entry, previous) = (directory.get_pack(serial), self.queue.remove_task(id));
+        if id.archive.is_none() {
+            self.decoding_queue.remove_pack(serial);
+        }
+        if id.archive.is_none() && previous.as_ref().is_some_and(|task| task.health != entry.health)
+        {
+            self.space.requests.remove(&serial);
+        }
+        let assessment = assess_task(directory, &self.sources, self.mode, id)
+            .filter(|_| is_task_possible(scope, &self.sources, &self.archives, id));
+        let Some(assessment) = assessment else {
+            return previous
+                .into_iter()
+                .for_each(|mut task| self.cancel_attempt(scope, id, &mut task));
+        };
+        let task = update_task(scope, id, previous, assessment, self.mean_pack_length);
+        self.queue.insert_task(id, task);
+    }
+
+    /// Starts the ready tasks of the class of `class`, which follows that of `previous`.
+    fn start_class(&mut self, scope: &mut Scope, previous: Option<(Rank, TaskId)>, class: Rank) {
+        let mut budget =
+            if class.risk == Risk::Lost { MAX_STRIPE_LOOKUP_COUNT } else { MAX_FAILED_START_COUNT };
+        while let Some((rank, id)) = self.queue.find_ready(previous).filter(|_| budget > 0)
+            && (rank.risk, rank.is_for_tab) == (class.risk, class.is_for_tab)
+        {
+            match self.try_start_task(scope, id) {
+                Ok(()) => {}
+                Err(Obstacle::Saturated) => return,
+                Err(Obstacle::NoSpace) => return self.start_shorter_packs(scope, (rank, id)),
+                Err(_) => budget -= 1,
+            }
+        }
+    }
+
+    /// Gives the space that `first` cannot use to the tasks after it.
+    fn start_shorter_packs(&mut self, scope: &mut Scope, first: (Rank, TaskId)) {
+        let count = MAX_FAILED_START_COUNT as usize;
+        for (_, id) in self.space.list_backfill_tasks(scope.now, &self.queue, first, count) {
+            if self.try_start_task(scope, id).is_ok() {
+                self.space.record_backfill(scope.now, id.serial, first.0.value.0);
+            }
+        }
+    }
+
+    /// Spends the free decoders on the stripes that are nearest to loss.
+    fn request_decodings(&mut self, scope: &mut Scope) {
+        while self.scheduler.has_decoder()
+            && let Some((stripe, serials)) = self.decoding_queue.take_stripe()
+        {
+            let mut is_requested = false;
+            for serial in serials {
+                let id = TaskId { serial, archive: None };
+                let Some(mut task) = self.queue.remove_task(id) else { continue };
+                let key = stripe.0.wrapping_add(u64::from(task.rejection_count) << 32);
+                if !std::mem::replace(&mut is_requested, true)
+                    && let Some(gateway) = self.scheduler.choose_decoding_gateway(key)
+                {
+                    let allows_sharing = task.failure_count < MAX_SHARED_FAILURE_COUNT;
+                    let request = GatewayRequest::Reconstruct { serial, allows_sharing };
+                    scope.send_request(gateway, request);
+                }
+                // Unless an offer arrives, the next request goes to another gateway.
+                task.rejection_count = task.rejection_count.wrapping_add(1);
+                task.wait = Wait::Until(scope.now + SCAN_INTERVAL);
+                self.queue.insert_task(id, task);
+            }
+        }
+    }
+}
+
+/// Tells every router that the pack's damaged replicas did not restore it.
+fn record_failed_repair(scope: &mut Scope, serial: PackSerial) {
+    if is_lost(scope.directory, serial) && count_corrupt_replicas(scope.directory, serial) > 0 {
+        scope.publish_update(DirectoryUpdate::RepairFailed { serial });
+    }
+}
