@@ -209,7 +209,7 @@ impl Auditor {
             Some(None) => {}
             None => {
                 // Its next replicas are challenged before they count.
-                let delay = EMPTY_PROBATION_DELAY * self.get_backoff_factor(scope);
+                let delay = EMPTY_PROBATION_DELAY * self.get_backoff_factor();
                 self.is_on_probation &=
                     self.failure_count > 0 && scope.now - self.last_failure < delay;
             }
@@ -270,7 +270,7 @@ impl Auditor {
         let (request, blocks) =
             (scope.network.allocate_request(), BlockRange { start, end: start + 1 });
         let (sent_at, deadline) = (scope.now, scope.now + CHALLENGE_TIMEOUT);
-        let suspended_duration = scope.network.get_suspended_duration();
+        let suspended_duration = scope.network.suspensions.get_suspended_duration();
         // The router's own fills can delay `Priority::Seek` beyond `challenge_timeout`, which must not
         // start probation. Other challenges may be many, and would starve seeks at `Priority::Fill`.
         let decides_probation =
@@ -324,9 +324,9 @@ impl Auditor {
     /// Returns no challenge while replies may be unread because this router is overloaded or stalled.
     pub fn take_expired(&mut self, scope: &Scope) -> Vec<Challenge> {
         let is_expired = |pending: &mut Challenge| {
-            let total = scope.network.get_suspended_duration();
+            let total = scope.network.suspensions.get_suspended_duration();
             pending.deadline += total - std::mem::replace(&mut pending.suspended_duration, total);
-            pending.deadline <= scope.now && !scope.network.is_overloaded(scope.now)
+            pending.deadline <= scope.now && !scope.network.suspensions.is_overloaded(scope.now)
         };
         self.challenges.extract_if(.., is_expired).collect()
     }
@@ -343,7 +343,7 @@ impl Auditor {
             scope.statistics.passed_challenge_count += 1;
             self.unpassed_count = 0;
             self.consecutive_pass_count = self.consecutive_pass_count.saturating_add(1);
-            let required_count = MIN_PROBATION_PASS_COUNT * self.get_backoff_factor(scope);
+            let required_count = MIN_PROBATION_PASS_COUNT * self.get_backoff_factor();
             self.is_on_probation &= self.consecutive_pass_count < required_count;
             self.has_recent_failure &=
                 self.is_on_probation || self.consecutive_pass_count < CLEAN_PASS_COUNT;
@@ -365,11 +365,11 @@ impl Auditor {
         self.failure_count +=
             u32::from(self.failure_count == 0 || now - self.last_failure >= MIN_CHALLENGE_INTERVAL);
         (self.consecutive_pass_count, self.last_failure) = (0, now);
-        self.next_audit = now + MIN_CHALLENGE_INTERVAL * self.get_backoff_factor(scope);
+        self.next_audit = now + MIN_CHALLENGE_INTERVAL * self.get_backoff_factor();
         !self.is_on_probation
     }
 
-    fn get_backoff_factor(&self, scope: &Scope) -> u32 {
+    fn get_backoff_factor(&self) -> u32 {
         1 << self.failure_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT)
     }
 }

@@ -182,7 +182,7 @@ fn needs_barrier(context: &Context, error: &AccessError) -> bool {
     match error {
         AccessError::NotFound { .. } => true,
         AccessError::Suspended | AccessError::TakenDown { .. } => {
-            context.network.has_majority() && !context.network.is_catalog_behind()
+            context.network.routers.has_majority() && !context.network.routers.is_catalog_behind()
         }
         _ => false,
     }
@@ -191,7 +191,7 @@ fn needs_barrier(context: &Context, error: &AccessError) -> bool {
 /// A router without a majority cannot tell whether a suspension has ended.
 fn convert_access_error(context: &Context, error: AccessError) -> Denial {
     match error {
-        AccessError::Suspended if !context.network.has_majority() => Denial::Unavailable,
+        AccessError::Suspended if !context.network.routers.has_majority() => Denial::Unavailable,
         error => error.into(),
     }
 }
@@ -199,9 +199,11 @@ fn convert_access_error(context: &Context, error: AccessError) -> Denial {
 /// Returns `Unavailable` for a denial that a command which this router lacks may have ended, so that
 /// the viewer asks another router.
 fn qualify_denial(context: &Context, denial: Denial) -> Denial {
-    let is_behind = context.network.is_catalog_behind();
+    let is_behind = context.network.routers.is_catalog_behind();
     match denial {
-        Denial::TakenDown if is_behind || !context.network.has_majority() => Denial::Unavailable,
+        Denial::TakenDown if is_behind || !context.network.routers.has_majority() => {
+            Denial::Unavailable
+        }
         Denial::Revoked if is_behind => Denial::Unavailable,
         denial => denial,
     }

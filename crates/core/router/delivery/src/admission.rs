@@ -14,7 +14,6 @@ use crate::{
     Delivery,
     budget::BACKLOG_HORIZON,
     context::Context,
-    locate::broadcast,
     push::{PUSH_DEADLINE, START_DEADLINE},
 };
 
@@ -81,7 +80,7 @@ impl Delivery {
             (Some(&Session { peer, .. }), _) => {
                 self.authorizer.authorize_read(
                     context.now,
-                    &*context.network,
+                    &context.network.issuer,
                     (connection, peer),
                     read,
                 )?;
@@ -129,10 +128,7 @@ impl Delivery {
     }
 
     pub(crate) fn report_load(&mut self, context: &mut Context) {
-        broadcast(
-            context,
-            &LocateMessage::EgressLoad(self.relay.budget.create_report(context.now)),
-        );
+        context.broadcast(&LocateMessage::EgressLoad(self.relay.budget.create_report(context.now)));
     }
 
     /// Checks the limits, and lowers the priority of an excessive read.

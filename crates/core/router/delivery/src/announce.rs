@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use blindcast_format::MerkleRoot;
 use blindcast_protocol::{ConnectionId, Timestamp, locate::LocateMessage};
 
-use crate::{Delivery, context::Context, locate::broadcast};
+use crate::{Delivery, context::Context};
 
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(15 * 60);
 
@@ -30,7 +30,7 @@ impl Announcements {
 impl Delivery {
     /// Announces `root` on every router.
     pub fn announce(&mut self, context: &mut Context, root: MerkleRoot) {
-        broadcast(context, &LocateMessage::Announce { root });
+        context.broadcast(&LocateMessage::Announce { root });
         self.warm_premiere(context, root);
     }
 

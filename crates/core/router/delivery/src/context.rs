@@ -1,7 +1,7 @@
 //! What [`Delivery`](crate::Delivery) can use while it handles an input.
 
 use blindcast_catalog::CatalogView;
-use blindcast_protocol::{Timestamp, session::CredentialId, time::WallTime};
+use blindcast_protocol::{Timestamp, locate::LocateMessage, session::CredentialId, time::WallTime};
 use blindcast_router_directory::SourceDirectory;
 use blindcast_router_membership::Network;
 
@@ -26,4 +26,23 @@ pub struct Context<'a> {
     pub directory: &'a mut dyn SourceDirectory,
     pub catalog: &'a dyn CatalogView,
     pub catalog_client: &'a mut dyn CatalogClient,
+}
+
+impl Context<'_> {
+    /// Sends `message` to every other live router.
+    pub(crate) fn broadcast(&mut self, message: &LocateMessage) {
+        let routers = &self.network.routers;
+        let connections: Vec<_> = routers
+            .list_live_routers()
+            .filter_map(|router| routers.get_router_connection(router))
+            .collect();
+        for connection in connections {
+            self.network.send_control(connection, message.clone());
+        }
+    }
+
+    /// Each router has one STUN server, and a peer needs two to tell a symmetric NAT from a restricted one.
+    pub(crate) fn can_detect_symmetric_nat(&self) -> bool {
+        self.network.routers.list_live_routers().count() > 1
+    }
 }

@@ -72,7 +72,7 @@ pub(crate) fn build_paths(
         return Vec::from_iter(create_shortest_path(&source));
     }
     let uplink_bytes_per_s = context.network.get_uplink_bytes_per_s();
-    let mut holders = context.network.add_distances(match origin {
+    let mut holders = context.network.routers.add_distances(match origin {
         ReadOrigin::Holders => context.directory.get_seek_sources(pack.serial),
         _ => context.directory.get_sources(pack.serial),
     });
@@ -143,6 +143,6 @@ fn find_connection(context: &Context, router: RouterId) -> Option<ConnectionId> 
     if router == context.network.get_router_id() {
         Some(LOOPBACK)
     } else {
-        context.network.get_router_connection(router)
+        context.network.routers.get_router_connection(router)
     }
 }

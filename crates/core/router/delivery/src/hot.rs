@@ -47,7 +47,7 @@ impl Delivery {
         );
         let holder_bytes_per_s = reachable.iter().map(Source::get_payload_bytes_per_s).sum::<u64>()
             as f64
-            / context.network.list_live_routers().count().max(1) as f64;
+            / context.network.routers.list_live_routers().count().max(1) as f64;
         let is_in_demand = self.demand.is_hot(context.now, pack.serial);
         let request = LaneRequest {
             title_id: revision.get_header().get_title_id(),

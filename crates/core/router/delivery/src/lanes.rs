@@ -24,8 +24,6 @@ use crate::{
     fill_forecast::FillForecast,
     lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
     lane_roots::RemoteRoots,
-    locate::broadcast,
-    signaling::can_detect_symmetric_nat,
 };
 
 /// A viewer that has not located a chunk for this long no longer counts toward a cache's load.
@@ -228,7 +226,7 @@ impl Lanes {
         let may_be_symmetric = match request.nat.ipv4 {
             NatBehavior::Unknown => true,
             NatBehavior::Restricted => {
-                !can_detect_symmetric_nat(context) && !request.failed_peers.is_empty()
+                !context.can_detect_symmetric_nat() && !request.failed_peers.is_empty()
             }
             NatBehavior::Open | NatBehavior::Symmetric => false,
         };
@@ -357,7 +355,7 @@ impl Lanes {
                 assign_parents(context, caches, true);
             }
             let caches = title.lanes.each_ref().map(|caches| Some(caches.first()?.source));
-            broadcast(context, &LocateMessage::LaneRoots(Box::new(LaneRoots { root, caches })));
+            context.broadcast(&LocateMessage::LaneRoots(Box::new(LaneRoots { root, caches })));
         }
     }
 

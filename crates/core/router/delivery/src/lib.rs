@@ -142,7 +142,7 @@ impl Delivery {
                 self.relay.budget.record_report(context.now, router, load)
             }
             (Message::Locate(LocateMessage::LaneRoots(roots)), Sender::Router(router))
-                if context.network.get_router_rtt(router) < MAX_REGION_RTT =>
+                if context.network.routers.get_router_rtt(router) < MAX_REGION_RTT =>
             {
                 self.lanes.remote_roots.record_report(context.now, router, roots)
             }

@@ -16,13 +16,16 @@ use blindcast_protocol::{
 use blindcast_router_membership::Sender;
 
 use crate::{
-    Delivery, budget::MAX_PUSH_BACKLOG, chunk_trees::list_tree_requests, context::Context,
-    holder_paths::is_mesh_cheap, peer_forecast::predict_slow_start,
+    Delivery,
+    budget::MAX_PUSH_BACKLOG,
+    chunk_trees::list_tree_requests,
+    context::Context,
+    holder_paths::is_mesh_cheap,
+    peer_forecast::{MAX_HOLDER_CHANNEL_COUNT, predict_slow_start},
 };
 
 /// A new channel delivers this much in three round trips, so a further one would gain little.
 const MIN_CHANNEL_BYTES: u64 = 48 * 1024;
-pub(crate) const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
 
 /// Share of a segment's duration that slow start may take between its holder and the router. The
 /// viewer's own round trip and Chromium's slower growth about triple it.
@@ -121,7 +124,7 @@ impl Delivery {
         let spans = list_spans(&chunks);
         let mut packs = Vec::new();
         for &(pack, blocks) in &spans {
-            let holders = context.network.add_distances(match locate.mode {
+            let holders = context.network.routers.add_distances(match locate.mode {
                 ReadMode::Seek => context.directory.get_seek_sources(pack.serial),
                 _ => context.directory.get_sources(pack.serial),
             });
@@ -139,7 +142,7 @@ impl Delivery {
                     request_count: 1,
                 };
                 if let Some(demand) = self.demand.record_local(context.now, demand, &holders) {
-                    broadcast(context, &LocateMessage::Demand(demand));
+                    context.broadcast(&LocateMessage::Demand(demand));
                 }
             }
             let is_hot = is_announced
@@ -163,7 +166,7 @@ impl Delivery {
             request: locate.request,
             chunks,
             packs,
-            capability: context.network.issue_capability(context.now, grant),
+            capability: context.network.issuer.issue_capability(context.now, grant),
             lanes: Vec::new(),
             forwarded_offers: Vec::new(),
             pushes: Vec::new(),
@@ -276,15 +279,4 @@ fn list_spans(chunks: &[LocatedChunk]) -> Vec<(PackRef, BlockRange)> {
         }
     }
     spans
-}
-
-pub(crate) fn broadcast(context: &mut Context, message: &LocateMessage) {
-    let connections: Vec<ConnectionId> = context
-        .network
-        .list_live_routers()
-        .filter_map(|router| context.network.get_router_connection(router))
-        .collect();
-    for connection in connections {
-        context.network.send_control(connection, message.clone());
-    }
 }

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use blindcast_protocol::signal::Source;
 
-use crate::locate::MAX_HOLDER_CHANNEL_COUNT;
-
 /// Round trips until a new channel delivers: signaling, ICE, two for DTLS, SCTP and the read.
 const SETUP_RTT_COUNT: u32 = 6;
 
@@ -14,6 +12,9 @@ const FILL_RTT_COUNT: u32 = 2;
 
 /// Bytes that a sender may send in its first round trip (RFC 6928).
 const INITIAL_WINDOW: f64 = 14_600.0;
+
+/// Channels that a seek opens to one holder.
+pub(crate) const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
 
 /// A seek's lateness is the time that the viewer has waited, or that by which peers would exceed
 /// this duration, which leaves a margin below the limit of 2 s.

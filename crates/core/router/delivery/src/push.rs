@@ -65,7 +65,7 @@ impl PushSender {
             router,
             fill_delay: sources.holders.iter().map(Source::get_rtt).min().unwrap_or_default(),
             backlog: uplink.get_backlog(context.now),
-            distance: context.network.get_router_rtt(router),
+            distance: context.network.routers.get_router_rtt(router),
             bytes_per_s: uplink.bytes_per_s.min(supply) as f64,
             assigned_bytes: 0.0,
         };
@@ -244,7 +244,7 @@ impl Delivery {
     ) -> Vec<PushSender> {
         let budget = &self.relay.budget;
         let other = (locate.other_router)
-            .filter(|router| context.network.get_router_connection(*router).is_some())
+            .filter(|router| context.network.routers.get_router_connection(*router).is_some())
             .and_then(|router| Some((router, *budget.remote_uplinks.get(&router)?)));
         let uplinks = [(context.network.get_router_id(), budget.uplink)].into_iter().chain(other);
         uplinks.map(|(router, uplink)| PushSender::new(context, router, uplink, sources)).collect()
@@ -270,7 +270,7 @@ impl Delivery {
         let router = order.push.router;
         if router == context.network.get_router_id() {
             self.serve_push(context, order);
-        } else if let Some(connection) = context.network.get_router_connection(router)
+        } else if let Some(connection) = context.network.routers.get_router_connection(router)
             && let Some(uplink) = self.relay.budget.remote_uplinks.get_mut(&router)
         {
             let block_count: u32 = order.push.units.iter().map(|unit| unit.len()).sum();

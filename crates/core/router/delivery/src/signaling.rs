@@ -61,11 +61,6 @@ impl Delivery {
     }
 }
 
-/// Each router has one STUN server, and a peer needs two to tell a symmetric NAT from a restricted one.
-pub(crate) fn can_detect_symmetric_nat(context: &Context) -> bool {
-    context.network.list_live_routers().count() > 1
-}
-
 /// Chooses the tabs with which a peer tests its data channels.
 #[derive(Default)]
 pub(crate) struct ProbeTargets {
@@ -104,7 +99,7 @@ impl ProbeTargets {
             .get_session(connection)
             .is_some_and(|session| session.role == Role::Tab);
         if !is_tab
-            && !can_detect_symmetric_nat(context)
+            && !context.can_detect_symmetric_nat()
             && !targets.iter().any(|target| target.nat.is_open())
             && let Some(last) = targets.last_mut()
         {

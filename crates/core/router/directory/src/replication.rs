@@ -192,7 +192,7 @@ impl Stream {
             Batch { sequence: self.sent_count, updates, is_snapshot_complete, load, requests };
         self.sent_count += 1;
         // Below `Control`, so that a snapshot does not delay heartbeats.
-        if let Some(connection) = network.get_mesh_connection(router) {
+        if let Some(connection) = network.routers.get_mesh_connection(router) {
             network.send(connection, Priority::Fill, MeshMessage::Batch(Box::new(batch)));
         }
     }

@@ -76,15 +76,18 @@ impl Scope<'_> {
     /// Returns whether signaling to `address` has a route.
     pub fn is_reachable(&self, address: PeerAddress) -> bool {
         let mut routers = [Some(address.gateway), address.standby].into_iter().flatten();
-        routers.any(|router| self.network.is_router_live(router))
+        routers.any(|router| self.network.routers.is_router_live(router))
     }
 
     pub fn list_loads(&self) -> impl Iterator<Item = &GatewayLoad> + Clone {
-        self.network.list_live_routers().filter_map(|router| self.replication.get_load(router))
+        self.network
+            .routers
+            .list_live_routers()
+            .filter_map(|router| self.replication.get_load(router))
     }
 
     pub fn is_catalog_current(&self) -> bool {
-        self.network.get_catalog_freshness() == CatalogFreshness::Current
+        self.network.routers.get_catalog_freshness() == CatalogFreshness::Current
     }
 
     /// Returns whether tabs keep the pack of a deleted title until an archive has it.

@@ -68,8 +68,8 @@ impl Synchronization {
     }
 
     pub fn are_tabs_moving(&self, scope: &Scope) -> bool {
-        scope.network.is_recovering(scope.now)
-            || scope.network.is_draining()
+        scope.network.suspensions.is_recovering(scope.now)
+            || scope.network.routers.is_draining()
             || scope.now - self.last_view_change < VIEW_CHANGE_PERIOD
     }
 
@@ -82,15 +82,15 @@ impl Synchronization {
     /// is live for it or for another. Its connections open one at a time.
     pub fn update_readiness(&mut self, scope: &mut Scope) {
         // The router refuses all tabs meanwhile.
-        if scope.network.get_catalog_freshness() == CatalogFreshness::RolledBack {
+        if scope.network.routers.get_catalog_freshness() == CatalogFreshness::RolledBack {
             self.minority_grace_end = scope.now + FAILOVER_GRACE_PERIOD;
         }
-        if !scope.network.has_majority() {
+        if !scope.network.routers.has_majority() {
             self.minority_grace_end = scope.now + FAILOVER_GRACE_PERIOD;
             scope.network.set_synchronized(scope.now, false);
-        } else if scope.network.is_degraded()
+        } else if scope.network.routers.is_degraded()
             && has_all_snapshots(scope)
-            && (!scope.network.is_router_missing() || scope.now >= self.minority_grace_end)
+            && (!scope.network.routers.is_router_missing() || scope.now >= self.minority_grace_end)
         {
             scope.network.set_synchronized(scope.now, true);
         }
@@ -143,9 +143,9 @@ fn remove_departed_tabs(scope: &mut Scope) {
             *detached_at = now;
         }
         // A gateway whose connection is open again is about to send its snapshot.
-        let is_snapshot_pending = network.get_mesh_connection(gateway).is_some()
+        let is_snapshot_pending = network.routers.get_mesh_connection(gateway).is_some()
             && replication.get_load(gateway).is_none();
-        let has_live_router = routers.any(|router| network.is_router_live(router));
+        let has_live_router = routers.any(|router| network.routers.is_router_live(router));
         let grace_period =
             if has_live_router { FAILOVER_GRACE_PERIOD } else { RECONNECTION_GRACE_PERIOD };
         !is_snapshot_pending && now - *detached_at >= grace_period
@@ -156,19 +156,19 @@ fn remove_departed_tabs(scope: &mut Scope) {
 fn is_impaired(scope: &Scope) -> bool {
     // Tabs leave a router that is cut off, and come to one that survives the others.
     let reachable_tab_count: u32 = scope.list_loads().map(|load| load.tab_count).sum();
-    let is_connected = scope.network.has_majority()
+    let is_connected = scope.network.routers.has_majority()
         || reachable_tab_count as usize * 2 > scope.directory.get_tab_count();
-    !is_connected || scope.network.is_recovering(scope.now)
+    !is_connected || scope.network.suspensions.is_recovering(scope.now)
 }
 
 /// Returns whether inventories may be unread, or at tabs that backed off during an outage.
 fn may_miss_inventories(scope: &Scope) -> bool {
     scope.catalog.get_totals().pack_count > 0
-        && (scope.network.is_recovering(scope.now)
-            || scope.network.is_overloaded(scope.now)
+        && (scope.network.suspensions.is_recovering(scope.now)
+            || scope.network.suspensions.is_overloaded(scope.now)
             || scope.directory.get_tab_count() == 0)
 }
 
 fn has_all_snapshots(scope: &Scope) -> bool {
-    scope.list_loads().count() == scope.network.list_live_routers().count()
+    scope.list_loads().count() == scope.network.routers.list_live_routers().count()
 }

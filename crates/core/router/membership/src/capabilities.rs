@@ -19,11 +19,7 @@ use blindcast_protocol::{
 };
 use blindcast_transfer::Issuers;
 
-use crate::{
-    config::RouterConfig,
-    sessions::VIEW_COUNT_PER_TICK,
-    state::{CapabilityIssuer, Network},
-};
+use crate::{config::RouterConfig, sessions::VIEW_COUNT_PER_TICK, state::Network};
 
 /// Interval between readings to the other routers. It bounds the time for which they refuse the
 /// capabilities of a router whose machine was suspended.
@@ -34,6 +30,23 @@ const SESSION_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A reading that differs from the expected one by more than this is sent to the sessions at once.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
+
+pub struct CapabilityIssuer {
+    key: SigningKey,
+    clock: ClockId,
+    /// The latest reading of each other router, and when it arrived.
+    remote_clocks: BTreeMap<RouterId, (ClockReading, Timestamp)>,
+    /// The last readings of routers that have restarted since, whose capabilities remain valid.
+    ended_clocks: Vec<(ClockReading, Timestamp)>,
+    /// Each other router's latest readings of further clocks, which may predate this router's start.
+    indirect_clocks: BTreeMap<RouterId, (Vec<ClockReading>, Timestamp)>,
+    /// The clocks in the latest update of the sessions.
+    announced_clocks: Vec<ClockId>,
+    next_mesh_update: Timestamp,
+    next_session_update: Timestamp,
+    /// Sessions that the current update has not reached.
+    outdated_connections: Vec<ConnectionId>,
+}
 
 impl CapabilityIssuer {
     pub(crate) fn new(config: &RouterConfig, now: Timestamp) -> Self {
@@ -49,6 +62,65 @@ impl CapabilityIssuer {
             next_mesh_update: now,
             next_session_update: now,
             outdated_connections: Vec::new(),
+        }
+    }
+
+    pub fn issue_capability(&self, now: Timestamp, grant: ReadGrant) -> SignedCapability {
+        let expiry = ClockReading { clock: self.clock, time: now + LIFETIME };
+        Arc::new(self.key.sign(Capability { grant, expiry }))
+    }
+
+    /// Lets the tab `peer` read all blocks of the packs `serials`.
+    pub fn issue_copy_capability(
+        &self,
+        now: Timestamp,
+        peer: PeerId,
+        priority: Priority,
+        serials: impl IntoIterator<Item = PackSerial>,
+    ) -> SignedCapability {
+        let all_blocks = BlockRange { start: 0, end: u32::MAX };
+        let ranges = serials.into_iter().map(|serial| (serial, all_blocks)).collect();
+        self.issue_capability(now, ReadGrant { peer, ranges, priority, is_forwardable: false })
+    }
+
+    pub(crate) fn handle_clocks(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        clocks: &RouterClocks,
+    ) {
+        let Some((&reading, indirect)) = clocks.readings.split_first() else { return };
+        let expected = self.read_clock(now, reading.clock);
+        let previous = self.remote_clocks.insert(router, (reading, now));
+        self.ended_clocks.extend(previous.filter(|(previous, _)| previous.clock != reading.clock));
+        self.indirect_clocks.insert(router, (indirect.to_vec(), now));
+        if expected
+            .is_none_or(|time| (time - reading.time).max(reading.time - time) > MAX_CLOCK_ERROR)
+        {
+            self.next_session_update = now;
+        }
+    }
+
+    /// A router that has no contact with this one, directly or through tabs, may have missed
+    /// denials. Only the capabilities that it issued before the contact ended keep their lifetime.
+    fn expire_remote_clocks(
+        &mut self,
+        now: Timestamp,
+        is_alive_through_tabs: impl Fn(RouterId) -> bool,
+    ) {
+        self.remote_clocks.retain(|router, (reading, received_at)| {
+            if is_alive_through_tabs(*router) {
+                (*reading, *received_at) = (reading.advance(now - *received_at), now);
+            }
+            now - *received_at < LIFETIME
+        });
+        self.ended_clocks.retain(|(_, received_at)| now - *received_at < LIFETIME);
+        self.indirect_clocks.retain(|_, (_, received_at)| now - *received_at < 2 * MESH_INTERVAL);
+        let mut ids: Vec<_> =
+            self.list_distinct_readings(now).iter().map(|reading| reading.clock).collect();
+        ids.sort_unstable_by_key(|clock| clock.0);
+        if ids != self.announced_clocks {
+            (self.announced_clocks, self.next_session_update) = (ids, now);
         }
     }
 
@@ -69,35 +141,17 @@ impl CapabilityIssuer {
     }
 }
 
-impl Issuers for Network {
+impl Issuers for CapabilityIssuer {
     fn is_capability_key(&self, key: PublicKey) -> bool {
-        key == self.issuer.key.get_public_key()
+        key == self.key.get_public_key()
     }
 
     fn read_clock(&self, now: Timestamp, clock: ClockId) -> Option<Timestamp> {
-        Some(self.issuer.list_readings(now).find(|reading| reading.clock == clock)?.time)
+        Some(self.list_readings(now).find(|reading| reading.clock == clock)?.time)
     }
 }
 
 impl Network {
-    pub fn issue_capability(&self, now: Timestamp, grant: ReadGrant) -> SignedCapability {
-        let expiry = ClockReading { clock: self.issuer.clock, time: now + LIFETIME };
-        Arc::new(self.issuer.key.sign(Capability { grant, expiry }))
-    }
-
-    /// Lets the tab `peer` read all blocks of the packs `serials`.
-    pub fn issue_copy_capability(
-        &self,
-        now: Timestamp,
-        peer: PeerId,
-        priority: Priority,
-        serials: impl IntoIterator<Item = PackSerial>,
-    ) -> SignedCapability {
-        let all_blocks = BlockRange { start: 0, end: u32::MAX };
-        let ranges = serials.into_iter().map(|serial| (serial, all_blocks)).collect();
-        self.issue_capability(now, ReadGrant { peer, ranges, priority, is_forwardable: false })
-    }
-
     pub(crate) fn send_clocks(&mut self, now: Timestamp, connection: ConnectionId) {
         let capability_key = self.issuer.key.get_public_key();
         let readings = self.issuer.list_distinct_readings(now);
@@ -109,7 +163,7 @@ impl Network {
         let issuer = &self.issuer;
         let direct = (issuer.remote_clocks.values().chain(&issuer.ended_clocks))
             .filter(|(_, received_at)| {
-                self.last_stall.is_none_or(|end| *received_at - end > MAX_CLOCK_ERROR)
+                self.suspensions.last_stall.is_none_or(|end| *received_at - end > MAX_CLOCK_ERROR)
             })
             .map(|(reading, received_at)| reading.advance(now - *received_at));
         let own = ClockReading { clock: issuer.clock, time: now };
@@ -117,58 +171,16 @@ impl Network {
             capability_key: issuer.key.get_public_key(),
             readings: std::iter::once(own).chain(direct).collect(),
         };
-        let connections: Vec<_> =
-            self.remotes.keys().filter_map(|router| self.get_mesh_connection(*router)).collect();
-        connections
-            .into_iter()
-            .for_each(|connection| self.send_control(connection, clocks.clone()));
-    }
-
-    pub(crate) fn handle_clocks(
-        &mut self,
-        now: Timestamp,
-        router: RouterId,
-        clocks: &RouterClocks,
-    ) {
-        let Some((&reading, indirect)) = clocks.readings.split_first() else { return };
-        let expected = self.read_clock(now, reading.clock);
-        let previous = self.issuer.remote_clocks.insert(router, (reading, now));
-        self.issuer
-            .ended_clocks
-            .extend(previous.filter(|(previous, _)| previous.clock != reading.clock));
-        self.issuer.indirect_clocks.insert(router, (indirect.to_vec(), now));
-        if expected
-            .is_none_or(|time| (time - reading.time).max(reading.time - time) > MAX_CLOCK_ERROR)
-        {
-            self.issuer.next_session_update = now;
-        }
-    }
-
-    /// A router that has no contact with this one, directly or through tabs, may have missed
-    /// denials. Only the capabilities that it issued before the contact ended keep their lifetime.
-    fn expire_remote_clocks(&mut self, now: Timestamp) {
-        let mut clocks = std::mem::take(&mut self.issuer.remote_clocks);
-        clocks.retain(|router, (reading, received_at)| {
-            if self.is_router_alive_through_tabs(now, *router) {
-                (*reading, *received_at) = (reading.advance(now - *received_at), now);
-            }
-            now - *received_at < LIFETIME
-        });
-        let issuer = &mut self.issuer;
-        issuer.remote_clocks = clocks;
-        issuer.ended_clocks.retain(|(_, received_at)| now - *received_at < LIFETIME);
-        issuer.indirect_clocks.retain(|_, (_, received_at)| now - *received_at < 2 * MESH_INTERVAL);
-        let mut ids: Vec<_> =
-            issuer.list_distinct_readings(now).iter().map(|reading| reading.clock).collect();
-        ids.sort_unstable_by_key(|clock| clock.0);
-        if ids != issuer.announced_clocks {
-            (issuer.announced_clocks, issuer.next_session_update) = (ids, now);
+        for connection in self.routers.list_mesh_connections() {
+            self.send_control(connection, clocks.clone());
         }
     }
 
     /// Called on every tick. Sessions are updated at the pace of cluster views.
     pub(crate) fn distribute_clocks(&mut self, now: Timestamp) {
-        self.expire_remote_clocks(now);
+        self.issuer.expire_remote_clocks(now, |router| {
+            self.relayed.is_alive_through_tabs(now, &self.routers, router)
+        });
         if self.issuer.next_session_update <= now {
             self.issuer.next_session_update = now + SESSION_INTERVAL;
             self.issuer.outdated_connections = self.peer_connections.values().copied().collect();

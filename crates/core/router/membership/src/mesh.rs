@@ -14,11 +14,26 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Least silence after which a connection, open or not, is replaced. A new connection starts with a snapshot.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Interval between measurements of the round trip to another router (journal/near-gateways.md).
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Network {
+    /// A ping's sequence number is the low bits of its send time.
+    pub(crate) fn ping_routers(&mut self, now: Timestamp) {
+        for remote in self.routers.remotes.values_mut().filter(|remote| remote.ping_at <= now) {
+            remote.ping_at = now + PING_INTERVAL;
+            if let Some(connection) = remote.connection.filter(|_| remote.is_open) {
+                self.outbox
+                    .send_control(connection, SessionMessage::Ping { sequence: now.0 as u32 });
+            }
+        }
+    }
+
     pub(crate) fn maintain_mesh_connections(&mut self, now: Timestamp) {
-        let connection_timeout = CONNECTION_TIMEOUT.max(self.get_router_timeout() * 2);
+        let connection_timeout = CONNECTION_TIMEOUT
+            .max(self.routers.get_router_timeout(self.peer_connections.len()) * 2);
         let mut expired_connections = Vec::new();
-        for (&router, remote) in &mut self.remotes {
+        for (&router, remote) in &mut self.routers.remotes {
             let idle_time = now - remote.last_heard.max(remote.last_dial);
             match remote.connection {
                 Some(connection) if idle_time > connection_timeout => {
@@ -82,7 +97,7 @@ impl Network {
             return self
                 .refuse_connection(connection, "the routers have different cluster secrets");
         }
-        let Some(remote) = self.remotes.get(&router).filter(|_| router < own_id) else {
+        let Some(remote) = self.routers.remotes.get(&router).filter(|_| router < own_id) else {
             return self.refuse_connection(
                 connection,
                 &format!("router {} is not in the catalog", router.0),
@@ -102,7 +117,7 @@ impl Network {
         connection: ConnectionId,
         router: RouterId,
     ) {
-        let Some(remote) = self.remotes.get_mut(&router) else {
+        let Some(remote) = self.routers.remotes.get_mut(&router) else {
             return self.close_connection(connection);
         };
         (remote.connection, remote.is_open) = (Some(connection), true);
@@ -114,7 +129,7 @@ impl Network {
     }
 
     pub(crate) fn detach_mesh_connection(&mut self, router: RouterId) {
-        if let Some(remote) = self.remotes.get_mut(&router) {
+        if let Some(remote) = self.routers.remotes.get_mut(&router) {
             (remote.connection, remote.is_open, remote.heartbeat) = (None, false, None);
         }
         self.update_view(self.last_tick);

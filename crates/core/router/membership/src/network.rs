@@ -1,10 +1,6 @@
 //! Authenticated connections to peers and to other routers, and their liveness.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    net::IpAddr,
-    time::Duration,
-};
+use std::{collections::VecDeque, net::IpAddr, time::Duration};
 
 use blindcast_catalog::CatalogView;
 use blindcast_format::{ClusterId, PeerId};
@@ -12,7 +8,7 @@ use blindcast_protocol::{
     ConnectionId, EgressRate, Input, Message, Outbox, Output, PeerAddress, Priority, RequestId,
     RouterId, Timestamp,
     mesh::MeshMessage,
-    session::{ClusterView, SessionMessage},
+    session::SessionMessage,
     storage::{StorageMessage, TabMessage},
     transfer::TransferMessage,
 };
@@ -20,22 +16,20 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustc_hash::FxHashMap;
 
 use crate::{
+    capabilities::CapabilityIssuer,
     config::RouterConfig,
     deadlines::DeadlineQueue,
     denials::RelayedDenials,
-    freshness::CatalogFreshness,
+    quotas::Quotas,
+    relayed_heartbeats::RelayedHeartbeats,
+    router_table::RouterTable,
     sessions::VIEW_COUNT_PER_TICK,
-    state::{
-        CapabilityIssuer, Connection, Dial, Network, NetworkEvent, NetworkStatistics, Quotas,
-        RelayedHeartbeats, Sender, Session,
-    },
+    state::{Connection, Dial, Network, NetworkEvent, NetworkStatistics, Sender, Session},
+    suspensions::Suspensions,
 };
 
 /// Share of the configured uplink that is used, so that queues form where priorities apply.
 const EGRESS_PERCENT: u64 = 94;
-
-/// Time after an overload in which its backlog may still be draining.
-const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_millis(700);
 
 /// Lower request IDs belong to the fetcher of `delivery`.
 const FIRST_REQUEST: u64 = 1 << 62;
@@ -64,20 +58,11 @@ impl Network {
             checks: DeadlineQueue::default(),
             quotas: Quotas::default(),
             issuer: CapabilityIssuer::new(config, now),
-            remotes: BTreeMap::new(),
-            recent_deaths: Vec::new(),
-            view: ClusterView { routers: Vec::new(), is_degraded: true },
+            routers: RouterTable::new(config),
             outdated_connections: Vec::new(),
             remaining_view_count: 0,
-            is_draining: false,
-            has_machine_fault: false,
-            is_synchronized: false,
-            catalog_freshness: CatalogFreshness::Current,
-            catalog_lag: Default::default(),
             last_tick: now,
-            last_stall: None,
-            last_overload: None,
-            suspended_duration: Duration::ZERO,
+            suspensions: Suspensions::default(),
             last_request: FIRST_REQUEST,
             statistics: NetworkStatistics::default(),
         }
@@ -118,25 +103,9 @@ impl Network {
     pub fn find_route(&self, address: &PeerAddress) -> Option<ConnectionId> {
         let session = self.get_peer_connection(address.id);
         (session.filter(|_| address.uses_router(self.get_router_id())))
-            .or_else(|| self.get_router_connection(address.gateway))
-            .or_else(|| self.get_router_connection(address.standby?))
+            .or_else(|| self.routers.get_router_connection(address.gateway))
+            .or_else(|| self.routers.get_router_connection(address.standby?))
             .or(session)
-    }
-
-    pub fn record_overload(&mut self, now: Timestamp) {
-        self.statistics.overload_count += u64::from(!self.is_overloaded(now));
-        let gap = self.last_overload.replace(now).map_or(Duration::MAX, |time| now - time);
-        self.suspended_duration += gap.min(OVERLOAD_RECOVERY_DURATION);
-    }
-
-    /// Returns the total time in which replies may have been unread. A timeout is extended by its growth.
-    pub fn get_suspended_duration(&self) -> Duration {
-        self.suspended_duration
-    }
-
-    /// Returns whether replies may be waiting unread, so that no peer is to blame for a delay.
-    pub fn is_overloaded(&self, now: Timestamp) -> bool {
-        self.last_overload.is_some_and(|time| now - time < OVERLOAD_RECOVERY_DURATION)
     }
 
     /// Returns an ID for a request that this router sends on any connection.
@@ -198,13 +167,14 @@ impl Network {
     pub fn get_statistics(&self) -> NetworkStatistics {
         NetworkStatistics {
             router: self.config.id.0,
-            is_degraded: self.is_degraded(),
-            router_count: self.view.routers.len() as u32,
-            live_routers: self.list_live_routers().map(|router| router.0).collect(),
-            relayed_router_count: (self.remotes.keys())
+            is_degraded: self.routers.is_degraded(),
+            router_count: self.routers.view.routers.len() as u32,
+            live_routers: self.routers.list_live_routers().map(|router| router.0).collect(),
+            relayed_router_count: (self.routers.remotes.keys())
                 .filter(|router| self.is_router_alive_through_tabs(self.last_tick, **router))
                 .count() as u32,
             session_count: self.peer_connections.len() as u64,
+            overload_count: self.suspensions.overload_count,
             ..self.statistics
         }
     }
@@ -289,20 +259,20 @@ impl Network {
                 self.handle_heartbeat(now, router, heartbeat);
             }
             (&Connection::Mesh(router), Message::Clocks(clocks)) => {
-                self.handle_clocks(now, router, &clocks)
+                self.issuer.handle_clocks(now, router, &clocks)
             }
             (Connection::Mesh(_), Message::Session(SessionMessage::Relay { heartbeat, .. })) => {
                 self.handle_relayed_heartbeat(now, connection, &heartbeat);
             }
             (Connection::Mesh(_), Message::Session(SessionMessage::Ping { sequence })) => {
-                self.answer_router_ping(connection, sequence);
+                self.send_control(connection, SessionMessage::Pong { sequence });
             }
             (&Connection::Mesh(router), Message::Session(SessionMessage::Pong { sequence })) => {
-                self.handle_router_pong(now, router, sequence);
+                self.routers.handle_router_pong(now, router, sequence);
             }
             (&Connection::Mesh(router), message) => {
                 // A heartbeat may be waiting behind megabytes that this router has yet to apply.
-                self.remotes.entry(router).and_modify(|remote| remote.record_message(now));
+                self.routers.remotes.entry(router).and_modify(|remote| remote.record_message(now));
                 return Some((connection, Sender::Router(router), message));
             }
             (&Connection::Dialed(dial), message) => {

@@ -4,15 +4,19 @@
 //! driver's fair scheduling does not: the access links of tabs, the caches and the router's uplink
 //! (journal/abusive-clients.md).
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
     ConnectionId, Timestamp,
     session::{get_client_network, is_local_network},
 };
+use rustc_hash::FxHashMap;
 
-use crate::state::{ADDRESSEE_BUCKET_COUNT, Network, Quota, Quotas};
+use crate::{
+    state::Network,
+    token_bucket::{RelayBucket, TokenBucket},
+};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -40,6 +44,25 @@ const CONTENDED_READS_PER_S: f64 = 50.0;
 
 /// Such reads at once.
 const CONTENDED_READ_BURST: f64 = 500.0;
+
+/// Addressees share this many token buckets, so that a network's state has a fixed size.
+const ADDRESSEE_BUCKET_COUNT: usize = 32;
+
+#[derive(Default)]
+struct Quota {
+    locates: TokenBucket,
+    signals: [TokenBucket; ADDRESSEE_BUCKET_COUNT],
+    seek_bytes: TokenBucket,
+    relay_bytes: RelayBucket,
+    contended_reads: TokenBucket,
+}
+
+/// A quota outlives its sessions until it is full again, so that reconnecting gains nothing.
+#[derive(Default)]
+pub(crate) struct Quotas {
+    by_network: FxHashMap<IpAddr, Box<Quota>>,
+    sweep_at: Timestamp,
+}
 
 impl Quotas {
     pub(crate) fn remove_unused(&mut self, now: Timestamp) {

@@ -7,7 +7,7 @@ use blindcast_protocol::{
     session::{SessionMessage, SessionSlot},
 };
 
-use crate::state::{Connection, Network, RedirectBackoff};
+use crate::state::{Connection, Network};
 
 /// A tab's previous address stays usable for one move, and viewers keep it while they play a pack.
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
@@ -15,6 +15,12 @@ const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
 /// The interval grows with each redirect, because a tab that is far from its target always declines.
 const REDIRECT_INTERVAL_FACTOR: u32 = 4;
 const MAX_REDIRECT_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// When a tab may next be redirected by its gateway.
+pub(crate) struct RedirectBackoff {
+    next_redirect: Timestamp,
+    interval: Duration,
+}
 
 impl RedirectBackoff {
     pub(crate) fn new(now: Timestamp) -> Self {
@@ -39,7 +45,7 @@ impl Network {
         target: RouterId,
         slot: SessionSlot,
     ) {
-        if let Some(info) = self.view.routers.iter().find(|info| info.id == target)
+        if let Some(info) = self.routers.view.routers.iter().find(|info| info.id == target)
             && let Some(Connection::Session(session)) = self.connections.get_mut(&connection)
         {
             session.redirects.record_redirect(now);

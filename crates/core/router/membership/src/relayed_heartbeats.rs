@@ -13,10 +13,7 @@ use blindcast_protocol::{
 };
 use rand::seq::IteratorRandom;
 
-use crate::{
-    config::RouterConfig,
-    state::{HeartbeatSender, Network, RelayedHeartbeats},
-};
+use crate::{config::RouterConfig, router_table::RouterTable, state::Network};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -35,6 +32,25 @@ const MAX_DENIAL_COUNT: usize = 256;
 
 /// Silence after which a router is sent no more denials. It spans several cycles.
 const SENDER_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct RelayedHeartbeats {
+    key: SigningKey,
+    incarnation: u64,
+    next_round: Timestamp,
+    /// The tabs that have not carried a heartbeat in this cycle.
+    unused_connections: Vec<ConnectionId>,
+    senders: BTreeMap<RouterId, HeartbeatSender>,
+}
+
+struct HeartbeatSender {
+    stamp: HeartbeatStamp,
+    received_at: Timestamp,
+    denial_count: u64,
+    /// The connection that delivered `stamp`, and so leads back to the sender.
+    connection: ConnectionId,
+    /// The latest time of this router that the sender has echoed.
+    echoed_time: Option<Timestamp>,
+}
 
 impl HeartbeatSender {
     fn is_alive(&self, now: Timestamp) -> bool {
@@ -62,13 +78,22 @@ impl RelayedHeartbeats {
             senders: BTreeMap::new(),
         }
     }
+
+    pub(crate) fn is_alive_through_tabs(
+        &self,
+        now: Timestamp,
+        routers: &RouterTable,
+        router: RouterId,
+    ) -> bool {
+        !routers.is_router_live(router)
+            && self.senders.get(&router).is_some_and(|sender| sender.is_alive(now))
+    }
 }
 
 impl Network {
     /// Returns whether `router` is not live, yet exchanges heartbeats with this one through tabs.
     pub fn is_router_alive_through_tabs(&self, now: Timestamp, router: RouterId) -> bool {
-        !self.is_router_live(router)
-            && self.relayed.senders.get(&router).is_some_and(|sender| sender.is_alive(now))
+        self.relayed.is_alive_through_tabs(now, &self.routers, router)
     }
 
     /// Live routers get the heartbeat too, because one may be cut off from the leader alone.
@@ -78,15 +103,20 @@ impl Network {
             return;
         }
         self.relayed.next_round = now + HEARTBEAT_INTERVAL;
-        let routers: Vec<_> =
-            self.remotes.keys().copied().filter(|router| !self.is_router_live(*router)).collect();
+        let routers: Vec<_> = self
+            .routers
+            .remotes
+            .keys()
+            .copied()
+            .filter(|router| !self.routers.is_router_live(*router))
+            .collect();
         let mut connections = if routers.is_empty() { Vec::new() } else { self.select_carriers() };
-        connections.extend(self.remotes.keys().filter_map(|router| {
+        connections.extend(self.routers.remotes.keys().filter_map(|router| {
             let sender = self.relayed.senders.get(router);
             let carrier = sender
                 .map(|sender| sender.connection)
                 .filter(|connection| self.connections.contains_key(connection));
-            self.get_router_connection(*router).or(carrier)
+            self.routers.get_router_connection(*router).or(carrier)
         }));
         connections.sort_unstable();
         connections.dedup();
@@ -111,7 +141,7 @@ impl Network {
             router: self.config.id,
             stamp: HeartbeatStamp { incarnation: self.relayed.incarnation, time: now },
             echoes: (senders.iter())
-                .filter(|(router, _)| !self.is_router_live(**router))
+                .filter(|(router, _)| !self.routers.is_router_live(**router))
                 .map(|(_, sender)| sender.stamp)
                 .collect(),
             denial_count: self.denials.get_known_count(),

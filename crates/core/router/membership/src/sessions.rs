@@ -15,7 +15,8 @@ use bytes::Bytes;
 use crate::{
     freshness::CatalogFreshness,
     quotas::LOCATES_PER_S,
-    state::{Connection, Network, NetworkEvent, RedirectBackoff, Sender, Session},
+    redirects::RedirectBackoff,
+    state::{Connection, Network, NetworkEvent, Sender, Session},
     token_bucket::TokenBucket,
 };
 
@@ -105,8 +106,8 @@ impl Network {
                 );
             }
         };
-        if let Some(reason) = self.catalog_freshness.describe_refusal()
-            && (role, self.catalog_freshness) != (Role::Tab, CatalogFreshness::Unconfirmed)
+        if let Some(reason) = self.routers.catalog_freshness.describe_refusal()
+            && (role, self.routers.catalog_freshness) != (Role::Tab, CatalogFreshness::Unconfirmed)
         {
             return self.refuse_connection(connection, reason);
         }
@@ -126,7 +127,7 @@ impl Network {
             is_silent: false,
             last_received: now,
             last_ping: now,
-            suspended_before_ping: self.suspended_duration,
+            suspended_before_ping: self.suspensions.get_suspended_duration(),
             is_pong_pending: false,
             next_check: now,
             requests: TokenBucket::default(),
@@ -135,10 +136,13 @@ impl Network {
         self.connections.insert(connection, Connection::Session(session));
         self.peer_connections.insert(peer, connection);
         self.schedule_check(connection, now + PING_INTERVAL);
-        self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
+        self.send_control(connection, SessionMessage::Welcome(self.routers.view.clone()));
         self.send_clocks(now, connection);
         // Peers allow a large router the same extra time as its fellow routers do.
-        let margin = self.get_router_timeout().saturating_sub(self.config.router_timeout);
+        let margin = self
+            .routers
+            .get_router_timeout(self.peer_connections.len())
+            .saturating_sub(self.config.router_timeout);
         if !margin.is_zero() {
             self.send_control(connection, SessionMessage::ReplyMargin(margin));
         }
@@ -191,7 +195,7 @@ impl Network {
             }
             // A peer chooses its role, so a client may have opened a tab's session.
             Message::Locate(LocateMessage::Open { .. }) | Message::Owner(_)
-                if let Some(reason) = self.catalog_freshness.describe_refusal() =>
+                if let Some(reason) = self.routers.catalog_freshness.describe_refusal() =>
             {
                 self.refuse_connection(connection, reason);
             }
@@ -221,8 +225,8 @@ impl Network {
             self.outbox.send_control(connection, SessionMessage::PingInterval(interval));
         }
         // Pongs that arrived while this process did not run, or was overloaded, are still unread.
-        let wait_start =
-            session.last_ping + (self.suspended_duration - session.suspended_before_ping);
+        let wait_start = session.last_ping
+            + (self.suspensions.get_suspended_duration() - session.suspended_before_ping);
         let next_check = if !session.is_pong_pending {
             let due = session.last_received + interval;
             if now < due {
@@ -258,14 +262,14 @@ impl Network {
             && let Some(connection) = self.outdated_connections.pop()
         {
             self.remaining_view_count = self.remaining_view_count.saturating_sub(1);
-            self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
+            self.send_control(connection, SessionMessage::Welcome(self.routers.view.clone()));
         }
     }
 
     fn send_ping(&mut self, now: Timestamp, connection: ConnectionId) {
         if let Some(Connection::Session(session)) = self.connections.get_mut(&connection) {
             (session.last_ping, session.is_pong_pending) = (now, true);
-            session.suspended_before_ping = self.suspended_duration;
+            session.suspended_before_ping = self.suspensions.get_suspended_duration();
             self.send_control(connection, SessionMessage::Ping { sequence: now.0 as u32 });
         }
     }

@@ -46,7 +46,7 @@ impl GatewayScheduler {
                 .map(|count| count.div_ceil(coordinator_count.max(1)));
             Some((router, GatewayLoad { credit, decoder_count, ..*load }))
         };
-        self.loads = scope.network.list_live_routers().filter_map(get_share).collect();
+        self.loads = scope.network.routers.list_live_routers().filter_map(get_share).collect();
     }
 
     pub(crate) fn has_credit(&self) -> bool {
@@ -114,7 +114,7 @@ impl GatewayScheduler {
         let mut candidates: Vec<_> = (self.loads.iter_mut())
             .filter(|(router, load)| {
                 load.credit > 0
-                    && scope.network.is_router_live(*router)
+                    && scope.network.routers.is_router_live(*router)
                     && has_space(scope, load, pack, filter)
                     && (!is_retry || filter.allows_slow_downlink || has_fast_tab(scope, load, pack))
             })
@@ -125,7 +125,7 @@ impl GatewayScheduler {
             .map(|holder| holder.address.gateway)
             .collect();
         let get_weight = |(router, load): &&mut (RouterId, GatewayLoad)| {
-            let get_rtt = |router| scope.network.get_router_rtt(router);
+            let get_rtt = |router| scope.network.routers.get_router_rtt(router);
             let is_new_region = holders
                 .iter()
                 .all(|holder| get_rtt(*holder).abs_diff(get_rtt(*router)) >= MIN_REGION_DISTANCE);

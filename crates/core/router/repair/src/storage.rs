@@ -222,13 +222,15 @@ impl Storage {
         network: &Network,
         time: Timestamp,
     ) -> Poll<bool> {
-        if !self.synchronization.is_view_complete(now) || network.is_healthy_router_missing() {
+        if !self.synchronization.is_view_complete(now)
+            || network.routers.is_healthy_router_missing()
+        {
             return Poll::Ready(false);
         }
         // An archive takes no copy until it has listed its packs.
         let is_listing = |archive: &TabRecord| archive.is_reliable() && archive.receive_limit == 0;
         let mut has_passed = !self.shared.directory.list_archives().any(is_listing);
-        for router in network.list_live_routers() {
+        for router in network.routers.list_live_routers() {
             has_passed &= self.shared.replication.poll_barrier(now, router, time);
         }
         if has_passed || now - time >= FAILOVER_GRACE_PERIOD {
@@ -341,7 +343,7 @@ impl Storage {
         let scope = &mut self.shared.create_scope(environment);
         if !scope.replication.accept_batch(from, &batch) {
             tracing::warn!(router = from.0, batch.sequence, "directory batch is out of sequence");
-            let connection = scope.network.get_mesh_connection(from);
+            let connection = scope.network.routers.get_mesh_connection(from);
             return connection
                 .into_iter()
                 .for_each(|connection| scope.network.close_connection(connection));
@@ -388,11 +390,12 @@ impl Storage {
             NetworkEvent::RoutersChanged => {
                 self.synchronization.handle_routers_changed(scope);
                 let (own_id, routers) =
-                    (scope.network.get_router_id(), scope.network.list_active_routers());
+                    (scope.network.get_router_id(), scope.network.routers.list_active_routers());
                 if self.shared.partitions.assign(own_id, routers) {
                     self.coordinator.request_scan();
                 }
-                let live_routers: Vec<_> = environment.network.list_live_routers().collect();
+                let live_routers: Vec<_> =
+                    environment.network.routers.list_live_routers().collect();
                 let scope = &mut self.shared.create_scope(environment);
                 self.coordinator.restart_tasks(scope, |gateway| !live_routers.contains(&gateway));
             }

@@ -179,7 +179,7 @@ impl Router {
 
     /// A router that stays behind a live one neither coordinates repair nor keeps its peers.
     pub fn set_catalog_progress(&mut self, progress: CatalogProgress) {
-        self.shared.network.set_catalog_progress(progress);
+        self.shared.network.routers.set_catalog_progress(progress);
     }
 
     /// Tells peers to move to other routers, and hands repair coordination to them.
@@ -199,9 +199,9 @@ impl Router {
         let network = &self.shared.network;
         let degradation = "draining, synchronizing its directory, or cut off from most routers";
         let lag = "cut off from the leader that other routers follow, or behind its log";
-        (network.get_catalog_freshness().describe_refusal())
-            .or(network.is_catalog_behind().then_some(lag))
-            .or(network.is_degraded().then_some(degradation))
+        (network.routers.get_catalog_freshness().describe_refusal())
+            .or(network.routers.is_catalog_behind().then_some(lag))
+            .or(network.routers.is_degraded().then_some(degradation))
     }
 
     /// Returns whether a tab has relayed the revocation of the operator token with `digest`, and
@@ -396,7 +396,7 @@ impl Node for Router {
     }
 
     fn handle_overload(&mut self, now: Timestamp) {
-        self.shared.network.record_overload(now);
+        self.shared.network.suspensions.record_overload(now);
     }
 
     fn is_connection_trusted(&self, connection: ConnectionId) -> bool {

@@ -7,7 +7,7 @@ use blindcast_protocol::mesh::{Exclusion, TaskId};
 use blindcast_router_directory::{Directory, ESSENTIAL_VALUE, PackState, Scope};
 use blindcast_router_membership::ReplicationMode;
 
-use super::{assessment::assess_task, destination::find_reusable_holder};
+use super::destination::find_reusable_holder;
 use crate::{
     queue::{Rank, Task, Wait},
     risk::{ENDANGERED_VALUE, Risk, SINGLE_DISK_VALUE, assess_risk, compute_exposure},

@@ -87,7 +87,7 @@ impl Coordinator {
                     .and_then(|key| scope.directory.get_tab(key.node));
                 let gateway = node.map(|node| node.record.address.gateway);
                 (
-                    gateway.filter(|gateway| scope.network.is_router_live(*gateway)),
+                    gateway.filter(|gateway| scope.network.routers.is_router_live(*gateway)),
                     scope.network.allocate_request(),
                 )
             }

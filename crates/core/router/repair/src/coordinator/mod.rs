@@ -58,6 +58,7 @@ pub(crate) struct Coordinator {
     /// The archives that take copies.
     archives: Vec<PeerId>,
     decoding_queue: DecodingQueue,
+    mean_pack_length: u32,
     scan: PackScan,
     pub(crate) space: SpaceDemand,
     /// Packs that had a surplus or excluded replica when they last changed.

@@ -54,7 +54,7 @@ impl SpaceDemand {
     ) -> Vec<(i16, PackSerial)> {
         // A tab refills at most about one replica per scan.
         let share = scope.directory.get_tab_count() / scope.partitions.get_router_count().max(1);
-        let max_count = share.max(MAX_LAST_EVICTION_COUNT).min(MAX_DELETION_COUNT);
+        let max_count = share.clamp(MAX_LAST_EVICTION_COUNT, MAX_DELETION_COUNT);
         let requests = std::mem::take(&mut self.requests).into_iter();
         let mut values = Vec::from_iter(requests.map(|(serial, value)| (value, serial)));
         // While everything fits, a copy that waits for a slot gets one soon.

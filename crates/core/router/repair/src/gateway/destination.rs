@@ -75,7 +75,7 @@ impl Destinations {
     }
 
     /// Returns how many further copies can start now.
-    pub(super) fn compute_credit(&self, scope: &Scope, tabs: &Tabs) -> u32 {
+    pub(super) fn compute_credit(&self, tabs: &Tabs) -> u32 {
         let count_placements = |(peer, free_bytes): &(PeerId, u64)| {
             let pack_count = free_bytes / u64::from(self.mean_pack_length.max(1));
             pack_count.min(tabs[peer].count_free_slots() as u64) as u32

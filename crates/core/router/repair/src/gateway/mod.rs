@@ -85,12 +85,13 @@ impl Gateway {
 
     pub(crate) fn compute_load(&self, scope: &Scope) -> GatewayLoad {
         let load = self.destinations.get_load(&self.tabs);
-        if scope.network.is_draining() || scope.network.is_overloaded(scope.now) {
+        if scope.network.routers.is_draining() || scope.network.suspensions.is_overloaded(scope.now)
+        {
             return load;
         }
         GatewayLoad {
-            credit: self.destinations.compute_credit(scope, &self.tabs),
-            decoder_count: self.reconstructions.count_free_helpers(scope, self.tabs.len()) as u32,
+            credit: self.destinations.compute_credit(&self.tabs),
+            decoder_count: self.reconstructions.count_free_helpers(self.tabs.len()) as u32,
             ..load
         }
     }
@@ -176,7 +177,7 @@ impl Gateway {
                 let Some(tab) = tab.filter(|tab| tab.needs_space(scope, waiting_pack)) else {
                     return;
                 };
-                let capability = scope.network.issue_copy_capability(
+                let capability = scope.network.issuer.issue_copy_capability(
                     scope.now,
                     peer,
                     Priority::UrgentRepair,

@@ -135,8 +135,12 @@ impl Order {
         let (Some((_, placement)), Stage::Copying) = (&self.placement, self.stage) else { return };
         let priority = if placement.is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
         let (pack, sources) = (self.pack, placement.sources.clone());
-        let capability =
-            scope.network.issue_copy_capability(scope.now, session.peer, priority, [pack.serial]);
+        let capability = scope.network.issuer.issue_copy_capability(
+            scope.now,
+            session.peer,
+            priority,
+            [pack.serial],
+        );
         let allows_missing_blocks = placement.allows_missing_blocks;
         let order = CopyOrder { pack, sources, allows_missing_blocks, priority, capability };
         scope.send_to_tab(session, GatewayMessage::Copy(Box::new(order)));

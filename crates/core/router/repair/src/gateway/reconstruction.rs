@@ -88,7 +88,7 @@ impl Reconstructions {
     }
 
     /// Returns how many further helpers a gateway with `tab_count` tabs may have.
-    pub(super) fn count_free_helpers(&self, scope: &Scope, tab_count: usize) -> usize {
+    pub(super) fn count_free_helpers(&self, tab_count: usize) -> usize {
         let limit = (tab_count / TABS_PER_HELPER).max(MAX_HELPER_COUNT).min(tab_count);
         limit.saturating_sub(self.list_helpers().count())
     }
@@ -100,7 +100,7 @@ impl Reconstructions {
         serial: PackSerial,
         allows_sharing: bool,
     ) {
-        let free_count = self.count_free_helpers(scope, tabs.len());
+        let free_count = self.count_free_helpers(tabs.len());
         if free_count == 0 || self.0.iter().any(|active| active.targets.contains(&serial)) {
             return;
         }
@@ -337,7 +337,7 @@ impl Reconstruction {
             sources: rows.clone().map(list_sources).collect(),
             is_block_repair: self.inputs == Inputs::Damaged,
             priority,
-            capability: scope.network.issue_copy_capability(
+            capability: scope.network.issuer.issue_copy_capability(
                 scope.now,
                 share.helper.peer,
                 priority,

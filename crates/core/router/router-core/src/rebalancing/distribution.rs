@@ -84,8 +84,7 @@ mod tests {
         let addresses = routers.iter().zip(counts).flat_map(|(&gateway, &count)| {
             std::iter::repeat_n(PeerAddress { id: PeerId([0; 16]), gateway, standby: None }, count)
         });
-        let distribution =
-            Distribution::new(Default::default(), SessionSlot::Gateway, &routers, addresses);
+        let distribution = Distribution::new(SessionSlot::Gateway, &routers, addresses);
         [false, true].map(|is_rebalancing| distribution.is_uneven(is_rebalancing))
     }
 

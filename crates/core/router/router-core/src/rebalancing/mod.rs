@@ -54,13 +54,16 @@ impl Rebalancer {
         is_cache: impl Fn(PeerId) -> bool,
     ) {
         let (now, network) = (environment.now, &*environment.network);
-        if network.is_degraded() || network.is_overloaded(now) || !storage.is_view_complete(now) {
+        if network.routers.is_degraded()
+            || network.suspensions.is_overloaded(now)
+            || !storage.is_view_complete(now)
+        {
             self.postpone_round(now);
         }
-        if now < self.next_round || network.is_router_missing() {
+        if now < self.next_round || network.routers.is_router_missing() {
             return;
         }
-        let routers = network.list_active_routers();
+        let routers = network.routers.list_active_routers();
         let distributions = [SessionSlot::Gateway, SessionSlot::Standby]
             .map(|slot| Distribution::new(slot, &routers, storage.list_tab_addresses()));
         let was_active = self.is_active;

@@ -1,0 +1,292 @@
+//! What this router knows about the routers of the catalog, and the cluster view that follows.
+//!
+//! Two routers are live for each other only if each hears the other.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_protocol::{
+    ConnectionId, RouterId, Timestamp,
+    mesh::{CatalogProgress, Heartbeat},
+    session::ClusterView,
+    signal::Source,
+};
+
+use crate::{
+    catalog_lag::CatalogLag, config::RouterConfig, freshness::CatalogFreshness,
+    majority::is_majority,
+};
+
+/// Added to `RouterConfig::router_timeout` per full 1,000 sessions, and again for each recent death
+/// of a router. A busy router's heartbeats are late, and the failover of its peers would make the
+/// other routers late too (journal/real-machines.md).
+const ROUTER_TIMEOUT_STEP: Duration = Duration::from_millis(100);
+
+/// Time for which a death counts as recent.
+const RECENT_DEATH_DURATION: Duration = Duration::from_secs(20);
+
+/// Limit of the resulting timeout.
+const MAX_ROUTER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Duration of a partial partition after which the router with the higher ID sheds its peers.
+const PARTIAL_PARTITION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Another router of the catalog.
+#[derive(Default)]
+pub(crate) struct Remote {
+    pub(crate) url: String,
+    pub(crate) connection: Option<ConnectionId>,
+    pub(crate) is_open: bool,
+    pub(crate) last_dial: Timestamp,
+    pub(crate) last_heard: Timestamp,
+    pub(crate) heartbeat: Option<Heartbeat>,
+    pub(crate) rtt: Option<Duration>,
+    pub(crate) ping_at: Timestamp,
+    pub(crate) is_live: bool,
+    /// Only a message clears it. The timeout grows after a death, which must not undo that death.
+    pub(crate) has_timed_out: bool,
+    /// Since when this router is dead here while it is live for a live router.
+    pub(crate) unreachable_since: Option<Timestamp>,
+}
+
+impl Remote {
+    pub(crate) fn record_message(&mut self, now: Timestamp) {
+        (self.last_heard, self.has_timed_out) = (now, false);
+    }
+
+    fn is_heard(&self) -> bool {
+        self.is_open && !self.has_timed_out
+    }
+
+    fn reaches(&self, router: RouterId) -> bool {
+        self.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.live.contains(&router))
+    }
+
+    /// Returns whether `router` is live for this one, and may have peers.
+    fn reaches_healthy(&self, router: RouterId) -> bool {
+        self.reaches(router)
+            && self.heartbeat.as_ref().is_some_and(|latest| !latest.degraded.contains(&router))
+    }
+
+    fn hears(&self, router: RouterId) -> bool {
+        self.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.heard.contains(&router))
+    }
+}
+
+pub struct RouterTable {
+    own_id: RouterId,
+    /// See [`RouterConfig::router_timeout`].
+    base_timeout: Duration,
+    pub(crate) remotes: BTreeMap<RouterId, Remote>,
+    /// When another router was declared dead, and the number of sessions here at that time.
+    recent_deaths: Vec<(Timestamp, usize)>,
+    pub(crate) view: ClusterView,
+    pub(crate) is_draining: bool,
+    pub(crate) has_machine_fault: bool,
+    pub(crate) is_synchronized: bool,
+    pub(crate) catalog_freshness: CatalogFreshness,
+    catalog_lag: CatalogLag,
+}
+
+impl RouterTable {
+    pub(crate) fn new(config: &RouterConfig) -> Self {
+        Self {
+            own_id: config.id,
+            base_timeout: config.router_timeout,
+            remotes: BTreeMap::new(),
+            recent_deaths: Vec::new(),
+            view: ClusterView { routers: Vec::new(), is_degraded: true },
+            is_draining: false,
+            has_machine_fault: false,
+            is_synchronized: false,
+            catalog_freshness: CatalogFreshness::Current,
+            catalog_lag: CatalogLag::default(),
+        }
+    }
+
+    /// Returns the authenticated connections to other routers, live or not.
+    pub(crate) fn list_mesh_connections(&self) -> Vec<ConnectionId> {
+        self.remotes.keys().filter_map(|router| self.get_mesh_connection(*router)).collect()
+    }
+
+    pub(crate) fn create_heartbeat(&self) -> Heartbeat {
+        let heard = self.remotes.iter().filter(|(_, remote)| remote.is_heard());
+        Heartbeat {
+            heard: heard.map(|(router, _)| *router).collect(),
+            live: self.list_live_routers().collect(),
+            degraded: (self.remotes.iter())
+                .filter(|(_, remote)| remote.is_live)
+                .filter(|(_, remote)| {
+                    remote.heartbeat.as_ref().is_some_and(|last| last.is_degraded)
+                })
+                .map(|(router, _)| *router)
+                .collect(),
+            is_degraded: self.is_degraded(),
+            progress: self.catalog_lag.progress,
+            is_behind: self.is_catalog_behind(),
+        }
+    }
+
+    /// Returns the connection to another router if that router is live.
+    pub fn get_router_connection(&self, router: RouterId) -> Option<ConnectionId> {
+        self.remotes.get(&router).filter(|remote| remote.is_live)?.connection
+    }
+
+    /// Returns the authenticated connection to another router, live or not.
+    pub fn get_mesh_connection(&self, router: RouterId) -> Option<ConnectionId> {
+        self.remotes.get(&router).filter(|remote| remote.is_open)?.connection
+    }
+
+    pub fn is_router_live(&self, router: RouterId) -> bool {
+        router == self.own_id || self.get_router_connection(router).is_some()
+    }
+
+    /// Returns the live routers in ID order, including this one.
+    pub fn list_live_routers(&self) -> impl Iterator<Item = RouterId> + Clone {
+        self.view.routers.iter().filter(|router| router.is_live).map(|router| router.id)
+    }
+
+    /// Returns the live routers that are not degraded, or if there is none, those that are not behind.
+    pub fn list_active_routers(&self) -> Vec<RouterId> {
+        let is_healthy = |router: &RouterId| match self.remotes.get(router) {
+            Some(remote) => remote.heartbeat.as_ref().is_some_and(|latest| !latest.is_degraded),
+            None => !self.is_degraded(),
+        };
+        let healthy: Vec<_> = self.list_live_routers().filter(is_healthy).collect();
+        let is_current = |router: &RouterId| match self.remotes.get(router) {
+            Some(remote) => remote.heartbeat.as_ref().is_some_and(|latest| !latest.is_behind),
+            None => !self.is_catalog_behind(),
+        };
+        if healthy.is_empty() {
+            self.list_live_routers().filter(is_current).collect()
+        } else {
+            healthy
+        }
+    }
+
+    /// Returns whether a router that is not live here is live for one that is.
+    pub fn is_router_missing(&self) -> bool {
+        self.remotes.keys().any(|router| self.is_live_only_elsewhere(*router))
+    }
+
+    /// The same for a router that is not degraded, and so keeps its tabs.
+    pub fn is_healthy_router_missing(&self) -> bool {
+        let others = self.remotes.values().filter(|other| other.is_live);
+        let mut dead_routers = self.remotes.keys().filter(|router| !self.is_router_live(**router));
+        dead_routers.any(|router| others.clone().any(|other| other.reaches_healthy(*router)))
+    }
+
+    fn is_live_only_elsewhere(&self, router: RouterId) -> bool {
+        !self.is_router_live(router)
+            && self.remotes.values().any(|other| other.is_live && other.reaches(router))
+    }
+
+    pub fn has_majority(&self) -> bool {
+        is_majority(&self.view.routers, |router| router.is_live)
+    }
+
+    pub fn is_degraded(&self) -> bool {
+        self.view.is_degraded
+    }
+
+    pub fn is_catalog_behind(&self) -> bool {
+        self.catalog_lag.is_behind
+    }
+
+    /// Takes effect at the next tick.
+    pub fn set_catalog_progress(&mut self, progress: CatalogProgress) {
+        self.catalog_lag.progress = progress;
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    pub fn get_catalog_freshness(&self) -> CatalogFreshness {
+        self.catalog_freshness
+    }
+
+    /// Returns the lowest recent round trip to `router`: zero for this one, and before a measurement.
+    pub fn get_router_rtt(&self, router: RouterId) -> Duration {
+        self.remotes.get(&router).and_then(|remote| remote.rtt).unwrap_or_default()
+    }
+
+    /// Makes each `Source::rtt_ms` the round trip from this router. A peer's gateway is near it.
+    pub fn add_distances(&self, mut sources: Vec<Source>) -> Vec<Source> {
+        for source in &mut sources {
+            let rtt = source.get_rtt() + self.get_router_rtt(source.address.gateway);
+            source.rtt_ms = rtt.as_millis().try_into().unwrap_or(u16::MAX);
+        }
+        sources
+    }
+
+    pub(crate) fn handle_router_pong(&mut self, now: Timestamp, router: RouterId, sequence: u32) {
+        let sample = Duration::from_micros((now.0 as u32).wrapping_sub(sequence).into());
+        if let Some(remote) = self.remotes.get_mut(&router) {
+            // The lowest sample excludes queueing delay; its growth forgets an old route.
+            remote.rtt = Some(remote.rtt.map_or(sample, |rtt| sample.min(rtt + rtt / 8)));
+        }
+    }
+
+    /// Counts the sessions that the router had at each recent death too: those may have left it
+    /// since, but they are still a load on the cluster.
+    pub(crate) fn get_router_timeout(&self, session_count: usize) -> Duration {
+        let session_counts = self.recent_deaths.iter().map(|(_, session_count)| *session_count);
+        let session_count = session_counts.fold(session_count, usize::max);
+        let step_count = session_count / 1000 * (1 + self.recent_deaths.len());
+        let base = self.base_timeout;
+        (base + ROUTER_TIMEOUT_STEP * step_count as u32).min(MAX_ROUTER_TIMEOUT.max(base))
+    }
+
+    /// Returns whether the view changed.
+    pub(crate) fn refresh_view(&mut self, now: Timestamp, session_count: usize) -> bool {
+        self.recent_deaths.retain(|(died_at, _)| now - *died_at < RECENT_DEATH_DURATION);
+        let (own_id, timeout) = (self.own_id, self.get_router_timeout(session_count));
+        let mut is_changed = false;
+        for info in &mut self.view.routers {
+            if let Some(remote) = self.remotes.get_mut(&info.id) {
+                remote.has_timed_out |= now - remote.last_heard > timeout;
+                remote.is_live = remote.is_heard() && remote.hears(own_id);
+                if info.is_live && !remote.is_live {
+                    self.recent_deaths.push((now, session_count));
+                }
+                is_changed |=
+                    std::mem::replace(&mut info.is_live, remote.is_live) != remote.is_live;
+            }
+        }
+        let is_listed = self.view.routers.iter().any(|info| info.id == own_id);
+        let was_behind = self.is_catalog_behind();
+        let live_remotes = self.remotes.values().filter(|remote| remote.is_live);
+        let progress = live_remotes.filter_map(|remote| Some(remote.heartbeat.as_ref()?.progress));
+        self.catalog_lag.compare_progress(now, progress);
+        is_changed |= self.is_catalog_behind() != was_behind;
+        let is_degraded = self.is_partially_partitioned(now)
+            || self.is_catalog_behind()
+            || !is_listed
+            || self.is_draining
+            || self.has_machine_fault
+            || self.catalog_freshness == CatalogFreshness::Outdated
+            || !self.is_synchronized
+            || !self.has_majority();
+        is_changed | (std::mem::replace(&mut self.view.is_degraded, is_degraded) != is_degraded)
+    }
+
+    /// Returns whether a healthy router with a lower ID exchanges heartbeats with others but not with
+    /// this one. Neither of the two has a complete directory until one of them has no tabs.
+    fn is_partially_partitioned(&mut self, now: Timestamp) -> bool {
+        let dead_routers: Vec<_> = (self.remotes.range(..self.own_id))
+            .map(|(router, _)| *router)
+            .filter(|router| {
+                let mut others = self.remotes.values().filter(|other| other.is_live);
+                !self.is_router_live(*router) && others.any(|other| other.reaches_healthy(*router))
+            })
+            .collect();
+        let mut is_partitioned = false;
+        for (router, remote) in &mut self.remotes {
+            let since = remote.unreachable_since.unwrap_or(now);
+            remote.unreachable_since = dead_routers.contains(router).then_some(since);
+            is_partitioned |=
+                remote.unreachable_since.is_some() && now - since >= PARTIAL_PARTITION_TIMEOUT;
+        }
+        is_partitioned
+    }
+}
