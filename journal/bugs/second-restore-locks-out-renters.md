@@ -13,6 +13,6 @@ the assertion that guarded this.
 **Cost.** A lost link of a clock that was behind plays until it expires.
 
 **Remaining.** A database that lacks the record of a restore can still use IDs inside its interval: the replaced one for its rentals since
-the backup, or a restored one whose clock is in that interval. The manual warns of both. It is [open](restore-interval-locks-out-renters.md).
+the backup, or a restored one whose clock is in that interval. The manual warns of both. It was [fixed later](restore-interval-locks-out-renters.md).
 
 **Test.** `refund_of_a_recovered_payment_revokes_the_link_from_before_the_restore` has its assertion again, and fails without the fix.

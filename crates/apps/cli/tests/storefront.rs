@@ -613,35 +613,47 @@ fn chapter_rental_stays_if_a_second_audio_track_changes() {
 }
 
 #[test]
-fn revocation_after_a_restore_stops_the_links_of_the_lost_interval() {
+fn revocation_stops_one_rental_across_restores() {
     let cluster = Cluster::start(1, 3);
     let (_, upload) = cluster.upload_film();
     let title_id = &*upload.title_id;
-    cluster.run_command(&["publish", title_id, "--offer=film=free", "--offer=subtitles=free"]);
+    cluster.run_command(&["publish", title_id, "--offer=film=free", "--offer=chapters=free"]);
     let [viewer, other] = [(); 2].map(|()| Viewer::new(&cluster, title_id));
     assert_eq!([&viewer, &other].map(|viewer| viewer.claim_offer("film", None)), [200; 2]);
     let (directory, backup) = (&cluster.storefront.data_dir, cluster.get_path("backup.sqlite"));
     let [data_dir, output] = [directory, &backup].map(|path| path.to_str().unwrap());
     cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output", output]);
-    assert_eq!(viewer.claim_offer("subtitle:fr", None), 200);
+    assert_eq!(viewer.claim_offer("chapter:1", None), 200);
+    let later = Viewer::new(&cluster, title_id);
+    assert_eq!(later.claim_offer("film", None), 200);
+    let later_link = later.fetch_link().unwrap();
     let (mut storefront, mut links) = (restart_storefront(&cluster, &viewer, &[]), Vec::new());
-    for _ in 0..2 {
-        links.push(viewer.fetch_link().unwrap());
-        drop(storefront);
+    let restore_backup = |previous: ChildGuard| {
+        drop(previous);
         std::fs::remove_dir_all(directory).unwrap();
         std::fs::create_dir(directory).unwrap();
         std::fs::copy(&backup, directory.join("storefront.sqlite")).unwrap();
-        storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
+        let storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
         let is_running = || viewer.client.get(viewer.base_url.clone()).send().is_ok();
         wait_until("the storefront has started", is_running);
+        storefront
+    };
+    for _ in 0..2 {
+        links.push(viewer.fetch_link().unwrap());
+        storefront = restore_backup(storefront);
     }
     let seek_link = |link| cluster.run_command(&["seek", link, "--time", "9", "-o", "clip.mp4"]);
     seek_link(&links[0]);
     let other_link = other.fetch_link().unwrap();
-    let reply = cluster.run_command(&["rentals", title_id, "--revoke=1"]);
+    cluster.run_command(&["rentals", title_id, "--revoke=1"]);
+    let reply = cluster.run_command(&["rentals", title_id]);
     assert_eq!(reply["lost_intervals"].as_array().map(Vec::len), Some(1), "{reply}");
     for (index, link) in links.iter().enumerate() {
         assert!(is_seek_refused(&cluster, link, "revoked"), "link {index} plays");
     }
     seek_link(&other_link);
+    seek_link(&later_link);
+    // The backup lacks the revocation, which the routers have.
+    let _storefront = restore_backup(storefront);
+    assert_eq!([&viewer, &other].map(Viewer::fetch_link).map(|link| link.is_some()), [false, true]);
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use blindcast_format::TitleId;
+use blindcast_format::{MAX_TICKET_RENTAL_COUNT, TitleId};
 use blindcast_keys::Link;
 
 use crate::{
@@ -150,6 +150,9 @@ pub(crate) fn issue_access(
             ended_rentals.push(rental.clone());
         }
     }
+    // A merge of viewers can exceed a ticket's limit. The newest rentals then wait, because each
+    // extension must be named together with the rentals that it extends.
+    usable_rentals.drain(..usable_rentals.len().saturating_sub(MAX_TICKET_RENTAL_COUNT));
     let versions = store.list_versions(&usable_rentals)?;
     let preferred =
         versions.iter().find(|version| Some(version.revision_id) == options.revision_id);
@@ -160,10 +163,8 @@ pub(crate) fn issue_access(
             })
         };
         let rentals = version.rentals.iter().filter(|rental| !is_extended(rental));
-        let earliest = rentals.clone().min_by_key(|rental| rental.expires_at);
-        let newest = rentals.max_by_key(|rental| rental.id);
-        let (earliest, newest) = earliest.zip(newest).expect("a version has a rental");
-        let link = version.issue_link(newest.ticket_id, get_link_expiry(earliest)?);
+        let earliest = rentals.min_by_key(|rental| rental.expires_at);
+        let link = version.issue_link(get_link_expiry(earliest.expect("a version has a rental"))?);
         link.map(|link| (link, version.revision_id))
     });
     let latest_id = usable_rentals.iter().map(|rental| rental.id).max();

@@ -1,4 +1,4 @@
-//! The storefront's requests to routers: whether they deliver a title, and ticket revocation.
+//! The storefront's requests to routers: whether they deliver a title, and the revocation of rentals.
 
 use std::{
     collections::BTreeSet,
@@ -8,7 +8,7 @@ use std::{
 
 use blindcast_client::send_request;
 use blindcast_client_core::reader::{Denial, EndpointConfig, ReadError, Reader, ReaderEvent};
-use blindcast_format::{SegmentIndex, SigningKey, TicketId, TicketInterval, TitleId, TrackIndex};
+use blindcast_format::{RentalId, SegmentIndex, SigningKey, TitleId, TrackIndex};
 use blindcast_keys::TrackSelection;
 use blindcast_listing::Scope;
 use blindcast_native::{Handle, get_time};
@@ -53,17 +53,19 @@ const NOT_ENROLLED_MESSAGE: &str = "is not an enrolled member";
 
 pub(crate) enum Answer {
     /// Reflects every command that was committed before the question.
-    Current(Option<TitleDenial>),
+    Current(TitleStatus),
     /// From a router that could not reach the catalog's leader.
     Unconfirmed(Option<String>),
     /// Such a router has opened the revision, but not delivered this segment in time.
     Undelivered(SegmentIndex),
 }
 
-#[derive(Clone, Copy)]
-enum Revocation {
-    Ticket(TicketId),
-    Interval(TicketInterval),
+#[derive(Default)]
+pub(crate) struct TitleStatus {
+    /// Why the revision or a part of it does not play.
+    pub(crate) denial: Option<TitleDenial>,
+    /// `None` if the routers refuse the whole revision.
+    revoked_rentals: Option<BTreeSet<RentalId>>,
 }
 
 /// Returns `None` for a denial that says nothing about the title.
@@ -198,30 +200,26 @@ impl Status {
 }
 
 impl Storefront {
-    /// Returns why the revision or a part of it does not play, by an answer that has passed a read barrier.
-    pub(crate) async fn fetch_current_denial(
-        &self,
-        revision: &Revision,
-    ) -> ApiResult<Option<TitleDenial>> {
-        let link =
-            revision.issuer.issue_link(&[], TicketId::from_random_bits(rand::random()), None);
-        let ticket = Box::new(link.map_err(ApiError::internal)?.ticket);
+    /// Returns an answer that has passed a read barrier.
+    pub(crate) async fn fetch_title_status(&self, revision: &Revision) -> ApiResult<TitleStatus> {
+        let ticket = Box::new(revision.issue_probe_ticket(&[])?);
         let (key, request) =
             (revision.issuer.signing_key.clone(), Request::GetTicketStatus { ticket });
         match send_request(&self.client_config, key, request).await {
-            Ok(Response::UnreadableRanges(ranges)) => {
-                Ok((!ranges.is_empty()).then(|| TitleDenial {
+            Ok(Response::TicketStatus { unreadable_ranges, revoked_rentals }) => Ok(TitleStatus {
+                denial: (!unreadable_ranges.is_empty()).then(|| TitleDenial {
                     reason: DATA_LOSS_REASON.into(),
-                    scopes: revision.list_affected_scopes(&ranges),
+                    scopes: revision.list_affected_scopes(&unreadable_ranges),
                     is_final: false,
-                }))
-            }
-            Ok(_) => Err(ApiError::internal("the router's response is not a list of ranges")),
+                }),
+                revoked_rentals: Some(BTreeSet::from_iter(revoked_rentals)),
+            }),
+            Ok(_) => Err(ApiError::internal("the router's response is not a ticket's status")),
             Err(error) => match error.downcast_ref() {
                 Some(RequestError::Denied(denial)) => convert_denial(denial),
                 _ => None,
             }
-            .map(Some)
+            .map(|denial| TitleStatus { denial: Some(denial), revoked_rentals: None })
             .ok_or_else(|| ApiError::ClusterUnreachable(format!("{error:#}"))),
         }
     }
@@ -255,12 +253,12 @@ impl Storefront {
         };
         let current = timeout(CHECK_TIMEOUT, async {
             tokio::select! {
-                Ok(denial) = self.fetch_current_denial(revision) => denial,
-                denial = probe => denial,
+                Ok(status) = self.fetch_title_status(revision) => status,
+                status = probe => status,
             }
         });
         match current.await {
-            Ok(denial) => Ok(Answer::Current(denial)),
+            Ok(status) => Ok(Answer::Current(status)),
             Err(_) => unconfirmed,
         }
     }
@@ -321,17 +319,12 @@ impl Storefront {
     }
 
     async fn open_revision(&self, revision: &Revision) -> ApiResult<Result<OpenReader, String>> {
-        let selection = select_probed_track(revision);
-        let link = revision.issuer.issue_link(
-            selection.as_slice(),
-            TicketId::from_random_bits(rand::random()),
-            None,
-        );
+        let ticket = revision.issue_probe_ticket(select_probed_track(revision).as_slice())?;
         let identity = SigningKey::from_seed(&rand::random());
         let router_urls = self.client_config.list_router_urls();
         let config = EndpointConfig::new(router_urls, identity, Role::Client, rand::random());
         let mut reader = Reader::new(EndpointConfig { is_relay_only: true, ..config }, get_time());
-        reader.open_title(get_time(), link.map_err(ApiError::internal)?.ticket);
+        reader.open_title(get_time(), ticket);
         let driver_config =
             self.client_config.create_driver_config().map_err(ApiError::internal)?;
         let (handle, mut events) =
@@ -470,10 +463,12 @@ impl Storefront {
         question_s: u64,
     ) -> ApiResult<()> {
         match answer {
-            Answer::Current(denial) => {
+            Answer::Current(TitleStatus { denial, revoked_rentals }) => {
                 let whole_denial = denial.as_ref().filter(|denial| denial.scopes.is_none());
                 let reason = whole_denial.map(|denial| denial.reason.clone());
                 let record = self.database.transact(move |store| {
+                    // The end of a loss must not extend a rental that was revoked during it.
+                    revoked_rentals.map(|ids| store.merge_revocations(key.0, &ids)).transpose()?;
                     store.record_check(key.0, key.1, denial.as_ref(), question_s)
                 });
                 // On a full disk viewers still play, and the next check repeats the write.
@@ -506,43 +501,26 @@ impl Storefront {
         }
     }
 
-    /// Sends the revocations that the end of one rental or of any has queued. Those that fail or
+    /// Sends the queued revocations of one rental or of all. Those that fail or
     /// are refused stay queued, because a suspended delegation can return.
     pub(crate) async fn send_revocations(&self, rental_id: Option<u64>) -> ApiResult<()> {
-        let queue = self.database.transact(move |store| {
-            let tickets = (store.list_pending_revocations(rental_id)?.into_iter())
-                .map(|(title, ticket)| (title, Revocation::Ticket(ticket)));
-            let intervals = (store.list_interval_revocations(rental_id)?.into_iter())
-                .map(|(title, interval)| (title, Revocation::Interval(interval)));
-            Ok(Vec::from_iter(tickets.chain(intervals)))
-        });
+        let queue = self.database.transact(move |store| store.list_pending_revocations(rental_id));
         let requests = stream::iter(queue.await?)
-            .map(|(title, revocation)| self.send_revocation(title, revocation))
+            .map(|(title, rental)| self.send_revocation(title, rental))
             .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
         requests.collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    async fn send_revocation(&self, title: TitleId, revocation: Revocation) -> ApiResult<()> {
+    async fn send_revocation(&self, title: TitleId, rental: RentalId) -> ApiResult<()> {
         let (_, revision) = self.read_revision(title).await?;
         let delegation =
             Box::new(revision.issuer.delegation.clone().expect("a revision is delegated"));
-        let request = match revocation {
-            Revocation::Ticket(ticket) => {
-                Request::RevokeTicket { title, ticket, delegation: Some(delegation) }
-            }
-            Revocation::Interval(interval) => {
-                Request::RevokeTicketInterval { interval, delegation }
-            }
-        };
+        let request = Request::RevokeRental { rental, delegation };
         if let Err(error) = self.send_delegate_request(&revision, request).await {
             // A final denial suspends the title's revocations.
             self.refresh_title(title, CHECK_VALIDITY).await?;
             return Err(error);
         }
-        let complete = self.database.transact(move |store| match revocation {
-            Revocation::Ticket(ticket) => store.complete_revocation(ticket),
-            Revocation::Interval(interval) => store.complete_interval_revocation(title, interval),
-        });
-        complete.await
+        self.database.transact(move |store| store.set_revocation_state(title, rental, true)).await
     }
 }

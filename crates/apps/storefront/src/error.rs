@@ -32,6 +32,8 @@ pub(crate) enum Conflict {
     OtherVersion,
     #[error("You have rented too many separate chapters. Rent adjacent ones, or the whole film.")]
     TooManyChapters,
+    #[error("You have too many rentals of this film. Wait until one of them has ended.")]
+    TooManyRentals,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

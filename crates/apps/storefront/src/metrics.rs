@@ -56,7 +56,7 @@ impl Metrics {
             due_refund_count: register_gauge("due_refunds", "Payments that must be returned.")?,
             pending_revocation_count: register_gauge(
                 "pending_revocations",
-                "Tickets of ended rentals that the routers have not revoked yet.",
+                "Revocations of rentals that the routers have not confirmed yet.",
             )?,
             backup_time_s: register_gauge(
                 "backup_timestamp_seconds",
@@ -89,8 +89,7 @@ impl Metrics {
     async fn update_gauges(&self) {
         let database = &self.storefront.database;
         let counts = database.transact(|store| {
-            let revocation_count = store.list_pending_revocations(None)?.len()
-                + store.list_interval_revocations(None)?.len();
+            let revocation_count = store.list_pending_revocations(None)?.len();
             Ok([store.list_due_refunds(None)?.len(), revocation_count])
         });
         if let Ok([refund_count, revocation_count]) = counts.await {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use blindcast_format::{Fingerprint, SegmentRange, SigningKey, VerifiedHeader};
-use blindcast_keys::{DelegatedTitle, LinkIssuer};
+use blindcast_format::{Fingerprint, SegmentRange, SigningKey, Ticket, TicketId, VerifiedHeader};
+use blindcast_keys::{DelegatedTitle, LinkIssuer, TrackSelection};
 use blindcast_listing::Scope;
 use blindcast_title::{Metadata, Track, TrackKind};
 
@@ -34,6 +34,14 @@ impl Revision {
             metadata,
             issuer,
         })
+    }
+
+    /// Issues a ticket for the storefront's own checks. It names no rental, so no revocation stops it.
+    pub(crate) fn issue_probe_ticket(&self, selections: &[TrackSelection]) -> ApiResult<Ticket> {
+        let LinkIssuer { signing_key, delegation, .. } = &self.issuer;
+        let link = self.issuer.issue_link(selections, TicketId(rand::random()), None);
+        let claims = link.map_err(ApiError::internal)?.ticket.get_unverified_claims().clone();
+        Ok(Ticket::issue_for_rentals(signing_key, delegation.clone(), claims, Vec::new()))
     }
 
     /// Returns the scopes that need a segment of `ranges`, or `None` if all do. A rental of subtitles

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use blindcast_format::{
-    MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, SignedHeader, TicketId,
-    TicketInterval, TitleId,
+    MerkleRoot, PackId, PackRef, PackSerial, PublicKey, RentalId, Revision, SignedHeader, TicketId,
+    TitleId,
 };
 use blindcast_protocol::{RouterId, WallTime, invitation::Invitation, session::CredentialId};
 use serde::{Deserialize, Serialize};
@@ -32,10 +32,13 @@ pub enum RevocationTarget {
     Ticket(TicketId),
     /// Every ticket that this delegate signed for the title.
     Delegate(PublicKey),
-    /// The ticket with this ID, only if this delegate signed it.
+    /// Only in logs up to 0.3.0: the ticket with this ID, if this delegate signed it.
     DelegatedTicket(PublicKey, TicketId),
-    /// The tickets with these IDs that this delegate signed.
-    DelegatedInterval(PublicKey, TicketInterval),
+    /// Only in logs of 0.3.0, with the start and end of an interval of ticket IDs. It stops all of
+    /// this delegate's tickets of version 1.
+    DelegatedInterval(PublicKey, [u64; 2]),
+    /// This delegate's tickets that name this rental, and all of its tickets of version 1.
+    DelegatedRental(PublicKey, RentalId),
 }
 
 impl RevocationTarget {
@@ -53,21 +56,19 @@ impl RevocationTarget {
                 // Nobody can find a signing key that matches another in 192 bits.
                 key[9..].copy_from_slice(&delegate.0[..24]);
             }
-            Self::DelegatedInterval(delegate, TicketInterval { start_us, end_us }) => {
+            Self::DelegatedInterval(delegate, [start_us, end_us]) => {
                 key[0] = 3;
                 // A match of 128 bits with a given key is infeasible too.
                 key[1..17].copy_from_slice(&delegate.0[..16]);
                 key[17..].copy_from_slice([end_us, start_us].map(u64::to_be_bytes).as_flattened());
             }
+            Self::DelegatedRental(delegate, rental) => {
+                key[0] = 4;
+                key[1..17].copy_from_slice(&delegate.0[..16]);
+                key[17..].copy_from_slice(&rental.0);
+            }
         }
         key
-    }
-
-    /// Returns the interval in the key of a [`Self::DelegatedInterval`].
-    pub(crate) fn decode_interval(key: &[u8; 33]) -> TicketInterval {
-        let (fields, _) = key[17..].as_chunks();
-        let [end_us, start_us] = [fields[0], fields[1]].map(u64::from_be_bytes);
-        TicketInterval { start_us, end_us }
     }
 }
 

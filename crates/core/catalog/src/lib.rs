@@ -25,6 +25,7 @@ mod migration;
 mod notes;
 mod records;
 mod relocation;
+mod rentals;
 mod restore;
 pub mod schema;
 mod serials;

@@ -273,6 +273,9 @@ impl<T: WriteTables> Transaction<'_, T> {
                 RevocationTarget::DelegatedInterval(delegate, interval) => {
                     AccessDenial::DelegatedInterval(title, delegate, interval)
                 }
+                RevocationTarget::DelegatedRental(delegate, rental) => {
+                    AccessDenial::DelegatedRental(title, delegate, rental)
+                }
             })?;
         }
         Ok(())

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use blindcast_format::{
-    MerkleRoot, PackSerial, PublicKey, Revision, Stripe, Ticket, TicketError, TicketInterval,
-    TitleId, VerifiedTicket,
+    MerkleRoot, PackSerial, PublicKey, RentalId, Revision, Stripe, Ticket, TicketError, TitleId,
+    VerifiedTicket,
 };
 use blindcast_protocol::{
     WallTime,
@@ -19,6 +19,7 @@ use crate::{
     credentials::{CredentialStatus, read_credential_status},
     history::awaits_archive,
     notes::list_ticket_notes,
+    rentals::{has_revoked_rental, list_revoked_rentals},
     scan_live_serials,
     schema::{
         Archives, Bookings, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials,
@@ -79,6 +80,11 @@ pub trait CatalogView: Send + Sync {
     fn is_taken_down(&self, title: TitleId) -> bool;
     /// Returns true also after a storage failure.
     fn is_revoked(&self, title: TitleId, target: RevocationTarget) -> bool;
+    fn list_revoked_rentals(
+        &self,
+        title: TitleId,
+        delegate: PublicKey,
+    ) -> Result<Vec<RentalId>, AccessError>;
     /// Returns `Refused` also after a storage failure.
     fn get_credential_status(&self, id: CredentialId) -> CredentialStatus;
     fn list_ticket_notes(&self, title: TitleId) -> Result<Vec<TicketNote>, AccessError>;
@@ -248,6 +254,15 @@ impl<S: TableSource> CatalogView for S {
 
     fn is_revoked(&self, title: TitleId, target: RevocationTarget) -> bool {
         self.read(|tables| tables.get::<Revocations>(&(title, target.to_key()))) != Some(None)
+    }
+
+    fn list_revoked_rentals(
+        &self,
+        title: TitleId,
+        delegate: PublicKey,
+    ) -> Result<Vec<RentalId>, AccessError> {
+        self.read(|tables| list_revoked_rentals(tables, title, delegate))
+            .ok_or(AccessError::Unavailable)
     }
 
     fn get_credential_status(&self, id: CredentialId) -> CredentialStatus {
@@ -524,19 +539,10 @@ fn find_denial(
             return Ok(Some(AccessError::Revoked));
         }
     }
-    if let Some(delegate) = ticket.get_delegate() {
-        // A delegate's intervals are ordered by their ends.
-        let [first_key, last_key] = [claims.id.get_time_us(), u64::MAX].map(|end_us| {
-            let interval = TicketInterval { start_us: 0, end_us };
-            (title, RevocationTarget::DelegatedInterval(delegate, interval).to_key())
-        });
-        for ((_, key), ()) in
-            tables.list_while::<Revocations>(&first_key, |key| *key <= last_key)?
-        {
-            if RevocationTarget::decode_interval(&key).contains(claims.id) {
-                return Ok(Some(AccessError::Revoked));
-            }
-        }
+    if let Some(delegate) = ticket.get_delegate()
+        && has_revoked_rental(tables, title, delegate, ticket.get_rental_ids())?
+    {
+        return Ok(Some(AccessError::Revoked));
     }
     if read_credential_status(tables, CredentialId::from(ticket))? == CredentialStatus::Refused {
         return Ok(Some(AccessError::Suspended));

@@ -93,6 +93,10 @@ define_id!(
     ClusterId, 16
 );
 define_id!(
+    /// Permanent name of a rental, by which its storefront revokes every ticket that covers it.
+    RentalId, 16
+);
+define_id!(
     /// Ed25519 verifying key.
     PublicKey, 32
 );

@@ -31,7 +31,7 @@ pub use header::{
     SignedHeader, VerifiedHeader,
 };
 pub use ids::{
-    ChunkId, ClusterId, MerkleRoot, PackId, PackRef, PackSerial, ParseIdError, PeerId,
+    ChunkId, ClusterId, MerkleRoot, PackId, PackRef, PackSerial, ParseIdError, PeerId, RentalId,
     SegmentIndex, TitleId, TrackIndex,
 };
 pub use leaf::{ChunkIdMismatch, Leaf, MAX_CHUNK_LENGTH, Segment, VerifiedChunk, VerifiedLeaf};
@@ -57,6 +57,6 @@ pub use slice::{
 };
 pub use stripe::{Stripe, StripeGeometry, StripePlan, get_parity_pack_length, limit_pack_length};
 pub use ticket::{
-    Delegation, MAX_TICKET_RANGE_COUNT, SegmentRange, Ticket, TicketClaims, TicketError, TicketId,
-    TicketInterval, VerifiedTicket,
+    Delegation, MAX_TICKET_RANGE_COUNT, MAX_TICKET_RENTAL_COUNT, SegmentRange, Ticket,
+    TicketClaims, TicketError, TicketId, VerifiedTicket,
 };

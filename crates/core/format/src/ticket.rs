@@ -5,54 +5,19 @@ use std::{fmt, num::ParseIntError, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    MerkleRoot, PublicKey, SegmentIndex, Signable, SignatureError, Signed, SigningKey, TitleId,
-    TrackIndex, deserialize_until_invalid,
+    MerkleRoot, PublicKey, RentalId, SegmentIndex, Signable, SignatureError, Signed, SigningKey,
+    TitleId, TrackIndex, deserialize_until_invalid,
 };
 
 /// Ranges per ticket. Adjacent chapters of a track merge into one range.
 pub const MAX_TICKET_RANGE_COUNT: usize = 1024;
 
-/// Unique value by which the issuer revokes a ticket.
+/// Rentals per ticket. A router looks up each of them for every request with the ticket.
+pub const MAX_TICKET_RENTAL_COUNT: usize = 2048;
+
+/// Unique value by which the owner revokes a ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TicketId(pub u64);
-
-impl TicketId {
-    /// The resolution of the time in an ID.
-    pub const TIME_STEP_US: u64 = 16;
-
-    /// The IDs that encode a time, up to the year 2112. They are few, so that the interval
-    /// `0..1` includes all but 1 in 65,536 uniformly random IDs, such as those of 0.2.0.
-    const TIME_ID_COUNT: u64 = 1 << 48;
-
-    /// Returns an ID that is in each [`TicketInterval`] around the Unix time `time_us`.
-    pub fn from_time(time_us: u64) -> Self {
-        Self(time_us / Self::TIME_STEP_US)
-    }
-
-    /// Returns an ID that is in no [`TicketInterval`] before the year 2103.
-    pub fn from_random_bits(random_bits: u64) -> Self {
-        Self(Self::TIME_ID_COUNT - 1 - (random_bits >> 20))
-    }
-
-    /// Returns 0 for an ID that encodes no time.
-    pub fn get_time_us(self) -> u64 {
-        if self.0 < Self::TIME_ID_COUNT { self.0 * Self::TIME_STEP_US } else { 0 }
-    }
-}
-
-/// The ticket IDs of the Unix times `start_us..end_us`. An issuer that has lost its list of those
-/// IDs revokes the interval.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TicketInterval {
-    pub start_us: u64,
-    pub end_us: u64,
-}
-
-impl TicketInterval {
-    pub fn contains(self, id: TicketId) -> bool {
-        (self.start_us..self.end_us).contains(&id.get_time_us())
-    }
-}
 
 impl fmt::Display for TicketId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -100,6 +65,23 @@ impl Signable for TicketClaims {
     const DOMAIN: &'static str = "blindcast v1 ticket";
 }
 
+/// Version 2 of the claims.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct RentalClaims {
+    claims: TicketClaims,
+    /// Routers refuse the ticket once its delegate has revoked any of these.
+    #[serde(deserialize_with = "deserialize_rental_ids")]
+    rental_ids: Vec<RentalId>,
+}
+
+fn deserialize_rental_ids<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<RentalId>, D::Error> {
+    deserialize_until_invalid(input, |ids| ids.len() > MAX_TICKET_RENTAL_COUNT)
+}
+
+impl Signable for RentalClaims {
+    const DOMAIN: &'static str = "blindcast v2 ticket";
+}
+
 /// An owner's statement that `delegate` may issue tickets for a title.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delegation {
@@ -123,8 +105,20 @@ impl<T: Signable> Signed<T> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Uninhabited {}
+
+/// The index of a variant is its version, and the first byte of the encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum SignedClaims {
+    V0(Uninhabited),
+    V1(Signed<TicketClaims>),
+    V2(Signed<RentalClaims>),
+}
+
+/// Its encoding starts with a version from 1 to [`Self::LATEST_VERSION`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
-    claims: Signed<TicketClaims>,
+    claims: SignedClaims,
     delegation: Option<Signed<Delegation>>,
 }
 
@@ -138,20 +132,49 @@ pub enum TicketError {
     Expired { expiry_s: u64 },
     #[error("ticket has {0} or more ranges: expected at most {MAX_TICKET_RANGE_COUNT}")]
     RangeCount(usize),
+    #[error("ticket has {0} or more rental IDs: expected at most {MAX_TICKET_RENTAL_COUNT}")]
+    RentalCount(usize),
 }
 
 impl Ticket {
+    pub const LATEST_VERSION: u8 = 2;
+
     /// `issuer` is the title's owner, or the delegate that `delegation` names.
     pub fn issue(
         issuer: &SigningKey,
         delegation: Option<Signed<Delegation>>,
         claims: TicketClaims,
     ) -> Self {
-        Self { claims: issuer.sign(claims), delegation }
+        Self { claims: SignedClaims::V1(issuer.sign(claims)), delegation }
+    }
+
+    /// Issues a ticket that ends when `issuer` revokes one of `rental_ids`.
+    pub fn issue_for_rentals(
+        issuer: &SigningKey,
+        delegation: Option<Signed<Delegation>>,
+        claims: TicketClaims,
+        rental_ids: Vec<RentalId>,
+    ) -> Self {
+        Self {
+            claims: SignedClaims::V2(issuer.sign(RentalClaims { claims, rental_ids })),
+            delegation,
+        }
     }
 
     pub fn get_unverified_claims(&self) -> &TicketClaims {
-        self.claims.get_unverified()
+        match self.claims {
+            SignedClaims::V0(ref value) => match *value {},
+            SignedClaims::V1(ref signed) => signed.get_unverified(),
+            SignedClaims::V2(ref signed) => &signed.get_unverified().claims,
+        }
+    }
+
+    /// Returns `None` for version 1, which does not say which rentals it covers.
+    pub fn get_unverified_rental_ids(&self) -> Option<&[RentalId]> {
+        match &self.claims {
+            SignedClaims::V2(signed) => Some(&signed.get_unverified().rental_ids),
+            _ => None,
+        }
     }
 
     pub fn get_root(&self) -> MerkleRoot {
@@ -160,7 +183,21 @@ impl Ticket {
 
     /// Detects altered claims. It does not show that the signer may issue them.
     pub fn check_signature(&self) -> Result<(), SignatureError> {
-        self.claims.verify().map(drop)
+        self.verify_claims().map(drop)
+    }
+
+    /// Returns the signer and the credential digest of the claims, if their signature is valid.
+    fn verify_claims(&self) -> Result<(PublicKey, [u8; 32]), SignatureError> {
+        fn verify<T: Signable>(
+            signed: &Signed<T>,
+        ) -> Result<(PublicKey, [u8; 32]), SignatureError> {
+            signed.verify().map(|_| (signed.get_signer(), signed.compute_credential_digest()))
+        }
+        match self.claims {
+            SignedClaims::V0(ref value) => match *value {},
+            SignedClaims::V1(ref signed) => verify(signed),
+            SignedClaims::V2(ref signed) => verify(signed),
+        }
     }
 
     /// Verifies the signature chain and the expiry. `owner` and `title_id` are those of the
@@ -175,8 +212,12 @@ impl Ticket {
         if range_count > MAX_TICKET_RANGE_COUNT {
             return Err(TicketError::RangeCount(range_count));
         }
-        let issuer = self.claims.get_signer();
-        let mut claims = self.claims.verify()?.clone();
+        let rental_ids = self.get_unverified_rental_ids();
+        if let Some(ids) = rental_ids.filter(|ids| ids.len() > MAX_TICKET_RENTAL_COUNT) {
+            return Err(TicketError::RentalCount(ids.len()));
+        }
+        let (issuer, claims_digest) = self.verify_claims()?;
+        let mut claims = self.get_unverified_claims().clone();
         let is_authorized = match &self.delegation {
             None => issuer == owner,
             Some(signed) => {
@@ -191,10 +232,11 @@ impl Ticket {
             return Err(TicketError::UnauthorizedIssuer(issuer));
         }
         let (delegate, credential_digest) = match &self.delegation {
-            None => (None, self.claims.compute_credential_digest()),
+            None => (None, claims_digest),
             Some(delegation) => (Some(issuer), delegation.compute_credential_digest()),
         };
-        let ticket = VerifiedTicket { claims, owner, delegate, credential_digest };
+        let rental_ids = rental_ids.map(Vec::from);
+        let ticket = VerifiedTicket { claims, rental_ids, owner, delegate, credential_digest };
         ticket.check_expiry(now_s).map(|()| ticket)
     }
 }
@@ -203,6 +245,7 @@ impl Ticket {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedTicket {
     claims: TicketClaims,
+    rental_ids: Option<Vec<RentalId>>,
     delegate: Option<PublicKey>,
     owner: PublicKey,
     credential_digest: [u8; 32],
@@ -212,6 +255,11 @@ impl VerifiedTicket {
     /// Returns the claims, with the earlier of the ticket's and the delegation's expiry.
     pub fn get_claims(&self) -> &TicketClaims {
         &self.claims
+    }
+
+    /// Returns `None` for version 1, which does not say which rentals it covers.
+    pub fn get_rental_ids(&self) -> Option<&[RentalId]> {
+        self.rental_ids.as_deref()
     }
 
     /// Returns the issuer, unless it is the owner.

@@ -1,4 +1,5 @@
-//! Links and delegated titles. Their text form is a version byte and postcard, in base64url.
+//! Links and delegated titles. Their text form is postcard in base64url, and starts with a version
+//! byte. A link's is the first byte of its ticket.
 
 use std::str::FromStr;
 
@@ -15,7 +16,7 @@ use crate::{Grant, GrantError, RootSecret, TitleKey, TrackSelection};
 /// What precedes the fragment when no player URL is configured.
 pub const DEFAULT_LINK_BASE: &str = "blindcast://title";
 
-const VERSION: u8 = 1;
+const DELEGATED_TITLE_VERSION: u8 = 1;
 
 /// Characters. The longest header fits, and a link with every chapter of every track.
 const MAX_TEXT_LENGTH: usize = 2 << 20;
@@ -28,30 +29,34 @@ pub enum DecodeError {
         "expected a link with keys after '#', as `upload` and `grant` print; a title ID or a storefront URL has none"
     )]
     NotALink,
-    #[error("unsupported {0} version {1}: expected {VERSION}")]
-    UnsupportedVersion(&'static str, u8),
+    #[error("unsupported {type_name} version {actual}: the latest supported one is {latest}")]
+    UnsupportedVersion { type_name: &'static str, actual: u8, latest: u8 },
     #[error("{0} has {1} characters: expected at most {MAX_TEXT_LENGTH}")]
     TooLong(&'static str, usize),
 }
 
 fn encode_text(value: &impl Serialize) -> String {
-    let bytes = postcard::to_vec(&(VERSION, value)).expect("keys and tickets have an encoding");
+    let bytes = postcard::to_vec(value).expect("keys and tickets have an encoding");
     BASE64URL_NOPAD.encode(&Zeroizing::new(bytes))
 }
 
-fn decode_text<T: DeserializeOwned>(type_name: &'static str, text: &str) -> Result<T, DecodeError> {
+fn decode_text<T: DeserializeOwned>(
+    type_name: &'static str,
+    latest: u8,
+    text: &str,
+) -> Result<T, DecodeError> {
     if text.len() > MAX_TEXT_LENGTH {
         return Err(DecodeError::TooLong(type_name, text.len()));
     }
     // Mail programs and terminals break long lines.
     let text: Zeroizing<String> = Zeroizing::new(text.split_whitespace().collect());
     let bytes = BASE64URL_NOPAD.decode(text.as_bytes()).map(Zeroizing::new);
-    match bytes.as_ref().ok().and_then(|bytes| bytes.split_first()) {
-        Some((&VERSION, body)) => {
-            postcard::from_bytes(body).map_err(|_| DecodeError::Malformed(type_name))
+    let bytes = bytes.map_err(|_| DecodeError::Malformed(type_name))?;
+    match bytes.first() {
+        Some(&actual) if !(1..=latest).contains(&actual) => {
+            Err(DecodeError::UnsupportedVersion { type_name, actual, latest })
         }
-        Some((&version, _)) => Err(DecodeError::UnsupportedVersion(type_name, version)),
-        None => Err(DecodeError::Malformed(type_name)),
+        _ => postcard::from_bytes(&bytes).map_err(|_| DecodeError::Malformed(type_name)),
     }
 }
 
@@ -84,9 +89,9 @@ impl FromStr for Link {
     fn from_str(text: &str) -> Result<Self, DecodeError> {
         let is_title_id_or_url = || text.trim().parse::<TitleId>().is_ok() || text.contains("://");
         match text.rsplit_once('#') {
-            Some((_, fragment)) => decode_text("link", fragment),
+            Some((_, fragment)) => decode_text("link", Ticket::LATEST_VERSION, fragment),
             None if is_title_id_or_url() => Err(DecodeError::NotALink),
-            None => decode_text("link", text),
+            None => decode_text("link", Ticket::LATEST_VERSION, text),
         }
     }
 }
@@ -119,7 +124,7 @@ impl DelegatedTitle {
     }
 
     pub fn to_text(&self) -> String {
-        encode_text(self)
+        encode_text(&(DELEGATED_TITLE_VERSION, self))
     }
 }
 
@@ -127,7 +132,8 @@ impl FromStr for DelegatedTitle {
     type Err = DecodeError;
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        decode_text("delegated title", text)
+        decode_text::<(u8, Self)>("delegated title", DELEGATED_TITLE_VERSION, text)
+            .map(|(_, title)| title)
     }
 }
 

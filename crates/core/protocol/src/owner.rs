@@ -6,8 +6,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use blindcast_format::{
-    ClusterId, Delegation, Epoch, MerkleRoot, PackId, PackRef, PeerId, PublicKey, Revision,
-    SegmentRange, Signable, Signed, SignedHeader, StripeGeometry, Ticket, TicketId, TicketInterval,
+    ClusterId, Delegation, Epoch, MerkleRoot, PackId, PackRef, PeerId, PublicKey, RentalId,
+    Revision, SegmentRange, Signable, Signed, SignedHeader, StripeGeometry, Ticket, TicketId,
     TitleId, deserialize_until_invalid,
 };
 use bytes::Bytes;
@@ -121,11 +121,9 @@ pub enum Request {
     RegisterTicket {
         ticket: Box<Ticket>,
     },
-    /// A delegate may send it, with the `delegation` that names it.
     RevokeTicket {
         title: TitleId,
         ticket: TicketId,
-        delegation: Option<Box<Signed<Delegation>>>,
     },
     /// From the delegate that `delegation` names. Refused if its title is frozen: its owner has
     /// been removed, or it is taken down.
@@ -179,15 +177,15 @@ pub enum Request {
         lease: u128,
         revision: Arc<Revision>,
     },
-    /// From the delegate that signed `ticket`. Answered by `UnreadableRanges`, or by
+    /// From the delegate that signed `ticket`. Answered by `TicketStatus`, or by
     /// [`RequestError::Denied`]. Either reflects every command that was committed before the request.
     GetTicketStatus {
         ticket: Box<Ticket>,
     },
-    /// From the delegate that `delegation` names, for its own tickets. Refused until `interval`
-    /// has ended, so that a wrong clock cannot revoke future tickets.
-    RevokeTicketInterval {
-        interval: TicketInterval,
+    /// From the delegate that `delegation` names. Permanently stops its tickets for the title that
+    /// name `rental`, and those of version 1, which may cover any rental.
+    RevokeRental {
+        rental: RentalId,
         delegation: Box<Signed<Delegation>>,
     },
 }
@@ -245,8 +243,12 @@ pub enum Response {
     },
     DeletedTitles(Vec<DeletedTitleSummary>),
     TicketNotes(Vec<TicketNote>),
-    /// The segments of a revision that the online nodes can neither serve nor reconstruct, in order.
-    UnreadableRanges(Vec<SegmentRange>),
+    TicketStatus {
+        /// The segments of the revision that the online nodes can neither serve nor reconstruct, in order.
+        unreadable_ranges: Vec<SegmentRange>,
+        /// All that the ticket's delegate has revoked for the title.
+        revoked_rentals: Vec<RentalId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

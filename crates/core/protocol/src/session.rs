@@ -9,7 +9,7 @@ use std::{
 };
 
 use blindcast_format::{
-    ClusterId, Delegation, PeerId, PublicKey, Signable, Signed, TicketId, TicketInterval, TitleId,
+    ClusterId, Delegation, PeerId, PublicKey, RentalId, Signable, Signed, TicketId, TitleId,
     VerifiedTicket,
 };
 use bytes::Bytes;
@@ -172,12 +172,14 @@ pub enum AccessDenial {
     /// Every ticket and delegation of this owner that the catalog has not registered.
     UnregisteredCredentials(PublicKey),
     Credential(CredentialId),
-    /// The ticket with this ID, only if this delegate signed it.
+    /// Only from releases up to 0.3.0: the ticket with this ID, if this delegate signed it.
     DelegatedTicket(TitleId, PublicKey, TicketId),
     /// The token of the operator's API with this digest.
     Token([u8; 32]),
-    /// The tickets with these IDs that this delegate signed.
-    DelegatedInterval(TitleId, PublicKey, TicketInterval),
+    /// Only from 0.3.0: this delegate's tickets of version 1. The numbers are unused.
+    DelegatedInterval(TitleId, PublicKey, [u64; 2]),
+    /// This delegate's tickets that name this rental, and all of its tickets of version 1.
+    DelegatedRental(TitleId, PublicKey, RentalId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

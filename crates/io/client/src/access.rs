@@ -135,7 +135,7 @@ pub(crate) fn revoke_access(
 ) -> anyhow::Result<Report> {
     let RevokeOptions { title_id: title, target } = options;
     let revoke_ticket = |ticket: TicketId, titles: Vec<TitleId>| {
-        let create_request = |title| Request::RevokeTicket { title, ticket, delegation: None };
+        let create_request = |title| Request::RevokeTicket { title, ticket };
         (format!("ticket {ticket}"), titles.into_iter().map(create_request).collect())
     };
     let (subject, requests) = match (target.link, target.ticket, target.delegate) {

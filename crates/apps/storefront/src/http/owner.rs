@@ -112,7 +112,7 @@ async fn check_publication(
     }
     // Opening the revision also registers its delegation, but a stale router may accept it.
     let denial = match storefront.find_denial(revision).await? {
-        None => storefront.fetch_current_denial(revision).await?.map(|denial| denial.reason),
+        None => storefront.fetch_title_status(revision).await?.denial.map(|denial| denial.reason),
         denial => denial,
     };
     if let Some(denial) = denial {
@@ -121,7 +121,7 @@ async fn check_publication(
     }
     storefront.check_owner(revision).await?;
     let Some(replaced) = current.filter(|_| added.is_some()) else { return Ok(false) };
-    Ok(storefront.fetch_current_denial(replaced).await?.is_some_and(|denial| denial.is_final))
+    Ok(storefront.fetch_title_status(replaced).await?.denial.is_some_and(|denial| denial.is_final))
 }
 
 fn apply_action(
@@ -181,7 +181,7 @@ fn apply_action(
         }
         Action::RevokeRental { rental_id } => {
             store.repeat_revocation(title_id, rental_id)?;
-            json!({ "revoked": rental_id, "lost_intervals": store.list_lost_intervals()? })
+            json!({ "revoked": rental_id })
         }
     })
 }

@@ -148,24 +148,13 @@ pub(crate) fn create_vouchers(
     Ok(Report { text: codes.join("\n"), json })
 }
 
-/// Follows the lost intervals in the result of a revocation.
-const UNLISTED_LINKS_NOTE: &str = "The links of that time are not recorded, so they were revoked by \
-    the time in their IDs. One may play until it expires, mainly if the storefront's clock was wrong. \
-    `revoke --delegate` stops it, and permanently every other rental of the title.";
-
 pub(crate) fn manage_rentals(
     options: RentalOptions,
     config_path: Option<&Path>,
 ) -> anyhow::Result<Report> {
     if let Some(rental_id) = options.revoke {
         let json = options.title.send_action(config_path, Action::RevokeRental { rental_id })?;
-        let (mut rows, intervals) =
-            (vec![format!("Revoked rental {rental_id}.")], format_unsettled_items(&json));
-        if !intervals.is_empty() {
-            rows.extend(intervals);
-            rows.push(UNLISTED_LINKS_NOTE.into());
-        }
-        return Ok(Report { json, text: rows.join("\n") });
+        return Ok(Report { json, text: format!("Revoked rental {rental_id}.") });
     }
     let json = options.title.send_action(config_path, Action::ListRentals)?;
     let format_row =

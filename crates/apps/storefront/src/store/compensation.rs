@@ -229,18 +229,25 @@ impl Store<'_> {
         self.restart_losses(end_s, &denials).map(|()| common_s)
     }
 
+    /// Makes the rental's payment due a refund and returns its voucher, or undoes both.
+    pub(super) fn set_interruption(&self, rental_id: u64, is_interrupted: bool) -> ApiResult<()> {
+        for sql in [
+            "UPDATE rentals SET is_interrupted = ? WHERE id = ?",
+            "UPDATE orders SET refund_reason = iif(?, 'unavailable', NULL) WHERE rental_id = ?",
+            "UPDATE vouchers SET is_returned = ? WHERE rental_id = ?",
+        ] {
+            self.execute(sql, (is_interrupted, rental_id))?;
+        }
+        Ok(())
+    }
+
     fn set_compensation(&self, rental_id: u64, record: &RentalRecord) -> ApiResult<()> {
         let RentalRecord { total, is_interrupted, restored_at, restored, .. } = *record;
         let sql = "UPDATE rentals SET expires_at = expires_at + ?2 - extension_s, extension_s = ?2,
                 starts_at = starts_at + ?3 - delay_s, delay_s = ?3, is_interrupted = ?4
             WHERE id = ?1 AND (extension_s, delay_s, is_interrupted) != (?2, ?3, ?4)";
         if self.execute(sql, (rental_id, total.extension_s, total.delay_s, is_interrupted))? > 0 {
-            for sql in [
-                "UPDATE orders SET refund_reason = iif(?, 'unavailable', NULL) WHERE rental_id = ?",
-                "UPDATE vouchers SET is_returned = ? WHERE rental_id = ?",
-            ] {
-                self.execute(sql, (is_interrupted, rental_id))?;
-            }
+            self.set_interruption(rental_id, is_interrupted)?;
         }
         let sql =
             "UPDATE rentals SET restored_at = ?, restored_extension_s = ?, restored_delay_s = ?

@@ -29,12 +29,16 @@ pub(crate) const FILE_NAME: &str = "storefront.sqlite";
 const MARKER_FILE_NAME: &str = "database-created";
 
 /// Element `n` converts schema version `n` to `n + 1`.
-const MIGRATIONS: [&str; 4] = [
+const MIGRATIONS: [&str; 5] = [
     include_str!("migrations/1.sql"),
     include_str!("migrations/2.sql"),
     include_str!("migrations/3.sql"),
     include_str!("migrations/4.sql"),
+    include_str!("migrations/5.sql"),
 ];
+
+/// The first schema version whose storefront records heartbeats, and whose backups have their time.
+const HEARTBEAT_VERSION: usize = 4;
 
 /// A few seconds of work. Further requests are refused at once instead of timing out.
 const MAX_QUEUED_TRANSACTION_COUNT: usize = 4096;
@@ -110,7 +114,7 @@ impl OpenFile {
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let (version, latest) = (read_version(&transaction)?, MIGRATIONS.len());
         ensure!(is_new || version > 0, "the file has no tables; restore a backup");
-        let mut upgrade = ((1..latest).contains(&version))
+        let mut upgrade = ((1..HEARTBEAT_VERSION).contains(&version))
             .then(|| Upgrade::inspect_database(&transaction, path, journal_mode == "wal"))
             .transpose()?;
         MIGRATIONS[version..].iter().try_for_each(|sql| transaction.execute_batch(sql))?;
@@ -120,10 +124,13 @@ impl OpenFile {
         let signing_key = read_signing_key(&transaction)?;
         Store::new(transaction, &signing_key, get_unix_seconds()).run_operation(|store| {
             if version < latest {
+                store.assign_public_ids()?;
+                store.transaction.pragma_update(None, "user_version", latest)?;
+            }
+            if version < HEARTBEAT_VERSION {
                 store.query_rows("SELECT id FROM titles", [], |row| {
                     store.index_title(&store.get_title(parse_column(row, "id")?)?)
                 })?;
-                store.transaction.pragma_update(None, "user_version", latest)?;
                 store.mark_migrated_backup(version > 0 && journal_mode != "wal")?;
             }
             if let Some(upgrade) = &mut upgrade {

@@ -10,6 +10,7 @@ mod posters;
 mod refunds;
 mod rentals;
 mod restoration;
+mod revocations;
 mod search;
 #[cfg(test)]
 mod tests;

@@ -2,7 +2,7 @@
 //!
 //! Events may repeat and may arrive in any order. A payment yields either one rental or a refund.
 
-use blindcast_format::TitleId;
+use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::{Amount, Listing, OfferId};
 use rusqlite::Row;
 
@@ -258,7 +258,7 @@ impl Store<'_> {
         if reason.is_some() || order.refunded_at.is_some() || order.rental_id.is_some() {
             return Ok(());
         }
-        self.fulfill_order(&order)
+        self.fulfill_order(&order, self.derive_order_rental_id(order_id, 0)?)
     }
 
     fn is_still_offered(&self, Order { offer, payment, .. }: &Order) -> ApiResult<bool> {
@@ -268,7 +268,7 @@ impl Store<'_> {
     }
 
     /// Starts the rental of a paid order, or makes its payment due for a refund.
-    pub(super) fn fulfill_order(&self, order: &Order) -> ApiResult<()> {
+    pub(super) fn fulfill_order(&self, order: &Order, public_id: RentalId) -> ApiResult<()> {
         let Order { viewer, ref offer, revision_id, rental_period_s, .. } = *order;
         let (rental_id, reason) = if !self.is_revision_deliverable(offer.title_id, revision_id)?
             || self.is_scope_lost(revision_id, &offer.scope)?
@@ -277,10 +277,14 @@ impl Store<'_> {
         } else if !self.list_covering_rentals(viewer, offer, revision_id)?.is_empty() {
             (None, Some("duplicate"))
         } else {
-            (Some(self.add_rental(viewer, offer, revision_id, "payment", rental_period_s)?), None)
+            let id =
+                self.add_rental(viewer, offer, revision_id, "payment", rental_period_s, public_id)?;
+            (Some(id), None)
         };
         let sql = "UPDATE orders SET rental_id = ?, refund_reason = ? WHERE id = ?";
-        self.execute(sql, (rental_id, reason, &order.payment.order_id)).map(drop)
+        self.execute(sql, (rental_id, reason, &order.payment.order_id))?;
+        // A restore may have lost both the rental and its revocation.
+        self.apply_revocation(offer.title_id, public_id)
     }
 
     /// Makes the payment due for a refund, and lets the viewer pay again.

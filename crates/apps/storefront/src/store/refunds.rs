@@ -100,7 +100,9 @@ impl Store<'_> {
         for (order, refunds) in payments.iter().zip(match_refunds(&payments, &events)) {
             // The refund that ended this rental has turned out to be another payment's.
             if self.replace_refunds(order, refunds)? && order.refund_reason.is_none() {
-                self.fulfill_order(order)?;
+                let id =
+                    self.find_unused_rental_id(order.offer.title_id, &order.payment.order_id)?;
+                self.fulfill_order(order, id)?;
             }
         }
         Ok(())
@@ -138,9 +140,11 @@ impl Store<'_> {
     pub(crate) fn end_order_rental(&self, order_id: &str) -> ApiResult<()> {
         let Order { rental_id, offer, .. } = self.get_order(order_id)?;
         match rental_id {
-            Some(rental_id) => self.revoke_rental(offer.title_id, rental_id),
+            Some(rental_id) => self.revoke_rental(offer.title_id, rental_id).map(drop),
             // A restore may have lost the order's rental.
-            None => self.revoke_lost_tickets(offer.title_id),
+            None => {
+                self.queue_revocation(offer.title_id, self.derive_order_rental_id(order_id, 0)?)
+            }
         }
     }
 

@@ -1,6 +1,6 @@
-//! Rentals and the tickets that cover them.
+//! Rentals and their extensions.
 
-use blindcast_format::{TicketId, TitleId};
+use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::{OfferId, Scope};
 use rusqlite::Row;
 use serde::Serialize;
@@ -9,10 +9,7 @@ use super::{
     transaction::{Store, parse_column},
     viewers::ViewerId,
 };
-use crate::{
-    error::{ApiError, ApiResult},
-    revision::RevisionId,
-};
+use crate::{error::ApiResult, revision::RevisionId};
 
 /// Rentals in one listing for an owner or a viewer.
 const MAX_LISTED_RENTAL_COUNT: u32 = 10_000;
@@ -30,9 +27,9 @@ pub(crate) struct Rental {
     pub(crate) is_revoked: bool,
     #[serde(skip)]
     pub(crate) revision_id: RevisionId,
-    /// The ID of the links in which this is the newest rental, so no new rental gets a revoked one.
+    /// What tickets and routers call the rental. Unlike `id`, it is the same after a restore.
     #[serde(skip)]
-    pub(crate) ticket_id: TicketId,
+    pub(crate) public_id: RentalId,
     /// Shared by a rental and its extensions. Rentals of merged viewers overlap instead.
     #[serde(skip)]
     pub(super) first_rental_id: u64,
@@ -46,7 +43,7 @@ fn serialize_as_text<S: serde::Serializer>(
 }
 
 impl Rental {
-    fn from_row(row: &Row) -> ApiResult<Self> {
+    pub(super) fn from_row(row: &Row) -> ApiResult<Self> {
         let id = row.get("id")?;
         Ok(Self {
             id,
@@ -58,7 +55,7 @@ impl Rental {
             expires_at: row.get("expires_at")?,
             is_revoked: row.get("is_revoked")?,
             revision_id: row.get("revision_id")?,
-            ticket_id: parse_column(row, "ticket_id")?,
+            public_id: parse_column(row, "public_id")?,
         })
     }
 
@@ -128,7 +125,7 @@ impl Store<'_> {
     }
 
     /// Subtracts the unused period of `revoked` from the rentals that extend it.
-    fn shorten_extensions(&self, viewer: ViewerId, revoked: &Rental) -> ApiResult<()> {
+    pub(super) fn shorten_extensions(&self, viewer: ViewerId, revoked: &Rental) -> ApiResult<()> {
         let mut rentals = self.list_active_rentals(viewer, revoked.title_id)?;
         rentals.retain(|rental| rental.first_rental_id == revoked.first_rental_id);
         let previous = rentals.iter().find(|rental| rental.id < revoked.id);
@@ -149,15 +146,15 @@ impl Store<'_> {
         revision_id: RevisionId,
         source: &str,
         period_s: u64,
+        public_id: RentalId,
     ) -> ApiResult<i64> {
         let previous = self.find_active_rental(viewer, offer, revision_id)?;
         // The current second has partly passed, so the period counts from the next one.
         let start_s = previous.as_ref().map_or(self.now_s + 1, |rental| rental.expires_at);
         let (title_id, scope) = (offer.title_id.to_string(), offer.scope.to_string());
-        let ticket_id = self.generate_ticket_id()?.to_string();
         self.execute(
             "INSERT INTO rentals
-                (viewer, title_id, scope, revision_id, source, created_at, expires_at, ticket_id,
+                (viewer, title_id, scope, revision_id, source, created_at, expires_at, public_id,
                     first_rental_id, starts_at, loss_sequence, record_index, record_tag)
                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
@@ -168,7 +165,7 @@ impl Store<'_> {
                 source,
                 self.now_s,
                 start_s + period_s,
-                ticket_id,
+                public_id.to_string(),
                 previous.map(|rental| rental.first_rental_id),
                 start_s,
                 self.advance_loss_sequence()?,
@@ -202,88 +199,5 @@ impl Store<'_> {
     pub(crate) fn is_rental_refunded(&self, rental_id: u64) -> ApiResult<bool> {
         let sql = "SELECT count(refunded_at) > 0 FROM orders WHERE rental_id = ?";
         Ok(self.transaction.query_row(sql, [rental_id], |row| row.get(0))?)
-    }
-
-    /// Ends a rental and queues the revocation of every ticket that covered it.
-    pub(crate) fn revoke_rental(&self, title_id: TitleId, rental_id: u64) -> ApiResult<()> {
-        let parameters = (rental_id.min(i64::MAX as u64), title_id.to_string());
-        let sql = "SELECT * FROM rentals WHERE id = ? AND title_id = ?";
-        let mut rows = self.query_rows(sql, parameters, |row| {
-            Ok((ViewerId(row.get("viewer")?), Rental::from_row(row)?))
-        })?;
-        let (viewer, rental) = rows.pop().ok_or(ApiError::NotFound("rental"))?;
-        if rental.is_revoked {
-            return Ok(());
-        }
-        if rental.is_active(self.now_s) {
-            self.shorten_extensions(viewer, &rental)?;
-        }
-        let sql = "UPDATE rentals SET is_revoked = 1, loss_sequence = ? WHERE id = ?";
-        self.execute(sql, (self.advance_loss_sequence()?, rental.id))?;
-        // A link that covers the rental has its ticket ID, or that of a newer rental.
-        let sql = "WITH newer AS
-                (SELECT id, ticket_id FROM rentals WHERE viewer = ?3 AND title_id = ?2
-                    AND (id = ?1 OR (id > ?1 AND NOT is_revoked)))
-            INSERT OR REPLACE INTO pending_revocations
-            SELECT tickets.ticket_id, ?2, ?1 FROM tickets JOIN newer ON id = rental_id
-            UNION SELECT ticket_id, ?2, ?1 FROM newer";
-        self.execute(sql, (rental.id, title_id.to_string(), viewer.0))?;
-        let is_revoked = "viewer = ? AND title_id = ?
-            AND ticket_id IN (SELECT ticket_id FROM pending_revocations)";
-        self.renew_ticket_ids(is_revoked, (viewer.0, title_id.to_string()))?;
-        self.revoke_lost_tickets(title_id)
-    }
-
-    /// Replaces the ticket IDs of the rentals that are not revoked and meet the SQL `condition`.
-    pub(super) fn renew_ticket_ids(
-        &self,
-        condition: &str,
-        parameters: impl rusqlite::Params,
-    ) -> ApiResult<()> {
-        let sql = format!("SELECT id FROM rentals WHERE NOT is_revoked AND {condition}");
-        for id in self.query_rows(&sql, parameters, |row| Ok(row.get::<_, u64>(0)?))? {
-            let ticket_id = self.generate_ticket_id()?.to_string();
-            self.execute("UPDATE rentals SET ticket_id = ? WHERE id = ?", (ticket_id, id))?;
-        }
-        Ok(())
-    }
-
-    /// Like `revoke_rental`, but also queues again the confirmed revocations of the viewer's links
-    /// to the title, which a restore of the routers may have undone.
-    pub(crate) fn repeat_revocation(&self, title_id: TitleId, rental_id: u64) -> ApiResult<()> {
-        self.revoke_rental(title_id, rental_id)?;
-        let sql = "INSERT OR REPLACE INTO pending_revocations
-            SELECT ticket_id, title_id, ?1 FROM confirmed_revocations WHERE rental_id IN (
-                SELECT other.id FROM rentals JOIN rentals AS other USING (viewer, title_id)
-                WHERE rentals.id = ?1
-            ) OR ticket_id IN (SELECT ticket_id FROM lost_tickets WHERE title_id = ?2)";
-        self.execute(sql, (rental_id, title_id.to_string()))?;
-        let sql = "UPDATE interval_revocations SET is_confirmed = 0 WHERE title_id = ?";
-        self.execute(sql, [title_id.to_string()]).map(drop)
-    }
-
-    /// Returns the revocations that the end of one rental or of any has queued. Those of a title
-    /// that is deleted or not delegated wait for its return, because the routers refuse them.
-    pub(crate) fn list_pending_revocations(
-        &self,
-        rental_id: Option<u64>,
-    ) -> ApiResult<Vec<(TitleId, TicketId)>> {
-        let sql = "SELECT pending.title_id, ticket_id FROM pending_revocations AS pending
-            JOIN titles ON titles.id = pending.title_id JOIN revisions ON revisions.id = revision_id
-            WHERE NOT is_denial_final AND (?1 IS NULL OR rental_id = ?1 OR ticket_id IN (
-                SELECT lost_tickets.ticket_id FROM lost_tickets JOIN rentals USING (title_id)
-                WHERE rentals.id = ?1
-            ))";
-        self.query_rows(sql, [rental_id], |row| {
-            Ok((parse_column(row, "title_id")?, parse_column(row, "ticket_id")?))
-        })
-    }
-
-    pub(crate) fn complete_revocation(&self, ticket_id: TicketId) -> ApiResult<()> {
-        let sql = "INSERT OR REPLACE INTO confirmed_revocations
-            SELECT * FROM pending_revocations WHERE ticket_id = ?";
-        self.execute(sql, [ticket_id.to_string()])?;
-        let sql = "DELETE FROM pending_revocations WHERE ticket_id = ?";
-        self.execute(sql, [ticket_id.to_string()]).map(drop)
     }
 }

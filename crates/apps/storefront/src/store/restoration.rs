@@ -1,16 +1,9 @@
 //! What a database needs after it has been restored from a backup.
 
-use std::time::{Duration, Instant};
-
-use blindcast_format::{TicketId, TicketInterval, TitleId};
 use blindcast_native::get_wall_time;
 use serde::Serialize;
 
-use super::{
-    heartbeat::HeartbeatFile,
-    transaction::{Store, parse_column},
-    upgrade::Upgrade,
-};
+use super::{heartbeat::HeartbeatFile, transaction::Store, upgrade::Upgrade};
 use crate::{clock::format_interval_start, error::ApiResult};
 
 /// Takes the place of `clock.backup_at` in a backup of a schema version before 4.
@@ -64,18 +57,12 @@ impl Store<'_> {
         let mut start_s = match backup_at {
             Some(time_s) => time_s,
             None if is_repeated || self.is_behind_file(file)? => self.get_latest_change_time()?,
-            // No interval of a later restore would include the earlier release's random IDs.
-            None if upgrade.is_some() => return self.renew_all_ticket_ids(),
             None => return Ok(()),
         };
-        let mut start_us = self.get_first_lost_ticket_time(start_s)?;
         let common_s = self.restore_compensations(file, start_s, is_live)?;
         if is_repeated && backup_at.is_none() {
             // The earlier release may have made changes after those that were lost.
-            (start_s, start_us) = (common_s, common_s * 1_000_000);
-        }
-        if let Some(upgrade) = upgrade {
-            upgrade.insert_lost_tickets(self, start_s)?;
+            start_s = common_s;
         }
         // A return to the earlier release restores a backup too.
         tracing::warn!(
@@ -83,13 +70,7 @@ impl Store<'_> {
             end = crate::clock::format_time(self.now_s),
             "the database is a restored backup: reconcile the payments and refunds of this interval"
         );
-        // The interval excludes the backup's IDs, because an older database may be used again.
-        let sql = "INSERT INTO lost_intervals VALUES (NULL, ?, ?, ?, ?)";
-        self.execute(sql, (start_s, self.now_s, start_us, get_wall_time().0))?;
-        // The random IDs of 0.2.0 have the time 0. One row with the interval `0..1` revokes them.
-        let sql = "INSERT INTO lost_intervals SELECT NULL, ?, ?, 0, 1
-            WHERE NOT EXISTS (SELECT 1 FROM lost_intervals WHERE end_us = 1)";
-        self.execute(sql, (start_s, self.now_s))?;
+        self.execute("INSERT INTO lost_intervals VALUES (NULL, ?, ?)", (start_s, self.now_s))?;
         self.execute("UPDATE clock SET backup_at = NULL", [])?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.
@@ -98,88 +79,15 @@ impl Store<'_> {
         self.execute(sql, [])?;
         let sql = "UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = 'rentals'";
         self.execute(sql, [get_wall_time().0 / 1000])?;
-        // Lost revocations may include the ticket ID of any rental, also in its grace period.
-        self.renew_all_ticket_ids()?;
         let sql = "UPDATE orders SET has_unsettled_refunds = 1 WHERE payment_intent IS NOT NULL
             AND rental_id IN (SELECT id FROM rentals WHERE NOT is_revoked AND expires_at > ?)";
         self.execute(sql, [self.now_s]).map(drop)
     }
 
-    /// Keeps the previous IDs in `tickets`, so that revocations still include them.
-    fn renew_all_ticket_ids(&self) -> ApiResult<()> {
-        let sql =
-            "INSERT OR IGNORE INTO tickets SELECT id, ticket_id FROM rentals WHERE NOT is_revoked";
-        self.execute(sql, [])?;
-        self.renew_ticket_ids("TRUE", [])
-    }
-
-    /// Returns a lower bound, in microseconds, of the ticket IDs that a backup from `backup_s` lacks.
-    fn get_first_lost_ticket_time(&self, backup_s: u64) -> ApiResult<u64> {
-        // A transaction that was open during the backup has an earlier time than the backup.
-        let change_us = self.get_latest_change_time()?.min(backup_s) * 1_000_000;
-        let limit = TicketId::from_time((backup_s + 1) * 1_000_000).to_string();
-        let sql = "SELECT ticket_id FROM rentals WHERE ticket_id < ? ORDER BY 1 DESC LIMIT 1";
-        let latest: Option<TicketId> =
-            self.query_rows(sql, [limit], |row| parse_column(row, "ticket_id"))?.pop();
-        Ok(change_us.max(latest.map_or(0, |id| id.get_time_us() + 1)))
-    }
-
-    /// Returns an ID that no revocation includes, and that a restore which loses it can revoke.
-    pub(super) fn generate_ticket_id(&self) -> ApiResult<TicketId> {
-        // Transactions run one at a time, so this wait gives each ID a time of its own.
-        let start = Instant::now();
-        while start.elapsed() <= Duration::from_micros(TicketId::TIME_STEP_US) {
-            std::hint::spin_loop();
-        }
-        let id = TicketId::from_time(get_wall_time().0);
-        let sql = "SELECT count(*) > 0 FROM lost_intervals WHERE start_us <= ?1 AND ?1 < end_us";
-        let is_clock_wrong = self.query_rows(sql, [id.get_time_us()], |row| Ok(row.get(0)?))?[0];
-        Ok(if is_clock_wrong { TicketId::from_random_bits(rand::random()) } else { id })
-    }
-
-    /// Queues the revocation of the title's lost ticket IDs, whose links may cover any rental.
-    pub(super) fn revoke_lost_tickets(&self, title_id: TitleId) -> ApiResult<()> {
-        let sql = "INSERT OR IGNORE INTO pending_revocations
-            SELECT ticket_id, title_id, NULL FROM lost_tickets
-            WHERE title_id = ? AND ticket_id NOT IN (SELECT ticket_id FROM confirmed_revocations)";
-        self.execute(sql, [title_id.to_string()])?;
-        let sql = "INSERT OR IGNORE INTO interval_revocations SELECT ?, id, 0 FROM lost_intervals";
-        self.execute(sql, [title_id.to_string()]).map(drop)
-    }
-
-    /// Like `list_pending_revocations`, for the intervals of the title of one rental or of all titles.
-    pub(crate) fn list_interval_revocations(
-        &self,
-        rental_id: Option<u64>,
-    ) -> ApiResult<Vec<(TitleId, TicketInterval)>> {
-        let sql = "SELECT titles.id, start_us, end_us FROM interval_revocations AS pending
-            JOIN lost_intervals ON lost_intervals.id = interval_id
-            JOIN titles ON titles.id = pending.title_id JOIN revisions ON revisions.id = revision_id
-            WHERE NOT is_confirmed AND NOT is_denial_final
-            AND (?1 IS NULL OR titles.id = (SELECT title_id FROM rentals WHERE id = ?1))";
-        self.query_rows(sql, [rental_id], |row| {
-            let interval = TicketInterval { start_us: row.get(1)?, end_us: row.get(2)? };
-            Ok((parse_column(row, "id")?, interval))
-        })
-    }
-
-    pub(crate) fn complete_interval_revocation(
-        &self,
-        title_id: TitleId,
-        interval: TicketInterval,
-    ) -> ApiResult<()> {
-        let sql = "UPDATE interval_revocations SET is_confirmed = 1 WHERE title_id = ?
-            AND interval_id IN (SELECT id FROM lost_intervals WHERE (start_us, end_us) = (?, ?))";
-        self.execute(sql, (title_id.to_string(), interval.start_us, interval.end_us)).map(drop)
-    }
-
-    /// Omits the row for random ticket IDs, which repeats the times of another row.
     pub(crate) fn list_lost_intervals(&self) -> ApiResult<Vec<LostInterval>> {
-        self.query_rows(
-            "SELECT start_at, end_at FROM lost_intervals WHERE end_us != 1",
-            [],
-            |row| Ok(LostInterval { start_at: row.get(0)?, end_at: row.get(1)? }),
-        )
+        self.query_rows("SELECT start_at, end_at FROM lost_intervals", [], |row| {
+            Ok(LostInterval { start_at: row.get(0)?, end_at: row.get(1)? })
+        })
     }
 
     /// Returns whether a restore has lost changes of a later calendar month than that of `time_s`.

@@ -153,7 +153,7 @@ impl Store<'_> {
         let ids = self.query_rows(sql, (title_id.to_string(), revision_id, self.now_s), |row| {
             Ok(row.get(0)?)
         })?;
-        ids.into_iter().try_for_each(|id| self.revoke_rental(title_id, id))
+        ids.into_iter().try_for_each(|id| self.revoke_rental(title_id, id).map(drop))
     }
 
     pub(super) fn is_revision_deliverable(

@@ -1,7 +1,7 @@
-//! What the data directory records about upgrades, for a later start on a database from before one.
+//! What the data directory records about upgrades from releases that write no heartbeats, for a later
+//! start on a database from before one.
 
 use std::{
-    collections::BTreeSet,
     fs, io,
     path::{Path, PathBuf},
 };
@@ -28,11 +28,9 @@ struct UpgradeRecord {
     /// That database's `clock.uptime_s` and the time of its latest change.
     uptime_s: u64,
     changed_at: u64,
-    /// The random ticket IDs of earlier releases, each with its rental's title and creation time.
-    tickets: BTreeSet<(String, String, u64)>,
 }
 
-/// The first start on a database of an earlier schema.
+/// The first start on a database of such a release.
 pub(super) struct Upgrade {
     path: PathBuf,
     record: UpgradeRecord,
@@ -83,25 +81,6 @@ impl Upgrade {
         self.is_after_rollback |= self.is_repeated && is_wal && is_newer;
         (self.record.uptime_s, self.record.changed_at) =
             (uptime_s.max(self.record.uptime_s), changed_at.max(self.record.changed_at));
-        let sql = "SELECT ticket_id, title_id, created_at FROM rentals UNION
-            SELECT tickets.ticket_id, title_id, created_at FROM tickets JOIN rentals ON id = rental_id";
-        let tickets = BTreeSet::from_iter(store.query_rows(sql, [], |row| Ok(row.try_into()?))?);
-        self.record.tickets.extend(tickets);
-        Ok(())
-    }
-
-    /// Fills `lost_tickets` for a database that lacks the changes since `start_s`.
-    pub(super) fn insert_lost_tickets(&self, store: &Store, start_s: u64) -> ApiResult<()> {
-        let sql = "SELECT ticket_id FROM rentals UNION SELECT ticket_id FROM tickets";
-        let known_ids =
-            BTreeSet::<String>::from_iter(store.query_rows(sql, [], |row| Ok(row.get(0)?))?);
-        for (ticket_id, title_id, created_at) in &self.record.tickets {
-            // In 0.2.0, a viewer's rentals of a title share an ID, so a lost one can have a known ID.
-            if *created_at >= start_s || !known_ids.contains(ticket_id) {
-                let sql = "INSERT OR IGNORE INTO lost_tickets VALUES (?, ?)";
-                store.execute(sql, (title_id, ticket_id))?;
-            }
-        }
         Ok(())
     }
 }

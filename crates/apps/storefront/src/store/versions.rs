@@ -3,7 +3,9 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
-use blindcast_format::{MAX_TICKET_RANGE_COUNT, Ticket, TicketClaims, TicketId};
+use blindcast_format::{
+    MAX_TICKET_RANGE_COUNT, MAX_TICKET_RENTAL_COUNT, RentalId, Ticket, TicketClaims, TicketId,
+};
 use blindcast_keys::{Grant, Link, LinkIssuer, TrackSelection};
 use blindcast_listing::OfferId;
 
@@ -30,7 +32,7 @@ impl Version {
 
     /// A revision with more tracks, or a merge of viewers, can exceed a ticket's ranges. The ticket
     /// then spans each track's gaps, whose keys the link still lacks.
-    pub(crate) fn issue_link(&self, id: TicketId, expiry_s: u64) -> ApiResult<Link> {
+    pub(crate) fn issue_link(&self, expiry_s: u64) -> ApiResult<Link> {
         let LinkIssuer { title_key, header, signing_key, delegation } = &self.revision.issuer;
         let grant = Grant::derive(title_key, header, &self.list_selections());
         let grant = grant.map_err(ApiError::internal)?;
@@ -44,8 +46,13 @@ impl Version {
                 is_same_track
             });
         }
+        let rental_ids = Vec::from_iter(self.rentals.iter().map(|rental| rental.public_id));
+        // The same rentals get the same link, so a player that asks again keeps its session.
+        let hash = blake3::hash(Vec::from_iter(rental_ids.iter().map(|id| id.0)).as_flattened());
+        let id = TicketId(u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]));
         let claims = TicketClaims { id, root: header.get_root(), ranges, expiry_s: Some(expiry_s) };
-        Ok(Link { ticket: Ticket::issue(signing_key, delegation.clone(), claims), grant })
+        let ticket = Ticket::issue_for_rentals(signing_key, delegation.clone(), claims, rental_ids);
+        Ok(Link { ticket, grant })
     }
 
     fn count_ranges(&self) -> ApiResult<usize> {
@@ -152,6 +159,9 @@ impl Store<'_> {
             return Err(ApiError::Withdrawn(DATA_LOSS_REASON.into()));
         }
         let mut rentals = self.list_active_rentals(viewer, offer.title_id)?;
+        if rentals.len() >= MAX_TICKET_RENTAL_COUNT {
+            return Err(Conflict::TooManyRentals.into());
+        }
         let mut next_id = rentals.first().map_or(0, |newest| newest.id);
         let mut create_rental = |offer: &OfferId, revision_id| {
             next_id += 1;
@@ -164,7 +174,7 @@ impl Store<'_> {
                 expires_at: self.now_s,
                 is_revoked: false,
                 revision_id,
-                ticket_id: TicketId(0),
+                public_id: RentalId([0; 16]),
                 first_rental_id: next_id,
             }
         };

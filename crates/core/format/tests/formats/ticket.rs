@@ -1,8 +1,8 @@
 //! Ticket ranges, expiry and delegation.
 
 use blindcast_format::{
-    Delegation, MerkleRoot, SegmentIndex, SegmentRange, Ticket, TicketClaims, TicketError,
-    TicketId, TitleId, TrackIndex, VerifiedTicket,
+    Delegation, MAX_TICKET_RENTAL_COUNT, MerkleRoot, RentalId, SegmentIndex, SegmentRange, Ticket,
+    TicketClaims, TicketError, TicketId, TitleId, TrackIndex, VerifiedTicket,
 };
 use proptest::prelude::*;
 
@@ -22,6 +22,16 @@ fn issue_ticket(issuer: u8, delegation: Option<(u8, TitleId)>) -> Ticket {
     let claims =
         TicketClaims { id: TicketId(9), root: MerkleRoot([8; 32]), ranges, expiry_s: Some(200) };
     Ticket::issue(&create_key(issuer), delegation, claims)
+}
+
+fn issue_rental_ticket(rental_count: usize) -> Ticket {
+    let claims = issue_ticket(OWNER, None).get_unverified_claims().clone();
+    Ticket::issue_for_rentals(
+        &create_key(OWNER),
+        None,
+        claims,
+        vec![RentalId([7; 16]); rental_count],
+    )
 }
 
 fn verify_at(ticket: &Ticket, now_s: u64) -> Result<VerifiedTicket, TicketError> {
@@ -55,6 +65,19 @@ fn rejects_issuers_without_the_owners_delegation_for_the_title() {
     }
 }
 
+#[test]
+fn encoding_starts_with_the_version_and_limits_the_rental_ids() {
+    let tickets = [issue_ticket(OWNER, None), issue_rental_ticket(0)];
+    assert_eq!(tickets.map(|ticket| postcard::to_vec(&ticket).unwrap()[0]), [1, 2]);
+    let count_rentals = |count| {
+        verify_at(&issue_rental_ticket(count), 0)
+            .map(|ticket| ticket.get_rental_ids().map(<[_]>::len))
+    };
+    let limit = MAX_TICKET_RENTAL_COUNT;
+    assert_eq!(count_rentals(limit), Ok(Some(limit)));
+    assert_eq!(count_rentals(limit + 1), Err(TicketError::RentalCount(limit + 1)));
+}
+
 proptest! {
     #![proptest_config(create_config(5000))]
 
@@ -64,6 +87,15 @@ proptest! {
     ) {
         if let Ok(ticket) = postcard::from_bytes::<Ticket>(&bytes) && verify_at(&ticket, 0).is_ok() {
             prop_assert_eq!(ticket, issue_ticket(DELEGATE, Some((OWNER, TITLE_ID))));
+        }
+    }
+
+    #[test]
+    fn mutated_rental_ticket_is_rejected_or_unchanged(
+        bytes in mutate_bytes(postcard::to_vec(&issue_rental_ticket(2)).unwrap()),
+    ) {
+        if let Ok(ticket) = postcard::from_bytes::<Ticket>(&bytes) && verify_at(&ticket, 0).is_ok() {
+            prop_assert_eq!(ticket, issue_rental_ticket(2));
         }
     }
 }

@@ -20,7 +20,8 @@ fn link_and_delegated_title_survive_their_text_forms() {
     for length in 0..url.len() {
         assert!(url[..length].parse::<Link>().is_err());
     }
-    assert_eq!("#Ag".parse::<Link>(), Err(DecodeError::UnsupportedVersion("link", 2)));
+    let expected = DecodeError::UnsupportedVersion { type_name: "link", actual: 3, latest: 2 };
+    assert_eq!("#Aw".parse::<Link>(), Err(expected));
     let title_id = film.issuer.header.get_title_id();
     for text in [title_id.to_string(), format!("https://films.example/?title={title_id}")] {
         assert_eq!(text.parse::<Link>(), Err(DecodeError::NotALink));

@@ -58,11 +58,17 @@ impl RelayedDenials {
         let is_refused_credential =
             is_unapplied(AccessDenial::UnregisteredCredentials(credential.owner))
                 && catalog.get_credential_status(credential) != CredentialStatus::Registered;
-        let intervals = self.numbers.keys().copied().filter(|denial| {
-            matches!(*denial, AccessDenial::DelegatedInterval(denied_title, key, interval)
-                if (denied_title, Some(key)) == (title, ticket.get_delegate()) && interval.contains(id))
+        let rentals = self.numbers.keys().copied().filter(|denial| {
+            let (denied_title, key, rental) = match *denial {
+                AccessDenial::DelegatedRental(title, key, rental) => (title, key, Some(rental)),
+                AccessDenial::DelegatedInterval(title, key, _) => (title, key, None),
+                _ => return false,
+            };
+            (denied_title, Some(key)) == (title, ticket.get_delegate())
+                && (ticket.get_rental_ids())
+                    .is_none_or(|ids| rental.is_some_and(|rental| ids.contains(&rental)))
         });
-        if delegate.chain([AccessDenial::Ticket(title, id)]).chain(intervals).any(is_unapplied) {
+        if delegate.chain([AccessDenial::Ticket(title, id)]).chain(rentals).any(is_unapplied) {
             return Err(AccessError::Revoked);
         }
         let is_suspended = is_refused_credential

@@ -7,7 +7,7 @@ use std::{
 };
 
 use blindcast_catalog::CatalogView;
-use blindcast_format::{MerkleRoot, PackRef, PublicKey, Revision, Stripe};
+use blindcast_format::{MerkleRoot, PackRef, PublicKey, RentalId, Revision, Stripe};
 use blindcast_protocol::{
     ConnectionId, RequestId,
     owner::{DeletedTitleSummary, Part, Request},
@@ -62,6 +62,8 @@ pub(crate) struct TitlePacks {
     pub(crate) latest_packs: BTreeSet<PackRef>,
     /// The revision whose unreadable ranges are requested instead of a status.
     pub(crate) ticket_revision: Option<Arc<Revision>>,
+    /// Those of the delegate that has asked about `ticket_revision`.
+    pub(crate) revoked_rentals: Vec<RentalId>,
 }
 
 impl TitlePacks {

@@ -5,7 +5,7 @@ mod support;
 use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use blindcast_catalog::{CatalogView, Command, MemoryCatalog, RevocationTarget, preload_revision};
-use blindcast_format::{Delegation, Revision, SigningKey, Ticket, TicketId, TicketInterval};
+use blindcast_format::{Delegation, RentalId, Revision, SigningKey, Ticket, TicketId};
 use blindcast_protocol::{
     ConnectionId, Input, Message, Node, RequestId, Timestamp, WallTime,
     locate::{Denial, LocateMessage},
@@ -174,21 +174,38 @@ fn removal_of_a_member_reaches_a_router_without_a_leader() {
 }
 
 #[test]
-fn revocation_of_an_interval_reaches_a_router_without_a_leader() {
-    let (mut split, signer) = (Split::start(1), SigningKey::from_seed(&[3; 32]));
-    let (delegate, title) = (signer.get_public_key(), split.revision.get_header().get_title_id());
-    let interval = TicketInterval { start_us: 16, end_us: 32 };
-    let target = RevocationTarget::DelegatedInterval(delegate, interval);
-    let command = Command::Revoke { requester: split.owner.get_public_key(), title, target };
-    split.catalogs[0].apply(WallTime(0), &command).result.unwrap();
-    split.run_for(3);
-    let delegation = split.owner.sign(Delegation { delegate, title_id: title, expiry_s: None });
-    for (time_us, expected) in [(16, Err(Denial::Revoked)), (32, Ok(()))] {
-        let owned = create_ticket(&split.owner, &split.revision, TicketId::from_time(time_us));
-        let claims = owned.get_unverified_claims().clone();
-        let delegated = Ticket::issue(&signer, Some(delegation.clone()), claims);
-        assert_eq!(split.present_ticket(delegated.into()), expected);
-        assert_eq!(split.present_ticket(owned.into()), Ok(()));
+fn revocation_by_a_delegate_has_the_same_effect_when_relayed_and_when_applied() {
+    let signer = SigningKey::from_seed(&[3; 32]);
+    let (delegate, [revoked, other]) = (signer.get_public_key(), [1, 2].map(|n| RentalId([n; 16])));
+    for (target, expected) in [
+        (RevocationTarget::DelegatedRental(delegate, revoked), Err(Denial::Revoked)),
+        (RevocationTarget::DelegatedInterval(delegate, [1600, 3200]), Ok(())),
+    ] {
+        let mut split = Split::start(1);
+        let title = split.revision.get_header().get_title_id();
+        let command = Command::Revoke { requester: split.owner.get_public_key(), title, target };
+        let delegation = split.owner.sign(Delegation { delegate, title_id: title, expiry_s: None });
+        let owned = create_ticket(&split.owner, &split.revision, TicketId(1));
+        let claims = owned.get_unverified_claims();
+        let issue_ticket = |ids: &[RentalId]| {
+            Ticket::issue_for_rentals(&signer, Some(delegation.clone()), claims.clone(), ids.into())
+        };
+        for index in 0..2 {
+            split.catalogs[index].apply(WallTime(0), &command).result.unwrap();
+            split.run_for(3);
+            for (ticket, expected) in [
+                (issue_ticket(&[other, revoked]), expected.clone()),
+                (issue_ticket(&[other]), Ok(())),
+                (issue_ticket(&[]), Ok(())),
+                (
+                    Ticket::issue(&signer, Some(delegation.clone()), claims.clone()),
+                    Err(Denial::Revoked),
+                ),
+                (owned.clone(), Ok(())),
+            ] {
+                assert_eq!(split.present_ticket(ticket.into()), expected, "{target:?} {index}");
+            }
+        }
     }
 }
 

@@ -57,9 +57,7 @@ impl WithdrawingOwner {
         let id = title.content.get_title_id();
         let request = match is_deletion {
             true => Request::GetTitle { title: id },
-            false => {
-                Request::RevokeTicket { title: id, ticket: SavedTitle::TICKET_ID, delegation: None }
-            }
+            false => Request::RevokeTicket { title: id, ticket: SavedTitle::TICKET_ID },
         };
         Self {
             title,

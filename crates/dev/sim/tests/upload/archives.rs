@@ -105,8 +105,7 @@ fn revocation_is_archived_only_while_the_archive_follows_the_log() {
     let controls = [Control::Start, Control::Pause, Control::Resume, Control::Wipe, Control::Start];
     for (index, control) in (0..).zip(controls) {
         cluster.world.control(archive, control);
-        let request =
-            Request::RevokeTicket { title: TITLE, ticket: TicketId(index), delegation: None };
+        let request = Request::RevokeTicket { title: TITLE, ticket: TicketId(index) };
         let result = cluster.send_request(&owner, request);
         let expected = matches!(control, Control::Start | Control::Resume);
         assert!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindcast_catalog::{CatalogView, Command};
 use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
 use blindcast_client_core::reader::ReaderEvent;
-use blindcast_format::{SigningKey, TicketId, TicketInterval, TitleId, VerifiedHeader};
+use blindcast_format::{RentalId, SigningKey, Ticket, TicketId, TitleId, VerifiedHeader};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
 use blindcast_protocol::health::TitleState;
 use blindcast_protocol::owner::{Holders, NewPack, Request, RequestError, RequestResult, Response};
@@ -97,57 +97,47 @@ fn delayed_copy_of_a_deletion_keeps_a_title_that_was_uploaded_again() {
 }
 
 #[test]
-fn delegate_revokes_tickets_until_it_is_revoked() {
-    let (mut cluster, film) = (Cluster::start(6), Film::default());
-    let header = cluster.upload_film(&film).revision.get_header().clone();
+fn delegate_revokes_rentals_until_it_is_revoked() {
+    let mut cluster = Cluster::start(6);
+    let header = cluster.upload_film(&Film::default()).revision.get_header().clone();
     let issuer = cluster.create_delegate(&header, 5);
     let delegate = issuer.signing_key.get_public_key();
-    let [first, second] = [(); 2].map(|()| {
-        let link = cluster.issue_link(&issuer, &film);
-        assert!(cluster.is_delivered(&link));
-        link
-    });
-    let revoke_link = |link: &Link| Request::RevokeTicket {
-        title: TITLE,
-        ticket: link.ticket.get_unverified_claims().id,
-        delegation: issuer.delegation.clone().map(Box::new),
-    };
-    assert!(cluster.send_request(&SigningKey::from_seed(&[6; 32]), revoke_link(&second)).is_err());
-    cluster.send_request(&issuer.signing_key, revoke_link(&first)).unwrap();
+    let [first, second] = [1, 2].map(|rental| sign_rental_link(&issuer, &[rental]));
+    assert!(cluster.is_delivered(&first) && cluster.is_delivered(&second));
+    let request = create_revocation(&issuer, 2);
+    assert!(cluster.send_request(&SigningKey::from_seed(&[6; 32]), request).is_err());
+    cluster.revoke_rental(&issuer, 1).unwrap();
     assert!(!cluster.is_delivered(&first) && cluster.is_delivered(&second));
 
     let owner = cluster.owner.derive_signing_key();
     cluster.send_request(&owner, Request::RevokeDelegate { title: TITLE, delegate }).unwrap();
     assert!(!cluster.is_delivered(&second));
-    assert!(cluster.send_request(&issuer.signing_key, revoke_link(&second)).is_err());
+    assert!(cluster.revoke_rental(&issuer, 2).is_err());
 }
 
 #[test]
-fn delegate_revokes_its_own_tickets_of_a_past_interval() {
+fn revoked_rentals_are_listed_and_stop_only_their_delegates_tickets_that_may_cover_them() {
     let mut cluster = Cluster::start(6);
     let header = cluster.upload_film(&Film::default()).revision.get_header().clone();
     let [issuer, other] = [5, 6].map(|seed| cluster.create_delegate(&header, seed));
-    for (signer, start_step, end_step, is_accepted) in [
-        (&issuer, 10, 20, true),
-        (&issuer, 12, 14, true),
-        (&other, 20, 30, false),
-        (&issuer, 20, u64::MAX, false),
-    ] {
-        let request = Request::RevokeTicketInterval {
-            interval: TicketInterval {
-                start_us: start_step * TicketId::TIME_STEP_US,
-                end_us: TicketId::TIME_STEP_US.saturating_mul(end_step),
-            },
-            delegation: Box::new(issuer.delegation.clone().unwrap()),
+    let revoked = [0, 7, u8::MAX];
+    revoked.iter().for_each(|&rental| _ = cluster.revoke_rental(&issuer, rental).unwrap());
+    for (issuer, expected, expected_rentals) in
+        [(&issuer, [false, false, false, true], &revoked[..]), (&other, [true; 4], &[])]
+    {
+        let links = [
+            sign_link(issuer, 1),
+            sign_rental_link(issuer, &[0]),
+            sign_rental_link(issuer, &[1, 7]),
+            sign_rental_link(issuer, &[1; blindcast_format::MAX_TICKET_RENTAL_COUNT]),
+        ];
+        assert_eq!(links.map(|link| cluster.is_delivered(&link)), expected);
+        let ticket = sign_rental_link(issuer, &[]).ticket.into();
+        let result = cluster.send_request(&issuer.signing_key, Request::GetTicketStatus { ticket });
+        let Ok(Response::TicketStatus { revoked_rentals, .. }) = result else {
+            panic!("{result:?}")
         };
-        assert_eq!(cluster.send_request(&signer.signing_key, request).is_ok(), is_accepted);
-    }
-    for (issuer, expected) in [(&issuer, [true, false, false, true]), (&other, [true; 4])] {
-        let is_delivered = |step: u64| {
-            let id = TicketId::from_time((step + 1) * TicketId::TIME_STEP_US - 1);
-            cluster.is_delivered(&issuer.issue_link(&[], id, None).unwrap())
-        };
-        assert_eq!([9, 10, 19, 20].map(is_delivered), expected);
+        assert_eq!(Vec::from_iter(revoked_rentals.iter().map(|id| id.0[0])), expected_rentals);
     }
 }
 
@@ -345,10 +335,26 @@ impl Cluster {
         LinkIssuer { header: header.clone(), title_key, signing_key, delegation: Some(delegation) }
     }
 
+    fn revoke_rental(&mut self, issuer: &LinkIssuer, rental: u8) -> RequestResult {
+        self.send_request(&issuer.signing_key, create_revocation(issuer, rental))
+    }
+
     fn remove_and_restrict_owner(&mut self, revoked_period: Option<Duration>) {
         let key = self.owner.derive_signing_key().get_public_key();
         self.world.commit(Command::RemoveAndRestrictMember { key, revoked_period }).unwrap();
     }
+}
+
+fn create_revocation(issuer: &LinkIssuer, rental: u8) -> Request {
+    let delegation = Box::new(issuer.delegation.clone().unwrap());
+    Request::RevokeRental { rental: RentalId([rental; 16]), delegation }
+}
+
+fn sign_rental_link(issuer: &LinkIssuer, rentals: &[u8]) -> Link {
+    let link = sign_link(issuer, 1);
+    let (key, claims) = (&issuer.signing_key, link.ticket.get_unverified_claims().clone());
+    let ids = rentals.iter().map(|&rental| RentalId([rental; 16])).collect();
+    Link { ticket: Ticket::issue_for_rentals(key, issuer.delegation.clone(), claims, ids), ..link }
 }
 
 fn sign_link(issuer: &LinkIssuer, ticket_id: u64) -> Link {
@@ -375,16 +381,12 @@ fn removal_keeps_earlier_links_and_refuses_whatever_the_key_signs_later() {
         assert!(cluster.send_request(&owner.signing_key, register_link(link)).is_err());
         assert!(!cluster.is_delivered(link));
     }
-    let rental = sign_link(&storefront, 5);
-    let revoke_rental = |cluster: &mut Cluster, issuer: &LinkIssuer| {
-        let delegation = issuer.delegation.clone().map(Box::new);
-        let request = Request::RevokeTicket { title: TITLE, ticket: TicketId(5), delegation };
-        cluster.send_request(&issuer.signing_key, request)
-    };
-    assert!(revoke_rental(&mut cluster, &owner).is_err());
-    assert!(revoke_rental(&mut cluster, &later_delegate).is_err());
+    let rental = sign_rental_link(&storefront, &[5]);
+    let request = Request::RevokeTicket { title: TITLE, ticket: TicketId(1) };
+    assert!(cluster.send_request(&owner.signing_key, request).is_err());
+    assert!(cluster.revoke_rental(&later_delegate, 5).is_err());
     assert!([&registered, &opened, &rental].iter().all(|link| cluster.is_delivered(link)));
-    revoke_rental(&mut cluster, &storefront).unwrap();
+    cluster.revoke_rental(&storefront, 5).unwrap();
     assert!(!cluster.is_delivered(&rental));
 
     cluster.world.enroll_owner(owner.signing_key.get_public_key());
@@ -417,8 +419,6 @@ fn frozen_owner_s_delegate_revokes_no_link_of_another_issuer() {
     let links = [&owner, &storefront, &delegate].map(|issuer| sign_link(issuer, 1));
     let key = owner.signing_key.get_public_key();
     cluster.world.commit(Command::RemoveMember { key }).unwrap();
-    let delegation = delegate.delegation.clone().map(Box::new);
-    let request = Request::RevokeTicket { title: TITLE, ticket: TicketId(1), delegation };
-    cluster.send_request(&delegate.signing_key, request).unwrap();
+    cluster.revoke_rental(&delegate, 1).unwrap();
     assert_eq!(links.map(|link| cluster.is_delivered(&link)), [true, true, false]);
 }

@@ -221,7 +221,7 @@ impl Studio {
     #[wasm_bindgen(js_name = revokeTicket)]
     pub async fn revoke_ticket(&self, title_id: &str, ticket_id: &str) -> StudioResult<String> {
         let (title, ticket) = (title_id.parse()?, ticket_id.parse()?);
-        Ok(self.send_withdrawal(Request::RevokeTicket { title, ticket, delegation: None }).await?)
+        Ok(self.send_withdrawal(Request::RevokeTicket { title, ticket }).await?)
     }
 
     /// Returns the text of `describe_gaps`.

@@ -5,8 +5,6 @@ use std::{
     process::{Command, Output},
 };
 
-use blindcast_format::TicketId;
-
 use super::*;
 use crate::backup::{BackupOptions, create_backup};
 
@@ -14,9 +12,6 @@ fn run_backup(data_dir: &Path, output: &Path) -> Result<(), String> {
     let options = BackupOptions { data_dir: data_dir.into(), output: output.into() };
     create_backup(options).map(drop).map_err(|error| format!("{error:#}"))
 }
-
-const DELETE_SECOND_RENTAL_SQL: &str =
-    "DELETE FROM orders WHERE rental_id = 2; DELETE FROM rentals WHERE id = 2";
 
 impl Fixture {
     pub(super) fn get_path(&self, name: &str) -> std::path::PathBuf {
@@ -104,18 +99,18 @@ fn restart_creates_no_database_in_place_of_a_missing_or_empty_one() {
 }
 
 #[test]
-fn documented_restore_can_be_repeated_and_renews_the_tickets_of_running_rentals() {
+fn documented_restore_can_be_repeated_and_keeps_the_ids_of_running_rentals() {
     let mut fixture = Fixture::new();
     let rental_period = Some(Duration::from_secs(100 * 365 * 86_400));
     fixture.change_listing(ListingChanges { rental_period, ..Default::default() }).unwrap();
     fixture.pay_offer("film");
     for count in 1..=2 {
         fixture.save_backup();
-        let ticket_id = fixture.get_claims(0).id;
+        let rental_ids = fixture.list_link_rentals(0);
         fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
         fixture = fixture.restore_backup();
         assert_eq!(fixture.list_unlocked(0), [true, true, false]);
-        assert_ne!(fixture.get_claims(0).id, ticket_id);
+        assert_eq!(fixture.list_link_rentals(0), rental_ids);
         assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), count);
     }
 }
@@ -144,7 +139,11 @@ fn statement_neither_migrates_the_database_nor_waits_for_a_writer() {
 }
 
 /// Creates a database of 0.2.0 with one title, and with the SQL `rows` of schema version 1.
-fn create_previous_database(path: &Path, denial: &str, rows: &str) -> rusqlite::Connection {
+pub(super) fn create_previous_database(
+    path: &Path,
+    denial: &str,
+    rows: &str,
+) -> rusqlite::Connection {
     let connection = rusqlite::Connection::open(path).unwrap();
     let title =
         create_title(&SigningKey::from_seed(&[0; 32]), 0, ["", ""], "subtitle:fr").to_text();
@@ -194,15 +193,6 @@ impl Fixture {
         (fixture, start_s)
     }
 
-    /// Returns whether the revocation of rental 1 includes `ticket_id`.
-    fn is_revoked_with_first_rental(&self, ticket_id: TicketId) -> bool {
-        self.transact(|store| store.repeat_revocation(TITLE_ID, 1));
-        let pending = self.transact(|store| store.list_pending_revocations(Some(1)));
-        let intervals = self.transact(|store| store.list_interval_revocations(Some(1)));
-        pending.contains(&(TITLE_ID, ticket_id))
-            || intervals.iter().any(|(_, interval)| interval.contains(ticket_id))
-    }
-
     /// Replaces the copy from `upgrade_database` by its backup, on which it runs `sql`.
     fn convert_copy_to_backup(&self, sql: &str) {
         let [backup, copy] = ["backup", "copy"].map(|name| self.get_path(name));
@@ -210,12 +200,6 @@ impl Fixture {
         let open_database = |path| rusqlite::Connection::open(path).unwrap();
         open_database(&copy).execute("VACUUM INTO ?", [backup.to_str()]).unwrap();
         open_database(&backup).execute_batch(sql).unwrap();
-    }
-
-    fn read_second_ticket_id_of_backup(&self) -> TicketId {
-        let connection = rusqlite::Connection::open(self.get_path("backup")).unwrap();
-        let sql = "SELECT ticket_id FROM rentals WHERE id = 2";
-        connection.query_row(sql, [], |row| row.get::<_, String>(0)).unwrap().parse().unwrap()
     }
 
     /// Returns to 0.2.0 with a backup from before `upgrade_database`, and upgrades again.
@@ -230,10 +214,12 @@ fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_a_lost_i
     for change in ["none", "outage", "rental", "refund"] {
         let (fixture, start_s) = Fixture::create_served_upgrade();
         let now_s = start_s + 1000;
-        let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].ticket_id;
+        let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].public_id;
         let apply_change = |store: &Store| match change {
             "outage" => store.start_outage(start_s + 10).and_then(|()| store.end_outage()),
-            "rental" => store.add_rental(VIEWER, &parse_offer("film"), 1, "voucher", 1).map(drop),
+            "rental" => store
+                .add_rental(VIEWER, &parse_offer("film"), 1, "voucher", 1, RentalId([1; 16]))
+                .map(drop),
             "refund" => store.refund_order("2"),
             _ => Ok(()),
         };
@@ -248,8 +234,7 @@ fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_a_lost_i
         let intervals = fixture.transact(|store| store.list_lost_intervals());
         assert_eq!(intervals.len(), 1, "{change}");
         fixture.transact(|store| store.repeat_revocation(TITLE_ID, 2));
-        let revocations = fixture.transact(|store| store.list_interval_revocations(Some(2)));
-        assert!(revocations[0].1.contains(upgraded_id), "{change}");
+        assert!(fixture.is_link_revoked(&[upgraded_id]), "{change}");
     }
 }
 
@@ -334,75 +319,6 @@ fn file_copy_from_before_the_upgrade_is_compensated_like_a_backup() {
     fixture.resume_service(now_s);
     assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
     assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + 990);
-}
-
-#[test]
-fn revocation_includes_the_ticket_ids_that_the_earlier_release_created_after_the_backup() {
-    let start_s = crate::clock::get_unix_seconds() - 10;
-    let fixture = Fixture::upgrade_database(start_s);
-    let previous_id = fixture.read_second_ticket_id_of_backup();
-    let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].ticket_id;
-    fixture.convert_copy_to_backup(DELETE_SECOND_RENTAL_SQL);
-    let fixture = fixture.restore_backup();
-    assert_eq!(fixture.transact(|store| store.list_pending_revocations(None)), []);
-    for _ in 0..2 {
-        fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
-        let pending = fixture.transact(|store| store.list_pending_revocations(Some(1)));
-        assert!(pending.contains(&(TITLE_ID, previous_id)));
-        for (_, ticket_id) in pending {
-            fixture.transact(|store| store.complete_revocation(ticket_id));
-        }
-    }
-    let intervals = fixture.transact(|store| store.list_interval_revocations(Some(1)));
-    assert!(intervals[0].1.contains(upgraded_id));
-}
-
-#[test]
-fn revocation_includes_a_ticket_id_of_the_earlier_release_without_the_data_directory() {
-    let fixture = Fixture::upgrade_database(crate::clock::get_unix_seconds() - 10);
-    fixture.convert_copy_to_backup(DELETE_SECOND_RENTAL_SQL);
-    fs::remove_dir_all(fixture.get_path("data")).unwrap();
-    let fixture = fixture.restore_backup();
-    // These IDs are spread over all 64-bit values, like those of 0.2.0.
-    for index in 1..=1000_u64 {
-        let lost_id = TicketId(index.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        assert!(fixture.is_revoked_with_first_rental(lost_id), "{lost_id}");
-    }
-}
-
-/// Returns whether a revocation after a restore includes an ID whose clock was `offset_s` ahead.
-fn is_ticket_id_of_wrong_clock_revoked(offset_s: i64) -> bool {
-    let fixture = Fixture::new();
-    fixture.pay_offer("film");
-    fixture.save_backup();
-    let time_s = crate::clock::get_unix_seconds().saturating_add_signed(offset_s);
-    fixture.restore_backup().is_revoked_with_first_rental(TicketId::from_time(time_s * 1_000_000))
-}
-
-#[test]
-#[should_panic = "revocation-misses-unrecorded-link"]
-fn revocation_includes_a_ticket_id_of_a_clock_that_was_behind() {
-    assert!(is_ticket_id_of_wrong_clock_revoked(-86_400), "revocation-misses-unrecorded-link");
-}
-
-#[test]
-#[should_panic = "revocation-misses-unrecorded-link"]
-fn revocation_includes_a_ticket_id_of_a_clock_that_was_ahead() {
-    assert!(is_ticket_id_of_wrong_clock_revoked(86_400), "revocation-misses-unrecorded-link");
-}
-
-#[test]
-fn revocation_after_a_restore_includes_no_later_ticket_id() {
-    let fixture = Fixture::new();
-    fixture.pay_offer("film");
-    fixture.save_backup();
-    let fixture = fixture.restore_backup();
-    let mut ids: std::collections::BTreeSet<_> =
-        fixture.transact(|store| (0..1000).map(|_| store.generate_ticket_id()).collect());
-    assert_eq!(ids.len(), 1000, "two ticket IDs are equal");
-    // The storefront's own checks use such IDs.
-    ids.extend([0, u64::MAX].map(TicketId::from_random_bits));
-    assert!(ids.into_iter().all(|id| !fixture.is_revoked_with_first_rental(id)));
 }
 
 #[test]
@@ -494,38 +410,6 @@ fn backup_of_an_earlier_release_names_its_lost_interval_and_its_live_database_do
             let actual = Vec::from_iter(intervals.iter().map(|lost| lost.start_at >= start_s));
             assert_eq!(actual, expected, "{path:?}");
         }
-    }
-}
-
-#[test]
-fn refund_of_a_recovered_payment_revokes_the_link_from_before_the_restore() {
-    for is_refund_first in [false, true] {
-        let fixture = Fixture::new();
-        fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
-        let (saved_id, payment) = (fixture.get_claims(0).id, fixture.create_order("film").unwrap());
-        fixture.save_backup();
-        fixture.transact(|store| store.settle_order(&payment));
-        let lost_id = fixture.get_claims(0).id;
-        let fixture = fixture.restore_backup();
-        for is_refund in [is_refund_first, !is_refund_first] {
-            fixture.transact(|store| match is_refund {
-                true => store.refund_order(&payment.order_id),
-                false => store.settle_order(&payment),
-            });
-        }
-        let list_pending = || fixture.transact(|store| store.list_interval_revocations(None));
-        let pending = list_pending();
-        let ids = [saved_id, lost_id, fixture.get_claims(0).id];
-        let is_revoked = |id| pending.iter().any(|(_, interval)| interval.contains(id));
-        assert_eq!(ids.map(is_revoked), [false, true, false]);
-        assert_eq!(pending.len(), 2, "expected the intervals of the lost and of the random IDs");
-        for (_, interval) in &pending {
-            fixture.transact(|store| store.complete_interval_revocation(TITLE_ID, *interval));
-        }
-        fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
-        assert_eq!(list_pending(), []);
-        fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
-        assert_eq!(list_pending(), pending);
     }
 }
 

@@ -100,8 +100,7 @@ fn migrates_an_open_order_and_the_tickets_of_version_1() {
     fixture.transact(|store| store.settle_order(&payment));
     assert_eq!(fixture.list_unlocked(0), [true, true, false]);
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
-    let pending = fixture.transact(|store| store.list_pending_revocations(None));
-    assert!(pending.contains(&(TITLE_ID, blindcast_format::TicketId(7))));
+    assert_eq!(fixture.list_pending_ids().len(), 1);
     let extension = fixture.transact(|store| store.list_title_rentals(TITLE_ID)).remove(1);
     assert_eq!((extension.id, extension.expires_at), (2, 101));
 }

@@ -9,12 +9,13 @@ mod payments;
 mod publishing;
 mod refunds;
 mod rentals;
+mod revocations;
 
 use std::time::Duration;
 
 use blindcast_format::{
-    ChunkId, Epoch, Fingerprint, Manifest, RevisionDescription, Segment, SegmentIndex, SigningKey,
-    TitleId, TrackHeader, TrackIndex,
+    ChunkId, Epoch, Fingerprint, Manifest, RentalId, RevisionDescription, Segment, SegmentIndex,
+    SigningKey, TitleId, TrackHeader, TrackIndex,
 };
 use blindcast_keys::{DelegatedTitle, RootSecret};
 use blindcast_listing::{Amount, ListingChanges, OfferId};
@@ -203,6 +204,20 @@ impl Fixture {
 
     fn get_claims(&self, now_s: u64) -> blindcast_format::TicketClaims {
         self.get_access(now_s).link.unwrap().0.ticket.get_unverified_claims().clone()
+    }
+
+    fn list_link_rentals(&self, now_s: u64) -> Vec<RentalId> {
+        self.get_access(now_s).link.unwrap().0.ticket.get_unverified_rental_ids().unwrap().into()
+    }
+
+    fn list_pending_ids(&self) -> Vec<RentalId> {
+        let pending = self.transact(|store| store.list_pending_revocations(None));
+        pending.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Returns whether the queued revocations stop a link that names `rental_ids`.
+    fn is_link_revoked(&self, rental_ids: &[RentalId]) -> bool {
+        self.list_pending_ids().iter().any(|id| rental_ids.contains(id))
     }
 
     /// Returns which of the video's two chapters and the subtitles the viewer has keys for.

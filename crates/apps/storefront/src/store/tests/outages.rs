@@ -79,7 +79,8 @@ fn unanswered_question_ends_no_outage() {
 
 #[test]
 fn outage_ends_when_a_leader_answers_for_any_title() {
-    let (failed, current) = (Ok(Answer::Undelivered(SegmentIndex(0))), Ok(Answer::Current(None)));
+    let (failed, current) =
+        (Ok(Answer::Undelivered(SegmentIndex(0))), Ok(Answer::Current(Default::default())));
     let mut status = Status::default();
     status.track_title_check(TITLE_ID, &[(1, &failed)], 100);
     assert_eq!(status.track_title_check(TITLE_ID, &[(1, &failed)], 110), Some(100));

@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use super::*;
 
 #[test]
@@ -41,25 +39,23 @@ fn redeems_a_voucher_once() {
 fn revocation_takes_its_period_back_from_later_extensions() {
     let fixture = Fixture::new();
     let payment = fixture.pay_offer("film");
-    let mut expected = vec![(TITLE_ID, fixture.get_claims(0).id)];
+    let mut links = vec![fixture.list_link_rentals(0)];
     for _ in 0..2 {
         let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
         fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
-        expected.push((TITLE_ID, fixture.get_claims(0).id));
+        links.push(fixture.list_link_rentals(0));
     }
     for _ in 0..2 {
         fixture.transact(|store| store.revoke_rental(TITLE_ID, 2));
         assert_eq!(fixture.get_claims(0).expiry_s, Some(2 * PERIOD_S + 1 + GRACE_S));
     }
-    expected.push((TITLE_ID, fixture.get_claims(0).id));
+    links.push(fixture.list_link_rentals(0));
     for _ in 0..2 {
         fixture.transact(|store| store.refund_order(&payment.order_id));
         assert_eq!(fixture.get_claims(0).expiry_s, Some(PERIOD_S + 1 + GRACE_S));
     }
-    let mut pending = fixture.transact(|store| store.list_pending_revocations(None));
-    pending.sort();
-    expected.sort();
-    assert_eq!(pending, expected);
+    assert!(links.iter().all(|link| fixture.is_link_revoked(link)));
+    assert!(!fixture.is_link_revoked(&fixture.list_link_rentals(0)));
 }
 
 #[test]
@@ -74,15 +70,13 @@ fn rental_of_the_film_renews_an_expired_chapter() {
 #[test]
 fn revokes_every_ticket_that_covered_a_rental() {
     let fixture = Fixture::new();
-    let get_ticket_id = || fixture.get_claims(0).id;
-    let expected = ["chapter:2", "subtitle:fr"].map(|scope| {
+    let links = ["chapter:2", "subtitle:fr"].map(|scope| {
         fixture.claim_offer(0, VIEWER, scope, None).unwrap();
-        (TITLE_ID, get_ticket_id())
+        fixture.list_link_rentals(0)
     });
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
-    let pending = fixture.transact(|store| store.list_pending_revocations(None));
-    assert_eq!(BTreeSet::from_iter(pending), BTreeSet::from(expected));
-    assert!(!expected.contains(&(TITLE_ID, get_ticket_id())));
+    assert!(links.iter().all(|link| fixture.is_link_revoked(link)));
+    assert!(!fixture.is_link_revoked(&fixture.list_link_rentals(0)));
     assert_eq!(fixture.list_unlocked(0), [false, false, true]);
 }
 
@@ -118,17 +112,16 @@ fn merged_viewers_share_rentals_whose_earlier_links_stay_revocable() {
         fixture.database.transact_at(0, |store| store.merge_viewers(source, target))
     };
     fixture.claim_offer(0, OTHER_VIEWER, "chapter:2", None).unwrap();
-    let ticket_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].ticket_id;
+    let public_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].public_id;
     assert!(merge_viewers(OTHER_VIEWER, VIEWER).is_err());
     fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
     merge_viewers(OTHER_VIEWER, VIEWER).unwrap();
     merge_viewers(VIEWER, OTHER_VIEWER).unwrap();
     assert_eq!(fixture.transact(|store| store.resolve_viewer(OTHER_VIEWER)), VIEWER);
     assert_eq!(fixture.list_unlocked(0), [false, true, true]);
-    let ticket_ids = [ticket_id, fixture.get_claims(0).id];
+    let links = [vec![public_id], fixture.list_link_rentals(0)];
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
-    let pending = fixture.transact(|store| store.list_pending_revocations(None));
-    assert!(ticket_ids.iter().all(|id| pending.contains(&(TITLE_ID, *id))));
+    assert!(links.iter().all(|link| fixture.is_link_revoked(link)));
 }
 
 #[test]
@@ -187,29 +180,4 @@ fn grace_period_needs_a_link_from_before_the_expiry_and_survives_a_revocation() 
     assert_eq!([earlier, Some(later), Some(altered)].map(has_film), [true, false, false]);
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 2));
     assert!(has_film(earlier));
-}
-
-#[test]
-fn repeated_revocation_queues_its_tickets_again_and_no_running_rentals_ticket() {
-    let fixture = Fixture::new();
-    let payment = fixture.pay_offer("film");
-    let mut expected = vec![fixture.get_claims(0).id];
-    fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
-    expected.push(fixture.get_claims(0).id);
-    expected.sort();
-    let confirm_tickets = || {
-        let pending = fixture.transact(|store| store.list_pending_revocations(Some(1)));
-        let mut ids = Vec::from_iter(pending.into_iter().map(|(_, id)| id));
-        ids.iter().for_each(|id| fixture.transact(|store| store.complete_revocation(*id)));
-        ids.sort();
-        ids
-    };
-    for expected in [&expected[..], &[]] {
-        fixture.transact(|store| store.refund_order(&payment.order_id));
-        assert_eq!(confirm_tickets(), expected);
-    }
-    for _ in 0..2 {
-        fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
-        assert_eq!(confirm_tickets(), expected);
-    }
 }

@@ -132,30 +132,18 @@ pub(super) fn plan_action(
             authorize_title(context, key, revision.get_header().get_title_id())?;
             Command::RegisterCredential((&ticket).into())
         }
-        Request::RevokeTicket { title, ticket, ref delegation } => {
-            let (requester, target) = match delegation {
-                Some(delegation) => (
-                    authorize_delegated_revocation(context, key, title, delegation)?,
-                    RevocationTarget::DelegatedTicket(key, ticket),
-                ),
-                None => {
-                    authorize_title(context, key, title)?;
-                    (key, RevocationTarget::Ticket(ticket))
-                }
-            };
-            Command::Revoke { requester, title, target }
+        Request::RevokeTicket { title, ticket } => {
+            authorize_title(context, key, title)?;
+            Command::Revoke { requester: key, title, target: RevocationTarget::Ticket(ticket) }
         }
-        Request::RevokeTicketInterval { interval, ref delegation } => {
+        Request::RevokeRental { rental, ref delegation } => {
             let title = delegation.get_unverified().title_id;
             let requester = authorize_delegated_revocation(context, key, title, delegation)?;
-            if let lead_us @ 1.. = interval.end_us.saturating_sub(context.wall_time.0) {
-                return Err(RequestError::Refused(format!(
-                    "the interval of ticket IDs ends {} s ahead of the router's clock",
-                    lead_us.div_ceil(1_000_000)
-                )));
+            Command::Revoke {
+                requester,
+                title,
+                target: RevocationTarget::DelegatedRental(key, rental),
             }
-            let target = RevocationTarget::DelegatedInterval(key, interval);
-            Command::Revoke { requester, title, target }
         }
         Request::SaveTicketNote { title, ticket, ref ciphertext } => {
             authorize_title(context, key, title)?;

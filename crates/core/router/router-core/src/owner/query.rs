@@ -248,8 +248,10 @@ pub(super) fn get_ticket_status(context: &Context, key: PublicKey, ticket: &Tick
         let mut title = TitlePacks::default();
         let packs = (0..revision.locations.len()).filter_map(|index| revision.get_location(index));
         title.packs.extend(packs.map(|(pack, _)| (pack, false)));
-        let record = catalog.get_title(revision.get_header().get_title_id());
-        for root in record.into_iter().flat_map(|record| record.revisions) {
+        let title_id = revision.get_header().get_title_id();
+        title.revoked_rentals = (catalog.list_revoked_rentals(title_id, key))
+            .map_err(|error| RequestError::Unavailable(error.to_string()))?;
+        for root in catalog.get_title(title_id).into_iter().flat_map(|record| record.revisions) {
             title.stripes.extend_from_slice(&load_revision(catalog, root)?.stripes);
         }
         title.ticket_revision = Some(revision);
@@ -363,7 +365,10 @@ fn describe_packs(
         if !(is_directory_current || ranges.is_empty()) {
             return Err(create_incomplete_view_error());
         }
-        return Ok(Response::UnreadableRanges(ranges));
+        return Ok(Response::TicketStatus {
+            unreadable_ranges: ranges,
+            revoked_rentals: title.revoked_rentals,
+        });
     }
     let is_known = |state: &TitleState| is_directory_current || !state.is_unreadable();
     let state = classify_title(context, &title, |_| true);

@@ -1,0 +1,174 @@
+//! The set of revoked `RentalId`s, of which the database and the routers each have a copy.
+//!
+//! The set only grows, so each check merges the copies, and a restore of either loses no revocation.
+
+use std::collections::BTreeSet;
+
+use blindcast_format::{RentalId, TitleId};
+
+use super::{
+    rentals::Rental,
+    transaction::{Store, parse_column},
+    viewers::ViewerId,
+};
+use crate::error::{ApiError, ApiResult};
+
+/// Returns the ID that is revoked together with `id` if the rental ends with a refund or a voucher
+/// due, so that a merge never ends it without that. The function is its own inverse.
+fn get_refund_marker(id: RentalId) -> RentalId {
+    RentalId(id.0.map(|byte| !byte))
+}
+
+impl Store<'_> {
+    fn derive_public_id(&self, context: &str, message: &[u8]) -> ApiResult<RentalId> {
+        let mac = self.compute_mac(context, message)?;
+        Ok(RentalId(*mac.as_bytes().first_chunk().expect("a MAC is longer than a rental ID")))
+    }
+
+    /// Returns the ID of an order's rental, which is the same if a restore recreates the order.
+    /// `index` counts the order's earlier rentals.
+    pub(super) fn derive_order_rental_id(&self, order_id: &str, index: u64) -> ApiResult<RentalId> {
+        let message = [&index.to_le_bytes(), order_id.as_bytes()].concat();
+        self.derive_public_id("blindcast v1 rental ID of an order", &message)
+    }
+
+    /// Returns the first of the order's IDs that is neither revoked nor that of a rental.
+    pub(super) fn find_unused_rental_id(
+        &self,
+        title_id: TitleId,
+        order_id: &str,
+    ) -> ApiResult<RentalId> {
+        let mut index = 0;
+        loop {
+            let id = self.derive_order_rental_id(order_id, index)?;
+            if !self.is_id_revoked(title_id, id)? && self.find_rental_id(title_id, id)?.is_none() {
+                return Ok(id);
+            }
+            index += 1;
+        }
+    }
+
+    /// Names the rentals of an earlier release. Each gets the same ID in every backup that has it.
+    pub(super) fn assign_public_ids(&self) -> ApiResult<()> {
+        let sql = "SELECT rentals.id, record_tag, orders.id FROM rentals
+            LEFT JOIN orders ON rental_id = rentals.id WHERE public_id IS NULL";
+        let rows: Vec<(u64, u64, Option<String>)> =
+            self.query_rows(sql, [], |row| Ok(row.try_into()?))?;
+        for (id, tag, order_id) in rows {
+            let public_id = match order_id {
+                Some(order_id) => self.derive_order_rental_id(&order_id, 0)?,
+                None => self.derive_public_id(
+                    "blindcast v1 rental ID of a migrated row",
+                    [id, tag].map(u64::to_le_bytes).as_flattened(),
+                )?,
+            };
+            let sql = "UPDATE rentals SET public_id = ? WHERE id = ?";
+            self.execute(sql, (public_id.to_string(), id))?;
+        }
+        Ok(())
+    }
+
+    fn find_rental_id(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<Option<u64>> {
+        let sql = "SELECT id FROM rentals WHERE public_id = ? AND title_id = ?";
+        let parameters = (public_id.to_string(), title_id.to_string());
+        Ok(self.query_rows(sql, parameters, |row| Ok(row.get(0)?))?.pop())
+    }
+
+    fn is_id_revoked(&self, title_id: TitleId, id: RentalId) -> ApiResult<bool> {
+        let sql = "SELECT 1 FROM revocations WHERE title_id = ? AND public_id = ?";
+        Ok(!self.query_rows(sql, (title_id.to_string(), id.to_string()), |_| Ok(()))?.is_empty())
+    }
+
+    /// Does nothing if the set has `id`.
+    pub(super) fn queue_revocation(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
+        let sql = "INSERT OR IGNORE INTO revocations VALUES (?, ?, 0)";
+        self.execute(sql, (title_id.to_string(), id.to_string())).map(drop)
+    }
+
+    pub(crate) fn set_revocation_state(
+        &self,
+        title_id: TitleId,
+        id: RentalId,
+        is_confirmed: bool,
+    ) -> ApiResult<()> {
+        let sql = "REPLACE INTO revocations VALUES (?, ?, ?)";
+        self.execute(sql, (title_id.to_string(), id.to_string(), is_confirmed)).map(drop)
+    }
+
+    /// Ends a rental and queues its revocation, unless it has been revoked. Returns its public ID.
+    pub(crate) fn revoke_rental(&self, title_id: TitleId, rental_id: u64) -> ApiResult<RentalId> {
+        let parameters = (rental_id.min(i64::MAX as u64), title_id.to_string());
+        let sql = "SELECT * FROM rentals WHERE id = ? AND title_id = ?";
+        let mut rows = self.query_rows(sql, parameters, |row| {
+            Ok((ViewerId(row.get("viewer")?), Rental::from_row(row)?, row.get("is_interrupted")?))
+        })?;
+        let (viewer, rental, is_interrupted) = rows.pop().ok_or(ApiError::NotFound("rental"))?;
+        if rental.is_revoked {
+            return Ok(rental.public_id);
+        }
+        if rental.is_active(self.now_s) {
+            self.shorten_extensions(viewer, &rental)?;
+        }
+        let sql = "UPDATE rentals SET is_revoked = 1, loss_sequence = ? WHERE id = ?";
+        self.execute(sql, (self.advance_loss_sequence()?, rental.id))?;
+        if is_interrupted {
+            self.queue_revocation(title_id, get_refund_marker(rental.public_id))?;
+        }
+        self.queue_revocation(title_id, rental.public_id).map(|()| rental.public_id)
+    }
+
+    /// Like `revoke_rental`, but also queues the revocation if the routers have confirmed it before.
+    pub(crate) fn repeat_revocation(&self, title_id: TitleId, rental_id: u64) -> ApiResult<()> {
+        self.set_revocation_state(title_id, self.revoke_rental(title_id, rental_id)?, false)
+    }
+
+    /// Ends the rental `public_id`, if the database has it and the set has it or its refund marker.
+    pub(super) fn apply_revocation(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<()> {
+        let Some(rental_id) = self.find_rental_id(title_id, public_id)? else { return Ok(()) };
+        let is_refund_due = self.is_id_revoked(title_id, get_refund_marker(public_id))?;
+        if is_refund_due {
+            self.set_interruption(rental_id, true)?;
+        }
+        if is_refund_due || self.is_id_revoked(title_id, public_id)? {
+            self.revoke_rental(title_id, rental_id)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the rentals that only the routers know to be revoked, and queues the revocations that
+    /// they lack. Writes nothing if both copies are equal.
+    pub(crate) fn merge_revocations(
+        &self,
+        title_id: TitleId,
+        router_ids: &BTreeSet<RentalId>,
+    ) -> ApiResult<()> {
+        let sql = "SELECT public_id FROM revocations WHERE title_id = ? AND is_confirmed";
+        let confirmed_ids =
+            self.query_rows(sql, [title_id.to_string()], |row| parse_column(row, "public_id"))?;
+        let confirmed_ids = BTreeSet::from_iter(confirmed_ids);
+        for &id in confirmed_ids.symmetric_difference(router_ids) {
+            self.set_revocation_state(title_id, id, router_ids.contains(&id))?;
+        }
+        for &id in router_ids.difference(&confirmed_ids) {
+            self.apply_revocation(title_id, id)?;
+            self.apply_revocation(title_id, get_refund_marker(id))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the unconfirmed revocations of one rental or of all. Those of a title that is deleted
+    /// or not delegated wait for its return, because the routers refuse them.
+    pub(crate) fn list_pending_revocations(
+        &self,
+        rental_id: Option<u64>,
+    ) -> ApiResult<Vec<(TitleId, RentalId)>> {
+        let sql = "SELECT pending.title_id, public_id
+            FROM revocations AS pending INDEXED BY unconfirmed_revocations
+            CROSS JOIN titles ON titles.id = pending.title_id JOIN revisions ON revisions.id = revision_id
+            WHERE NOT is_confirmed AND NOT is_denial_final
+            AND (?1 IS NULL OR public_id = (SELECT public_id FROM rentals WHERE id = ?1))";
+        self.query_rows(sql, [rental_id], |row| {
+            Ok((parse_column(row, "title_id")?, parse_column(row, "public_id")?))
+        })
+    }
+}

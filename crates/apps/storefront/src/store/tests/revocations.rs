@@ -1,0 +1,162 @@
+//! Revocations across restores of the storefront and of the routers.
+
+use std::collections::BTreeSet;
+
+use blindcast_format::MAX_TICKET_RENTAL_COUNT;
+
+use super::{backups::create_previous_database, *};
+
+impl Fixture {
+    /// Confirms the queued revocations, and returns them.
+    fn send_revocations(&self) -> BTreeSet<RentalId> {
+        let ids = BTreeSet::from_iter(self.list_pending_ids());
+        ids.iter()
+            .for_each(|&id| self.transact(|store| store.set_revocation_state(TITLE_ID, id, true)));
+        ids
+    }
+
+    fn merge_revocations(&self, router_ids: &BTreeSet<RentalId>) {
+        self.transact(|store| store.merge_revocations(TITLE_ID, router_ids));
+    }
+
+    /// Opens a live database of 0.3.0 with a paid and a free rental of the film, after `sql`.
+    fn upgrade_version_4(sql: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let key = format!("x'{}', '{TITLE_ID}', 'film'", hex::encode(VIEWER.0));
+        let rows = format!(
+            "INSERT INTO rentals VALUES (1, {key}, 'payment', 0, 100, 0), (2, {key}, 'free', 0, 200, 0);
+            INSERT INTO orders VALUES ('a', {key}, 350, 'EUR', 100, 0, 1, 0);"
+        );
+        let migration = include_str!("../migrations/4.sql");
+        create_previous_database(&directory.path().join(FILE_NAME), "NULL", &rows)
+            .execute_batch(&format!(
+                "{migration} PRAGMA user_version = 4; PRAGMA journal_mode = WAL; {sql}"
+            ))
+            .unwrap();
+        std::fs::write(directory.path().join("heartbeat"), []).unwrap();
+        Self { database: Database::open(directory.path()).unwrap(), directory }
+    }
+}
+
+#[test]
+fn revocation_after_a_restore_stops_the_lost_links_of_the_rental_and_no_others() {
+    // The storefront's clock is a day behind, correct, or a day ahead while it issues the lost link.
+    let now_s = crate::clock::get_unix_seconds();
+    for time_s in [now_s - 86_400, now_s, now_s + 86_400] {
+        let fixture = Fixture::new();
+        fixture.claim_offer(time_s, VIEWER, "chapter:2", None).unwrap();
+        fixture.save_backup();
+        let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+        fixture.claim_offer(time_s, VIEWER, "film", Some(&code)).unwrap();
+        fixture.claim_offer(time_s, OTHER_VIEWER, "chapter:2", None).unwrap();
+        let lost_link = fixture.list_link_rentals(time_s);
+        let other_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].public_id;
+        let fixture = fixture.restore_backup();
+        fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
+        assert!(fixture.is_link_revoked(&lost_link) && !fixture.is_link_revoked(&[other_id]));
+    }
+}
+
+#[test]
+fn refund_of_a_recovered_payment_revokes_the_link_from_before_the_restore() {
+    for is_refund_first in [false, true] {
+        let fixture = Fixture::new();
+        fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+        let (saved_link, payment) =
+            (fixture.list_link_rentals(0), fixture.create_order("film").unwrap());
+        fixture.save_backup();
+        fixture.transact(|store| store.settle_order(&payment));
+        let lost_link = fixture.list_link_rentals(0);
+        let fixture = fixture.restore_backup();
+        for is_refund in [is_refund_first, !is_refund_first] {
+            fixture.transact(|store| match is_refund {
+                true => store.refund_order(&payment.order_id),
+                false => store.settle_order(&payment),
+            });
+        }
+        let links = [saved_link, lost_link, fixture.list_link_rentals(0)];
+        assert_eq!(links.map(|link| fixture.is_link_revoked(&link)), [false, true, false]);
+    }
+}
+
+#[test]
+fn restored_database_recovers_revocations_and_their_due_refunds_from_the_routers() {
+    for (is_denied, is_payment_lost) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let fixture = Fixture::new();
+        fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+        let payment = fixture.create_order("film").unwrap();
+        for is_backup in [is_payment_lost, !is_payment_lost] {
+            match is_backup {
+                true => fixture.save_backup(),
+                false => fixture.transact(|store| store.settle_order(&payment)),
+            }
+        }
+        fixture.set_denial(is_denied.then_some("taken down"));
+        fixture.transact(|store| store.end_order_rental(&payment.order_id));
+        let router_ids = fixture.send_revocations();
+        let fixture = fixture.restore_backup();
+        fixture.merge_revocations(&router_ids);
+        fixture.transact(|store| store.settle_order(&payment));
+        assert_eq!(fixture.list_unlocked(0), [false, true, false]);
+        assert!(fixture.list_link_rentals(0).iter().all(|id| !router_ids.contains(id)));
+        assert_eq!(fixture.list_refund_reasons().len(), usize::from(is_denied));
+        assert_eq!(fixture.list_pending_ids(), []);
+    }
+}
+
+#[test]
+fn revocation_is_sent_again_only_on_request_or_if_the_routers_lack_it() {
+    let fixture = Fixture::new();
+    let payment = fixture.pay_offer("film");
+    let expected = BTreeSet::from_iter(fixture.list_link_rentals(0));
+    fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+    for expected in [&expected, &BTreeSet::new()] {
+        fixture.transact(|store| store.refund_order(&payment.order_id));
+        assert_eq!(fixture.send_revocations(), *expected);
+    }
+    fixture.merge_revocations(&expected);
+    assert_eq!(fixture.list_pending_ids(), []);
+    fixture.merge_revocations(&BTreeSet::new());
+    assert_eq!(fixture.send_revocations(), expected);
+    fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
+    assert_eq!(fixture.transact(|store| store.list_pending_revocations(Some(2))), []);
+    assert_eq!(fixture.send_revocations(), expected);
+}
+
+#[test]
+fn upgrade_gives_rentals_reproducible_ids_and_keeps_only_unconfirmed_revocations() {
+    let interval = format!(
+        "INSERT INTO lost_intervals VALUES (1, 5, 6, 5000000, 6000000), (2, 5, 6, 0, 1);
+        INSERT INTO interval_revocations SELECT '{TITLE_ID}', 1,"
+    );
+    let expected = Fixture::upgrade_version_4("").list_link_rentals(0);
+    for (sql, pending_count, interval_count) in [
+        (format!("INSERT INTO confirmed_revocations VALUES ('7', '{TITLE_ID}', 1)"), 0, 0),
+        (format!("INSERT INTO pending_revocations VALUES ('7', '{TITLE_ID}', NULL)"), 1, 0),
+        (format!("{interval} 1"), 0, 1),
+        (format!("{interval} 0"), 1, 1),
+    ] {
+        let fixture = Fixture::upgrade_version_4(&sql);
+        assert_eq!(fixture.list_link_rentals(0), expected);
+        assert_eq!(fixture.list_pending_ids().len(), pending_count, "{sql}");
+        assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), interval_count);
+        assert!(!fixture.is_link_revoked(&expected));
+        assert_eq!(fixture.transact(|store| store.derive_order_rental_id("a", 0)), expected[1]);
+    }
+}
+
+#[test]
+fn link_names_no_more_rentals_than_routers_accept() {
+    let fixture = Fixture::new();
+    fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+    let first_id = fixture.list_link_rentals(0)[0];
+    let sql = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION SELECT n + 1 FROM numbers WHERE n < ?)
+        INSERT INTO rentals (viewer, title_id, scope, revision_id, source, created_at, expires_at, public_id)
+        SELECT viewer, title_id, scope, revision_id, source, created_at, expires_at, printf('%032x', n)
+        FROM numbers, rentals WHERE id = 1";
+    fixture.transact(|store| store.execute(sql, [MAX_TICKET_RENTAL_COUNT]));
+    let ids = fixture.list_link_rentals(0);
+    assert_eq!((ids.len(), ids.last()), (MAX_TICKET_RENTAL_COUNT, Some(&first_id)));
+    assert_eq!(fixture.create_order("film"), Err(Conflict::TooManyRentals.into()));
+}
