@@ -10,7 +10,7 @@
 
 **Cost.** Without a leader, an unanswered check after another title's successful read restarts the 10 s of a title whose reads fail.
 
-**Remaining.** Two short failures of reads, 10 s apart and within one round of all titles, count as an outage. That is
-[open](two-short-read-failures-refund-rental.md).
+**Remaining.** Two short failures of reads, 10 s apart and within one round of all titles, count as an outage. That was
+[fixed later](two-short-read-failures-refund-rental.md).
 
-**Test.** `unanswered_question_continues_no_failed_read_that_a_successful_read_has_followed`, with simulated answers. It fails without the fix.
+**Test.** `unanswered_question_continues_only_the_failed_read_that_it_repeats`, with simulated answers. It fails without the fix.

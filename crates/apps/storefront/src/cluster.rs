@@ -29,7 +29,7 @@ use crate::{
     clock::get_unix_seconds,
     error::{ApiError, ApiResult},
     revision::{Revision, RevisionId},
-    state::{Status, Storefront, UnconfirmedPeriod},
+    state::{Status, Storefront},
     store::{DATA_LOSS_REASON, StoredTitle, TitleDenial},
 };
 
@@ -126,76 +126,23 @@ async fn can_read_chunk(
 }
 
 impl Status {
-    /// Records the `answers` about all revisions in use of a title, like `track_unconfirmed_period`.
+    /// Records the `answers` about all revisions in use of a title, and returns the start of the
+    /// outage that failed reads show. `track_outage` covers the time in which no router answers.
     pub(crate) fn track_title_check(
         &mut self,
         title_id: TitleId,
         answers: &[(RevisionId, &ApiResult<Answer>)],
         question_s: u64,
     ) -> Option<u64> {
-        // No read will succeed for a revision that has gone out of use, and no rental needs one.
-        let unused_ids: Vec<_> = (self.unconfirmed_period.iter())
-            .flat_map(|period| period.failing_revisions.keys())
-            .filter(|(title, id)| *title == title_id && answers.iter().all(|(used, _)| used != id))
-            .map(|(_, id)| *id)
-            .collect();
-        let mut start_s = None;
-        for (id, answer) in answers {
-            start_s = self.track_unconfirmed_period(answer, (title_id, *id), question_s);
-        }
-        for id in unused_ids {
-            self.remove_failing_revision((title_id, id));
-        }
-        start_s.filter(|_| self.unconfirmed_period.is_some())
-    }
-
-    /// The period ends with its last failing revision.
-    fn remove_failing_revision(&mut self, key: (TitleId, RevisionId)) {
-        self.unconfirmed_period.take_if(|period| {
-            period.failing_revisions.remove(&key).is_some() && period.failing_revisions.is_empty()
-        });
-    }
-
-    /// Returns the start of the present period without a current answer, if it counts as an outage.
-    /// The reads are samples, so their failure counts for all titles and the whole period.
-    fn track_unconfirmed_period(
-        &mut self,
-        answer: &ApiResult<Answer>,
-        key: (TitleId, RevisionId),
-        question_s: u64,
-    ) -> Option<u64> {
-        let period = &mut self.unconfirmed_period;
-        let mut is_failure = false;
-        match answer {
-            Ok(Answer::Current(_)) => *period = None,
-            // `track_outage` covers this time, unless it continues failed reads.
-            Err(_) => {
-                period.take_if(|period| !period.is_latest_read_failed && !period.is_outage);
-                is_failure = true;
-            }
-            Ok(Answer::Undelivered(segment)) => {
-                // Unanswered questions directly before the read count too, unless the end of a
-                // recorded outage compensates them.
-                let first_failure = self.first_failure.filter(|_| self.is_outage_ended);
-                let start_s = first_failure.map_or(question_s, |(_, time_s)| time_s);
-                let current =
-                    period.get_or_insert(UnconfirmedPeriod { start_s, ..Default::default() });
-                current.failing_revisions.insert(key, *segment);
-                current.first_failed_read_s.get_or_insert(start_s);
-                current.is_latest_read_failed = true;
-                is_failure = true;
-            }
-            Ok(Answer::Unconfirmed(_)) => {
-                let current = period
-                    .get_or_insert(UnconfirmedPeriod { start_s: question_s, ..Default::default() });
-                current.is_latest_read_failed = false;
-                self.remove_failing_revision(key);
-            }
-        }
-        let period = self.unconfirmed_period.as_mut()?;
-        period.is_outage |=
-            is_failure && question_s >= period.first_failed_read_s? + MIN_OUTAGE_DURATION.as_secs();
-        period.is_outage.then_some(period.start_s)
+        // The end of a recorded outage compensates its unanswered questions.
+        let silence = self.first_failure.filter(|_| self.is_outage_ended);
+        self.failed_reads.record_check(
+            title_id,
+            answers,
+            question_s,
+            silence.map(|(_, time_s)| time_s),
+        );
+        self.failed_reads.find_outage_start()
     }
 }
 
@@ -239,9 +186,8 @@ impl Storefront {
             let opened = self.open_revision(revision).await;
             match (opened, select_random_chunk(revision, lost_scopes)) {
                 (Ok(Ok(reader)), Some((track, segment))) => {
-                    let segment = (self.lock_status().unconfirmed_period.as_ref())
-                        .and_then(|period| period.failing_revisions.get(&key).copied())
-                        .unwrap_or(segment);
+                    let segment =
+                        self.lock_status().failed_reads.find_segment(key).unwrap_or(segment);
                     unconfirmed = Ok(Answer::Undelivered(segment));
                     if can_read_chunk(reader, revision, (track, segment)).await {
                         unconfirmed = Ok(Answer::Unconfirmed(None));

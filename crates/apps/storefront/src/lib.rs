@@ -8,6 +8,7 @@ mod backup;
 mod clock;
 mod cluster;
 mod error;
+mod failed_reads;
 mod http;
 mod maintenance;
 mod metrics;

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, stream};
+use blindcast_format::TitleId;
+use futures_util::{StreamExt, TryFutureExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -96,13 +97,18 @@ async fn check_ended_rentals(storefront: &Storefront, start_s: u64) -> ApiResult
     let list_titles = (storefront.database)
         .transact(move |store| Ok((store.list_titles_with_ended_rentals(start_s)?, store.now_s)));
     let (title_ids, end_s) = list_titles.await?;
-    let mut checks = stream::iter(title_ids)
-        .map(|title_id| storefront.refresh_title(title_id, Duration::ZERO))
+    check_titles(storefront, title_ids).await.map(|()| end_s)
+}
+
+/// Asks the routers again, however recent their previous answers are.
+async fn check_titles(
+    storefront: &Storefront,
+    title_ids: impl IntoIterator<Item = TitleId>,
+) -> ApiResult<()> {
+    let checks = stream::iter(title_ids)
+        .map(|title_id| storefront.refresh_title(title_id, Duration::ZERO).map_ok(drop))
         .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
-    while let Some(result) = checks.next().await {
-        result?;
-    }
-    Ok(end_s)
+    checks.collect::<Vec<_>>().await.into_iter().collect()
 }
 
 /// Opens each title once, which tells the routers that it is delegated. `publish` does that too,
@@ -164,6 +170,10 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
         repeat_job("expiry", JOB_INTERVAL, async || {
             expiry_cursor_s = check_ended_rentals(&storefront, expiry_cursor_s).await?;
             Ok(())
+        }),
+        repeat_job("failed reads", JOB_INTERVAL, async || {
+            let title_ids = storefront.lock_status().failed_reads.list_titles();
+            check_titles(&storefront, title_ids).await
         }),
         repeat_job("pruning", PRUNE_INTERVAL, async || {
             database.transact(|store| store.prune_rows(PRUNE_INTERVAL.as_secs())).await

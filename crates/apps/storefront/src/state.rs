@@ -8,12 +8,12 @@ use std::{
 };
 
 use blindcast_client::ClientConfig;
-use blindcast_format::{SegmentIndex, TitleId};
+use blindcast_format::TitleId;
 use reqwest::Url;
 
 use crate::{
-    clock::ClockMonitor, revision::RevisionId, store::Database, stripe::Stripe,
-    webhook::WebhookSecret,
+    clock::ClockMonitor, failed_reads::FailedReads, revision::RevisionId, store::Database,
+    stripe::Stripe, webhook::WebhookSecret,
 };
 
 pub(crate) struct Storefront {
@@ -42,24 +42,10 @@ pub(crate) struct Status {
     pub(crate) is_outage_ended: bool,
     /// Answers that the database lacks, because it refused them or they may be outdated.
     pub(crate) unsaved_denials: BTreeMap<(TitleId, RevisionId), Option<String>>,
-    pub(crate) unconfirmed_period: Option<UnconfirmedPeriod>,
+    pub(crate) failed_reads: FailedReads,
     pub(crate) refund_error: Option<String>,
     pub(crate) reconciliation_error: Option<String>,
     pub(crate) clock: ClockMonitor,
-}
-
-/// Consecutive checks without a current answer, in which nothing tells which titles' data is reachable.
-#[derive(Default)]
-pub(crate) struct UnconfirmedPeriod {
-    pub(crate) start_s: u64,
-    pub(crate) first_failed_read_s: Option<u64>,
-    /// The revisions whose latest read has failed, with its segment. The next read repeats it,
-    /// because another could be in an intact pack.
-    pub(crate) failing_revisions: BTreeMap<(TitleId, RevisionId), SegmentIndex>,
-    /// Whether no read has succeeded since the latest failed one.
-    pub(crate) is_latest_read_failed: bool,
-    /// Whether reads have failed for longer than a failover.
-    pub(crate) is_outage: bool,
 }
 
 impl Storefront {

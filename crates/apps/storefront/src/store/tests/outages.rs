@@ -40,9 +40,31 @@ fn find_outage_start(checks: impl IntoIterator<Item = (u64, RevisionId, Outcome)
 }
 
 #[test]
-fn one_failed_read_of_each_of_several_titles_is_an_outage() {
-    let create_checks = |count| (0..count).map(|id| (100 + 3 * u64::from(id), id, Undelivered));
-    assert_eq!([4, 5].map(|count| find_outage_start(create_checks(count))), [None, Some(100)]);
+fn only_consecutive_failures_of_one_read_are_an_outage() {
+    // Two pauses of the tabs fail the reads of different titles, which have not been repeated yet.
+    let checks = [(100, 1, Undelivered), (103, 2, Delivered), (115, 3, Undelivered)];
+    assert_eq!(find_outage_start(checks), None);
+    let checks = [(100, 1, Undelivered), (106, 1, Delivered), (109, 1, Undelivered)];
+    let find_start = |end_s| find_outage_start(checks.into_iter().chain([(end_s, 1, Undelivered)]));
+    assert_eq!([118, 119].map(find_start), [None, Some(109)]);
+}
+
+#[test]
+fn failed_reads_are_repeated_until_they_succeed_and_only_as_many_as_run_at_once() {
+    let (failed, mut status) = (Ok(Answer::Undelivered(SegmentIndex(7))), Status::default());
+    for time_s in [100, 110] {
+        for index in 0..30 {
+            status.track_title_check(TitleId([index; 16]), &[(1, &failed)], time_s);
+        }
+    }
+    let title_ids = status.failed_reads.list_titles();
+    assert_eq!(title_ids.len(), crate::cluster::MAX_CONCURRENT_REQUEST_COUNT);
+    for title_id in title_ids {
+        assert_eq!(status.failed_reads.find_outage_start(), Some(100));
+        assert_eq!(status.failed_reads.find_segment((title_id, 1)), Some(SegmentIndex(7)));
+        status.track_title_check(title_id, &[(1, &Ok(Answer::Unconfirmed(None)))], 111);
+    }
+    assert!(status.failed_reads.list_titles().is_empty());
 }
 
 #[test]
@@ -63,11 +85,10 @@ fn unanswered_questions_make_no_outage_of_the_time_in_which_reads_succeeded() {
 }
 
 #[test]
-fn unanswered_question_continues_no_failed_read_that_a_successful_read_has_followed() {
+fn unanswered_question_continues_only_the_failed_read_that_it_repeats() {
     let checks = [(0, 1, Delivered), (100, 1, Undelivered), (103, 2, Delivered)];
     assert_eq!(find_outage_start(checks.into_iter().chain([(115, 3, Unanswered)])), None);
-    let later_checks = [(106, 3, Undelivered), (115, 4, Unanswered)];
-    assert_eq!(find_outage_start(checks.into_iter().chain(later_checks)), Some(0));
+    assert_eq!(find_outage_start(checks.into_iter().chain([(115, 1, Unanswered)])), Some(100));
 }
 
 #[test]
@@ -78,13 +99,13 @@ fn unanswered_question_ends_no_outage() {
 }
 
 #[test]
-fn outage_ends_when_a_leader_answers_for_any_title() {
+fn outage_ends_when_a_leader_answers_the_repeated_check() {
     let (failed, current) =
         (Ok(Answer::Undelivered(SegmentIndex(0))), Ok(Answer::Current(Default::default())));
     let mut status = Status::default();
     status.track_title_check(TITLE_ID, &[(1, &failed)], 100);
     assert_eq!(status.track_title_check(TITLE_ID, &[(1, &failed)], 110), Some(100));
-    assert_eq!(status.track_title_check(TitleId([2; 16]), &[(2, &current)], 111), None);
+    assert_eq!(status.track_title_check(TITLE_ID, &[(1, &current)], 111), None);
 }
 
 #[test]
