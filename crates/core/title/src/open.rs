@@ -1,6 +1,6 @@
 //! A revision together with the keys that a viewer holds for it.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use blindcast_format::{MerkleRoot, SegmentIndex, TrackIndex, VerifiedChunk, VerifiedHeader};
 use blindcast_keys::{DecryptError, Grant, GrantError, Link};
@@ -46,7 +46,8 @@ pub struct SeekTarget {
 pub struct OpenTitle {
     header: VerifiedHeader,
     grant: Grant,
-    metadata: Metadata,
+    /// Shared by clones, because its timeline grows with the film.
+    metadata: Arc<Metadata>,
 }
 
 impl OpenTitle {
@@ -56,7 +57,15 @@ impl OpenTitle {
             return Err(OpenError::RootMismatch { expected, actual });
         }
         let plaintext = link.grant.decrypt_metadata(&header).map_err(OpenError::Decrypt)?;
-        let metadata = Metadata::decode(&plaintext)?;
+        Self::with_metadata(header, link.grant.clone(), Metadata::decode(&plaintext)?)
+    }
+
+    /// Returns an error unless `metadata` describes the tracks and key ranges of `header`.
+    pub fn with_metadata(
+        header: VerifiedHeader,
+        grant: Grant,
+        metadata: Metadata,
+    ) -> Result<Self, OpenError> {
         let has_same_ranges = |(index, track): (TrackIndex, &Track)| {
             let chapter_indices = 0..metadata.chapters.len();
             let expected = chapter_indices.map(|index| metadata.get_track_segments(track, index));
@@ -68,7 +77,7 @@ impl OpenTitle {
         {
             return Err(OpenError::LayoutMismatch);
         }
-        Ok(Self { header, grant: link.grant.clone(), metadata })
+        Ok(Self { header, grant, metadata: Arc::new(metadata) })
     }
 
     pub fn get_header(&self) -> &VerifiedHeader {

@@ -21,11 +21,11 @@ pub struct StreamRequest {
 }
 
 #[derive(Debug)]
-pub enum StreamEvent {
-    /// An initialization segment, or complete fragments.
+pub enum StreamEvent<M = Vec<u8>> {
+    /// For a Media Source, an initialization segment or complete fragments.
     Append {
         track: TrackIndex,
-        bytes: Vec<u8>,
+        media: M,
     },
     /// A browser that presents the frame at `keyframe` does not support `rewrites_preroll`.
     PrerollRewritten {

@@ -1,18 +1,17 @@
-//! The read of one segment's audio and video chunks, and their decryption.
+//! The read of one segment's audio and video chunks, and its progress.
 
 use std::{ops::Range, time::Duration};
 
 use blindcast_format::{Leaf, Payload, SegmentIndex, TrackIndex};
-use blindcast_keys::{DecryptError, GrantError, KnownPlaintext, PrefixDecryptor};
+use blindcast_keys::GrantError;
 use blindcast_packaging::{
     PackagingError,
     layout::{SeekIndex, SeekShares},
-    mp4::FRAGMENT_SIGNATURE,
 };
 use blindcast_protocol::{Timestamp, seek_layout::SeekLayout};
 use blindcast_title::OpenTitle;
 
-use super::{fragments::FragmentWriter, policy::DECODER_LEAD};
+use super::{policy::DECODER_LEAD, writer::ChunkWriter};
 use crate::reader::{ReadId, ReadOptions, ReadReport};
 
 /// Minimum duration of a rate sample. A shorter one is dominated by slow start and reordering.
@@ -34,20 +33,18 @@ pub(super) enum LoadState {
     Complete(ReadReport),
 }
 
-pub(super) struct TrackLoad {
+pub(super) struct TrackLoad<W> {
     pub(super) track: TrackIndex,
     /// Bytes of ciphertext. It is estimated from the peak bit rate until the first part arrives.
     length: usize,
     /// The share of those bytes that the read leaves out.
     skipped_share: f64,
-    pub(super) decryptor: Option<PrefixDecryptor>,
-    /// `None` until the track's output starts.
-    pub(super) writer: Option<FragmentWriter>,
+    pub(super) writer: W,
 }
 
-pub(super) struct Load {
+pub(super) struct Load<W> {
     pub(super) segment: SegmentIndex,
-    pub(super) tracks: Vec<TrackLoad>,
+    pub(super) tracks: Vec<TrackLoad<W>>,
     pub(super) state: LoadState,
     /// The read may leave out frames before this film time.
     pub(super) valid_from: Duration,
@@ -57,7 +54,7 @@ pub(super) struct Load {
     first_part_at: Option<Timestamp>,
 }
 
-impl Load {
+impl<W: ChunkWriter> Load<W> {
     /// `tracks` has each track's estimated length.
     pub(super) fn new(
         now: Timestamp,
@@ -69,8 +66,7 @@ impl Load {
                 track,
                 length,
                 skipped_share: 0.0,
-                decryptor: None,
-                writer: None,
+                writer: W::default(),
             })
             .collect();
         let state = LoadState::Waiting { until: now };
@@ -123,33 +119,20 @@ impl Load {
         (self.state, self.started_at, self.first_part_at) = (LoadState::Reading(read), now, None);
     }
 
-    /// Decrypts verified ciphertext at `offset`, except for what an earlier part or read delivered.
-    pub(super) fn decrypt_part(
+    /// Passes verified ciphertext at `offset` to the writer of its track.
+    pub(super) fn push_part(
         &mut self,
         now: Timestamp,
         title: &OpenTitle,
         leaf: &Leaf,
         offset: usize,
         payload: &Payload,
-    ) -> Result<(), GrantError> {
+    ) -> Result<(), MediaError> {
         self.first_part_at.get_or_insert(now);
         let load = (self.tracks.iter_mut().find(|load| load.track == leaf.track))
             .ok_or(GrantError::UnknownTrack(leaf.track))?;
         load.length = leaf.length as usize;
-        let decryptor = match &mut load.decryptor {
-            Some(decryptor) => decryptor,
-            empty => {
-                let key = title.get_grant().derive_chunk_key(
-                    title.get_header(),
-                    leaf.track,
-                    leaf.segment,
-                )?;
-                let known = KnownPlaintext { offset: 4, bytes: FRAGMENT_SIGNATURE };
-                empty.insert(key.create_decryptor(leaf.segment, load.length, known))
-            }
-        };
-        let bytes = payload.as_bytes().ok_or(DecryptError::Malformed)?;
-        Ok(decryptor.push_part_at(offset, bytes)?)
+        load.writer.push_part(title, leaf, offset, payload)
     }
 
     pub(super) fn is_within_deadline(&self, now: Timestamp) -> bool {
@@ -161,8 +144,7 @@ impl Load {
     }
 
     pub(super) fn count_received_bits(&self) -> f64 {
-        let decryptors = self.tracks.iter().filter_map(|load| load.decryptor.as_ref());
-        decryptors.map(|decryptor| 8.0 * decryptor.get_received_length() as f64).sum()
+        self.tracks.iter().map(|load| 8.0 * load.writer.get_received_length() as f64).sum()
     }
 
     /// Returns whether the rest will have arrived by the time that a new read delivers anything.

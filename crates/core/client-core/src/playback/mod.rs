@@ -9,6 +9,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod tracks;
+mod writer;
 
 pub use events::{StreamEvent, StreamRequest};
 pub use load::MediaError;
@@ -16,3 +17,4 @@ pub use policy::{PlaybackPolicy, PlayerState};
 pub use source::ChunkSource;
 pub use stream::Stream;
 pub use tracks::TrackSelection;
+pub use writer::{ChunkWriter, MediaSourceWriter, WriteContext};

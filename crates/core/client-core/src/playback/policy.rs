@@ -48,7 +48,7 @@ impl Default for PlaybackPolicy {
 
 impl PlaybackPolicy {
     /// Returns the media to read ahead of a playhead that has moved by `played` since its seek.
-    pub fn get_read_ahead(&self, state: PlayerState, played: Duration) -> Duration {
+    pub(super) fn get_read_ahead(&self, state: PlayerState, played: Duration) -> Duration {
         match state {
             PlayerState::Idle => self.idle_buffer_duration,
             PlayerState::Paused => self.buffer_duration,

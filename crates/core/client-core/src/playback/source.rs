@@ -4,7 +4,10 @@ use blindcast_format::MerkleRoot;
 use blindcast_protocol::Timestamp;
 use blindcast_title::OpenTitle;
 
-use super::load::{Load, LoadState};
+use super::{
+    load::{Load, LoadState},
+    writer::ChunkWriter,
+};
 use crate::reader::{ChunkPosition, ReadId, ReadOptions, Reader};
 
 /// The part of [`Reader`] that a stream uses.
@@ -52,7 +55,7 @@ pub(super) fn start_read(
     now: Timestamp,
     source: &mut impl ChunkSource,
     title: &OpenTitle,
-    load: &mut Load,
+    load: &mut Load<impl ChunkWriter>,
     options: ReadOptions,
 ) {
     let chunks: Vec<_> = load.iter_tracks().map(|track| (track, load.segment)).collect();
@@ -63,7 +66,10 @@ pub(super) fn start_read(
     );
 }
 
-pub(super) fn cancel_reads(source: &mut impl ChunkSource, loads: impl IntoIterator<Item = Load>) {
+pub(super) fn cancel_reads<W>(
+    source: &mut impl ChunkSource,
+    loads: impl IntoIterator<Item = Load<W>>,
+) {
     for load in loads {
         if let LoadState::Reading(read) = load.state {
             source.cancel_read(read);

@@ -11,17 +11,16 @@ use std::{
 };
 
 use blindcast_format::{SegmentIndex, TrackIndex};
-use blindcast_packaging::{layout::SeekIndex, parse_initialization};
 use blindcast_protocol::Timestamp;
 use blindcast_title::OpenTitle;
 
 use super::{
     events::{StreamEvent, StreamRequest},
-    fragments::FragmentWriter,
     load::{Load, LoadState, MediaError},
     policy::{DECODER_LEAD, PlaybackPolicy, PlayerState},
     source::{ChunkSource, cancel_reads, start_read},
     tracks::sum_bit_s,
+    writer::{ChunkWriter, MediaSourceWriter, WriteContext},
 };
 use crate::reader::{ReadMode, ReadOptions, ReaderEvent};
 
@@ -39,7 +38,7 @@ const UPGRADE_INTERVAL: Duration = Duration::from_secs(2);
 /// The reader's estimate is the best of this many reads, so a slow read limits it for as many.
 const ESTIMATE_READ_COUNT: u32 = 3;
 
-pub struct Stream {
+pub struct Stream<W: ChunkWriter = MediaSourceWriter> {
     policy: PlaybackPolicy,
     title: OpenTitle,
     request: StreamRequest,
@@ -50,8 +49,8 @@ pub struct Stream {
     /// The segments for which no load exists yet.
     unread_segments: Range<u32>,
     /// Consecutive segments that are not completely appended. Only the first has output.
-    loads: VecDeque<Load>,
-    prefetched: Option<Load>,
+    loads: VecDeque<Load<W>>,
+    prefetched: Option<Load<W>>,
     /// The peak bit rate of each appended segment from the playhead on.
     appended_bit_s: BTreeMap<SegmentIndex, f64>,
     /// The audio and the video track whose initialization segments were appended last.
@@ -65,10 +64,10 @@ pub struct Stream {
     upgrade_at: Timestamp,
     upgrade_interval: Duration,
     has_error: bool,
-    events: VecDeque<StreamEvent>,
+    events: VecDeque<StreamEvent<W::Media>>,
 }
 
-impl Stream {
+impl<W: ChunkWriter> Stream<W> {
     pub fn new(policy: PlaybackPolicy, title: OpenTitle) -> Self {
         Self {
             policy,
@@ -101,7 +100,7 @@ impl Stream {
         self.title = title;
     }
 
-    pub fn poll_event(&mut self) -> Option<StreamEvent> {
+    pub fn poll_event(&mut self) -> Option<StreamEvent<W::Media>> {
         self.events.pop_front()
     }
 
@@ -113,7 +112,7 @@ impl Stream {
         let first = first.min(SegmentIndex(end.0.saturating_sub(1)));
         let tracks = self.choose_tracks(source, first, Duration::ZERO);
         let valid_from = self.get_valid_from(request.start);
-        let is_reusable = |load: &Load| {
+        let is_reusable = |load: &Load<W>| {
             load.segment == first
                 && load.valid_from <= valid_from
                 && load.iter_tracks().eq(tracks.iter().copied())
@@ -129,7 +128,7 @@ impl Stream {
         self.stop(source);
         self.unread_segments = first.0..end.0;
         if let Some(mut load) = reused {
-            load.tracks.iter_mut().for_each(|track| track.writer = None);
+            load.tracks.iter_mut().for_each(|track| track.writer.rewind());
             self.loads.push_back(load);
             self.unread_segments.start += 1;
         }
@@ -196,7 +195,7 @@ impl Stream {
         else {
             return Ok(());
         };
-        let has_read = |load: &Load| load.state == LoadState::Reading(*read);
+        let has_read = |load: &Load<W>| load.state == LoadState::Reading(*read);
         let is_first = self.loads.front().is_some_and(has_read);
         let Some(load) =
             self.loads.iter_mut().chain(&mut self.prefetched).find(|load| has_read(load))
@@ -207,14 +206,14 @@ impl Stream {
         match event {
             ReaderEvent::ReadProgressed { part, .. } => {
                 let offset = part.get_offset() as usize;
-                load.decrypt_part(now, &self.title, part.get_leaf(), offset, part.get_payload())?;
+                load.push_part(now, &self.title, part.get_leaf(), offset, part.get_payload())?;
                 // Parts are released in order, so a read seems slow until its late unit arrives.
                 let bit_s = load.measure_progress_bit_s(now).unwrap_or(0.0);
                 self.downlink_limit.0 = self.downlink_limit.0.max(bit_s);
             }
             ReaderEvent::ReadCompleted { chunks, report, .. } => {
                 for chunk in chunks {
-                    load.decrypt_part(now, &self.title, chunk.get_leaf(), 0, chunk.get_payload())?;
+                    load.push_part(now, &self.title, chunk.get_leaf(), 0, chunk.get_payload())?;
                 }
                 load.state = LoadState::Complete(*report);
                 if !load.is_within_deadline(now) {
@@ -274,7 +273,7 @@ impl Stream {
     fn plan_read(
         &self,
         source: &impl ChunkSource,
-        load: &mut Load,
+        load: &mut Load<W>,
         playhead: Duration,
     ) -> ReadOptions {
         let times = self.get_times(load.segment);
@@ -310,41 +309,20 @@ impl Stream {
         let first_segment = self.find_segment(self.request.start);
         while let Some(load) = self.loads.front_mut() {
             let has_preroll = self.request.rewrites_preroll && load.segment == first_segment;
-            let target_us = has_preroll.then_some(self.request.start.as_micros() as i64);
-            let timeline = &self.title.get_metadata().timeline;
-            let end_us =
-                1000 * timeline.get_times_ms(load.segment.0..load.segment.0 + 1).end as i64;
             for track_load in &mut load.tracks {
-                let track = track_load.track;
-                let writer = match &mut track_load.writer {
-                    Some(writer) => writer,
-                    empty => {
-                        let bytes =
-                            SeekIndex::remove_box(self.title.decrypt_initialization(track)?);
-                        let header = parse_initialization(&bytes)?;
-                        let initialized =
-                            &mut self.initialized_tracks[usize::from(header.is_video)];
-                        if initialized.replace(track) != Some(track) {
-                            self.events.push_back(StreamEvent::Append { track, bytes });
-                        }
-                        empty.insert(FragmentWriter::new(header, target_us, end_us))
-                    }
-                };
-                let Some(decryptor) = &track_load.decryptor else { continue };
-                let was_extended = writer.get_extended_keyframe_us().is_some();
-                let bytes = writer.write_fragments(decryptor)?;
-                if let Some(time_us) = writer.get_extended_keyframe_us().filter(|_| !was_extended) {
-                    let keyframe = Duration::from_micros(time_us.max(0) as u64);
-                    self.events.push_back(StreamEvent::PrerollRewritten { keyframe });
-                }
-                if !bytes.is_empty() {
-                    self.events.push_back(StreamEvent::Append { track, bytes });
-                }
+                track_load.writer.write_media(WriteContext {
+                    title: &self.title,
+                    track: track_load.track,
+                    segment: load.segment,
+                    preroll_end: has_preroll.then_some(self.request.start),
+                    initialized_tracks: &mut self.initialized_tracks,
+                    events: &mut self.events,
+                })?;
             }
             let LoadState::Complete(report) = load.state else { break };
-            let mut writers = load.tracks.iter().filter_map(|track| track.writer.as_ref());
+            let is_finished = load.tracks.iter().all(|track| track.writer.is_finished());
             // A wrong seek index costs a second read, which leaves nothing out.
-            if !writers.all(FragmentWriter::is_finished) && !load.valid_from.is_zero() {
+            if !is_finished && !load.valid_from.is_zero() {
                 load.valid_from = Duration::ZERO;
                 load.state = LoadState::Waiting { until: Timestamp::default() };
                 break;
@@ -416,7 +394,7 @@ impl Stream {
         self.unread_segments.start = first.0;
     }
 
-    fn stop_with_event(&mut self, source: &mut impl ChunkSource, event: StreamEvent) {
+    fn stop_with_event(&mut self, source: &mut impl ChunkSource, event: StreamEvent<W::Media>) {
         self.stop(source);
         self.events.push_back(event);
     }
@@ -427,7 +405,7 @@ impl Stream {
         source: &impl ChunkSource,
         segment: SegmentIndex,
         lead: Duration,
-    ) -> Load {
+    ) -> Load<W> {
         let times = self.get_times(segment);
         let duration_s = (times.end - times.start).as_secs_f64();
         let add_length =

@@ -297,8 +297,8 @@ impl Player {
 
     fn handle_event(&mut self, event: StreamEvent) {
         match event {
-            StreamEvent::Append { track, bytes } => {
-                let mut rest = &bytes[..];
+            StreamEvent::Append { track, media } => {
+                let mut rest = &media[..];
                 while rest.get(4..8) == Some(b"moof") {
                     let samples =
                         SegmentTable::parse(&create_header(), rest).unwrap().unwrap().samples;

@@ -137,8 +137,8 @@ pub(super) enum StreamMessage {
 impl From<StreamEvent> for StreamMessage {
     fn from(event: StreamEvent) -> Self {
         match event {
-            StreamEvent::Append { track, bytes } => {
-                Self::Append { track: track.0, bytes: bytes.into() }
+            StreamEvent::Append { track, media } => {
+                Self::Append { track: track.0, bytes: media.into() }
             }
             StreamEvent::PrerollRewritten { keyframe } => {
                 Self::PrerollRewritten { keyframe_s: keyframe.as_secs_f64() }
