@@ -14,7 +14,7 @@ use blindcast_testkit::{
     random::create_rng,
     report::Percentiles,
     scenario::Load,
-    workload::PlayableTime,
+    workload::compute_playable_ratio,
 };
 use blindcast_transport::{ConnectionKind, shaping::Direction};
 use rand::seq::IndexedRandom;
@@ -124,10 +124,12 @@ impl Model {
         let router_rate =
             SESSION_COUNT * get_rate(&router, Direction::Uplink, ConnectionKind::WebSocket);
         let (mut received, mut buffered) = (0.0, f64::from(length) * f64::from(self.is_premiere));
-        let mut playable = PlayableTime::new([length], self.segment_duration);
-        let mut now_ms = 0.0;
+        let (mut now_ms, mut playable_ms) = (0.0, 0.0_f64);
         while received < f64::from(length) {
             now_ms += 1.0;
+            let playable_ratio = compute_playable_ratio(received / f64::from(length), true);
+            let buffered_ms = self.segment_duration.as_secs_f64() * 1e3 * playable_ratio;
+            playable_ms = playable_ms.max(now_ms - buffered_ms);
             let mut capacity = downlink_rate;
             for (direct, upstream, uplink_rate) in &mut sources {
                 let byte_count = direct.send_bytes(now_ms, capacity.min(*uplink_rate));
@@ -137,9 +139,8 @@ impl Model {
             let relayed = relay.send_bytes(now_ms, capacity.min(buffered).min(router_rate));
             buffered -= relayed;
             received += downlink_rate - capacity + relayed;
-            playable.add_range(Timestamp(now_ms as u64 * 1000), 0, 0..received as u32);
         }
-        [now_ms, playable.finish(Timestamp(now_ms as u64 * 1000)).0 as f64 / 1e3]
+        [now_ms, playable_ms]
     }
 }
 
@@ -164,7 +165,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let content =
         TitleContent::new(&scenario, 0, SAMPLE_COUNT as f64 * scenario.catalog.segment_duration_s);
     let mut tracks = content.generate_tracks();
-    tracks.truncate(content.get_played_tracks().len());
+    tracks.truncate(content.get_main_tracks().len());
     let get_length =
         |segment: usize| tracks.iter().map(|track| track.segments[segment].length).sum::<u32>();
     let mean_length = (0..SAMPLE_COUNT).map(|segment| f64::from(get_length(segment))).sum::<f64>()

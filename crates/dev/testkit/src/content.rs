@@ -16,10 +16,14 @@ use crate::{
 /// Starts every generated segment. It must never reach a router or a tab.
 pub const CANARY: &[u8; 24] = b"BLINDCAST PLAINTEXT 7f3a";
 
+/// The largest rendition. The others follow the audio.
 pub const VIDEO_TRACK: TrackIndex = TrackIndex(0);
 
 /// Present unless `audio_kbit_s` is 0.
 pub const AUDIO_TRACK: TrackIndex = TrackIndex(1);
+
+/// The share of a viewer's downlink that its fitting rendition may take, with audio.
+const FITTING_DOWNLINK_SHARE: f64 = 0.7;
 
 /// A title without chapters has key ranges of about this duration.
 const RANGE_DURATION: Duration = Duration::from_secs(300);
@@ -32,7 +36,7 @@ const MAX_SEGMENT_LENGTH: u32 = blindcast_format::MAX_CHUNK_LENGTH - 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrackContent {
-    /// `video`, `audio` or `subtitle:LANGUAGE`.
+    /// `video`, `audio`, `video:NUMBER` or `subtitle:LANGUAGE`.
     pub name: String,
     pub segments: Vec<SegmentContent>,
 }
@@ -70,6 +74,7 @@ pub struct TitleContent {
     duration: Duration,
     segment_duration: Duration,
     video_bytes_per_s: f64,
+    rendition_bytes_per_s: Vec<f64>,
     video_size_cv: f64,
     audio_bytes_per_s: f64,
     subtitle_track_count: usize,
@@ -88,6 +93,9 @@ impl TitleContent {
             duration: Duration::from_secs_f64(duration_s),
             segment_duration: Duration::from_secs_f64(catalog.segment_duration_s),
             video_bytes_per_s: convert_mbit_s_to_bytes_per_s(catalog.video_mbit_s),
+            rendition_bytes_per_s: (catalog.rendition_mbit_s.iter().copied())
+                .map(convert_mbit_s_to_bytes_per_s)
+                .collect(),
             video_size_cv: catalog.video_size_cv,
             audio_bytes_per_s: convert_mbit_s_to_bytes_per_s(catalog.audio_kbit_s / 1e3),
             subtitle_track_count: catalog.subtitle_track_count,
@@ -131,28 +139,63 @@ impl TitleContent {
         self.duration.as_micros().div_ceil(self.segment_duration.as_micros()) as u32
     }
 
-    /// Returns the tracks that a viewer plays.
-    pub fn get_played_tracks(&self) -> &'static [TrackIndex] {
-        if self.audio_bytes_per_s > 0.0 { &[VIDEO_TRACK, AUDIO_TRACK] } else { &[VIDEO_TRACK] }
+    pub fn has_audio(&self) -> bool {
+        self.audio_bytes_per_s > 0.0
+    }
+
+    /// Returns the largest rendition, and the audio track if there is one.
+    pub fn get_main_tracks(&self) -> &'static [TrackIndex] {
+        if self.has_audio() { &[VIDEO_TRACK, AUDIO_TRACK] } else { &[VIDEO_TRACK] }
+    }
+
+    /// Returns each rendition with its mean bytes per second, starting with the largest.
+    pub fn iter_video_tracks(&self) -> impl Iterator<Item = (TrackIndex, f64)> {
+        let tracks = (self.get_main_tracks().len() as u16..).map(TrackIndex);
+        let renditions = tracks.zip(self.rendition_bytes_per_s.iter().copied());
+        [(VIDEO_TRACK, self.video_bytes_per_s)].into_iter().chain(renditions)
+    }
+
+    /// Returns the mean rate of `track`, or `None` if it is not video.
+    pub fn get_video_bytes_per_s(&self, track: TrackIndex) -> Option<f64> {
+        self.iter_video_tracks().find(|video| video.0 == track).map(|video| video.1)
+    }
+
+    /// Returns the rendition against which the report measures a viewer's quality: the best whose
+    /// mean rate fits the downlink, or else the smallest. It is independent of the player's policy.
+    pub fn find_fitting_rendition(&self, downlink_mbit_s: f64) -> TrackIndex {
+        let budget = FITTING_DOWNLINK_SHARE * convert_mbit_s_to_bytes_per_s(downlink_mbit_s);
+        let mut videos = Vec::from_iter(self.iter_video_tracks());
+        videos.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let fitting = videos.iter().rfind(|video| video.1 + self.audio_bytes_per_s <= budget);
+        fitting.unwrap_or(&videos[0]).0
+    }
+
+    /// Returns the length of a video segment over the mean of the title.
+    pub fn compute_segment_size_ratio(&self, segment: SegmentIndex) -> f64 {
+        let segments = self.generate_segments(self.video_bytes_per_s, self.video_size_cv, 0.0);
+        let total_length: f64 = segments.iter().map(|segment| f64::from(segment.length)).sum();
+        f64::from(segments[segment.0 as usize].length) * segments.len() as f64 / total_length
     }
 
     pub fn list_track_names(&self) -> Vec<String> {
-        let played = ["video", "audio"].into_iter().take(self.get_played_tracks().len());
+        let main = ["video", "audio"].into_iter().take(self.get_main_tracks().len());
+        let renditions =
+            (1..=self.rendition_bytes_per_s.len()).map(|index| format!("video:{index}"));
         let subtitles = (0..self.subtitle_track_count).map(|index| format!("subtitle:x{index}"));
-        played.map(str::to_owned).chain(subtitles).collect()
+        main.map(str::to_owned).chain(renditions).chain(subtitles).collect()
     }
 
     pub fn generate_tracks(&self) -> Vec<TrackContent> {
         let mut tracks: Vec<TrackContent> = Vec::new();
-        for name in self.list_track_names() {
-            let segments = match name.as_str() {
-                "video" => self.generate_segments(
-                    self.video_bytes_per_s,
+        for (track, name) in (0..).map(TrackIndex).zip(self.list_track_names()) {
+            let segments = match self.get_video_bytes_per_s(track) {
+                Some(bytes_per_s) => self.generate_segments(
+                    bytes_per_s,
                     self.video_size_cv,
                     self.changed_segment_ratio,
                 ),
-                "audio" => self.generate_segments(self.audio_bytes_per_s, 0.0, 0.0),
-                _ => (tracks[0].split_ranges())
+                None if name == "audio" => self.generate_segments(self.audio_bytes_per_s, 0.0, 0.0),
+                None => (tracks[0].split_ranges())
                     .map(|range| SegmentContent {
                         duration_ms: range.iter().map(|segment| segment.duration_ms).sum(),
                         length: SUBTITLE_SEGMENT_LENGTH,

@@ -152,6 +152,14 @@ pub enum EventKind {
         played_s: f64,
         stalled_s: f64,
         received_bytes: u64,
+        quality: PlayedQuality,
+    },
+    /// The playback after the seek at `scheduled_at` reached the viewer's fitting rendition, or a
+    /// better one, `delay_ms` after that time.
+    FullQualityPlayed {
+        viewer: usize,
+        scheduled_at: Timestamp,
+        delay_ms: f64,
     },
     /// A read returned bytes that differ from the generated source.
     WrongBytesRead {
@@ -210,6 +218,15 @@ pub enum UploadOutcome {
     Saved,
     Aborted,
     Failed { reason: String },
+}
+
+/// The video of a playback.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlayedQuality {
+    /// No segment counts more than it has in the fitting rendition.
+    pub played_bytes: f64,
+    /// What the same film times have in the viewer's fitting rendition.
+    pub fitting_bytes: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

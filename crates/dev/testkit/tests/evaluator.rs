@@ -5,7 +5,9 @@ use blindcast_protocol::Timestamp;
 use blindcast_testkit::{
     Evaluator, Event, EventKind, Plan, Report, Scenario,
     content::CANARY,
-    history::{ConfirmedPack, SavedPack, SavedStripe, SeekRecord, TabTraffic, UploadOutcome},
+    history::{
+        ConfirmedPack, PlayedQuality, SavedPack, SavedStripe, SeekRecord, TabTraffic, UploadOutcome,
+    },
     plan::Behavior,
     report::Promise,
     scenario::{Fault, Replication, Withdrawal},
@@ -305,6 +307,7 @@ fn rejects_a_load_that_stalls_for_over_one_percent() {
             played_s: 100.0,
             stalled_s,
             received_bytes: 0,
+            quality: PlayedQuality::default(),
         };
         let report = evaluate_events([(1, playback)]);
         assert_eq!(list_violated(&report), expected);
@@ -570,4 +573,46 @@ fn defers_only_the_packs_of_an_upload_that_a_split_delayed() {
     assert_eq!(count_orphans("count=1", 165, 155), 2, "a split that leaves a majority");
     assert_eq!(count_orphans("duration_s=90", 165, 155), 2, "a split that ends earlier");
     assert_eq!(count_orphans("at_s=90", 175, 155), 2, "a split of 10 s");
+}
+
+#[test]
+fn full_quality_is_infinite_for_a_seek_that_never_reaches_it() {
+    let mut scenario = load_scenario();
+    scenario.loads.truncate(1);
+    let plan = Plan::new(&scenario);
+    let mut evaluator = Evaluator::new(&scenario, &plan);
+    let time = Timestamp::default();
+    evaluator.observe(Event { time, kind: EventKind::MeasurementStarted });
+    let seeks =
+        plan.viewers.iter().flat_map(|plan| plan.seeks.iter().map(|seek| (plan.viewer, seek)));
+    for (index, (viewer, &(offset, segment))) in seeks.enumerate() {
+        let (scheduled_at, delay_ms) = (time + offset, 700.0);
+        let record = Box::new(SeekRecord::new(viewer, segment, scheduled_at));
+        evaluator.observe(Event { time: scheduled_at, kind: EventKind::SeekFinished(record) });
+        if index % 4 > 0 {
+            let kind = EventKind::FullQualityPlayed { viewer, scheduled_at, delay_ms };
+            evaluator.observe(Event { time: scheduled_at, kind });
+        }
+    }
+    let report = evaluator.finish();
+    for seek in [&report.seek, report.loads[0].seek.as_ref().unwrap()] {
+        let actual = [seek.figures.full_quality_p50_ms, seek.figures.full_quality_p90_ms];
+        assert_eq!(actual, [700.0, f64::INFINITY]);
+    }
+}
+
+#[test]
+fn premiere_reports_the_size_of_its_target_segment() {
+    let premiere =
+        "loads.1={kind='premiere',window_s=1,viewer_count=1,title_index=1,position_ratio=0.5}";
+    let scenario =
+        Scenario::parse(include_str!("../../../../scenarios/smoke.toml"), &[premiere.into()])
+            .unwrap();
+    let plan = Plan::new(&scenario);
+    let report = Evaluator::new(&scenario, &plan).finish();
+    let segments = plan.catalog[1].generate_tracks().swap_remove(0).segments;
+    let mean_length = segments.iter().map(|segment| f64::from(segment.length)).sum::<f64>() / 30.0;
+    let expected = f64::from(segments[15].length) / mean_length;
+    assert_eq!(report.loads[0].segment_size_ratio, None);
+    assert!((report.loads[1].segment_size_ratio.unwrap() - expected).abs() < 1e-9);
 }

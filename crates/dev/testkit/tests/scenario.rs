@@ -70,6 +70,9 @@ fn errors_name_the_key() {
         ("tabs.arrival_curve=[[5,1],[4,1]]", "arrival_curve[1][0]"),
         ("storage.archive_count=2", "archive_mbit_s"),
         ("faults=[{kind='kill_archive',at_s=1}]", "archive_mbit_s"),
+        ("catalog.rendition_mbit_s=[0.1,500]", "catalog.rendition_mbit_s[1]"),
+        ("catalog.rendition_mbit_s=[0.1,0.1]", "catalog.rendition_mbit_s[1]"),
+        ("links.0.queue_ms=0", "links[0].queue_ms"),
         ("seed", "KEY=VALUE"),
     ] {
         let error = parse_scenario(FAULTS, &[assignment]).unwrap_err();
@@ -203,4 +206,20 @@ fn queue_ms_sets_the_queue_of_both_directions() {
         });
         assert!(long_length.abs_diff(4 * default_length) <= 4, "{long_length}, {default_length}");
     }
+}
+
+#[test]
+fn renditions_have_the_times_and_the_size_variation_of_the_main_track() {
+    let overrides = ["catalog.video_mbit_s=4", "catalog.rendition_mbit_s=[2,0.5]"];
+    let content = &Plan::new(&parse_scenario(SMOKE, &overrides).unwrap()).catalog[0];
+    let tracks = content.generate_tracks();
+    for (track, divisor) in [(2, 2), (3, 8)] {
+        assert_eq!(tracks[track].segments.len(), tracks[0].segments.len());
+        for (small, main) in tracks[track].segments.iter().zip(&tracks[0].segments) {
+            assert_eq!((small.start_ms, small.length), (main.start_ms, main.length / divisor));
+        }
+    }
+    // With 128 kbit/s of audio, the renditions fit from 0.9, 3.04 and 5.9 Mbit/s.
+    let actual = [0.1, 3.0, 3.1, 5.8, 6.0].map(|mbit_s| content.find_fitting_rendition(mbit_s).0);
+    assert_eq!(actual, [3, 3, 2, 2, 0]);
 }

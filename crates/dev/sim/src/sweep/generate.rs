@@ -219,6 +219,7 @@ fn generate_base(seed: u64, profile: FaultProfile, rng: &mut StdRng) -> Scenario
             title_duration_s: TITLE_DURATION_S,
             segment_duration_s: 2.0,
             video_mbit_s: VIDEO_MBIT_S,
+            rendition_mbit_s: Vec::new(),
             video_size_cv: 0.3,
             audio_kbit_s: 32.0,
             subtitle_track_count: 1,

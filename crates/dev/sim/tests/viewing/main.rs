@@ -14,6 +14,7 @@ mod premiere;
 mod rebalancing;
 mod regions;
 mod relayed_start;
+mod renditions;
 mod scene_cache;
 mod skipped_frames;
 mod slow_downlink;

@@ -64,6 +64,8 @@ pub struct Evaluator<'a> {
     replicas: Replicas,
     traffic: Traffic,
     seeks: Vec<SeekSample>,
+    /// By viewer and planned time of the seek, until [`Self::finish`] adds them to the samples.
+    full_quality_delays_ms: BTreeMap<(usize, Timestamp), f64>,
     violations: Violations,
     /// The traffic since the middle of the measured period.
     late_traffic: Option<Traffic>,
@@ -89,6 +91,7 @@ impl<'a> Evaluator<'a> {
             replicas: Replicas::new(scenario, plan),
             traffic: Traffic::new(plan.tabs.len(), scenario.routers.count),
             seeks: Vec::new(),
+            full_quality_delays_ms: BTreeMap::new(),
             violations: Violations::default(),
             late_traffic: None,
             playback: PlaybackTotals::default(),
@@ -213,9 +216,23 @@ impl<'a> Evaluator<'a> {
                 self.uploads[device].get_or_insert((now - started_at, outcome));
             }
             EventKind::SeekFinished(record) => self.observe_seek(now, *record),
-            EventKind::PlaybackFinished { viewer, played_s, stalled_s, received_bytes } => {
-                self.playback.add_playback(&self.plan.viewers[viewer], played_s, stalled_s);
+            EventKind::PlaybackFinished {
+                viewer,
+                played_s,
+                stalled_s,
+                received_bytes,
+                quality,
+            } => {
+                self.playback.add_playback(
+                    &self.plan.viewers[viewer],
+                    played_s,
+                    stalled_s,
+                    quality,
+                );
                 self.viewer_received_bytes += received_bytes;
+            }
+            EventKind::FullQualityPlayed { viewer, scheduled_at, delay_ms } => {
+                self.full_quality_delays_ms.insert((viewer, scheduled_at), delay_ms);
             }
             EventKind::WrongBytesRead { title, track, segment } => {
                 self.wrong_bytes_count += 1;
@@ -311,8 +328,10 @@ impl<'a> Evaluator<'a> {
     fn summarize_seeks(&self, load: Option<usize>, start: Timestamp) -> SeekReport {
         let is_selected = |sample: &&SeekSample| load.is_none_or(|load| load == sample.load);
         let samples: Vec<_> = self.seeks.iter().filter(is_selected).collect();
-        let get_stall_ratio = |link| self.playback.get_stall_ratio(load, Some(link));
-        summarize_seeks(&samples, (0..self.scenario.links.len()).map(get_stall_ratio), start)
+        let playback_ratios = (0..self.scenario.links.len()).map(Some).map(|link| {
+            (self.playback.get_stall_ratio(load, link), self.playback.get_quality_ratio(load, link))
+        });
+        summarize_seeks(&samples, playback_ratios, start)
     }
 
     /// Summarizes the load of index `load`, and checks its stalls.
@@ -328,11 +347,18 @@ impl<'a> Evaluator<'a> {
                 format!("load {load} stalled for {:.2}% of its playback", stall_ratio * 100.0);
             self.violations.add(Promise::P4, text);
         }
+        let premiere_viewer =
+            self.plan.viewers.iter().find(|viewer| kind == "premiere" && viewer.load == load);
         LoadReport {
             kind,
             seek: (kind != "upload").then(|| self.summarize_seeks(Some(load), start)),
             stall_ratio,
             unreachable_stall_ratio: self.playback.get_unreachable_stall_ratio(load),
+            quality_ratio: self.playback.get_quality_ratio(Some(load), None),
+            segment_size_ratio: premiere_viewer.and_then(|viewer| {
+                let (_, segment) = viewer.seeks.first()?;
+                Some(self.plan.catalog[viewer.title].compute_segment_size_ratio(*segment))
+            }),
         }
     }
 
@@ -346,6 +372,10 @@ impl<'a> Evaluator<'a> {
         });
         let withdrawal = self.withdrawals.check(withdrawn_titles, &mut self.violations);
         let missing_seek_count = self.fail_unfinished_seeks(start);
+        for SeekSample { record, full_quality_ms, .. } in &mut self.seeks {
+            let delay_ms = self.full_quality_delays_ms.get(&(record.viewer, record.scheduled_at));
+            *full_quality_ms = delay_ms.copied().unwrap_or(*full_quality_ms);
+        }
         let loads =
             (0..self.scenario.loads.len()).map(|load| self.check_load(load, start)).collect();
         let lags =
@@ -400,8 +430,15 @@ impl<'a> Evaluator<'a> {
             self.violations.add(Promise::P4, text);
         }
         self.viewer_received_bytes += record.received_bytes;
-        let (load, link) = (viewer.load, viewer.link);
-        self.seeks.push(SeekSample { record, load, link, latency_ms, is_reachable });
+        let (load, link, full_quality_ms) = (viewer.load, viewer.link, f64::INFINITY);
+        self.seeks.push(SeekSample {
+            record,
+            load,
+            link,
+            latency_ms,
+            full_quality_ms,
+            is_reachable,
+        });
     }
 
     fn summarize_uploads(&self) -> UploadReport {

@@ -20,13 +20,15 @@ pub(super) struct SeekSample {
     pub(super) link: usize,
     /// Infinite for a failed seek.
     pub(super) latency_ms: f64,
+    /// Infinite if playback never reached the fitting rendition.
+    pub(super) full_quality_ms: f64,
     pub(super) is_reachable: bool,
 }
 
-/// `stall_ratios` has one value for each link class.
+/// `playback_ratios` has the stall ratio and the quality ratio of each link class.
 pub(super) fn summarize_seeks(
     samples: &[&SeekSample],
-    stall_ratios: impl Iterator<Item = f64>,
+    playback_ratios: impl Iterator<Item = (f64, f64)>,
     start: Timestamp,
 ) -> SeekReport {
     let mut reachable: Vec<_> = samples.iter().filter(|sample| sample.is_reachable).collect();
@@ -35,9 +37,10 @@ pub(super) fn summarize_seeks(
     for (name, time_ms) in reachable.iter().flat_map(|sample| &sample.record.phases_ms) {
         phases.entry(name).or_default().push(*time_ms);
     }
-    let summarize_link = |(link, stall_ratio)| {
+    let summarize_link = |(link, (stall_ratio, quality_ratio))| {
         let samples = samples.iter().copied().filter(|sample| sample.link == link);
-        LinkFigures { figures: compute_figures(&samples.collect::<Vec<_>>()), stall_ratio }
+        let figures = compute_figures(&samples.collect::<Vec<_>>());
+        LinkFigures { figures, stall_ratio, quality_ratio }
     };
     let describe = |sample: &&&SeekSample| SlowSeek {
         latency_ms: sample.latency_ms,
@@ -49,7 +52,7 @@ pub(super) fn summarize_seeks(
     let latencies = Percentiles::new(reachable.iter().map(|sample| sample.latency_ms));
     SeekReport {
         figures: compute_figures(samples),
-        by_link: stall_ratios.enumerate().map(summarize_link).collect(),
+        by_link: playback_ratios.enumerate().map(summarize_link).collect(),
         phases_ms: phases
             .into_iter()
             .map(|(name, times)| (name.to_owned(), Percentiles::new(times).summarize()))
@@ -72,6 +75,7 @@ fn compute_figures(samples: &[&SeekSample]) -> SeekFigures {
         Some(_) => f64::INFINITY,
         None => sample.record.playable_ms,
     }));
+    let full_quality = Percentiles::new(list_reachable().map(|sample| sample.full_quality_ms));
     let cache_hit_count = samples.iter().filter(|sample| sample.record.is_cache_hit).count();
     SeekFigures {
         count: samples.len(),
@@ -87,5 +91,7 @@ fn compute_figures(samples: &[&SeekSample]) -> SeekFigures {
         playable_p50_ms: playable.get(0.5),
         playable_p90_ms: playable.get(0.9),
         playable_p99_ms: playable.get(0.99),
+        full_quality_p50_ms: full_quality.get(0.5),
+        full_quality_p90_ms: full_quality.get(0.9),
     }
 }

@@ -99,14 +99,17 @@ impl LoadPlanner<'_> {
         buffer_s: Option<f64>,
         seeks: Vec<(Duration, SegmentIndex)>,
     ) -> &mut ViewerPlan {
+        let link = sample_link(self.scenario, &mut self.rng);
+        let downlink_mbit_s = self.scenario.links[link].downlink_mbit_s;
         self.plan.viewers.push_mut(ViewerPlan {
             viewer: self.plan.viewers.len(),
             load: self.load,
-            link: sample_link(self.scenario, &mut self.rng),
+            link,
             is_sharing: false,
             seed: self.rng.random(),
             title,
             play_duration: Duration::from_secs_f64(play_s),
+            fitting_rendition: self.plan.catalog[title].find_fitting_rendition(downlink_mbit_s),
             buffer_duration: buffer_s.map(Duration::from_secs_f64),
             open_duration: None,
             wrong_proof_ratio: self.scenario.routers.wrong_proof_ratio,

@@ -9,7 +9,7 @@ mod loads;
 
 use std::time::Duration;
 
-use blindcast_format::{PeerId, SegmentIndex, SigningKey};
+use blindcast_format::{PeerId, SegmentIndex, SigningKey, TrackIndex};
 use blindcast_protocol::Timestamp;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -148,7 +148,9 @@ pub struct ViewerPlan {
     pub title: usize,
     /// Playback time after each seek.
     pub play_duration: Duration,
-    /// How far the viewer reads ahead of its playhead. `None` is two segments, within the playback.
+    /// The rendition against which the report measures quality. The player does not learn it.
+    pub fitting_rendition: TrackIndex,
+    /// The most that the viewer reads ahead of its playhead. With `None`, it reads only what it plays.
     pub buffer_duration: Option<Duration>,
     /// Time from connecting to the first seek. With `None`, it connects before the measured period.
     pub open_duration: Option<Duration>,

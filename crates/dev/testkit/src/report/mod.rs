@@ -77,6 +77,10 @@ pub struct LoadReport {
     pub stall_ratio: f64,
     /// The part of `stall_ratio` in which viewers waited for a pack that was not reachable.
     pub unreachable_stall_ratio: f64,
+    pub quality_ratio: f64,
+    /// The length of a premiere's target segment over the mean.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub segment_size_ratio: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -115,6 +119,8 @@ pub struct SeekFigures {
     pub playable_p50_ms: f64,
     pub playable_p90_ms: f64,
     pub playable_p99_ms: f64,
+    pub full_quality_p50_ms: f64,
+    pub full_quality_p90_ms: f64,
 }
 
 /// The viewers of one link class.
@@ -123,6 +129,7 @@ pub struct LinkFigures {
     #[serde(flatten)]
     pub figures: SeekFigures,
     pub stall_ratio: f64,
+    pub quality_ratio: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -138,6 +145,7 @@ pub struct SlowSeek {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct PlaybackReport {
     pub stall_ratio: f64,
+    pub quality_ratio: f64,
     pub played_s: f64,
     pub duplicate_bytes_ratio: f64,
 }

@@ -29,13 +29,24 @@ impl Display for Report {
         write_row("scenario", format!("{}, seed {}", self.name, self.seed))?;
         for load in &self.loads {
             let Some(seek) = &load.seek else { continue };
-            let describe = |figures: &SeekFigures, stall_ratio: f64| {
-                format!("{figures}, {:.2}% stalled", stall_ratio * 100.0)
+            let describe = |figures: &SeekFigures, stall_ratio: f64, quality_ratio: f64| {
+                let mut text = format!("{figures}, {:.2}% stalled", stall_ratio * 100.0);
+                // Without renditions, full quality comes with the playable segment.
+                if self.seek.figures.full_quality_p90_ms > self.seek.figures.playable_p90_ms {
+                    text += &format!(
+                        ", quality {:.0}%, full at p50 {:.0} ms, p90 {:.0} ms",
+                        quality_ratio * 100.0,
+                        figures.full_quality_p50_ms,
+                        figures.full_quality_p90_ms,
+                    );
+                }
+                text
             };
-            write_row(load.kind, describe(&seek.figures, load.stall_ratio))?;
+            write_row(load.kind, describe(&seek.figures, load.stall_ratio, load.quality_ratio))?;
             for (index, link) in seek.by_link.iter().enumerate().filter(|_| seek.by_link.len() > 1)
             {
-                write_row(&format!("  link {index}"), describe(&link.figures, link.stall_ratio))?;
+                let text = describe(&link.figures, link.stall_ratio, link.quality_ratio);
+                write_row(&format!("  link {index}"), text)?;
             }
         }
         let (stall_percent, wrong_count) =

@@ -127,6 +127,9 @@ pub struct Catalog {
     pub title_duration_s: f64,
     pub segment_duration_s: f64,
     pub video_mbit_s: f64,
+    /// Smaller video renditions, with the same segment times and size variation.
+    #[serde(default)]
+    pub rendition_mbit_s: Vec<f64>,
     #[serde(default)]
     pub video_size_cv: f64,
     pub audio_kbit_s: f64,

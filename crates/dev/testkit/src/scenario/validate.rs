@@ -15,6 +15,7 @@ const DELAY_MS: Bounds = 0.0..=1e4;
 const POPULATION_SIZE: Bounds = 1.0..=1e7;
 /// Tab arrivals or seeks in one plan, each of which is held in memory.
 const PLANNED_COUNT: Bounds = 0.0..=1e8;
+const MAX_RENDITION_COUNT: usize = 16;
 
 /// Checks the values of one table.
 struct Section(String);
@@ -89,6 +90,7 @@ impl Scenario {
             segment_duration_s: 0.1..=60.0, video_mbit_s: 0.001..=1e3, video_size_cv: 0.0..=4.0,
             audio_kbit_s: 0.0..=1e4, subtitle_track_count: 0.0..=100.0,
         });
+        self.validate_renditions()?;
         self.validate_storage()?;
         self.validate_tabs()?;
         self.validate_network()?;
@@ -96,6 +98,24 @@ impl Scenario {
         self.validate_links()?;
         self.validate_loads()?;
         self.validate_faults()
+    }
+
+    fn validate_renditions(&self) -> Result<(), ScenarioError> {
+        let (section, catalog) = (Section("catalog.".into()), &self.catalog);
+        let rates = &catalog.rendition_mbit_s;
+        if rates.len() > MAX_RENDITION_COUNT {
+            let reason =
+                format!("expected at most {MAX_RENDITION_COUNT} values, actual {}", rates.len());
+            return section.reject("rendition_mbit_s", reason);
+        }
+        for (index, rate) in rates.iter().enumerate() {
+            let key = format!("rendition_mbit_s[{index}]");
+            section.check(&key, *rate, *RATE_MBIT_S.start()..=catalog.video_mbit_s)?;
+            if *rate == catalog.video_mbit_s || rates[..index].contains(rate) {
+                return section.reject(&key, format!("another video track has {rate} Mbit/s"));
+            }
+        }
+        Ok(())
     }
 
     fn validate_storage(&self) -> Result<(), ScenarioError> {

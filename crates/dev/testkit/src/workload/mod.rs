@@ -3,8 +3,10 @@
 
 mod device;
 mod duplicates;
-mod playable;
+mod loader;
 mod playback;
+mod player;
+mod reads;
 mod requests;
 mod source;
 mod title;
@@ -17,7 +19,7 @@ use blindcast_protocol::session::Role;
 
 pub use self::{
     device::{Device, DeviceEvent, LEASE_DURATION, get_geometry},
-    playable::PlayableTime,
+    playback::compute_playable_ratio,
     requests::{create_announcer, create_requester},
     title::{SavedTitle, describe_saved_packs, describe_saved_stripes},
     verifier::Verifier,

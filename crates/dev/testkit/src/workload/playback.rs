@@ -1,181 +1,246 @@
-//! The buffer of a player that consumes segments in real time.
+//! The buffer and the playhead of a video element, from one seek to the end of its playback.
+//!
+//! The playhead moves in real time wherever the buffer has media. Until the target segment is whole,
+//! the time that it waits delays the start of playback, and afterwards it is a stall.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use blindcast_client_core::{
-    playback::{PlaybackPolicy, PlayerState},
-    reader::{ReadMode, ReadOptions},
-};
-use blindcast_format::SegmentIndex;
+use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_protocol::Timestamp;
 
-use crate::{TitleContent, plan::ViewerPlan};
+use super::SavedTitle;
+use crate::history::PlayedQuality;
 
-/// Without `buffer_s`, the next segment is read once the buffer holds no more than this many.
-const BUFFERED_SEGMENT_COUNT: u32 = 2;
+/// Share of a video segment's bytes that are its key frame.
+const KEY_FRAME_RATIO: f64 = 0.15;
 
-/// The interval at which a browser reports the playhead.
-const PLAYHEAD_INTERVAL: Duration = Duration::from_millis(250);
-
-#[derive(Clone, Copy)]
-pub(super) struct PlaybackConfig {
-    segment_count: u32,
-    segment_duration: Duration,
-    play_duration: Duration,
-    buffer_duration: Option<Duration>,
+/// Returns the share of a chunk's duration that plays if `prefix_ratio` of its bytes have arrived.
+pub fn compute_playable_ratio(prefix_ratio: f64, is_video: bool) -> f64 {
+    let key_frame_ratio = if is_video { KEY_FRAME_RATIO } else { 0.0 };
+    ((prefix_ratio - key_frame_ratio) / (1.0 - key_frame_ratio)).clamp(0.0, 1.0)
 }
 
-impl PlaybackConfig {
-    pub(super) fn new(plan: &ViewerPlan, content: &TitleContent) -> Self {
-        Self {
-            segment_count: content.get_segment_count(),
-            segment_duration: content.get_segment_duration(),
-            play_duration: plan.play_duration,
-            buffer_duration: plan.buffer_duration,
-        }
-    }
+#[derive(Clone, Copy)]
+struct BufferedSegment {
+    /// `None` if no video has arrived, or if the segment was skipped.
+    rendition: Option<TrackIndex>,
+    /// The playable shares of the audio and of the video.
+    playable_ratios: [f64; 2],
 }
 
 pub(super) struct Playback {
-    config: PlaybackConfig,
-    /// The segments to play that have not arrived. Reading ahead moves its start past its end.
-    remaining_segments: Range<u32>,
-    started_at: Timestamp,
-    /// When playback stalls unless another segment arrives.
-    buffered_until: Timestamp,
+    title: Arc<SavedTitle>,
+    fitting_rendition: TrackIndex,
+    /// The film times to play.
+    times: Range<Duration>,
+    /// From the playhead's segment on.
+    segments: BTreeMap<SegmentIndex, BufferedSegment>,
+    /// The film time at which the playhead must wait.
+    buffered_end: Duration,
+    /// The film time at `updated_at`.
+    playhead: Duration,
+    updated_at: Timestamp,
+    is_started: bool,
     stalled: Duration,
-    pub(super) received_bytes: u64,
+    quality: PlayedQuality,
+    full_quality_at: Option<Timestamp>,
 }
 
 impl Playback {
-    /// Plays from `first`, which has arrived, for the play duration or until the title ends.
-    pub(super) fn new(started_at: Timestamp, first: SegmentIndex, config: PlaybackConfig) -> Self {
-        let PlaybackConfig { segment_count, segment_duration, .. } = config;
-        let play_duration = config.play_duration.min(segment_duration * (segment_count - first.0));
-        let played_count = play_duration.as_micros().div_ceil(segment_duration.as_micros()) as u32;
+    /// Will play from the start of `target` for `play_duration`, or until the title ends.
+    pub(super) fn new(
+        now: Timestamp,
+        title: Arc<SavedTitle>,
+        fitting_rendition: TrackIndex,
+        target: SegmentIndex,
+        play_duration: Duration,
+    ) -> Self {
+        let start = title.get_times(target).start;
         Self {
-            config: PlaybackConfig { play_duration, ..config },
-            remaining_segments: first.0 + 1..first.0 + played_count,
-            started_at,
-            buffered_until: started_at + segment_duration,
+            times: start..title.get_duration().min(start + play_duration),
+            title,
+            fitting_rendition,
+            segments: BTreeMap::new(),
+            buffered_end: start,
+            playhead: start,
+            updated_at: now,
+            is_started: false,
             stalled: Duration::ZERO,
-            received_bytes: 0,
+            quality: PlayedQuality::default(),
+            full_quality_at: None,
         }
     }
 
-    /// Returns the next segment and the time to read it, or `None` and the time to stop.
-    pub(super) fn get_next_read(&self) -> (Option<SegmentIndex>, Timestamp) {
-        let PlaybackConfig { segment_count, segment_duration, buffer_duration, .. } = self.config;
-        let lead = buffer_duration.unwrap_or(segment_duration * BUFFERED_SEGMENT_COUNT);
-        let mut time = Timestamp(self.buffered_until.0.saturating_sub(lead.as_micros() as u64));
-        if let Some(buffer_duration) = buffer_duration {
-            let policy = PlaybackPolicy { buffer_duration, ..PlaybackPolicy::default() };
-            let origin = self.started_at + self.stalled;
-            time = time.max(origin);
-            while self.buffered_until - time
-                > policy.get_read_ahead(PlayerState::Playing, time - origin)
-            {
-                time += PLAYHEAD_INTERVAL;
-            }
-        }
-        let segment = self.remaining_segments.start;
-        match self.get_end_time() {
-            Some(end) if end <= time || segment >= segment_count => (None, end),
-            _ => (Some(SegmentIndex(segment)), time),
-        }
+    pub(super) fn get_times(&self) -> Range<Duration> {
+        self.times.clone()
     }
 
-    /// With `buffer_s`, the next read is as urgent as the browser player would make it.
-    pub(super) fn plan_read(&self, now: Timestamp, transfer_duration: Duration) -> ReadOptions {
-        if self.config.buffer_duration.is_none() {
-            return ReadOptions::new(ReadMode::Playback);
-        }
-        PlaybackPolicy::plan_read(
-            self.buffered_until - now,
-            self.config.segment_duration,
-            transfer_duration,
-        )
+    pub(super) fn get_playhead(&self) -> Duration {
+        self.playhead
     }
 
-    /// Returns when the viewer stops reading, once all segments to play have arrived.
+    pub(super) fn get_stalled_duration(&self) -> Duration {
+        self.stalled
+    }
+
+    /// Returns when the fitting rendition, or a better one, began to play.
+    pub(super) fn get_full_quality_time(&self) -> Option<Timestamp> {
+        self.full_quality_at
+    }
+
+    /// Returns the first segment from the playhead on that is not whole.
+    pub(super) fn get_missing_segment(&self) -> SegmentIndex {
+        self.title.find_segment(self.buffered_end)
+    }
+
+    pub(super) fn is_started(&self) -> bool {
+        self.is_started
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_started && !self.is_fully_buffered() && self.buffered_end <= self.playhead
+    }
+
+    /// Returns whether playback has started, and can reach its end without another byte.
+    pub(super) fn is_fully_buffered(&self) -> bool {
+        self.is_started && self.buffered_end.max(self.playhead) >= self.times.end
+    }
+
+    /// Returns when playback ends, once that is known.
     pub(super) fn get_end_time(&self) -> Option<Timestamp> {
-        self.remaining_segments.is_empty().then(|| match self.config.buffer_duration {
-            Some(_) => self.started_at + self.config.play_duration + self.stalled,
-            None => Timestamp::default(),
-        })
+        let remaining = self.times.end.saturating_sub(self.playhead);
+        self.is_fully_buffered().then(|| self.updated_at + remaining)
     }
 
-    /// Ends the read of the next segment. A failed segment counts as stalled for its duration.
-    pub(super) fn complete_read(&mut self, now: Timestamp, is_ok: bool) {
-        self.stalled += self.get_current_stall(now, !is_ok);
-        self.remaining_segments.start += 1;
-        self.buffered_until = self.buffered_until.max(now) + self.config.segment_duration;
+    /// Returns when no more than `lead` of the present buffer remains.
+    pub(super) fn get_drain_time(&self, lead: Duration) -> Timestamp {
+        self.updated_at + self.buffered_end.saturating_sub(self.playhead + lead)
     }
 
-    /// Returns how long playback has waited for the next segment, which may have failed.
-    pub(super) fn get_current_stall(&self, now: Timestamp, has_failed: bool) -> Duration {
-        let stall = now - self.buffered_until + self.config.segment_duration * has_failed.into();
-        if self.remaining_segments.is_empty() { Duration::ZERO } else { stall }
-    }
-
-    /// Returns the played and the stalled time. Buffered segments count as played.
-    pub(super) fn summarize(&self, now: Timestamp) -> (Duration, Duration) {
-        if self.remaining_segments.is_empty() {
-            return (self.config.play_duration, self.stalled);
+    /// Moves the playhead to `now`. It precedes every change of the buffer.
+    pub(super) fn advance_playhead(&mut self, now: Timestamp) {
+        let elapsed = now - self.updated_at;
+        let end = if self.is_started { self.times.end } else { Duration::MAX };
+        let played = elapsed.min(self.buffered_end.min(end).saturating_sub(self.playhead));
+        if self.is_started {
+            self.count_quality(self.updated_at, self.playhead..self.playhead + played);
+            self.stalled += (elapsed - played) * u32::from(!self.is_fully_buffered());
         }
-        let stalled = self.stalled + (now - self.buffered_until);
-        ((now - self.started_at).saturating_sub(stalled), stalled)
+        (self.playhead, self.updated_at) = (self.playhead + played, self.updated_at.max(now));
+        while let Some(entry) = self.segments.first_entry()
+            && self.title.get_times(*entry.key()).end <= self.playhead
+        {
+            entry.remove();
+        }
+    }
+
+    /// Records that the first `prefix_ratio` of the bytes of a chunk are in the buffer.
+    pub(super) fn append_prefix(
+        &mut self,
+        track: TrackIndex,
+        segment: SegmentIndex,
+        prefix_ratio: f64,
+    ) {
+        let content = &self.title.content;
+        let is_video = content.get_video_bytes_per_s(track).is_some();
+        let buffered = self.segments.entry(segment).or_insert(BufferedSegment {
+            rendition: None,
+            playable_ratios: [f64::from(!content.has_audio()), 0.0],
+        });
+        buffered.rendition = is_video.then_some(track).or(buffered.rendition);
+        buffered.playable_ratios[usize::from(is_video)] =
+            compute_playable_ratio(prefix_ratio, is_video);
+        self.update_buffered_end();
+    }
+
+    /// Empties the buffer from the segment at `time` on.
+    pub(super) fn remove_segments(&mut self, time: Duration) {
+        self.segments.split_off(&self.title.find_segment(time));
+        self.update_buffered_end();
+    }
+
+    /// Gives up the missing segment, whose remaining duration counts as a stall. Returns its end.
+    pub(super) fn skip_missing_segment(&mut self) -> Duration {
+        let segment = self.get_missing_segment();
+        let times = self.title.get_times(segment);
+        self.stalled += times.end.saturating_sub(times.start.max(self.playhead));
+        let skipped = BufferedSegment { rendition: None, playable_ratios: [1.0; 2] };
+        self.segments.insert(segment, skipped);
+        self.update_buffered_end();
+        times.end
+    }
+
+    /// Returns whether the target segment is whole, and playback has yet to start.
+    pub(super) fn can_start(&self) -> bool {
+        !self.is_started && self.get_missing_segment() > self.title.find_segment(self.times.start)
+    }
+
+    /// Returns the earliest start from which the playhead would be here without having waited.
+    pub(super) fn get_playable_time(&self) -> Timestamp {
+        let played = self.playhead - self.times.start;
+        Timestamp(self.updated_at.0.saturating_sub(played.as_micros() as u64))
+    }
+
+    /// Counts playback from [`Self::get_playable_time`], in the rendition that is now buffered.
+    pub(super) fn start(&mut self) {
+        let (playable_at, target) =
+            (self.get_playable_time(), self.title.find_segment(self.times.start));
+        self.is_started = true;
+        self.full_quality_at = self.has_full_quality(target).then_some(playable_at);
+        self.count_quality(playable_at, self.times.start..self.playhead.min(self.times.end));
+    }
+
+    /// Returns the played time and its quality. A fully buffered playback counts as played.
+    pub(super) fn finish(&mut self) -> (Duration, PlayedQuality) {
+        if let Some(end_time) = self.get_end_time() {
+            self.advance_playhead(end_time);
+        }
+        (self.playhead.min(self.times.end) - self.times.start, self.quality)
+    }
+
+    fn update_buffered_end(&mut self) {
+        let mut segment = self.title.find_segment(self.playhead);
+        let get_ratio = |segment| {
+            let ratios = self.segments.get(&segment).map(|buffered| buffered.playable_ratios);
+            ratios.map_or(0.0, |[audio, video]| audio.min(video))
+        };
+        while get_ratio(segment) == 1.0 {
+            segment.0 += 1;
+        }
+        let times = self.title.get_times(segment);
+        let playable_us = (times.end - times.start).mul_f64(get_ratio(segment)).as_micros();
+        self.buffered_end = times.start + Duration::from_micros(playable_us as u64);
+    }
+
+    fn get_rendition(&self, segment: SegmentIndex) -> Option<TrackIndex> {
+        self.segments.get(&segment)?.rendition
+    }
+
+    fn has_full_quality(&self, segment: SegmentIndex) -> bool {
+        let get_rate = |track| self.title.content.get_video_bytes_per_s(track);
+        self.get_rendition(segment).and_then(get_rate) >= get_rate(self.fitting_rendition)
+    }
+
+    /// Counts the film times `played`, which began to play at `started_at`.
+    fn count_quality(&mut self, started_at: Timestamp, played: Range<Duration>) {
+        let mut time = played.start;
+        while time < played.end {
+            let segment = self.title.find_segment(time);
+            let times = self.title.get_times(segment);
+            let end = times.end.min(played.end);
+            let share = (end - time).div_duration_f64(times.end - times.start);
+            let count_bytes = |track| share * f64::from(self.title.get_length((track, segment)));
+            let fitting_bytes = count_bytes(self.fitting_rendition);
+            let played_bytes = self.get_rendition(segment).map_or(0.0, count_bytes);
+            self.quality.played_bytes += played_bytes.min(fitting_bytes);
+            self.quality.fitting_bytes += fitting_bytes;
+            if self.has_full_quality(segment) {
+                self.full_quality_at.get_or_insert(started_at + (time - played.start));
+            }
+            time = end;
+        }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SECOND: Duration = Duration::from_secs(1);
-
-    /// Plays 7 s from segment `first` of 100. Returns the segments read and the summary.
-    fn play(
-        first: u32,
-        buffer_duration: Option<Duration>,
-        read_duration: Duration,
-    ) -> (Vec<u32>, (Duration, Duration)) {
-        let config = PlaybackConfig {
-            segment_count: 100,
-            segment_duration: 2 * SECOND,
-            play_duration: 7 * SECOND,
-            buffer_duration,
-        };
-        let (mut now, mut segments) = (Timestamp::default() + 100 * SECOND, Vec::new());
-        let mut playback = Playback::new(now, SegmentIndex(first), config);
-        while let (Some(segment), time) = playback.get_next_read() {
-            now = now.max(time) + read_duration;
-            segments.push(segment.0);
-            playback.complete_read(now, true);
-        }
-        (segments, playback.summarize(now))
-    }
-
-    #[test]
-    fn counts_late_arrivals_as_stalls() {
-        assert_eq!(play(5, None, SECOND), (vec![6, 7, 8], (7 * SECOND, Duration::ZERO)));
-        assert_eq!(play(5, None, 3 * SECOND), (vec![6, 7, 8], (7 * SECOND, 3 * SECOND)));
-    }
-
-    #[test]
-    fn reads_ahead_by_the_buffer_duration_until_playback_ends() {
-        let actual = play(5, Some(10 * SECOND), SECOND / 10);
-        assert_eq!(actual, ((6..=13).collect(), (7 * SECOND, Duration::ZERO)));
-    }
-
-    #[test]
-    fn grows_the_buffer_by_the_media_played() {
-        let actual = play(5, Some(30 * SECOND), SECOND / 10);
-        assert_eq!(actual, ((6..=13).collect(), (7 * SECOND, Duration::ZERO)));
-    }
-
-    #[test]
-    fn stops_at_the_end_of_the_title() {
-        assert_eq!(play(98, Some(10 * SECOND), SECOND), (vec![99], (4 * SECOND, Duration::ZERO)));
-    }
-}
+mod tests;

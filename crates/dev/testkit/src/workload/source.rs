@@ -11,13 +11,28 @@ use crate::{
     content::{CANARY, TrackContent},
 };
 
-/// Returns metadata with which the player opens the title, although it cannot decode the segments.
-fn describe_title(tracks: &[TrackContent]) -> Metadata {
+/// Bits per second for each square of a generated rendition's height, as in encoded films.
+const BIT_S_PER_SQUARED_HEIGHT: f64 = 5.0;
+
+/// Returns the bit rate of the densest segment, as an upload records it.
+fn measure_peak_bit_s(track: &TrackContent) -> u32 {
+    let rates = track.segments.iter().map(|segment| {
+        8000.0 * f64::from(segment.length) / f64::from(segment.duration_ms.max(1000))
+    });
+    rates.fold(0.0, f64::max) as u32
+}
+
+/// Returns metadata with which the player opens the title and chooses its renditions, although it
+/// cannot decode the segments.
+pub(super) fn describe_title(tracks: &[TrackContent]) -> Metadata {
     let describe_track = |track: &TrackContent| {
-        let (codec, peak_bit_s) = (String::new(), 0);
-        let kind = match track.name.as_str() {
-            "video" => TrackKind::Video { codec, peak_bit_s, width: 0, height: 0 },
-            "audio" => TrackKind::Audio { codec, peak_bit_s, channel_count: 2 },
+        let (codec, peak_bit_s) = (String::new(), measure_peak_bit_s(track));
+        let kind = match track.name.split(':').next() {
+            Some("video") => {
+                let height = (f64::from(peak_bit_s) / BIT_S_PER_SQUARED_HEIGHT).sqrt() as u32;
+                TrackKind::Video { codec, peak_bit_s, width: height * 16 / 9, height }
+            }
+            Some("audio") => TrackKind::Audio { codec, peak_bit_s, channel_count: 2 },
             _ => TrackKind::Subtitle,
         };
         Track { name: track.name.clone(), label: track.name.clone(), language: None, kind }

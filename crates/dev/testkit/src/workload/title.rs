@@ -3,16 +3,19 @@
 use std::{
     ops::Range,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use blindcast_client_core::reader::{ChunkPosition, Denial, ReadError, ReaderEvent};
 use blindcast_format::{
-    PackRef, PackSerial, Payload, Revision, Stripe, TicketId, TrackIndex, VerifiedChunk,
-    VerifiedPart,
+    PackRef, PackSerial, Payload, Revision, SegmentIndex, Stripe, TicketId, TrackIndex,
+    VerifiedChunk, VerifiedPart,
 };
 use blindcast_keys::{Link, LinkIssuer, TrackSelection};
+use blindcast_title::{OpenTitle, Timeline};
 use serde::{Deserialize, Serialize};
 
+use super::source::describe_title;
 use crate::{
     EventKind, TitleContent,
     content::TrackContent,
@@ -28,6 +31,8 @@ pub struct SavedTitle {
     pub link: Link,
     #[serde(skip)]
     tracks: OnceLock<Vec<TrackContent>>,
+    #[serde(skip)]
+    open_title: OnceLock<OpenTitle>,
 }
 
 impl SavedTitle {
@@ -52,7 +57,48 @@ impl SavedTitle {
         let link = LinkIssuer::for_owner(&content.get_owner(), revision.get_header().clone())
             .issue_link(&selections, id, expiry_s)
             .expect("the revision has the tracks of its content");
-        Self { content, revision, link, tracks: OnceLock::new() }
+        Self { content, revision, link, tracks: OnceLock::new(), open_title: OnceLock::new() }
+    }
+
+    /// Returns the title as a player has it. The metadata comes from the content, because a modeled
+    /// revision has none.
+    pub(super) fn get_open_title(&self) -> &OpenTitle {
+        self.open_title.get_or_init(|| {
+            let (header, grant) = (self.revision.get_header().clone(), self.link.grant.clone());
+            OpenTitle::with_metadata(header, grant, describe_title(&self.content.generate_tracks()))
+                .expect("the revision has the tracks of its content")
+        })
+    }
+
+    fn get_timeline(&self) -> &Timeline {
+        &self.get_open_title().get_metadata().timeline
+    }
+
+    pub(super) fn get_duration(&self) -> Duration {
+        Duration::from_millis(self.get_timeline().get_duration_ms())
+    }
+
+    /// Returns the film times of `segment`, which are empty past the last one.
+    pub(super) fn get_times(&self, segment: SegmentIndex) -> Range<Duration> {
+        let times_ms = self.get_timeline().get_times_ms(segment.0..segment.0 + 1);
+        Duration::from_millis(times_ms.start)..Duration::from_millis(times_ms.end)
+    }
+
+    /// Returns the segment count for a time at or past the end.
+    pub(super) fn find_segment(&self, time: Duration) -> SegmentIndex {
+        let timeline = self.get_timeline();
+        let segment = timeline.find_segment(time.as_millis() as u64);
+        segment.unwrap_or(SegmentIndex(timeline.get_segment_count()))
+    }
+
+    /// Returns the chunks of `segment` in the largest rendition and its audio.
+    pub(super) fn list_main_positions(&self, segment: SegmentIndex) -> Vec<ChunkPosition> {
+        self.content.get_main_tracks().iter().map(|track| (*track, segment)).collect()
+    }
+
+    /// Returns the bytes of a chunk's ciphertext.
+    pub(super) fn get_length(&self, (track, segment): ChunkPosition) -> u32 {
+        self.revision.manifest.get_track_segments(track)[segment.0 as usize].length
     }
 
     /// Returns the pack and the offset of a chunk. Panics if the title lacks it.
@@ -64,13 +110,9 @@ impl SavedTitle {
     }
 
     /// Returns the pack of a chunk, and the bytes of the chunk in it.
-    pub(super) fn get_extent(
-        &self,
-        position @ (track, segment): ChunkPosition,
-    ) -> (PackRef, Range<u32>) {
+    pub(super) fn get_extent(&self, position: ChunkPosition) -> (PackRef, Range<u32>) {
         let (pack, offset) = self.locate(position);
-        let length = self.revision.manifest.get_track_segments(track)[segment.0 as usize].length;
-        (pack, offset..offset + length)
+        (pack, offset..offset + self.get_length(position))
     }
 
     /// Returns an event for each of the `requested` chunks that `chunks` does not reproduce.
