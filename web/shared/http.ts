@@ -3,6 +3,15 @@
 /** A stalled request becomes an error, because the player's later requests wait for it. */
 const REQUEST_TIMEOUT_MS = 30_000;
 
+export class HttpError extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
 /** Returns the JSON body. Throws the body's `error` field, or the status, for a failed request. */
 export async function fetchJson<T>(url: string, options?: RequestInit): Promise<T> {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
@@ -11,7 +20,8 @@ export async function fetchJson<T>(url: string, options?: RequestInit): Promise<
   });
   if (!response.ok) {
     const body = (await response.json().catch(() => ({}))) as { error?: string };
-    throw new Error(body.error ?? `${url} answered with HTTP status ${response.status}`);
+    const { status } = response;
+    throw new HttpError(status, body.error ?? `${url} answered with HTTP status ${status}`);
   }
   return (await response.json().catch((cause: unknown) => {
     throw new Error(`The response for ${url} is incomplete or is not JSON.`, { cause });

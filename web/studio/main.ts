@@ -42,30 +42,34 @@ async function showViews(account: Account, session: Session): Promise<void> {
       void refreshView();
     }
   });
-  const createView = async ([section, titleId, tab]: string[]): Promise<Content[]> => {
+  const createView = async (
+    [section, titleId, tab]: string[],
+    signal: AbortSignal,
+  ): Promise<Content[]> => {
     if (section === "account") {
       return account.createSettings(session);
     }
-    const context = { session, transfers, refreshView, titles: await session.listTitles() };
+    const context = { session, transfers, signal, refreshView, titles: await session.listTitles() };
     if (section === "earnings") {
       return createEarningsPage(context);
     }
     return titleId ? createFilmPage(context, titleId, tab) : createLibrary(context);
   };
-  let latestRefresh = 0;
-  async function refreshView(confirmation = ""): Promise<void> {
-    const refresh = ++latestRefresh;
+  let viewController = new AbortController();
+  async function refreshView(message = "", tone = "ok"): Promise<void> {
+    viewController.abort();
+    const { signal } = (viewController = new AbortController());
     for (const link of navigation.querySelectorAll("a")) {
       link.ariaCurrent =
         link.hash && (location.hash || "#films").startsWith(link.hash) ? "page" : null;
     }
     view.inert = true;
-    const content = await createView(getPath()).catch((error: unknown) => [
+    const content = await createView(getPath(), signal).catch((error: unknown) => [
       createText(describeError(error), "notice danger"),
       createBlock("row", createButton("Try again", refreshView)),
     ]);
-    if (refresh === latestRefresh) {
-      const notice = createElement("p", { className: "notice ok", role: "status" }, confirmation);
+    if (!signal.aborted) {
+      const notice = createElement("p", { className: `notice ${tone}`, role: "status" }, message);
       view.replaceChildren(notice, ...content);
       view.inert = false;
       notice.scrollIntoView({ block: "center" });

@@ -1,6 +1,6 @@
 // What this browser remembers for one member, in IndexedDB. No record has a key.
 
-import { del, delMany, get, getMany, keys, set } from "idb-keyval";
+import { del, delMany, get, getMany, keys, set, update } from "idb-keyval";
 
 import type { LinkTerms } from "../generated/studio";
 
@@ -17,19 +17,24 @@ interface ScreenerLink extends LinkTerms {
   createdMs: number;
 }
 
+export interface DraftRecord {
+  /** The changed values of the storefront form, by field name. */
+  values: Record<string, string>;
+  /** What was published when each value was entered. */
+  bases?: Record<string, string>;
+  poster?: Blob;
+  posterId?: string;
+  /** Identifies the chapters for which the prices were entered. */
+  chapters?: string;
+}
+
 interface RecordTypes {
   pending: PendingUpload;
   /** The result of a finished step of a pending upload. */
   step: unknown;
   thumbnail: Blob;
   link: ScreenerLink;
-  /** The values of the storefront form, by field name. */
-  draft: {
-    values: Record<string, string>;
-    poster?: Blob;
-    /** Identifies the chapters for which the prices were entered. */
-    chapters?: string;
-  };
+  draft: DraftRecord;
 }
 
 type Kind = keyof RecordTypes;
@@ -44,6 +49,15 @@ export class Records {
 
   set<K extends Kind>(kind: K, id: string, value: RecordTypes[K]): Promise<void> {
     return set(this.#createKey(kind, id), value);
+  }
+
+  /** Reads and writes in one transaction, so that no other page's change is lost. */
+  update<K extends Kind>(
+    kind: K,
+    id: string,
+    change: (value: RecordTypes[K] | undefined) => RecordTypes[K],
+  ): Promise<void> {
+    return update(this.#createKey(kind, id), change);
   }
 
   delete(kind: Kind, id: string): Promise<void> {

@@ -22,6 +22,8 @@ export interface Summary {
   /** Why the storefront refuses viewers, even if the title is listed. */
   denial?: string;
   listing: Listing | null;
+  /** A publication must name it, and is refused once the listing has changed. */
+  listing_version: string | null;
 }
 
 export interface Earnings {

@@ -81,6 +81,9 @@ test("publishing keeps what another device changed after the tab was opened", as
   const expected = { ...(await fetchListing()), description: "Corrected." };
   await page.getByLabel("Description").fill(expected.description);
   await clickButton(page, "Publish changes");
+  await page.getByText("Nothing was published").waitFor();
+  assert.equal(await page.getByLabel("Whole film").inputValue(), "5.00");
+  await clickButton(page, "Publish changes");
   await page.getByText("Published. Viewers can rent it now.").waitFor();
   const selectTerms = ({ description, rental_period_s, offers }) => [
     description,
@@ -95,7 +98,8 @@ test("a price is not published in a currency that the form did not show", async 
   const expected = await fetchListing();
   await fillFields(page, { "Whole film": "6" });
   await clickButton(page, "Publish changes");
-  await page.getByText("The prices or their currency have been changed meanwhile").waitFor();
+  await page.getByText("Nothing was published").waitFor();
+  assert.equal(await page.getByLabel("Whole film").inputValue(), "800");
   assert.deepEqual(await fetchListing(), expected);
 });
 

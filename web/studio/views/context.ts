@@ -8,6 +8,8 @@ export interface ViewContext {
   session: Session;
   transfers: Transfers;
   titles: OwnedTitle[];
-  /** Loads the view again, with `confirmation` above it. */
-  refreshView: (confirmation?: string) => Promise<void>;
+  /** Aborts when another view replaces this one. */
+  signal: AbortSignal;
+  /** Loads the view again, with `message` above it. */
+  refreshView: (message?: string, tone?: "ok" | "warning") => Promise<void>;
 }

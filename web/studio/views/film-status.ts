@@ -4,11 +4,9 @@ import type { HealthView, OwnedTitle } from "../../generated/studio";
 import { createElement } from "../../shared/dom";
 import { formatTime } from "../../shared/format";
 import { createBadge, createBlock, createImage } from "../controls";
-import { sleep } from "../progress";
+import { pollWhileConnected } from "../polling";
 import type { Session } from "../session";
 import { sendCommand, type Summary } from "../storefront";
-
-const HEALTH_INTERVAL_MS = 5000;
 
 /** Label, tone and explanation. */
 const HEALTH_TEXTS = {
@@ -62,17 +60,10 @@ export function watchHealth(
   element: HTMLElement = createElement("span"),
   render = (health?: HealthView): Node[] => [describeHealth(health).badge],
 ): HTMLElement {
-  void (async () => {
-    do {
-      element.replaceChildren(
-        ...render(await session.studio.getHealth(titleId).catch(() => undefined)),
-      );
-      await sleep(HEALTH_INTERVAL_MS);
-      // A hidden page gets no animation frames, and so sends no requests.
-      await new Promise(requestAnimationFrame);
-    } while (element.isConnected);
-  })();
-  return element;
+  return pollWhileConnected(element, async () => {
+    const health = await session.studio.getHealth(titleId).catch(() => undefined);
+    element.replaceChildren(...render(health));
+  });
 }
 
 function createSaleBadge({ is_listed: isListed, denial }: Summary): HTMLElement {

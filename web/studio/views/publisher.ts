@@ -3,6 +3,7 @@
 import type { OwnedTitle } from "../../generated/studio";
 import { createElement } from "../../shared/dom";
 import { formatError } from "../../shared/format";
+import { HttpError } from "../../shared/http";
 import {
   type Content,
   createBlock,
@@ -16,17 +17,23 @@ import {
   createText,
   saveFile,
 } from "../controls";
-import { type Listing, sendCommand } from "../storefront";
+import { type FormValues, isChapterScope, ListingDraft } from "../listing-draft";
+import { pollWhileConnected } from "../polling";
+import { type Listing, sendCommand, type Summary } from "../storefront";
 import type { ViewContext } from "./context";
 
 const HOUR_S = 3600;
 const DEFAULT_RENTAL_PERIOD_S = 48 * HOUR_S;
 const VOUCHER_COUNT = 10;
+const HTTP_CONFLICT = 409;
+
+const STALE_LISTING_TEXT =
+  "Nothing was published, because the listing has changed since you opened it. The form now shows the current listing with your draft: check it, and publish again.";
 
 type Control = HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement;
 
-/** Returns the form's values for what is published. An offer's field is named after its scope. */
-function describeListing(film: OwnedTitle, listing: Listing | null): Record<string, string> {
+/** Returns the form's values for what is published. */
+function describeListing(film: OwnedTitle, listing: Listing | null): FormValues {
   const {
     name = film.name,
     filmmaker = "",
@@ -39,38 +46,6 @@ function describeListing(film: OwnedTitle, listing: Listing | null): Record<stri
     ({ scope, amount }) => [scope, amount ?? "0"] as const,
   );
   return { name, filmmaker, description, credits, currency, hours, ...Object.fromEntries(prices) };
-}
-
-function isChapterScope(scope: string): boolean {
-  return scope.startsWith("chapter:");
-}
-
-/** Returns the values to publish. Another device may have changed `displayed` into `latest`. */
-function selectChanges(
-  draft: Record<string, string>,
-  scopes: string[],
-  isOtherRevision: boolean,
-  { displayed, latest }: Record<"displayed" | "latest", Record<string, string>>,
-): Record<string, string | undefined> {
-  const hasNewCurrency = "currency" in draft && draft.currency !== latest.currency;
-  const hasNewPrice = scopes.some((scope) => scope in draft);
-  const hasUnseenPrice = scopes.some(
-    (scope) => !(scope in draft) && displayed[scope] !== latest[scope],
-  );
-  if (
-    hasNewCurrency
-      ? hasUnseenPrice
-      : hasNewPrice && (draft.currency ?? displayed.currency) !== latest.currency
-  ) {
-    throw new Error(
-      "the prices or their currency have been changed meanwhile: open this tab again",
-    );
-  }
-  // Another currency requires every price again, but a chapter's number may mean another chapter.
-  const repeatedScopes = scopes.filter(
-    (scope) => hasNewCurrency && !(isOtherRevision && isChapterScope(scope)),
-  );
-  return { ...Object.fromEntries(repeatedScopes.map((scope) => [scope, latest[scope]])), ...draft };
 }
 
 /** Returns each scope that can be offered, with its label. */
@@ -119,42 +94,44 @@ function createControls(film: OwnedTitle) {
 }
 
 export async function createPublisher(context: ViewContext, film: OwnedTitle): Promise<Content[]> {
-  const { session, refreshView } = context;
-  const {
-    listing,
-    denial,
-    is_listed: isListed,
-    merkle_root: publishedRoot,
-  } = await sendCommand(session, film.id, { kind: "GetSummary" });
-  // A draft has only the fields that were changed, so it does not undo another device's changes.
-  const draft = (await session.records.get("draft", film.id)) ?? { values: {} };
-  const chapters = JSON.stringify(film.chapters);
-  if ((draft.chapters ?? chapters) !== chapters) {
-    const entries = Object.entries(draft.values);
-    draft.values = Object.fromEntries(entries.filter(([name]) => !isChapterScope(name)));
-  }
-  draft.chapters = chapters;
-  const hadDraft = draft.poster !== undefined || Object.keys(draft.values).length > 0;
-  const saveDraft = () => session.records.set("draft", film.id, draft);
+  const { session, signal, refreshView } = context;
+  const summary = await sendCommand(session, film.id, { kind: "GetSummary" });
+  const { listing, denial, is_listed: isListed, merkle_root: publishedRoot } = summary;
+  const published = describeListing(film, listing);
+  const draft = await ListingDraft.open(session.records, film, published, signal);
   const { fields, prices } = createControls(film);
-  const values = { ...describeListing(film, listing), ...draft.values };
   const controls = [...Object.values<Control>(fields), ...prices];
+  const [preview, draftNotices] = [createBlock("poster"), createBlock("stack")];
+  const discardDraft = () =>
+    draft
+      .prepareRemoval()()
+      .then(() => refreshView());
+  const renderDraft = () => {
+    const values = { ...published, ...draft.getValues() };
+    for (const control of controls) {
+      const value =
+        values[control.name] ?? (!listing && control.name.startsWith("subtitle:") ? "0" : "");
+      // An assignment would move the caret.
+      if (control.value !== value) {
+        control.value = value;
+      }
+    }
+    const poster =
+      draft.poster ??
+      (listing?.poster_url &&
+        new URL(`${listing.poster_url}&size=page`, session.storefrontUrl).href);
+    preview.replaceChildren(poster ? createImage(poster) : "");
+    draftNotices.replaceChildren(...createDraftNotices(draft, controls, discardDraft, renderDraft));
+  };
+  draft.onchange = renderDraft;
+  renderDraft();
   for (const control of controls) {
-    control.value =
-      values[control.name] ?? (!listing && control.name.startsWith("subtitle:") ? "0" : "");
-    control.oninput = () => {
-      draft.values[control.name] = control.value;
-      return saveDraft();
-    };
+    control.oninput = () => draft.setValue(control.name, control.value);
   }
-  const poster =
-    draft.poster ??
-    (listing?.poster_url && new URL(`${listing.poster_url}&size=page`, session.storefrontUrl).href);
-  const preview = createBlock("poster", poster ? createImage(poster) : "");
   const choosePoster = async (file: File) => {
-    draft.poster = new Blob([await file.arrayBuffer()], { type: file.type });
-    preview.replaceChildren(createImage(draft.poster));
-    await saveDraft();
+    const poster = new Blob([await file.arrayBuffer()], { type: file.type });
+    preview.replaceChildren(createImage(poster));
+    await draft.setPoster(poster);
   };
   const releasesLatest = createElement("input", {
     type: "checkbox",
@@ -168,59 +145,56 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
     denial ? "" : " Viewers now get an earlier version.",
   );
   releaseField.hidden = [null, film.root].includes(publishedRoot);
-  const discardDraft = async (confirmation?: string) => {
-    await session.records.delete("draft", film.id);
-    await refreshView(confirmation);
-  };
   const publish = async () => {
     if (prices.every(({ name, value }) => value === "" || name.startsWith("subtitle:"))) {
       throw new Error("set a price for the whole film or for a chapter; 0 makes it free");
     }
-    const { listing: latest, merkle_root: rootOnSale } = await sendCommand(session, film.id, {
-      kind: "GetSummary",
-    });
-    const isOtherRevision = rootOnSale !== film.root;
-    if (
-      isOtherRevision &&
-      !releasesLatest.checked &&
-      Object.keys(draft.values).some(isChapterScope)
-    ) {
+    const [values, poster, removeDraft] = [draft.getValues(), draft.poster, draft.prepareRemoval()];
+    const isOtherRevision = publishedRoot !== film.root;
+    if (isOtherRevision && !releasesLatest.checked && Object.keys(values).some(isChapterScope)) {
       throw new Error(
-        releaseField.hidden
-          ? "another version has been put on sale meanwhile: open this tab again"
-          : "these chapters belong to your latest edits, which are not on sale: to change a chapter's price, also put the edits on sale",
+        "these chapters belong to your latest edits, which are not on sale: to change a chapter's price, also put the edits on sale",
       );
     }
     const scopes = prices.map(({ name }) => name);
-    const changes = latest
-      ? selectChanges(draft.values, scopes, isOtherRevision, {
-          displayed: describeListing(film, listing),
-          latest: describeListing(film, latest),
-        })
-      : Object.fromEntries(controls.map(({ name, value }) => [name, value]));
-    await sendCommand(session, film.id, {
-      kind: "Publish",
-      released_root: releasesLatest.checked ? film.root : undefined,
-      name: changes.name,
-      filmmaker: changes.filmmaker,
-      description: changes.description,
-      credits: changes.credits,
-      currency: changes.currency,
-      rental_period_s: changes.hours ? Math.round(Number(changes.hours) * HOUR_S) : undefined,
-      offers: scopes
-        .filter(
-          (scope) => scope in changes && (changes[scope] || scope in describeListing(film, latest)),
-        )
-        .map((scope) => `${scope}=${changes[scope] ? Number(changes[scope]) : "none"}`),
-      poster: draft.poster && new Uint8Array(await draft.poster.arrayBuffer()),
-    }).catch((cause: unknown) => {
+    // Another currency requires every price again, but a chapter's number may mean another chapter.
+    const isRepeated = (name: string) =>
+      fields.currency.value !== published.currency &&
+      scopes.includes(name) &&
+      !(isOtherRevision && isChapterScope(name));
+    const changes = Object.fromEntries(
+      controls
+        .filter(({ name }) => !listing || name in values || isRepeated(name))
+        .map(({ name, value }) => [name, value]),
+    );
+    try {
+      await sendCommand(session, film.id, {
+        kind: "Publish",
+        base_version: summary.listing_version ?? undefined,
+        released_root: releasesLatest.checked ? film.root : undefined,
+        name: changes.name,
+        filmmaker: changes.filmmaker,
+        description: changes.description,
+        credits: changes.credits,
+        currency: changes.currency,
+        rental_period_s: changes.hours ? Math.round(Number(changes.hours) * HOUR_S) : undefined,
+        offers: scopes
+          .filter((scope) => scope in changes && (changes[scope] || scope in published))
+          .map((scope) => `${scope}=${changes[scope] ? Number(changes[scope]) : "none"}`),
+        poster: poster && new Uint8Array(await poster.arrayBuffer()),
+      });
+    } catch (cause) {
+      if (cause instanceof HttpError && cause.status === HTTP_CONFLICT) {
+        return refreshView(STALE_LISTING_TEXT, "warning");
+      }
       throw formatError(cause).includes("the chapters have changed")
         ? new Error("the chapters have changed: enter each chapter's price again, or clear it", {
             cause,
           })
         : cause;
-    });
-    await discardDraft("Published. Viewers can rent it now.");
+    }
+    await removeDraft();
+    await refreshView("Published. Viewers can rent it now.");
   };
   const main = createBlock(
     "view",
@@ -262,14 +236,8 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
     "muted small",
   );
   return [
-    isListed ? createListingActions(context, film, denial) : "",
-    hadDraft
-      ? createBlock(
-          "notice row spread",
-          "This is your unpublished draft.",
-          createButton("Discard draft", () => discardDraft(), "compact"),
-        )
-      : "",
+    watchListing(context, film, summary),
+    draftNotices,
     createForm(
       isListed && !denial ? "Publish changes" : "Publish",
       publish,
@@ -278,6 +246,54 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
       explanation,
     ),
   ];
+}
+
+function createDraftNotices(
+  draft: ListingDraft,
+  controls: Control[],
+  discardDraft: () => Promise<void>,
+  renderDraft: () => void,
+): HTMLElement[] {
+  const outdated = draft.getOutdatedValues();
+  const conflicts = controls.flatMap((control) => {
+    const value = outdated[control.name];
+    if (value === undefined) {
+      return [];
+    }
+    const label = control.ariaLabel ?? control.labels?.[0]?.firstChild?.textContent;
+    const text = `${label}: the form shows what was published after you entered “${value}”.`;
+    const restore = () => draft.setValue(control.name, value).then(renderDraft);
+    const button = createButton("Use my value", restore, "compact");
+    return [createBlock("notice warning row spread", createText(text, "grow"), button)];
+  });
+  if (!draft.poster && Object.keys({ ...outdated, ...draft.getValues() }).length === 0) {
+    return [];
+  }
+  const discard = createButton("Discard draft", discardDraft, "compact");
+  return [
+    createBlock("notice row spread", "This is your unpublished draft.", discard),
+    ...conflicts,
+  ];
+}
+
+/** The form keeps showing `summary`, so that nothing changes between a look and a click. */
+function watchListing(context: ViewContext, film: OwnedTitle, summary: Summary): HTMLElement {
+  const { session, refreshView } = context;
+  const current = summary.is_listed ? [createListingActions(context, film, summary.denial)] : [];
+  const warning = createBlock(
+    "notice warning row spread",
+    "This listing has changed since you opened it.",
+    createButton("Show the current listing", () => refreshView(), "compact"),
+  );
+  const element = createBlock("stack", ...current);
+  return pollWhileConnected(element, async () => {
+    const latest = await sendCommand(session, film.id, { kind: "GetSummary" }).catch(() => summary);
+    const isChanged =
+      latest.listing_version !== summary.listing_version || latest.denial !== summary.denial;
+    if (isChanged && !element.contains(warning)) {
+      element.replaceChildren(warning);
+    }
+  });
 }
 
 function createListingActions(

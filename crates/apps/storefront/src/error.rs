@@ -44,6 +44,9 @@ pub(crate) enum ApiError {
     Invalid(String),
     #[error("{0}")]
     Forbidden(String),
+    /// A publication's `base_version` is not the current version of the listing.
+    #[error("The listing has been changed meanwhile, so nothing was published.")]
+    StaleListing,
     #[error("The storefront has no such {0}.")]
     NotFound(&'static str),
     #[error("This offer requires a payment or a voucher.")]
@@ -104,7 +107,7 @@ impl IntoResponse for ApiError {
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::PaymentRequired => StatusCode::PAYMENT_REQUIRED,
             Self::Withdrawn(_) => StatusCode::GONE,
-            Self::Conflict(_) => StatusCode::CONFLICT,
+            Self::Conflict(_) | Self::StaleListing => StatusCode::CONFLICT,
             Self::ClusterUnreachable(_) | Self::Busy | Self::Storage(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{changes::ListingChanges, listing::Scope};
 
-const REQUEST_VERSION: u8 = 2;
+const REQUEST_VERSION: u8 = 3;
 
 /// Codes per request.
 pub const MAX_VOUCHER_COUNT: u32 = 100_000;
@@ -37,7 +37,7 @@ pub enum Action {
     RevokeRental {
         rental_id: u64,
     },
-    /// Returns the root on sale, if any, and the number of active rentals that were paid for.
+    /// Returns the root on sale, the listing and its version, and the number of active paid rentals.
     GetSummary,
 }
 
@@ -49,6 +49,9 @@ impl Action {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Publication {
+    /// The `listing_version` of the summary on which the changes are based, or `None` for a first
+    /// publication. The storefront refuses any other than the current one.
+    pub base_version: Option<String>,
     /// `None` keeps the revision on sale.
     pub delegated: Option<DelegatedTitle>,
     pub changes: ListingChanges,

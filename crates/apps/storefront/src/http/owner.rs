@@ -133,7 +133,10 @@ fn apply_action(
 ) -> ApiResult<Value> {
     Ok(match action {
         Action::Publish(publication) => {
-            let Publication { delegated, changes, poster } = *publication;
+            let Publication { base_version, delegated, changes, poster } = *publication;
+            if base_version != store.find_listing_version(title_id)? {
+                return Err(ApiError::StaleListing);
+            }
             store.publish_title(title_id, delegated.as_ref(), changes, is_restoration)?;
             poster.map(|image| store.set_poster(title_id, &image)).transpose()?;
             describe_title(storefront, store, &store.get_title(title_id)?)?
@@ -164,6 +167,7 @@ fn apply_action(
                 "paid_rental_count": store.count_paid_rentals(title_id)?,
                 "is_listed": title.as_ref().is_some_and(|title| title.is_listed),
                 "listing": title.as_ref().map(describe_listing),
+                "listing_version": store.find_listing_version(title_id)?,
             })
         }
         Action::ListRentals => {

@@ -6,13 +6,20 @@ use anyhow::{Context, bail, ensure};
 use blindcast_client::ClientConfig;
 use blindcast_format::{PublicKey, SigningKey, TitleId};
 use blindcast_listing::{Action, OwnerRequest, encode_request};
-use reqwest::{Certificate, Client, RequestBuilder, Url, redirect::Policy};
+use reqwest::{Certificate, Client, RequestBuilder, StatusCode, Url, redirect::Policy};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
 /// Longer than the storefront's own timeout, so that its answer arrives first.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the storefront refused the request: {cause}")]
+pub(super) struct Refusal {
+    pub(super) status: StatusCode,
+    cause: String,
+}
 
 pub(super) struct StorefrontClient {
     pub(super) url: Url,
@@ -78,7 +85,7 @@ async fn fetch_json(request: RequestBuilder) -> anyhow::Result<Value> {
     let status = response.status();
     let body: Value = response.json().await.unwrap_or_default();
     match body["error"].as_str() {
-        Some(cause) => bail!("the storefront refused the request: {cause}"),
+        Some(cause) => Err(Refusal { status, cause: cause.into() }.into()),
         None if !status.is_success() || !body.is_object() => {
             bail!("the storefront's reply has status {status} and is not the expected JSON")
         }

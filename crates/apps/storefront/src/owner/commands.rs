@@ -13,20 +13,23 @@ use blindcast_listing::{
     Action, ListingChanges, MAX_POSTER_LENGTH, MAX_VOUCHER_COUNT, Publication, Scope,
     detect_poster_type,
 };
-use reqwest::Url;
+use reqwest::{StatusCode, Url};
 use serde_json::{Value, json};
 
-use super::client::StorefrontClient;
+use super::client::{Refusal, StorefrontClient};
 use crate::clock::{format_interval_start, format_time};
 
 const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
+
+/// Each concurrent publication of a title costs one attempt.
+const MAX_PUBLICATION_ATTEMPT_COUNT: usize = 16;
 
 pub(crate) struct Report {
     pub(crate) json: Value,
     pub(crate) text: String,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct TitleOptions {
     title_id: TitleId,
     /// URL of the storefront [default: storefront_url in the client configuration]
@@ -34,7 +37,7 @@ pub struct TitleOptions {
     storefront: Option<Url>,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct PublishOptions {
     #[command(flatten)]
     title: TitleOptions,
@@ -87,7 +90,24 @@ fn list_items<'a>(reply: &'a Value, key: &str) -> impl Iterator<Item = &'a Value
     reply[key].as_array().into_iter().flatten()
 }
 
+/// `options` name changes to whatever is published, so a stale attempt is repeated on the new listing.
 pub(crate) fn publish_title(
+    options: PublishOptions,
+    config_path: Option<&Path>,
+) -> anyhow::Result<Report> {
+    let is_stale = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(Refusal { status: StatusCode::CONFLICT, .. }))
+    };
+    for _ in 1..MAX_PUBLICATION_ATTEMPT_COUNT {
+        match attempt_publication(options.clone(), config_path) {
+            Err(error) if is_stale(&error) => {}
+            result => return result,
+        }
+    }
+    attempt_publication(options, config_path)
+}
+
+fn attempt_publication(
     options: PublishOptions,
     config_path: Option<&Path>,
 ) -> anyhow::Result<Report> {
@@ -113,7 +133,8 @@ pub(crate) fn publish_title(
     let owner = config.get_owner()?;
     let delegated =
         is_released.then(|| DelegatedTitle::create(owner, &issuer.header, client.public_key, None));
-    let publication = Box::new(Publication { delegated, changes, poster });
+    let base_version = summary["listing_version"].as_str().map(String::from);
+    let publication = Box::new(Publication { base_version, delegated, changes, poster });
     let mut json = client.send_action(title_id, Action::Publish(publication))?;
     let url = format!("{}?title={title_id}", client.url);
     json["url"] = json!(url);

@@ -222,6 +222,15 @@ impl Store<'_> {
         Ok(self.query_rows(sql, [id.to_string()], StoredTitle::from_row)?.pop())
     }
 
+    /// Returns a hash of the listing, the revision on sale and whether the title is listed.
+    pub(crate) fn find_listing_version(&self, id: TitleId) -> ApiResult<Option<String>> {
+        let sql = "SELECT json_array(revision_id, is_listed, published_at, listing)
+            FROM titles WHERE id = ?";
+        let mut rows =
+            self.query_rows(sql, [id.to_string()], |row| Ok(row.get::<_, String>(0)?))?;
+        Ok(rows.pop().map(|text| blake3::hash(text.as_bytes()).to_hex()[..32].into()))
+    }
+
     pub(crate) fn get_title(&self, id: TitleId) -> ApiResult<StoredTitle> {
         self.find_title(id)?.ok_or(ApiError::NotFound("title"))
     }

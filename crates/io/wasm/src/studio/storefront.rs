@@ -32,6 +32,8 @@ pub enum StorefrontCommand {
 /// A field that is `None` keeps its published value.
 #[derive(Deserialize, Tsify)]
 pub struct ListingForm {
+    /// The version of the listing that the form shows. `None` if there is no listing.
+    base_version: Option<String>,
     /// The revision that goes on sale, which must be the latest. `None` keeps the one on sale.
     released_root: Option<String>,
     name: Option<String>,
@@ -102,6 +104,7 @@ impl Studio {
             }
             delegated = Some(DelegatedTitle::create(&self.owner, &header, storefront, None));
         }
-        Ok(Publication { delegated, changes, poster: form.poster.map(Vec::from) })
+        let (base_version, poster) = (form.base_version, form.poster.map(Vec::from));
+        Ok(Publication { base_version, delegated, changes, poster })
     }
 }

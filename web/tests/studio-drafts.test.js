@@ -1,0 +1,143 @@
+// A film's listing in two Studio pages of one browser, and beside the command line.
+
+import assert from "node:assert/strict";
+import { after, before, beforeEach, test } from "node:test";
+
+import { openPage } from "./support/browser.js";
+import { Cluster } from "./support/cluster.js";
+import { generateFilm } from "./support/film.js";
+import {
+  clickButton,
+  fillFields,
+  getStudioUrl,
+  openOwnerStudio,
+  openTab,
+  unlockStudio,
+} from "./support/studio.js";
+import { waitUntil } from "./support/wait.js";
+
+let cluster, first, second, titleId;
+
+before(async () => {
+  cluster = await Cluster.start({ routerCount: 1, tabCount: 3 });
+  const path = await generateFilm(cluster.directory, { chapterDurationS: 2 });
+  titleId = (await cluster.runCommand("upload", path)).title_id;
+  first = await openOwnerStudio(cluster, "owner");
+  await first.getByRole("link", { name: /Test film/ }).click();
+  second = await openPage(first.context(), `${getStudioUrl(cluster)}#films/${titleId}`);
+  await unlockStudio(second);
+});
+
+after(() => cluster?.stop());
+
+beforeEach(async () => {
+  await cluster.runCommand("publish", titleId, "--offer=film=3", "--description=First.");
+  await writeDraftRecord({ values: {} });
+  await reopenListing(first);
+});
+
+async function reopenListing(page) {
+  await openTab(page, "Overview");
+  await openTab(page, "Storefront");
+}
+
+async function writeDraftRecord(record) {
+  await first.getByRole("link", { name: "Your key" }).click();
+  const publicKey = await first.getByText("Your public key").locator("code").innerText();
+  await first.evaluate(
+    ([key, record]) =>
+      new Promise((resolve) => {
+        indexedDB.open("keyval-store").onsuccess = ({ target: { result: database } }) => {
+          const transaction = database.transaction("keyval", "readwrite");
+          transaction.objectStore("keyval").put(record, key);
+          transaction.oncomplete = resolve;
+        };
+      }),
+    [`v1/${publicKey}/draft/${titleId}`, record],
+  );
+  await first.goBack();
+}
+
+function fetchListing() {
+  return fetch(new URL(`api/titles/${titleId}`, cluster.urls.storefront));
+}
+
+async function assertListing(expectedPrice, expectedDescription) {
+  const { offers, description } = await (await fetchListing()).json();
+  assert.deepEqual([offers[0].price, description], [expectedPrice, expectedDescription]);
+}
+
+async function publishChanges(page, expectedMessage = "Published. Viewers can rent it now.") {
+  await clickButton(page, "Publish changes");
+  await page.getByRole("status").getByText(expectedMessage).waitFor();
+}
+
+function waitForValue(page, label, expected) {
+  const field = page.getByRole(label === "Whole film" ? "spinbutton" : "textbox", { name: label });
+  return waitUntil(`${label} is ${expected}`, async () => (await field.inputValue()) === expected);
+}
+
+test("a second page does not publish a price that the first has corrected", async () => {
+  await fillFields(first, { "Whole film": "45" });
+  await reopenListing(second);
+  await fillFields(first, { "Whole film": "4.50" });
+  await publishChanges(first);
+  await second.getByLabel("Description").fill("Second.");
+  await publishChanges(second, "Nothing was published");
+  await assertListing("4.50 EUR", "First.");
+  await publishChanges(second);
+  await assertListing("4.50 EUR", "Second.");
+});
+
+test("a second page does not publish a discarded price", async () => {
+  await fillFields(first, { "Whole film": "0" });
+  await reopenListing(second);
+  await clickButton(second, "Discard draft");
+  await waitForValue(first, "Whole film", "3.00");
+  await first.getByLabel("Description").fill("Second.");
+  await publishChanges(first);
+  await assertListing("3.00 EUR", "Second.");
+});
+
+test("a stale page does not list an unpublished film again", async () => {
+  await cluster.runCommand("unpublish", titleId);
+  await first.getByText("This listing has changed since you opened it.").waitFor();
+  await publishChanges(first, "Nothing was published");
+  const { titles } = await (await fetch(new URL("api/titles", cluster.urls.storefront))).json();
+  assert.deepEqual(titles, []);
+});
+
+test("two pages keep each other's draft", async () => {
+  await reopenListing(second);
+  await first.getByLabel("Description").fill("From the first page.");
+  await fillFields(second, { "Whole film": "7" });
+  await reopenListing(first);
+  await waitForValue(first, "Description", "From the first page.");
+  await waitForValue(first, "Whole film", "7");
+});
+
+test("a drafted price does not replace a later publication unless it is chosen", async () => {
+  await fillFields(first, { "Whole film": "45" });
+  await first.getByLabel("Description").fill("Second.");
+  await cluster.runCommand("publish", titleId, "--offer=film=4.50");
+  await reopenListing(first);
+  await waitForValue(first, "Whole film", "4.50");
+  await first.getByText("Whole film: the form shows what was published after").waitFor();
+  await clickButton(first, "Use my value");
+  await waitForValue(first, "Whole film", "45");
+  await publishChanges(first);
+  await assertListing("45.00 EUR", "Second.");
+});
+
+test("a draft of release 0.3.0 opens", async () => {
+  await writeDraftRecord({ values: { film: "8", description: "Earlier." } });
+  await reopenListing(first);
+  await publishChanges(first);
+  await assertListing("8.00 EUR", "Earlier.");
+});
+
+test("concurrent publications on the command line all take effect", async () => {
+  const options = ["--offer=film=6", "--description=Second.", "--credits=Crew", "--name=Name"];
+  await Promise.all(options.map((option) => cluster.runCommand("publish", titleId, option)));
+  await assertListing("6.00 EUR", "Second.");
+});
