@@ -16,6 +16,7 @@ import {
 import { stopProcess } from "./support/fixture.js";
 import { startServer } from "./support/storefront.js";
 import {
+  damageFile,
   damageRecord,
   getFigure,
   listRecordNames,
@@ -169,4 +170,36 @@ test("the page does not count packs whose files are missing", async (t) => {
   await waitUntil("no pack is counted", async () => (await getFigure(page, "pack-count")) === 0);
   assert.equal(await getFigure(page, "unreadable-count"), names.length);
   assert.ok(await page.locator("#unreadable").isVisible());
+});
+
+test("last replicas survive damage to the identity and cluster files", async (t) => {
+  const { cluster, page, link, names } = await startOnlyHolder(t);
+  const readFile = (name) =>
+    page.evaluate(async (name) => {
+      const root = await navigator.storage.getDirectory();
+      const handle = await (await root.getDirectoryHandle("blindcast")).getFileHandle(name);
+      return new Uint8Array(await (await handle.getFile()).arrayBuffer()).join();
+    }, name);
+  const waitForFile = (name, expected) =>
+    waitUntil(`${name} is intact`, async () => (await readFile(name).catch(String)) === expected);
+  const [identityFile, clusterFile] = [await readFile("identity"), await readFile("cluster")];
+  await damageFile(page, "identity", { index: 20, mask: 1 });
+  await waitForFile("identity", identityFile);
+
+  const versionIndex = 6;
+  for (const [name, damage] of [
+    ["identity", { index: 20, mask: 1 }],
+    ["identity", { index: versionIndex, mask: 2 }],
+    ["cluster", { index: 20, mask: 1 }],
+    ["cluster", { isDeleted: true }],
+  ]) {
+    await page.goto(new URL("config.json", cluster.urls.volunteer).href);
+    await damageFile(page, name, damage);
+    await page.goto(cluster.urls.volunteer);
+    await waitForState(page, "Volunteering");
+    await waitForFile("cluster", clusterFile);
+    const output = join(cluster.directory, `${name}-${damage.index}`);
+    await cluster.runCommand("download", link, "--output", output);
+    assert.equal(await getFigure(page, "pack-count"), names.length);
+  }
 });

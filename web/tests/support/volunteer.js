@@ -30,23 +30,31 @@ export function listRecordNames(page) {
   });
 }
 
-/** Deletes the record of `packId`, or inverts its last byte, or for "prefix" its first. */
-export async function damageRecord(page, packId, damage) {
-  const name = (await listRecordNames(page)).find((candidate) => candidate.includes(packId));
-  await page.evaluate(
-    async ([name, damage]) => {
+/** Deletes the store's file `name`, or XORs `mask` into the byte at `index`, -1 being the last. */
+export function damageFile(page, name, { isDeleted = false, index = 0, mask = 0xff }) {
+  return page.evaluate(
+    async ([name, isDeleted, index, mask]) => {
       const root = await navigator.storage.getDirectory();
       const directory = await root.getDirectoryHandle("blindcast");
-      if (damage === "delete") {
+      if (isDeleted) {
         return directory.removeEntry(name);
       }
       const handle = await directory.getFileHandle(name);
       const bytes = new Uint8Array(await (await handle.getFile()).arrayBuffer());
-      bytes[damage === "prefix" ? 0 : bytes.length - 1] ^= 0xff;
+      bytes[(bytes.length + index) % bytes.length] ^= mask;
       const writable = await handle.createWritable();
       await writable.write(bytes);
       await writable.close();
     },
-    [name, damage],
+    [name, isDeleted, index, mask],
   );
+}
+
+/** Deletes the record of `packId`, or inverts its last byte, or for "prefix" its first. */
+export async function damageRecord(page, packId, damage) {
+  const name = (await listRecordNames(page)).find((candidate) => candidate.includes(packId));
+  await damageFile(page, name, {
+    isDeleted: damage === "delete",
+    index: damage === "prefix" ? 0 : -1,
+  });
 }

@@ -188,8 +188,9 @@ impl PackStore {
         let identity = decode_identity(&self.identity_file)
             .context("invalid identity file; delete it to keep the packs under a new identity")?;
         let cluster = self.read_file(CLUSTER_NAME).await?;
-        let cluster =
-            cluster.as_deref().map(decode_cluster).transpose().context("invalid cluster file")?;
+        let advice = "copy that file from any other store of the same cluster to keep the packs";
+        let cluster = (cluster.as_deref().map(decode_cluster).transpose())
+            .with_context(|| format!("invalid cluster file; {advice}"))?;
         self.cluster = cluster.map(OnceLock::from).unwrap_or_default();
         let mut records = Vec::new();
         let mut files = self.location.objects.list(None);
@@ -200,7 +201,7 @@ impl PackStore {
         }
         records.sort_unstable();
         if cluster.is_none() && !records.is_empty() {
-            bail!("it has {} packs but no cluster file", records.len());
+            bail!("it has {} packs but no cluster file; {advice}", records.len());
         }
         let (mut packs, mut damaged_packs, mut unavailable_packs) = Default::default();
         for (pack, file_length) in records {

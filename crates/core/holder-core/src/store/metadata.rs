@@ -48,6 +48,14 @@ pub fn decode_usage(bytes: &[u8]) -> Result<Usage, FormatError> {
     postcard::from_bytes(value).map_err(|_| FormatError::ChecksumMismatch)
 }
 
+/// Returns whether `error`, from decoding the file `bytes`, shows another release and not damage.
+/// The version field can be damaged too, so it counts only if the file's checksum is valid.
+pub fn is_from_other_release(bytes: &[u8], error: &FormatError) -> bool {
+    matches!(error, FormatError::UnsupportedVersion { .. })
+        && (bytes.split_last_chunk())
+            .is_some_and(|(body, checksum)| blake3::hash(body) == *checksum)
+}
+
 fn encode_value(tag: &Tag, value: &[u8]) -> Vec<u8> {
     let mut bytes = encode_preamble(tag);
     bytes.extend_from_slice(value);
@@ -86,6 +94,20 @@ mod tests {
             assert!(decode_identity(&flipped).is_err(), "flipped byte {index}");
             assert!(decode_identity(&valid[..index]).is_err(), "truncated to {index} bytes");
         }
+    }
+
+    #[test]
+    fn distinguishes_another_release_from_every_flipped_bit() {
+        let is_foreign =
+            |bytes: &[u8]| is_from_other_release(bytes, &decode_identity(bytes).unwrap_err());
+        let valid = encode_identity(&[7; 32]);
+        for bit_index in 0..8 * valid.len() {
+            let mut flipped = valid.clone();
+            flipped[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(!is_foreign(&flipped), "flipped bit {bit_index}");
+        }
+        let body = b"BCIDEN\x02\x00another layout";
+        assert!(is_foreign(&[&body[..], blake3::hash(body).as_bytes()].concat()));
     }
 
     #[test]

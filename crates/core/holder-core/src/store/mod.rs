@@ -11,7 +11,7 @@ mod record;
 
 pub use metadata::{
     CLUSTER_NAME, IDENTITY_NAME, USAGE_NAME, decode_cluster, decode_identity, decode_usage,
-    encode_cluster, encode_identity, encode_usage,
+    encode_cluster, encode_identity, encode_usage, is_from_other_release,
 };
 pub use preamble::{FormatError, STORE_VERSION};
 pub use record::{

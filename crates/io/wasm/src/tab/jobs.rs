@@ -107,7 +107,7 @@ impl StoreJobs {
         mut receiver: UnboundedReceiver<Job>,
         mut unchecked_packs: Vec<PackRef>,
     ) {
-        let mut unbound_cluster = None;
+        let (mut unbound_cluster, has_packs) = (None, !unchecked_packs.is_empty());
         loop {
             let ready_job = receiver.try_recv().ok();
             let job = match ready_job.or_else(|| unchecked_packs.pop().map(Job::Check)) {
@@ -116,7 +116,10 @@ impl StoreJobs {
             };
             match job {
                 // The binding is written with the first pack, so that its failure fails that write.
-                Job::Bind(cluster) => unbound_cluster = Some(cluster),
+                Job::Bind(cluster) => {
+                    let is_bound = has_packs && self.store.bind_cluster(cluster).await.is_ok();
+                    unbound_cluster = (!is_bound).then_some(cluster);
+                }
                 Job::Write(pack, bytes) => {
                     let write = self.store.write_pack(pack, bytes);
                     self.write_pack(&driver, &mut unbound_cluster, pack, write).await;

@@ -144,9 +144,9 @@ impl Volunteer {
     /// Call it periodically. While the store is cleared or unreadable, none of its packs counts.
     #[wasm_bindgen(js_name = checkStore)]
     pub async fn check_store(&self) {
-        let status = match self.jobs.store.read_peer_id().await {
-            Ok(id) if id == Some(self.tab_id) => Ok(u64::MAX),
-            Ok(_) => {
+        let status = match self.jobs.store.check_cleared().await {
+            Ok(false) => Ok(u64::MAX),
+            Ok(true) => {
                 self.is_store_cleared.set(true);
                 Err("the browser's storage was cleared".to_owned())
             }

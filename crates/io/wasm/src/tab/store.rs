@@ -6,13 +6,13 @@ use std::{
 };
 
 use blindcast_format::{
-    BlockRange, ClusterId, PackRef, PackSerial, PeerId, SigningKey, Slice, SliceError,
-    VerifiedSlice,
+    BlockRange, ClusterId, PackRef, PackSerial, SigningKey, Slice, SliceError, VerifiedSlice,
 };
 use blindcast_holder_core::store::{
     CLUSTER_NAME, FormatError, IDENTITY_NAME, RecordError, SlicePlan, USAGE_NAME,
     create_partial_record, decode_cluster, decode_identity, decode_usage, encode_cluster,
-    encode_identity, encode_usage, format_record_name, get_record_length, parse_record_name,
+    encode_identity, encode_usage, format_record_name, get_record_length, is_from_other_release,
+    parse_record_name,
 };
 use blindcast_holder_core::{Usage, WriteError};
 use bytes::Bytes;
@@ -28,10 +28,8 @@ use crate::host::generate_random_bytes;
 pub(crate) enum StoreError {
     #[error("storage access failed: {0}")]
     File(#[from] FileError),
-    #[error("the store's {name} file is invalid: {cause}")]
-    InvalidFile { name: &'static str, cause: FormatError },
-    #[error("the store has {pack_count} packs but no cluster file")]
-    MissingCluster { pack_count: usize },
+    #[error("another release has written the store's {name} file: {cause}")]
+    OtherRelease { name: &'static str, cause: FormatError },
     #[error(transparent)]
     Record(#[from] RecordError),
 }
@@ -66,6 +64,7 @@ pub(crate) struct Inventory {
 pub(crate) struct Store {
     directory: Directory,
     writer: RecordWriter,
+    identity_file: Vec<u8>,
     /// Snapshots of records, which save two calls to the browser process on each read.
     files: RefCell<BTreeMap<PackSerial, File>>,
     /// Records that `is_damaged` need not hash again.
@@ -74,23 +73,27 @@ pub(crate) struct Store {
 
 impl Store {
     /// Opens or initializes the store, and checks the lengths of its records.
+    ///
+    /// The packs do not depend on the identity and cluster files. Without an intact one, they
+    /// continue under a new identity, or in the cluster of the origin that owns the storage.
     pub(crate) async fn open(
         directory: Directory,
         writer: RecordWriter,
     ) -> Result<(Self, Inventory), StoreError> {
+        let decode_identity_file = |bytes: &[u8]| decode_identity(bytes).map(|_| bytes.to_vec());
+        let stored_identity = read_value(&directory, IDENTITY_NAME, decode_identity_file).await?;
+        let cluster = read_value(&directory, CLUSTER_NAME, decode_cluster).await?;
+        let is_new = stored_identity.is_none();
         let store = Self {
             directory,
             writer,
+            identity_file: stored_identity
+                .unwrap_or_else(|| encode_identity(&generate_random_bytes())),
             files: RefCell::default(),
             damaged_serials: RefCell::default(),
         };
-        let identity = store.read_value(IDENTITY_NAME, decode_identity).await?;
-        let cluster = store.read_value(CLUSTER_NAME, decode_cluster).await?;
         let names = store.directory.list_names().await?;
         let records: Vec<_> = names.iter().filter_map(|name| parse_record_name(name)).collect();
-        if cluster.is_none() && !records.is_empty() {
-            return Err(StoreError::MissingCluster { pack_count: records.len() });
-        }
         let (mut packs, mut damaged_packs, mut unavailable_packs) =
             (Vec::new(), Vec::new(), Vec::new());
         for pack in records {
@@ -100,44 +103,32 @@ impl Store {
                 Err(_) => unavailable_packs.push(pack),
             }
         }
-        let identity = match identity {
-            Some(identity) => identity,
-            None => {
-                let seed = generate_random_bytes();
-                store.directory.write_file(IDENTITY_NAME, &[&encode_identity(&seed)]).await?;
-                SigningKey::from_seed(&seed)
-            }
-        };
-        let usage = match store.read_value(USAGE_NAME, decode_usage).await {
-            Err(StoreError::InvalidFile { .. }) => Usage::default(),
+        if is_new {
+            store.write_identity().await?;
+        }
+        let identity = decode_identity(&store.identity_file).expect("it was decoded or encoded");
+        let usage = match read_value(&store.directory, USAGE_NAME, decode_usage).await {
+            Err(StoreError::OtherRelease { .. }) => Usage::default(),
             usage => usage?.unwrap_or_default(),
         };
         Ok((store, Inventory { identity, cluster, packs, damaged_packs, unavailable_packs, usage }))
     }
 
-    /// Returns `None` if the browser's storage has been cleared.
-    pub(crate) async fn read_peer_id(&self) -> Result<Option<PeerId>, StoreError> {
-        let identity = self.read_value(IDENTITY_NAME, decode_identity).await?;
-        Ok(identity.map(|identity| identity.get_public_key().to_peer_id()))
+    /// Returns whether the browser's storage has been cleared. Rewrites a damaged identity file.
+    pub(crate) async fn check_cleared(&self) -> Result<bool, FileError> {
+        match self.directory.read_file(IDENTITY_NAME).await {
+            Err(FileError::Missing) => Ok(true),
+            Ok(bytes) if bytes != self.identity_file => self.write_identity().await.map(|()| false),
+            result => result.map(|_| false),
+        }
+    }
+
+    async fn write_identity(&self) -> Result<(), FileError> {
+        self.directory.write_file(IDENTITY_NAME, &[&self.identity_file]).await
     }
 
     pub(crate) async fn write_usage(&self, usage: &Usage) -> Result<(), FileError> {
         self.directory.overwrite_file(USAGE_NAME, &encode_usage(usage)).await
-    }
-
-    /// Returns `None` for a missing file, and for the empty file of an interrupted first write.
-    async fn read_value<T>(
-        &self,
-        name: &'static str,
-        decode: fn(&[u8]) -> Result<T, FormatError>,
-    ) -> Result<Option<T>, StoreError> {
-        match self.directory.read_file(name).await {
-            Err(FileError::Missing) => Ok(None),
-            Ok(bytes) if bytes.is_empty() => Ok(None),
-            bytes => {
-                decode(&bytes?).map(Some).map_err(|cause| StoreError::InvalidFile { name, cause })
-            }
-        }
     }
 
     async fn open_record(&self, pack: PackRef) -> Result<File, FileError> {
@@ -211,5 +202,23 @@ impl Store {
     pub(crate) async fn delete_pack(&self, pack: PackRef) -> Result<(), FileError> {
         self.forget_record(pack);
         self.directory.delete_file(&format_record_name(&pack)).await
+    }
+}
+
+/// Returns `None` for a missing or damaged file.
+async fn read_value<T>(
+    directory: &Directory,
+    name: &'static str,
+    decode: fn(&[u8]) -> Result<T, FormatError>,
+) -> Result<Option<T>, StoreError> {
+    let bytes = match directory.read_file(name).await {
+        Err(FileError::Missing) => return Ok(None),
+        bytes => bytes?,
+    };
+    match decode(&bytes) {
+        Err(cause) if is_from_other_release(&bytes, &cause) => {
+            Err(StoreError::OtherRelease { name, cause })
+        }
+        value => Ok(value.ok()),
     }
 }
