@@ -79,7 +79,7 @@ export function formatDate(unixSeconds: number): string {
 /** `submit` may return a confirmation to show. The form is disabled while it runs. */
 export function createForm(
   submitLabel: string,
-  submit: (showStatus: (text: string) => void) => unknown,
+  submit: (showStatus: (text: string) => void, form: HTMLFormElement) => unknown,
   ...children: Content[]
 ): HTMLFormElement {
   const status = createElement("span", { className: "form-status", role: "status" });
@@ -97,7 +97,7 @@ export function createForm(
     const focused = document.activeElement;
     [fields.disabled, alert.textContent, status.textContent] = [true, "", "Working…"];
     try {
-      const result = await submit((text) => (status.textContent = text));
+      const result = await submit((text) => (status.textContent = text), form);
       status.textContent = typeof result === "string" ? result : "";
     } catch (error) {
       [alert.textContent, status.textContent] = [describeError(error), ""];
@@ -107,7 +107,8 @@ export function createForm(
       focused.focus();
     }
   };
-  return createElement("form", { onsubmit }, fields);
+  const form = createElement("form", { onsubmit }, fields);
+  return form;
 }
 
 export function createButton(label: string, act: () => unknown, className = ""): HTMLButtonElement {

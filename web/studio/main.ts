@@ -8,6 +8,7 @@ import { type Content, createBlock, createButton, createText, describeError } fr
 import { removeUnusedDownloads } from "./downloads";
 import { removeAllTemporaryFiles, type Session, type StudioConfig } from "./session";
 import { Transfers } from "./transfers";
+import { listUnsavedControls, restoreControls } from "./unsaved-input";
 import { createEarningsPage } from "./views/earnings";
 import { createFilmPage } from "./views/film";
 import { createLibrary } from "./views/library";
@@ -56,6 +57,8 @@ async function showViews(account: Account, session: Session): Promise<void> {
     return titleId ? createFilmPage(context, titleId, tab) : createLibrary(context);
   };
   let viewController = new AbortController();
+  /** Outlasts a reload of the view that fails. */
+  let unsaved = { hash: location.hash, controls: listUnsavedControls(view) };
   async function refreshView(message = "", tone = "ok"): Promise<void> {
     viewController.abort();
     const { signal } = (viewController = new AbortController());
@@ -64,13 +67,22 @@ async function showViews(account: Account, session: Session): Promise<void> {
         link.hash && (location.hash || "#films").startsWith(link.hash) ? "page" : null;
     }
     view.inert = true;
-    const content = await createView(getPath(), signal).catch((error: unknown) => [
-      createText(describeError(error), "notice danger"),
-      createBlock("row", createButton("Try again", refreshView)),
-    ]);
+    const { hash } = location;
+    const controls =
+      hash === unsaved.hash ? [...unsaved.controls, ...listUnsavedControls(view)] : [];
+    let hasFailed = false;
+    const content = await createView(getPath(), signal).catch((error: unknown) => {
+      hasFailed = true;
+      return [
+        createText(describeError(error), "notice danger"),
+        createBlock("row", createButton("Try again", refreshView)),
+      ];
+    });
     if (!signal.aborted) {
       const notice = createElement("p", { className: `notice ${tone}`, role: "status" }, message);
       view.replaceChildren(notice, ...content);
+      restoreControls(controls);
+      unsaved = { hash, controls: hasFailed ? controls : [] };
       view.inert = false;
       notice.scrollIntoView({ block: "center" });
     }

@@ -14,6 +14,7 @@ import {
 } from "../controls";
 import type { TrackFile } from "../media/package";
 import type { Progress } from "../progress";
+import { listUnsavedControls } from "../unsaved-input";
 import type { ViewContext } from "./context";
 
 const TEXT_ENCODINGS = {
@@ -34,26 +35,45 @@ const TEXT_ENCODINGS = {
 type SaveEdit = (
   edit: TitleEdit,
   showStatus: (text: string) => void,
+  form: HTMLFormElement,
   track?: TrackFile,
 ) => Promise<void>;
 
 export function createEditor({ session, refreshView }: ViewContext, film: OwnedTitle): Content[] {
-  const saveEdit: SaveEdit = async (edit, showStatus, track) => {
+  const saveEdit: SaveEdit = async (edit, showStatus, form, track) => {
     const reportProgress = ({ stage, ratio }: Progress) =>
       showStatus(`${stage} · ${Math.floor(100 * ratio)}%`);
-    const { notes } = await session.runTask(
-      { kind: "edit", titleId: film.id, edit, track },
-      { reportProgress },
-    );
+    // The reload after one edit would hide the result of a concurrent one.
+    const setBusy = (isBusy: boolean) =>
+      editor.querySelectorAll("button").forEach((button) => (button.disabled = isBusy));
+    setBusy(true);
+    const { notes } = await session
+      .runTask({ kind: "edit", titleId: film.id, edit, track }, { reportProgress })
+      .finally(() => setBusy(false));
+    form.reset();
     const reach =
       "Links that you have sent keep the earlier version, as does the storefront until you update it.";
-    await refreshView(["Changes saved.", ...notes, reach].join(" "));
+    const confirmation =
+      track && listUnsavedControls(editor).length > 0
+        ? "The track is added. Your other changes are not saved yet: press Save changes."
+        : "Changes saved.";
+    await refreshView([confirmation, ...notes, reach].join(" "));
   };
-  return [createBlock("columns", createNameEditor(film, saveEdit), createTrackAdder(saveEdit))];
+  const editor = createBlock(
+    "columns",
+    createNameEditor(film, saveEdit),
+    createTrackAdder(saveEdit),
+  );
+  return [editor];
 }
 
-function createTextInput(defaultValue: string, ariaLabel: string | null = null): HTMLInputElement {
+function createTextInput(
+  id: string,
+  defaultValue: string,
+  ariaLabel: string | null = null,
+): HTMLInputElement {
   return createElement("input", {
+    id,
     className: "grow",
     defaultValue,
     ariaLabel,
@@ -70,18 +90,25 @@ function listChanges<Key>(inputs: Iterable<[Key, HTMLInputElement]>): [Key, stri
 }
 
 function createNameEditor(film: OwnedTitle, saveEdit: SaveEdit): HTMLElement {
-  const name = createTextInput(film.name);
+  const name = createTextInput("film-name", film.name);
   const chapterInputs: HTMLInputElement[] = [];
   const chapterRows = film.chapters.map((chapter, index) => {
-    const input = (chapterInputs[index] = createTextInput(chapter.title, `Chapter ${index + 1}`));
+    const id = `chapter-${index}-${film.export_id}`;
+    const input = (chapterInputs[index] = createTextInput(
+      id,
+      chapter.title,
+      `Chapter ${index + 1}`,
+    ));
     return createBlock("", createText(formatTime(chapter.start_s), "prefix"), input);
   });
   const tracks = film.tracks
     .filter(({ kind }) => kind !== "video")
     .map((track) => {
       const kind = track.kind === "audio" ? "Audio" : "Subtitles";
-      const input = createTextInput(track.label, `${kind}: ${track.label}`);
+      const id = `${track.name}-${film.export_id}`;
+      const input = createTextInput(`label-${id}`, track.label, `${kind}: ${track.label}`);
       const removal = createElement("input", {
+        id: `removal-${id}`,
         type: "checkbox",
         ariaLabel: `Remove ${kind}: ${track.label}`,
       });
@@ -93,7 +120,7 @@ function createNameEditor(film: OwnedTitle, saveEdit: SaveEdit): HTMLElement {
       );
       return { name: track.name, input, removal, row };
     });
-  const submit = (showStatus: (text: string) => void) => {
+  const submit = (showStatus: (text: string) => void, form: HTMLFormElement) => {
     const changes = {
       chapter_titles: listChanges(chapterInputs.entries()),
       track_labels: listChanges(tracks.map((track) => [track.name, track.input])),
@@ -103,7 +130,7 @@ function createNameEditor(film: OwnedTitle, saveEdit: SaveEdit): HTMLElement {
     const isChanged =
       newName !== undefined || Object.values(changes).some((list) => list.length > 0);
     return isChanged
-      ? saveEdit({ ...changes, name: newName, export_id: film.export_id }, showStatus)
+      ? saveEdit({ ...changes, name: newName, export_id: film.export_id }, showStatus, form)
       : "Nothing has changed.";
   };
   const form = createForm(
@@ -128,14 +155,20 @@ function createTrackAdder(saveEdit: SaveEdit): HTMLElement {
   const encoding = createSelect(Object.entries(TEXT_ENCODINGS));
   const encodingField = createField("Text encoding", encoding);
   kind.onchange = () => void (encodingField.hidden = kind.value === "audio");
-  const submit = (showStatus: (text: string) => void) => {
+  [kind.id, language.id, input.id, encoding.id] = [
+    "track-kind",
+    "track-language",
+    "track-file",
+    "track-encoding",
+  ];
+  const submit = (showStatus: (text: string) => void, form: HTMLFormElement) => {
     const file = input.files?.[0];
     const track = {
       kind: kind.value as TrackFile["kind"],
       language: language.value.trim(),
       encoding: encoding.value,
     };
-    return file && saveEdit({}, showStatus, { ...track, file });
+    return file && saveEdit({}, showStatus, form, { ...track, file });
   };
   const form = createForm(
     "Add track",

@@ -38,7 +38,7 @@ export function createLibrary(context: ViewContext): Content[] {
 }
 
 function createDropZone(transfers: Transfers): HTMLElement {
-  const keepsOriginal = createElement("input", { type: "checkbox" });
+  const keepsOriginal = createElement("input", { id: "keeps-original", type: "checkbox" });
   const uploadFile = (file: File) => transfers.uploadFilm(file, keepsOriginal.checked);
   const zone = createBlock(
     "empty-state drop-zone",

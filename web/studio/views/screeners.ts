@@ -52,6 +52,11 @@ export async function createScreeners(context: ViewContext, film: OwnedTitle): P
       ({ title }, index) => [String(index + 1), `${index + 1}. ${title}`] as const,
     ),
   ]);
+  [label.id, lifetime.id, chapter.id] = [
+    "screener-label",
+    "screener-lifetime",
+    `screener-chapter-${film.export_id}`,
+  ];
   const createLink = async () => {
     const chapterNumbers = Uint32Array.from(chapter.value ? [Number(chapter.value)] : []);
     const terms = await studio.createLinkTerms(
@@ -63,11 +68,14 @@ export async function createScreeners(context: ViewContext, film: OwnedTitle): P
       throw new Error("the film has been changed meanwhile: open this tab again");
     }
     await studio.saveScreener(film.id, terms, label.value, Date.now() / 1000);
+    label.form?.reset();
     await context.refreshView();
   };
-  const pasted = createElement("input", { required: true, spellcheck: false });
-  const revokePasted = async () =>
-    revokeTicket(context, film, await studio.findTicket(film.id, pasted.value.trim()));
+  const pasted = createElement("input", { id: "revoked-link", required: true, spellcheck: false });
+  const revokePasted = async () => {
+    const ticketId = await studio.findTicket(film.id, pasted.value.trim());
+    await revokeTicket(context, film, ticketId, pasted.form);
+  };
   const list =
     links.length > 0
       ? createBlock("list", ...links.map((link) => createLinkRow(context, film, link)))
@@ -105,8 +113,10 @@ async function revokeTicket(
   { session, refreshView }: ViewContext,
   film: OwnedTitle,
   ticketId: string,
+  form?: HTMLFormElement | null,
 ): Promise<void> {
   const gaps = await session.studio.revokeTicket(film.id, ticketId);
+  form?.reset();
   await refreshView(gaps ? `The link is revoked.${gaps}` : "The link no longer plays.");
 }
 
