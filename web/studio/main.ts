@@ -90,7 +90,7 @@ async function showViews(account: Account, session: Session): Promise<void> {
   addEventListener("hashchange", () => void refreshView());
   navigation.hidden = false;
   view.replaceChildren(createText("Loading your films…", "loading"));
-  await transfers.showPendingUploads();
+  await transfers.showUnfinishedUploads();
   await refreshView();
 }
 

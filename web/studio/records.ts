@@ -4,12 +4,19 @@ import { del, delMany, get, getMany, keys, set, update } from "idb-keyval";
 
 import type { LinkTerms } from "../generated/studio";
 
-/** An upload that has been started and is not saved yet. */
-export interface PendingUpload {
-  titleId: string;
+/** A file that the member has chosen, and that is not saved yet. */
+export interface ChosenUpload {
+  uploadId: string;
   fileName: string;
   keepsOriginal: boolean;
+  /** The file is an original of this film, and not a film itself. */
+  filmId?: string;
+  /** Known once a film's file has been read. */
+  titleId?: string;
 }
+
+/** A film whose file has been read. Release 0.3.0 stored no `uploadId`. */
+type PendingUpload = Omit<ChosenUpload, "uploadId"> & { titleId: string; uploadId?: string };
 
 /** Moves to the routers when its film's screeners are shown. */
 interface ScreenerLink extends LinkTerms {
@@ -29,6 +36,8 @@ export interface DraftRecord {
 }
 
 interface RecordTypes {
+  /** By upload ID, until it becomes a pending upload or is saved. */
+  waiting: ChosenUpload;
   pending: PendingUpload;
   /** The result of a finished step of a pending upload. */
   step: unknown;
@@ -39,7 +48,7 @@ interface RecordTypes {
 
 type Kind = keyof RecordTypes;
 
-/** An ID is a path that starts with a title ID. */
+/** An ID is a path that starts with a title ID, except that of a waiting upload. */
 export class Records {
   constructor(readonly publicKey: string) {}
 

@@ -14,7 +14,7 @@ import { formatError } from "../shared/format";
 import { describeStorageFailure } from "./failures";
 import { addTrackFile, packageFilm, type TrackFile } from "./media/package";
 import type { ProgressReporter } from "./progress";
-import { Records } from "./records";
+import { type ChosenUpload, Records } from "./records";
 import { discardSteps, Spool, TemporaryFile } from "./spool";
 import { createOriginalLabel, listFilmIds } from "./originals";
 
@@ -22,8 +22,7 @@ export type Task =
   | {
       kind: "film";
       file: File;
-      keepsOriginal: boolean;
-      expectedTitleId?: string;
+      upload: ChosenUpload;
       isNewVersion?: boolean;
     }
   | { kind: "original"; file: File; filmId: string }
@@ -40,6 +39,8 @@ export type Task =
 export interface TaskResult {
   titleId: string;
   notes: string[];
+  /** The member did not have this film before. */
+  isNewTitle?: boolean;
   file?: File;
 }
 
@@ -138,7 +139,7 @@ async function runUpload({ progress }: TaskContext, upload: Upload): Promise<boo
 async function uploadFilm(
   context: TaskContext,
   packs: TemporaryFile,
-  { file, keepsOriginal, expectedTitleId, isNewVersion = false }: Task & { kind: "film" },
+  { file, upload: chosen, isNewVersion = false }: Task & { kind: "film" },
 ): Promise<TaskResult> {
   const { studio, createHost, progress } = context;
   const [hashed, records] = [
@@ -146,10 +147,13 @@ async function uploadFilm(
     new Records(studio.getPublicKey()),
   ];
   const titleId = hashed.getTitleId();
-  if (titleId !== (expectedTitleId ?? titleId)) {
-    throw new Error("This is not the file of the unfinished upload, or it has been changed.");
+  if (titleId !== (chosen.titleId ?? titleId)) {
+    const message = "This is not the file of the unfinished upload, or it has been changed.";
+    throw Object.assign(new Error(message), { name: "WrongFileError" });
   }
-  await records.set("pending", titleId, { titleId, fileName: file.name, keepsOriginal });
+  await records.set("pending", titleId, { ...chosen, titleId, fileName: file.name });
+  await records.delete("waiting", chosen.uploadId);
+  const isNewTitle = (await studio.listTitles()).titles.every(({ id }) => id !== titleId);
   const upload = await Upload.startFile(studio, createHost(), packs, hashed, isNewVersion);
   const notes: string[] = [];
   if (await runUpload(context, upload)) {
@@ -178,7 +182,7 @@ async function uploadFilm(
     spool.file.handle.close();
   }
   await discardSteps(records, titleId);
-  return { titleId, notes };
+  return { titleId, notes, isNewTitle };
 }
 
 async function uploadOriginal(

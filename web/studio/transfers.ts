@@ -1,6 +1,7 @@
 // The cards of uploads and downloads, which stay above every view.
 
 import { createElement } from "../shared/dom";
+import { formatError } from "../shared/format";
 import {
   type Content,
   createBlock,
@@ -10,9 +11,15 @@ import {
   describeError,
 } from "./controls";
 import type { Progress } from "./progress";
-import type { PendingUpload } from "./records";
+import type { ChosenUpload } from "./records";
 import type { Session, TaskControl } from "./session";
-import { discardSteps } from "./spool";
+import {
+  acquireUploadLock,
+  discardUpload,
+  findUnfinishedUpload,
+  isUploadLocked,
+  listUnfinishedUploads,
+} from "./unfinished-uploads";
 
 /** The rate of this much recent time predicts the time left. */
 const RATE_WINDOW_MS = 20_000;
@@ -22,6 +29,12 @@ const NEW_VERSION_ADVICE =
   "Add lost subtitles or audio again under Edit. If parts of the file itself stay lost, because " +
   "the browser encodes them differently each time, save a new version. It keeps your edits, and " +
   "you then send new links and put it on sale.";
+
+const NEW_FILM_TEXT = "Saved. It stays private until you publish or share it.";
+const EXISTING_FILM_TEXT =
+  "Saved. This is one of your films, and who can watch it has not changed.";
+const DISMISSAL_TEXT =
+  "Dismiss deletes what this browser has prepared for the rest of this upload.";
 
 class TimeEstimator {
   #samples: (Progress & { timeMs: number })[] = [];
@@ -50,6 +63,14 @@ class TimeEstimator {
 /** Returns a confirmation and then notes. */
 type Transfer = (control: TaskControl) => Promise<string[]>;
 
+interface UploadHooks {
+  /** Is offered if the transfer cannot repair the film. */
+  saveNewVersion: Transfer;
+  /** Called when the upload is saved or given up. */
+  finish: () => Promise<void>;
+  handleWrongFile: (error: unknown) => void;
+}
+
 export class Transfers {
   #runningCount = 0;
 
@@ -65,54 +86,102 @@ export class Transfers {
     });
   }
 
-  /** A page cannot reopen a file by itself, so the member chooses it again. */
-  async showPendingUploads(): Promise<void> {
+  /** Shows each unfinished upload as soon as no other page has it. */
+  async showUnfinishedUploads(): Promise<void> {
     const { records } = this.session;
-    for (const pending of await records.listAll("pending")) {
-      const card = this.#addCard(pending.fileName);
-      const resume = (file: File) => {
-        card.remove();
-        this.uploadFilm(file, pending.keepsOriginal, pending);
-      };
-      const discard = async () => {
-        await discardSteps(records, pending.titleId);
-        await records.delete("pending", pending.titleId);
-        card.remove();
-      };
-      fillCard(
-        card,
-        [
-          createFileButton("Resume", resume, "primary compact"),
-          createButton("Discard", discard, "danger compact"),
-        ],
-        createText(
-          "This upload is unfinished. Choose the same file, and it continues where it stopped.",
-        ),
-      );
+    for (const { uploadId } of await listUnfinishedUploads(records)) {
+      void acquireUploadLock(uploadId).then(async (releaseLock) => {
+        const upload = await findUnfinishedUpload(records, uploadId).finally(releaseLock);
+        return upload && this.#offerResumption(this.#addCard(upload.fileName), upload);
+      });
     }
   }
 
-  uploadFilm(file: File, keepsOriginal: boolean, pending?: PendingUpload): void {
-    const { session } = this;
-    const upload = (isNewVersion: boolean) => async (control: TaskControl) => {
-      const task = {
-        kind: "film",
-        file,
-        keepsOriginal,
-        expectedTitleId: pending?.titleId,
-        isNewVersion,
-      } as const;
-      const { titleId, notes } = await session.runTask(task, control);
-      if (keepsOriginal) {
-        this.handleCompletion();
-        const reportProgress = ({ stage, ratio }: Progress) =>
-          control.reportProgress?.({ stage: `Original: ${stage}`, ratio });
-        await session.saveOriginal(titleId, file, { ...control, reportProgress });
-      }
-      await session.records.delete("pending", titleId);
-      return ["Saved. It stays private until you publish or share it.", ...notes];
+  uploadFilm(file: File, keepsOriginal: boolean): void {
+    const upload = { uploadId: crypto.randomUUID(), fileName: file.name, keepsOriginal };
+    void this.#runUpload(this.#addCard(file.name), file, upload);
+  }
+
+  uploadOriginal(file: File, filmId: string): void {
+    const upload = { uploadId: crypto.randomUUID(), fileName: file.name, keepsOriginal: true };
+    void this.#runUpload(this.#addCard(file.name), file, { ...upload, filmId });
+  }
+
+  /** A page cannot reopen a file by itself, so the member chooses it again. */
+  #offerResumption(card: HTMLElement, upload: ChosenUpload, failure: Content = ""): void {
+    const resume = (file: File) => {
+      card.ariaLabel = file.name;
+      void this.#runUpload(card, file, { ...upload, fileName: file.name });
     };
-    void this.#runTransfer(this.#addCard(file.name), upload(false), upload(true));
+    const discard = async () => {
+      if (await isUploadLocked(upload.uploadId)) {
+        throw new Error("another Studio page has resumed this upload");
+      }
+      await discardUpload(this.session.records, upload.uploadId);
+      card.remove();
+    };
+    const buttons = [
+      createFileButton("Resume", resume, "primary compact"),
+      createButton("Discard", discard, "danger compact"),
+    ];
+    fillCard(card, buttons, failure, createText(describeUnfinishedUpload(upload)));
+  }
+
+  async #runUpload(card: HTMLElement, file: File, upload: ChosenUpload): Promise<void> {
+    const { records } = this.session;
+    fillCard(card, [], createText("Waiting…"));
+    const releaseLock = await acquireUploadLock(upload.uploadId);
+    const createTransfer = this.#prepareUpload(file, upload);
+    await this.#runTransfer(card, createTransfer(false), {
+      saveNewVersion: createTransfer(true),
+      finish: () => discardUpload(records, upload.uploadId).then(releaseLock),
+      handleWrongFile: (error) => {
+        releaseLock();
+        void findUnfinishedUpload(records, upload.uploadId).then((stored = upload) => {
+          card.ariaLabel = stored.fileName;
+          this.#offerResumption(card, stored, createFailure(error));
+        });
+      },
+    });
+  }
+
+  /** A transfer that is run again skips a film that is already saved. */
+  #prepareUpload(file: File, upload: ChosenUpload): (isNewVersion: boolean) => Transfer {
+    const { session } = this;
+    const { uploadId } = upload;
+    let [filmId, filmReport] = [upload.filmId, undefined as string[] | undefined];
+    return (isNewVersion) => async (control) => {
+      if (!(await findUnfinishedUpload(session.records, uploadId))) {
+        await session.records.set("waiting", uploadId, upload);
+      }
+      if (filmId === undefined) {
+        const task = { kind: "film", file, upload, isNewVersion } as const;
+        const { titleId, notes, isNewTitle } = await session.runTask(task, control);
+        filmReport = [isNewTitle ? NEW_FILM_TEXT : EXISTING_FILM_TEXT, ...notes];
+        if (!upload.keepsOriginal) {
+          return filmReport;
+        }
+        filmId = titleId;
+        await session.records.set("waiting", uploadId, { ...upload, filmId, titleId: undefined });
+        await session.records.delete("pending", titleId);
+        this.handleCompletion();
+      }
+      if (filmReport === undefined) {
+        await session.saveOriginal(filmId, file, control);
+        return ["Saved byte for byte."];
+      }
+      const reportProgress = ({ stage, ratio }: Progress) =>
+        control.reportProgress?.({ stage: `Original: ${stage}`, ratio });
+      await session
+        .saveOriginal(filmId, file, { ...control, reportProgress })
+        .catch((cause: unknown) => {
+          const reason = formatError(cause).replace(/^the upload is not saved[:;] /, "");
+          throw new Error(`The film is saved. Keeping its original file failed: ${reason}`, {
+            cause,
+          });
+        });
+      return filmReport;
+    };
   }
 
   start(name: string, run: Transfer): void {
@@ -125,8 +194,7 @@ export class Transfers {
     );
   }
 
-  /** `saveNewVersion` is offered if `run` cannot repair the film. */
-  async #runTransfer(card: HTMLElement, run: Transfer, saveNewVersion?: Transfer): Promise<void> {
+  async #runTransfer(card: HTMLElement, run: Transfer, hooks?: UploadHooks): Promise<void> {
     const [bar, status] = [createElement("progress", { value: 0 }), createText("Waiting…")];
     const [controller, estimator] = [new AbortController(), new TimeEstimator()];
     const reportProgress = (progress: Progress) => {
@@ -139,13 +207,14 @@ export class Transfers {
       status.textContent = parts.filter(Boolean).join(" · ");
     };
     fillCard(card, [createButton("Pause", () => controller.abort(), "compact")], bar, status);
-    const dismiss = createButton("Dismiss", () => card.remove(), "compact");
     this.#runningCount++;
     try {
       const [confirmation = "", ...notes] = await run({
         reportProgress,
         signal: controller.signal,
       });
+      await hooks?.finish();
+      const dismiss = createButton("Dismiss", () => card.remove(), "compact");
       const message = createElement("p", { className: "notice ok", role: "status" }, confirmation);
       fillCard(
         card,
@@ -155,27 +224,52 @@ export class Transfers {
       );
       this.handleCompletion();
     } catch (error) {
-      const isPaused = controller.signal.aborted;
-      const retry = createButton(
-        isPaused ? "Resume" : "Try again",
-        () => this.#runTransfer(card, run, saveNewVersion),
-        "primary compact",
-      );
-      const failure = createElement(
-        "p",
-        { className: "notice danger", role: "alert" },
-        describeError(error),
-      );
-      if (saveNewVersion && (error as Error).name === "UnrestoredError") {
-        const save = () => this.#runTransfer(card, saveNewVersion, saveNewVersion);
-        const button = createButton("Save as a new version", save, "primary compact");
-        fillCard(card, [button, dismiss], failure, createText(NEW_VERSION_ADVICE));
-      } else {
-        fillCard(card, [retry, dismiss], isPaused ? createText("Paused.") : failure);
-      }
+      this.#showInterruption(card, run, hooks, controller.signal.aborted ? undefined : error);
     }
     this.#runningCount--;
   }
+
+  /** Without `error`, the transfer is paused. */
+  #showInterruption(card: HTMLElement, run: Transfer, hooks?: UploadHooks, error?: unknown): void {
+    const discard = async () => {
+      // A terminated worker may keep its files for a moment. A failure shows the card again.
+      card.hidden = true;
+      await hooks?.finish().finally(() => (card.hidden = false));
+      card.remove();
+    };
+    const createRetry = (label: string, transfer: Transfer) =>
+      createButton(label, () => this.#runTransfer(card, transfer, hooks), "primary compact");
+    if (error === undefined) {
+      const buttons = [
+        createRetry("Resume", run),
+        createButton("Discard", discard, "danger compact"),
+      ];
+      return fillCard(card, buttons, createText("Paused."));
+    }
+    const [dismiss, { name }] = [createButton("Dismiss", discard, "compact"), error as Error];
+    if (hooks && name === "WrongFileError") {
+      hooks.handleWrongFile(error);
+    } else if (hooks && name === "UnrestoredError") {
+      const save = createRetry("Save as a new version", hooks.saveNewVersion);
+      fillCard(card, [save, dismiss], createFailure(error), createText(NEW_VERSION_ADVICE));
+    } else {
+      const hint = hooks ? createText(DISMISSAL_TEXT, "muted small") : "";
+      fillCard(card, [createRetry("Try again", run), dismiss], createFailure(error), hint);
+    }
+  }
+}
+
+function describeUnfinishedUpload({ filmId, titleId }: ChosenUpload): string {
+  if (filmId !== undefined) {
+    return "The film is saved, but this original file is not. Choose the same file to upload it.";
+  }
+  return titleId === undefined
+    ? "This upload had not started when the page closed. Choose the same file to start it."
+    : "This upload is unfinished. Choose the same file, and it continues where it stopped.";
+}
+
+function createFailure(error: unknown): HTMLElement {
+  return createElement("p", { className: "notice danger", role: "alert" }, describeError(error));
 }
 
 function fillCard(card: HTMLElement, buttons: HTMLElement[], ...children: Content[]): void {

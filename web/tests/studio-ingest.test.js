@@ -668,10 +668,7 @@ test("a file that is overwritten after its hashing is not saved", async () => {
   }
   assert.match(await finishTransfer(page), /was changed or moved/);
   assert.equal(await findTitle(path), undefined);
-  await page.reload();
-  await unlockStudio(page);
-  await clickButton(page, "Discard");
-  await page.getByRole("article").waitFor({ state: "detached" });
+  await waitUntil("the dismissed upload is discarded", async () => !(await isPending()));
 });
 
 test("a heavy film gets renditions, and resumes after its page is closed", async () => {

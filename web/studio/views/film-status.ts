@@ -4,9 +4,12 @@ import type { HealthView, OwnedTitle } from "../../generated/studio";
 import { createElement } from "../../shared/dom";
 import { formatTime } from "../../shared/format";
 import { createBadge, createBlock, createImage } from "../controls";
-import { pollWhileConnected } from "../polling";
+import { POLL_INTERVAL_MS, pollWhileConnected } from "../polling";
 import type { Session } from "../session";
 import { sendCommand, type Summary } from "../storefront";
+
+/** Spreads the requests of a large library, which count toward the storefront's limit per address. */
+const SUMMARY_SPACING_MS = 500;
 
 /** Label, tone and explanation. */
 const HEALTH_TEXTS = {
@@ -73,17 +76,22 @@ function createSaleBadge({ is_listed: isListed, denial }: Summary): HTMLElement 
   return denial ? createBadge("Not on sale", "warning") : createBadge("Published", "ok");
 }
 
-export function createStatusBadges(session: Session, film: OwnedTitle): HTMLElement {
-  const row = createBlock("row", watchHealth(session, film.id));
+/** `filmCount` is the number of films whose badges the view shows. */
+export function createStatusBadges(session: Session, film: OwnedTitle, filmCount = 1): HTMLElement {
+  const health = watchHealth(session, film.id);
   if (film.is_taken_down) {
-    row.append(createBadge("Taken down by the operator", "danger"));
-  } else {
-    sendCommand(session, film.id, { kind: "GetSummary" }).then(
-      (summary) => row.append(createSaleBadge(summary)),
-      () => row.append(createBadge("Storefront unreachable", "warning")),
-    );
+    return createBlock("row", health, createBadge("Taken down by the operator", "danger"));
   }
-  return row;
+  const sale = createElement("span");
+  const updateSale = async () => {
+    const badge = await sendCommand(session, film.id, { kind: "GetSummary" }).then(
+      createSaleBadge,
+      () => createBadge("Storefront unreachable", "warning"),
+    );
+    sale.replaceChildren(badge);
+  };
+  const intervalMs = Math.max(POLL_INTERVAL_MS, filmCount * SUMMARY_SPACING_MS);
+  return createBlock("row", health, pollWhileConnected(sale, updateSale, intervalMs));
 }
 
 export function createThumbnail(session: Session, film: OwnedTitle): HTMLElement {

@@ -18,7 +18,7 @@ export function createLibrary(context: ViewContext): Content[] {
       { className: "film stack", href: `#films/${film.id}` },
       createThumbnail(session, film),
       createElement("h3", { dir: "auto" }, film.name),
-      createStatusBadges(session, film),
+      createStatusBadges(session, film, films.length),
     ),
   );
   const files = titles.filter(

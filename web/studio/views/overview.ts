@@ -32,11 +32,7 @@ export function createOverview(context: ViewContext, film: OwnedTitle): Content[
       "Size of one copy": formatBytes(film.stored_bytes),
     }),
   ];
-  const addOriginal = (file: File) =>
-    transfers.start(file.name, async (control) => {
-      await session.saveOriginal(film.id, file, control);
-      return ["Saved byte for byte."];
-    });
+  const addOriginal = (file: File) => transfers.uploadOriginal(file, film.id);
   const sizes = film.tracks.filter(({ kind }) => kind === "video").map(({ label }) => label);
   const main = createBlock(
     "view",
