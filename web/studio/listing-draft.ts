@@ -2,6 +2,7 @@
 // change rewrites only its own field. A field remembers the published value that it replaces.
 
 import type { OwnedTitle } from "../generated/studio";
+import { parseDecimal } from "../shared/decimal-input";
 import type { DraftRecord, Records } from "./records";
 
 /** The values of the storefront form, by field name. An offer's field is named after its scope. */
@@ -109,7 +110,7 @@ export class ListingDraft {
     const [value = "", published = ""] = [values[name], this.published[name]];
     const isPublished =
       isScope(name) && value && published
-        ? Number(value) === Number(published)
+        ? parseDecimal(value) === Number(published)
         : value === published;
     // Release 0.3.0 stored no bases.
     return !isPublished && (bases?.[name] ?? this.#describeBase(name)) !== this.#describeBase(name);

@@ -73,7 +73,7 @@ async function publishChanges(page, expectedMessage = "Published. Viewers can re
 }
 
 function waitForValue(page, label, expected) {
-  const field = page.getByRole(label === "Whole film" ? "spinbutton" : "textbox", { name: label });
+  const field = page.getByRole("textbox", { name: label });
   return waitUntil(`${label} is ${expected}`, async () => (await field.inputValue()) === expected);
 }
 
@@ -127,6 +127,19 @@ test("a drafted price does not replace a later publication unless it is chosen",
   await waitForValue(first, "Whole film", "45");
   await publishChanges(first);
   await assertListing("45.00 EUR", "Second.");
+});
+
+test("a price may have a decimal comma, but no separator of thousands", async () => {
+  const typePrice = async (text) => {
+    await fillFields(first, { "Whole film": "" });
+    await first.getByLabel("Whole film").pressSequentially(text);
+  };
+  await typePrice("4,50");
+  await publishChanges(first);
+  await assertListing("4.50 EUR", "First.");
+  await typePrice("1,000");
+  await clickButton(first, "Publish changes");
+  await first.getByRole("alert").getByText("Whole film: Enter a number").waitFor();
 });
 
 test("a draft of release 0.3.0 opens", async () => {

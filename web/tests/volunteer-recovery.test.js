@@ -130,6 +130,7 @@ test("the page and its erase dialog say when the tab holds a last replica", asyn
   await Promise.all(others.map((child) => stopProcess(child)));
   await page.getByText(/only copy online of \d+ packs?. Part of a film may be lost/).waitFor();
   assert.ok(await page.locator("#last-replicas").isVisible());
+  assert.doesNotMatch(await page.locator("footer").innerText(), /three copies|whenever you like/);
   cluster.startNativeTab("c");
   await page.locator("#last-replicas").waitFor({ state: "hidden" });
 });
@@ -202,4 +203,24 @@ test("last replicas survive damage to the identity and cluster files", async (t)
     await cluster.runCommand("download", link, "--output", output);
     assert.equal(await getFigure(page, "pack-count"), names.length);
   }
+});
+
+test("a limit may have a decimal comma, and other text leaves it unchanged", async () => {
+  const context = await launchProfile(cluster, "comma");
+  const page = await startVolunteer(context, cluster.urls.volunteer);
+  const field = page.getByLabel("Traffic a day");
+  const typeLimit = async (text) => {
+    await field.clear();
+    await field.pressSequentially(text);
+    await field.press("Tab");
+  };
+  const readLimit = () => JSON.parse(localStorage.getItem("blindcast.volunteer.v1")).dailyGb;
+  await typeLimit("0,5");
+  await waitUntil("the limit is 0.5", async () => (await page.evaluate(readLimit)) === 0.5);
+  for (const text of ["1,000", "2 GB"]) {
+    await field.fill(text);
+    await field.press("Tab");
+    await page.getByText("Traffic a day (GB) stays 0.5. Enter a number").waitFor();
+  }
+  await context.close();
 });

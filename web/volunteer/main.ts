@@ -1,5 +1,6 @@
 // The volunteer page. Nothing connects or is stored before the volunteer consents.
 
+import { parseDecimal, validateDecimalInput } from "../shared/decimal-input";
 import { getElement, removeScriptError, setText } from "../shared/dom";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { formatError } from "../shared/format";
@@ -55,7 +56,9 @@ function stopSession(): void {
 function fillLimitsForm(limits: Limits): void {
   limitsForm.hidden = false;
   for (const name of LIMIT_NAMES) {
-    getElement(name, HTMLInputElement).value = String(limits[name] ?? "");
+    const input = getElement(name, HTMLInputElement);
+    input.value = String(limits[name] ?? "");
+    validateDecimalInput(input);
   }
 }
 
@@ -64,8 +67,8 @@ function readLimitsForm(): Partial<Limits> {
   const inputs = LIMIT_NAMES.map((name) => getElement(name, HTMLInputElement));
   return Object.fromEntries(
     inputs
-      .filter(({ validity }) => validity.valid)
-      .map(({ id, value, valueAsNumber }) => [id, value === "" ? undefined : valueAsNumber]),
+      .filter(validateDecimalInput)
+      .map(({ id, value }) => [id, value === "" ? undefined : parseDecimal(value)]),
   );
 }
 
@@ -88,7 +91,7 @@ async function saveLimits(): Promise<void> {
   const errors = [];
   for (const name of LIMIT_NAMES) {
     const input = getElement(name, HTMLInputElement);
-    if (!input.validity.valid) {
+    if (!validateDecimalInput(input)) {
       const label = input.labels?.[0]?.textContent.trim() ?? name;
       errors.push(
         `${label} stays ${loadSettings()[name] ?? "unlimited"}. ${input.validationMessage}`,
@@ -105,7 +108,8 @@ async function saveLimits(): Promise<void> {
 
 /** Returns the limits, or shows which field is invalid. */
 function validateLimitsForm(): Limits | undefined {
-  return limitsForm.reportValidity() ? (readLimitsForm() as Limits) : undefined;
+  const limits = readLimitsForm();
+  return limitsForm.reportValidity() ? (limits as Limits) : undefined;
 }
 
 async function handleStartClick(): Promise<void> {

@@ -1,6 +1,7 @@
 // A film's page and prices in the storefront. Changes are a draft in this browser until published.
 
 import type { OwnedTitle } from "../../generated/studio";
+import { describeDecimalError, parseDecimal } from "../../shared/decimal-input";
 import { createElement } from "../../shared/dom";
 import { formatError } from "../../shared/format";
 import { HttpError } from "../../shared/http";
@@ -61,6 +62,10 @@ export function listScopes(film: OwnedTitle): Map<string, string> {
   ]);
 }
 
+function getLabel(control: Control): string {
+  return control.ariaLabel ?? control.labels?.[0]?.firstChild?.textContent ?? control.name;
+}
+
 function createControls(film: OwnedTitle) {
   const currencyNames = new Intl.DisplayNames("en", { type: "currency" });
   const currencies = Intl.supportedValuesOf("currency").map(
@@ -70,9 +75,7 @@ function createControls(film: OwnedTitle) {
     createElement("input", {
       name,
       ariaLabel,
-      type: "number",
-      min: "0",
-      step: "any",
+      inputMode: "decimal",
       placeholder: "Not offered",
     }),
   );
@@ -84,9 +87,7 @@ function createControls(film: OwnedTitle) {
     currency: createSelect(currencies, "currency"),
     hours: createElement("input", {
       name: "hours",
-      type: "number",
-      min: "0",
-      step: "any",
+      inputMode: "decimal",
       required: true,
     }),
   };
@@ -146,6 +147,12 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
   );
   releaseField.hidden = [null, film.root].includes(publishedRoot);
   const publish = async () => {
+    for (const input of [fields.hours, ...prices]) {
+      const message = describeDecimalError(input);
+      if (message) {
+        throw new Error(`${getLabel(input)}: ${message}`);
+      }
+    }
     if (prices.every(({ name, value }) => value === "" || name.startsWith("subtitle:"))) {
       throw new Error("set a price for the whole film or for a chapter; 0 makes it free");
     }
@@ -177,10 +184,12 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         description: changes.description,
         credits: changes.credits,
         currency: changes.currency,
-        rental_period_s: changes.hours ? Math.round(Number(changes.hours) * HOUR_S) : undefined,
+        rental_period_s: changes.hours
+          ? Math.round(parseDecimal(changes.hours) * HOUR_S)
+          : undefined,
         offers: scopes
           .filter((scope) => scope in changes && (changes[scope] || scope in published))
-          .map((scope) => `${scope}=${changes[scope] ? Number(changes[scope]) : "none"}`),
+          .map((scope) => `${scope}=${changes[scope] ? parseDecimal(changes[scope]) : "none"}`),
         poster: poster && new Uint8Array(await poster.arrayBuffer()),
       });
     } catch (cause) {
@@ -260,8 +269,7 @@ function createDraftNotices(
     if (value === undefined) {
       return [];
     }
-    const label = control.ariaLabel ?? control.labels?.[0]?.firstChild?.textContent;
-    const text = `${label}: the form shows what was published after you entered “${value}”.`;
+    const text = `${getLabel(control)}: the form shows what was published after you entered “${value}”.`;
     const restore = () => draft.setValue(control.name, value).then(renderDraft);
     const button = createButton("Use my value", restore, "compact");
     return [createBlock("notice warning row spread", createText(text, "grow"), button)];

@@ -1,0 +1,27 @@
+// Text fields for decimal numbers. Browsers' number fields silently drop a decimal comma in most
+// locales, which turns "0,5" into 5.
+
+/** Returns `NaN` for other text, and for a comma that may separate thousands, as in "1,000". */
+export function parseDecimal(text: string): number {
+  const number = text.trim();
+  const isValid = /^(\d+[.,]?\d*|[.,]\d+)$/.test(number) && !/^[1-9]\d{0,2},\d{3}$/.test(number);
+  return isValid ? Number(number.replace(",", ".")) : NaN;
+}
+
+/** Returns "" if `input` is empty, or has a number within its `min` and `max` attributes. */
+export function describeDecimalError({ value: text, min, max }: HTMLInputElement): string {
+  const value = parseDecimal(text);
+  if (Number.isNaN(value)) {
+    return text === "" ? "" : "Enter a number such as 2.5, without a separator of thousands.";
+  }
+  if (value < Number(min)) {
+    return `Enter at least ${min}.`;
+  }
+  return value > Number(max || Infinity) ? `Enter at most ${max}.` : "";
+}
+
+/** Sets and returns the validity of `input`. */
+export function validateDecimalInput(input: HTMLInputElement): boolean {
+  input.setCustomValidity(describeDecimalError(input));
+  return input.validity.valid;
+}
