@@ -14,7 +14,8 @@ export interface Alert {
   text: string;
 }
 
-export function listAlerts({ routers, gauges, archives, title_counts: titles }: Overview): Alert[] {
+export function listAlerts(overview: Overview): Alert[] {
+  const { routers, gauges, archives, storefront, title_counts: titles } = overview;
   const alerts: Alert[] = [];
   const addAlert = (isActive: boolean, severity: Alert["severity"], text: string) => {
     if (isActive) {
@@ -32,6 +33,21 @@ export function listAlerts({ routers, gauges, archives, title_counts: titles }: 
     hasLeader && 2 * voters.filter((id) => failedIds.includes(id)).length >= voters.length,
     "danger",
     "No majority of the voters is ready, so uploads and deletions may fail.",
+  );
+  addAlert(
+    storefront.state === "down",
+    "danger",
+    `The storefront is down, so nobody can rent a film or open the player. ${storefront.cause}`,
+  );
+  addAlert(
+    storefront.state === "faulty",
+    "warning",
+    `The storefront reports a fault: ${storefront.cause}`,
+  );
+  addAlert(
+    storefront.state === "unmonitored",
+    "warning",
+    "The storefront's state is unknown, because this router's configuration has no storefront_url.",
   );
   for (const archive of archives.filter((archive) => !archive.is_retired)) {
     // An archive node reports its progress to the leader.

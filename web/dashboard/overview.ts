@@ -80,6 +80,7 @@ export interface Overview {
   /** The worst titles. */
   titles: TitleHealth[];
   archives: ArchiveStatus[];
+  storefront: { state: "unmonitored" | "healthy" | "faulty" | "down"; cause?: string };
   routers: RouterEntry[];
   hot_titles: HotTitle[];
   points: Point[];

@@ -3,6 +3,7 @@ import { test } from "node:test";
 
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
+import { restartStorefront, stopStorefront } from "./support/storefront.js";
 import { waitUntil } from "./support/wait.js";
 
 test("the dashboard needs a token and follows the cluster", async (context) => {
@@ -84,4 +85,18 @@ test("the dashboard reports only what its router can know", async (context) => {
   assert.doesNotMatch(await page.locator("#alerts").innerText(), /lost|is offline/);
   assert.doesNotMatch(await page.locator("#title-health").innerText(), /Lost/);
   assert.deepEqual(browser.pageErrors, []);
+});
+
+test("the dashboard is not healthy while the storefront is down", async (context) => {
+  const options = { routerCount: 1, tabCount: 3, extraArguments: ["--archive"] };
+  const cluster = await Cluster.start(options);
+  context.after(() => cluster.stop());
+  const page = await openPage(await launchProfile(cluster, "operator"), cluster.urls.dashboard);
+  const waitForSummary = (text) => page.locator("#summary", { hasText: text }).waitFor();
+  await waitForSummary("Healthy");
+  await stopStorefront(cluster);
+  await waitForSummary("Needs action");
+  await page.getByText("The storefront is down").waitFor();
+  await restartStorefront(cluster);
+  await waitForSummary("Healthy");
 });

@@ -32,6 +32,8 @@ pub struct RouterConfig {
     pub uplink_mbit_s: Option<f64>,
     /// The directory that contains the built `volunteer` and `dashboard` pages.
     pub web_directory: Option<PathBuf>,
+    /// The storefront whose health the dashboard shows.
+    pub storefront_url: Option<String>,
     /// PEM file of certificate authorities that are trusted in addition to the system's.
     pub trusted_certificates_file: Option<PathBuf>,
     #[serde(default)]
@@ -128,6 +130,7 @@ impl RouterConfig {
             router_urls: Vec::new(),
             uplink_mbit_s: None,
             web_directory: None,
+            storefront_url: None,
             trusted_certificates_file: None,
             replication: ReplicationMode::Full,
             tls: None,
@@ -174,6 +177,9 @@ impl RouterConfig {
             (0.0..=1.0).contains(&relay_share),
             "limits.relay_share is {relay_share}: expected 0 to 1"
         );
+        if let Some(url) = &self.storefront_url {
+            blindcast_native::parse_storefront_url(url).map_err(anyhow::Error::msg)?;
+        }
         for url in &self.router_urls {
             to_http_url(url, "/")?;
         }

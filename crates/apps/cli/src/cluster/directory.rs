@@ -132,6 +132,7 @@ impl ClusterDirectory {
         RouterConfig {
             router_urls: self.list_router_urls(),
             web_directory: web_directory.map(Path::to_owned),
+            storefront_url: Some(self.get_storefront_url()),
             ..RouterConfig::new(
                 RouterId(router as u16),
                 self.get_router_directory(router),

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     ArchiveStatus, RouterStatus, TitleHealth,
-    monitor::{Overview, Span},
+    monitor::{Overview, Span, StorefrontHealth},
     operator::{CommandReceipt, MemberEntry, Scope, verify_token},
     server::Server,
     store::{backup::write_backup, files::run_blocking},
@@ -142,8 +142,10 @@ async fn get_overview(
     Observer(server, _): Observer,
     Query(query): Query<OverviewQuery>,
 ) -> Json<Overview> {
+    let url = server.replica.config.storefront_url.as_deref();
+    let storefront = StorefrontHealth::fetch(&server.replica.rpc.client, url).await;
     let archives = server.replica.archives.list_statuses(&*server.replica.store.catalog);
-    Json(server.monitor.get_overview(query.span, server.started.elapsed(), archives))
+    Json(server.monitor.get_overview(query.span, server.started.elapsed(), archives, storefront))
 }
 
 #[derive(serde::Deserialize)]

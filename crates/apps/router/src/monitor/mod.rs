@@ -3,6 +3,7 @@
 //! Each router polls the others and keeps its own series in memory, from its start.
 
 mod series;
+mod storefront;
 
 use std::{
     collections::BTreeMap,
@@ -18,6 +19,7 @@ use blindcast_router_core::{HotTitle, RouterStatistics};
 use serde::{Deserialize, Serialize};
 
 use self::series::{Counters, Gauges, Point, Series};
+pub(crate) use self::storefront::StorefrontHealth;
 use crate::{
     ArchiveStatus, RouterStatus,
     title_scan::{TitleCounts, TitleHealth, count_titles},
@@ -58,6 +60,7 @@ pub(crate) struct Overview {
     /// The worst titles.
     titles: Vec<TitleHealth>,
     archives: Vec<ArchiveStatus>,
+    storefront: StorefrontHealth,
     hot_titles: Vec<HotTitle>,
     /// Oldest first.
     points: Vec<Point>,
@@ -114,6 +117,7 @@ impl Monitor {
         span: Span,
         uptime: Duration,
         archives: Vec<ArchiveStatus>,
+        storefront: StorefrontHealth,
     ) -> Overview {
         let state = self.lock();
         let start_s = get_wall_time().to_unix_seconds().saturating_sub(uptime.as_secs());
@@ -126,6 +130,7 @@ impl Monitor {
             title_counts: titles.map(count_titles),
             titles: titles.into_iter().flatten().take(LISTED_TITLE_COUNT).copied().collect(),
             archives,
+            storefront,
             hot_titles: list_hot_titles(&state.routers),
             points,
         }

@@ -58,7 +58,7 @@ pub(crate) struct Rpc {
     url: String,
     request_key: [u8; 32],
     response_key: [u8; 32],
-    client: reqwest::Client,
+    pub(crate) client: reqwest::Client,
     catalog: Arc<DiskCatalog>,
     /// URLs that routers reported themselves. They take precedence over the catalog's.
     learned_urls: Mutex<BTreeMap<NodeId, String>>,
