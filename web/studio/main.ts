@@ -70,9 +70,9 @@ async function showViews(account: Account, session: Session): Promise<void> {
     const { hash } = location;
     const controls =
       hash === unsaved.hash ? [...unsaved.controls, ...listUnsavedControls(view)] : [];
-    let hasFailed = false;
+    let retainedControls: typeof controls = [];
     const content = await createView(getPath(), signal).catch((error: unknown) => {
-      hasFailed = true;
+      retainedControls = controls;
       return [
         createText(describeError(error), "notice danger"),
         createBlock("row", createButton("Try again", refreshView)),
@@ -82,7 +82,7 @@ async function showViews(account: Account, session: Session): Promise<void> {
       const notice = createElement("p", { className: `notice ${tone}`, role: "status" }, message);
       view.replaceChildren(notice, ...content);
       restoreControls(controls);
-      unsaved = { hash, controls: hasFailed ? controls : [] };
+      unsaved = { hash, controls: retainedControls };
       view.inert = false;
       notice.scrollIntoView({ block: "center" });
     }

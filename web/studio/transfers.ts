@@ -92,7 +92,9 @@ export class Transfers {
     for (const { uploadId } of await listUnfinishedUploads(records)) {
       void acquireUploadLock(uploadId).then(async (releaseLock) => {
         const upload = await findUnfinishedUpload(records, uploadId).finally(releaseLock);
-        return upload && this.#offerResumption(this.#addCard(upload.fileName), upload);
+        if (upload) {
+          this.#offerResumption(this.#addCard(upload.fileName), upload);
+        }
       });
     }
   }
@@ -244,7 +246,8 @@ export class Transfers {
         createRetry("Resume", run),
         createButton("Discard", discard, "danger compact"),
       ];
-      return fillCard(card, buttons, createText("Paused."));
+      fillCard(card, buttons, createText("Paused."));
+      return;
     }
     const [dismiss, { name }] = [createButton("Dismiss", discard, "compact"), error as Error];
     if (hooks && name === "WrongFileError") {

@@ -93,7 +93,7 @@ function createNameEditor(film: OwnedTitle, saveEdit: SaveEdit): HTMLElement {
   const name = createTextInput("film-name", film.name);
   const chapterInputs: HTMLInputElement[] = [];
   const chapterRows = film.chapters.map((chapter, index) => {
-    const id = `chapter-${index}-${film.export_id}`;
+    const id = `chapter-${index}-${film.export_id.join()}`;
     const input = (chapterInputs[index] = createTextInput(
       id,
       chapter.title,
@@ -105,7 +105,7 @@ function createNameEditor(film: OwnedTitle, saveEdit: SaveEdit): HTMLElement {
     .filter(({ kind }) => kind !== "video")
     .map((track) => {
       const kind = track.kind === "audio" ? "Audio" : "Subtitles";
-      const id = `${track.name}-${film.export_id}`;
+      const id = `${track.name}-${film.export_id.join()}`;
       const input = createTextInput(`label-${id}`, track.label, `${kind}: ${track.label}`);
       const removal = createElement("input", {
         id: `removal-${id}`,

@@ -55,7 +55,7 @@ export async function createScreeners(context: ViewContext, film: OwnedTitle): P
   [label.id, lifetime.id, chapter.id] = [
     "screener-label",
     "screener-lifetime",
-    `screener-chapter-${film.export_id}`,
+    `screener-chapter-${film.export_id.join()}`,
   ];
   const createLink = async () => {
     const chapterNumbers = Uint32Array.from(chapter.value ? [Number(chapter.value)] : []);
