@@ -7,11 +7,8 @@ period came back.
 
 **Cause.** Studio sent every field and offer of its form.
 
-**Fix.** For an existing listing it sends only the draft's fields. A release or a new currency needs every price again,
-so those come from a summary fetched at that moment. A price in a currency that the form did not show, or a currency for
-prices that it did not show, is refused.
-
-**Cost.** One more request for each publication.
+**Fix.** For an existing listing it sends only the draft's fields. The comparison with a second summary, which
+refused prices in another currency, has been replaced by [listing versions](stale-draft-publishes-old-price.md).
 
 **Test.** `web/tests/studio-concurrency.test.js`: "publishing keeps what another device changed after the tab was
 opened".

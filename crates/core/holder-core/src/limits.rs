@@ -17,6 +17,9 @@ static PADDING: [u8; (MAX_PADDING_LENGTH / PADDING_MESSAGE_COUNT) as usize] = [0
 /// could fill a slow uplink for seconds. The gateway requests longer bursts only of a faster uplink.
 const MAX_EXCLUSIVE_BURST_LENGTH: u32 = 256 << 10;
 
+/// A burst is sent only if the rest of the daily volume is at least this multiple of its length.
+const MIN_VOLUME_PER_BURST: u64 = 20;
+
 #[derive(Default)]
 pub(crate) struct VolumeMeter {
     /// The totals of earlier processes, and the current period.
@@ -93,6 +96,9 @@ impl Tab {
 
     pub(crate) fn send_padding(&mut self, now: Timestamp, length: u32) {
         let Some(gateway) = self.gateway else { return };
+        if self.get_remaining_volume() < MIN_VOLUME_PER_BURST * u64::from(length) {
+            return self.send_to_gateway(TabMessage::MeasurementDeclined);
+        }
         let is_unlimited = self.limits.upload_bytes_per_s.is_none();
         let is_exclusive = is_unlimited
             && length <= MAX_EXCLUSIVE_BURST_LENGTH

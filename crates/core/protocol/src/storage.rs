@@ -69,6 +69,8 @@ pub enum TabMessage {
         serial: PackSerial,
     },
     Padding(Bytes),
+    /// The burst that `MeasureUplink` requests would take too much of the daily volume.
+    MeasurementDeclined,
     /// The tab's own estimate of its uplink has changed.
     UplinkEstimated {
         kbit_s: u32,

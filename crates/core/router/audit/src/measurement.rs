@@ -46,6 +46,9 @@ const BURST_TIMEOUT: Duration = Duration::from_secs(8);
 /// lower one.
 const ASSUMED_KBIT_S: u32 = 40_000;
 
+/// The uplink of a tab that declines its first burst, until the tab reports its own estimate.
+const UNMEASURED_KBIT_S: u32 = 1000;
+
 /// Longest time between updates of a tab's round-trip time.
 const MAX_RTT_INTERVAL: Duration = Duration::from_secs(360);
 
@@ -215,6 +218,16 @@ impl Measurement {
         let length = (bytes_per_s * BURST_MARGIN_FACTOR * min_duration.as_secs_f64()) as u32;
         let length = length.max(burst.length + burst.length / 8).min(MAX_PADDING_LENGTH);
         self.request_burst(scope, Burst { length, ..burst });
+    }
+
+    /// Ends the measurement with the result of the earlier bursts.
+    pub fn handle_decline(&mut self, scope: &mut Scope) {
+        if let Some(Burst { max_kbit_s, .. }) = self.burst.as_deref().copied() {
+            self.finish_measurement(
+                scope,
+                if max_kbit_s == 0 { UNMEASURED_KBIT_S } else { max_kbit_s },
+            );
+        }
     }
 
     fn get_session_rtt(&self, scope: &Scope) -> Option<Duration> {

@@ -109,7 +109,10 @@ impl ProbeTargets {
         let gateway = context.network.get_router_id();
         self.unverified_tabs
             .retain(|id| *id != peer && context.network.get_peer_connection(*id).is_some());
-        let unverified = self.unverified_tabs.iter().filter_map(|&id| {
+        // A peer would take a refused channel for a network that blocks them.
+        let candidates =
+            self.unverified_tabs.iter().filter(|id| !context.directory.is_unresponsive(**id));
+        let unverified = candidates.filter_map(|&id| {
             Some(Source {
                 address: PeerAddress { id, gateway, standby: None },
                 uplink_kbit_s: 0,

@@ -16,6 +16,9 @@ pub trait SourceDirectory {
     /// Returns `peer` if it is still one of [`Self::list_cache_tabs`].
     fn get_cache_tab(&self, peer: PeerId) -> Option<Source>;
 
+    /// Returns whether `peer` is a tab of this gateway that is silent or paused, and so accepts no channel.
+    fn is_unresponsive(&self, peer: PeerId) -> bool;
+
     /// Records that a viewer requested `byte_count` bytes of a pack.
     fn record_demand(&mut self, serial: PackSerial, byte_count: u64);
 

@@ -554,6 +554,10 @@ impl SourceDirectory for Storage {
         self.gateway.get_tabs().get(&peer)?.get_cache_source()
     }
 
+    fn is_unresponsive(&self, peer: PeerId) -> bool {
+        self.gateway.get_tabs().get(&peer).is_some_and(|tab| !tab.is_responsive())
+    }
+
     fn record_demand(&mut self, serial: PackSerial, byte_count: u64) {
         self.shared.directory.popularity.record_request(serial, byte_count);
     }

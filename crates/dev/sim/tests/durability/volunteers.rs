@@ -1,5 +1,7 @@
 //! Measurements of tabs, and the limits that volunteers set.
 
+use std::time::Duration;
+
 use blindcast_holder_core::{TabLimits, TabState};
 use blindcast_sim::{AccessLink, Control, TabSpecification};
 use blindcast_testkit::plan::Behavior;
@@ -56,6 +58,42 @@ fn stops_at_the_volume_limit_and_within_the_quota() {
     assert_eq!(statistics.state, TabState::VolumeLimitReached);
     assert!(statistics.sent_bytes + statistics.received_bytes < 12 * PACK_LENGTH, "{statistics:?}");
     assert_eq!(cluster.world.list_stored_packs(small_tab).len(), 2);
+}
+
+#[test]
+fn uplink_measurement_leaves_most_of_the_daily_volume() {
+    for daily_volume_bytes in [1_000_000, 5_000_000, 30_000_000] {
+        let mut cluster = Cluster::start(1, 0, 0);
+        let tab = cluster.world.start_tabs(1, AccessLink::new(200.0, 20.0), LARGE_QUOTA_BYTES)[0];
+        let limits = TabLimits {
+            quota_bytes: LARGE_QUOTA_BYTES,
+            daily_volume_bytes: Some(daily_volume_bytes),
+            ..TabLimits::default()
+        };
+        cluster.world.run_for(Duration::from_millis(1));
+        cluster.world.call_tab(tab, |tab, now| tab.set_limits(now, limits)).unwrap();
+        cluster.world.run_for(seconds(5));
+        let (usage, statistics) =
+            cluster.world.call_tab(tab, |tab, _| (tab.get_usage(), tab.get_statistics())).unwrap();
+        assert!(usage.sent_bytes < daily_volume_bytes / 4, "{usage:?} of {daily_volume_bytes}");
+        assert_eq!(statistics.state, TabState::Serving);
+        assert!(statistics.uplink_kbit_s >= Some(1000), "{statistics:?}");
+    }
+}
+
+#[test]
+fn new_tab_does_not_take_paused_tabs_for_a_blocked_network() {
+    let mut cluster = Cluster::start(1, 2, LARGE_QUOTA_BYTES);
+    for tab in cluster.tabs.clone() {
+        cluster.world.call_tab(tab, |tab, now| tab.set_paused(now, true));
+    }
+    cluster.world.run_for(seconds(1));
+    let tab = cluster.world.start_tabs(1, get_link(), LARGE_QUOTA_BYTES)[0];
+    cluster.world.run_for(seconds(20));
+    assert_eq!(
+        cluster.world.call_tab(tab, |tab, _| tab.get_statistics().is_relay_only),
+        Some(false)
+    );
 }
 
 #[test]

@@ -225,6 +225,10 @@ impl LocalTab {
             .then(|| create_source(&self.record))
     }
 
+    pub(crate) fn is_responsive(&self) -> bool {
+        self.record.is_responsive
+    }
+
     /// Returns whether the tab has a standby, and no state that another gateway would lack.
     pub(super) fn is_movable(&self) -> bool {
         self.accepts_orders()
@@ -347,6 +351,7 @@ impl LocalTab {
                 }
             }
             TabMessage::UplinkEstimated { kbit_s } => self.measurement.set_uplink(kbit_s),
+            TabMessage::MeasurementDeclined => self.measurement.handle_decline(scope),
             TabMessage::Padding(bytes) => self.measurement.handle_padding(scope, bytes.len()),
             TabMessage::Receipt { request, receipt } => {
                 self.evidence.handle_receipt(scope, request, receipt);
