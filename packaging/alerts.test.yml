@@ -24,6 +24,9 @@ tests:
       - { series: 'blindcast_tabs_archived_pack_count', values: 1000+0x1620 }
       - { series: 'blindcast_failed_archive_count', values: 0+0x1620 }
       - { series: 'blindcast_awaited_archive_count', values: 0+0x1620 }
+      - { series: 'blindcast_conflict_count', values: 0+0x1620 }
+      - { series: 'blindcast_unverified_conflict_count', values: 0+0x1620 }
+      - { series: 'blindcast_awaited_router_count', values: 0+0x1620 }
       - { series: 'blindcast_catalog_applied_index', values: 5+10x1620 }
       - { series: 'blindcast_catalog_archived_index', values: 0+10x1620 }
       - { series: 'blindcast_seek_duration_seconds_count', values: 0+1000x1620 }
@@ -71,6 +74,9 @@ tests:
       - { series: 'blindcast_tabs_archived_pack_count', values: 900+0x1620 }
       - { series: 'blindcast_failed_archive_count', values: 1+0x1620 }
       - { series: 'blindcast_awaited_archive_count', values: 1+0x1620 }
+      - { series: 'blindcast_conflict_count', values: 1+0x1620 }
+      - { series: 'blindcast_unverified_conflict_count', values: 1+0x1620 }
+      - { series: 'blindcast_awaited_router_count', values: 1+0x1620 }
       - { series: 'blindcast_catalog_applied_index', values: 5+10x1620 }
       - { series: 'blindcast_catalog_archived_index', values: 5+0x1620 }
       - { series: 'blindcast_seek_duration_seconds_count', values: 0+1000x1620 }
@@ -90,6 +96,9 @@ tests:
           - { labels: '{alertname="BlindcastTitlesLost"}', value: 1 }
           - { labels: '{alertname="BlindcastTitlesNeedOfflineArchive"}', value: 1 }
           - { labels: '{alertname="BlindcastArchiveAwaited"}', value: 1 }
+          - { labels: '{alertname="BlindcastCatalogConflict"}', value: 1 }
+          - { labels: '{alertname="BlindcastArchiveUnverified"}', value: 1 }
+          - { labels: '{alertname="BlindcastRouterAwaited"}', value: 1 }
           - { labels: '{alertname="BlindcastReplicasMissing"}', value: 1 }
           - { labels: '{alertname="BlindcastRepairBacklog"}', value: 1 }
           - { labels: '{alertname="BlindcastSeeksSlow"}', value: 1 }

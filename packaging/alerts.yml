@@ -51,6 +51,31 @@ groups:
             Rebooted routers refuse viewers until an archive node has compared logs. `blindcast routers list` names it.
             Start it, or run `blindcast routers confirm ID` if no router's volume was rolled back.
 
+      - alert: BlindcastCatalogConflict
+        expr: max(blindcast_conflict_count) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            A router or an archive node has commands that the leader lacks, so routers refuse all sessions.
+            `blindcast routers list` names it. Restore from it, or run `blindcast catalog discard`.
+
+      - alert: BlindcastArchiveUnverified
+        expr: max(blindcast_unverified_conflict_count) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            An archive node claims commands that the routers lack, without a valid signature. Revoked links may play,
+            and nothing is deleted. `blindcast archives list` names it. Restore from it, or retire it.
+
+      - alert: BlindcastRouterAwaited
+        expr: max(blindcast_awaited_router_count) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            Nothing is deleted, because a router has not answered since `routers confirm`. `awaited_routers` in
+            `blindcast routers list --json` has its URL. Start it, remove it, or take it out of `router_urls`.
+
       # Archived packs may have fewer replicas, as they do every night.
       - alert: BlindcastReplicasMissing
         expr: min(blindcast_titles_unprotected_pack_count and blindcast_network_is_degraded == 0) > 0

@@ -3,7 +3,7 @@
 use blindcast_format::{BlockRange, ClusterId, Payload, Signed, Slice};
 use blindcast_protocol::{
     ConnectionId, Message, Priority, RequestId, Timestamp,
-    archive::{ArchivePoll, FileLabel, LogPosition, decode_text},
+    archive::{ArchivePoll, FileLabel, LogPosition, PositionProof, decode_text},
     locate::LocateMessage,
     owner::{Request, RequestResult, Response, decode_value},
     session::SessionMessage,
@@ -69,7 +69,7 @@ pub(crate) const ARCHIVE_HEADER: Target = Target {
             entry_hash: Some(4),
             term_id: Some(5),
             last_command: None,
-            mac: None,
+            proof: PositionProof::Absent,
         };
         vec![FileLabel { is_snapshot: true, position }.to_string().into()]
     },

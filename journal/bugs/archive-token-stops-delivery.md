@@ -6,20 +6,24 @@
 
 **Cause:** Routers believed any position.
 
-**Fix:** Each file's label has a MAC of its position under the cluster secret. A conflicting position without a valid
+**First fix:** Each file's label has a MAC of its position under the cluster secret. A conflicting position without a valid
 MAC gets 409 and records no conflict, unless the catalog already awaits that archive or lists it as conflicting. That
 exception keeps rollbacks detectable across an upgrade or a new secret.
 
 **Cost:** File names grow by 34 characters. The MAC is required only in a cluster that 0.3.0 created with its current
 secret, until its first restore or reboot of most voters; see [new-secret-hides-archive-conflict](new-secret-hides-archive-conflict.md).
 
-**Test:** `invented_position_is_refused_and_stops_no_router`. For the other clusters,
-`invented_position_stops_no_router_after_a_change_of_the_secret` is expected to fail.
+**Second fix:** With [one comparison](../catalog-recovery.md), routers sign positions and the catalog records each secret's public key. Any other
+position stops deletion and raises an alert, but stops no running cluster. The argument below still holds: this chooses the
+other side of it, for the now smaller set of positions that nothing verifies.
+
+**Tests:** `invented_position_stops_deletion_but_no_router`, and
+`position_under_an_unknown_cluster_secret_raises_an_alert_and_stops_deletion` for the cost.
 
 **Also:** The token still enrolls a node, which routers await after most voters reboot. A label of a log that the
 operator has discarded stays valid until the secret is replaced.
 
-## Why the remainder has no fix
+## Why no rule serves both cases
 
 Routers with a catalog C, from 0.2.0 or from an earlier secret, get a poll from a key that C does not list. Two histories
 lead to that poll:
@@ -30,8 +34,8 @@ lead to that poll:
    and gave them the same commands, which are not signed in the log. The real routers should keep serving.
 
 In the first history the routers have lost everything that depends on what followed C. Their state, the poll and the archive's
-files therefore have the same distribution in both, and any rule gives both the same answer. Routers stop, because a right
-answer comes before availability. `archives retire --force KEY` ends the stop, and a new secret ends the token.
+files therefore have the same distribution in both, and any rule gives both the same answer. In 0.3.0 routers stopped, because a right
+answer comes before availability. `archives retire --force KEY` ended the stop, and a new secret ends the token.
 
 | Design | Result |
 | --- | --- |

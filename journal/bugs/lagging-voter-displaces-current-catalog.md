@@ -1,4 +1,4 @@
-# A lagging voter lets a rolled-back minority displace the current catalog (open)
+# A lagging voter lets a rolled-back minority displace the current catalog
 
 **Found by** an independent model-run test of recent changes.
 
@@ -14,4 +14,8 @@ lags from one that was rolled back.
 the cases without a lagging voter. The check was kept: its bug follows any rollback of the voters beside a late learner, also with an
 archive, and this one needs a snapshot and an absence from before the cluster grew.
 
-**Test.** `tests/known-bugs/operator/lagging-voter-displaces-current-catalog.py`, which is expected to fail.
+**Fix.** The check is gone. By [one comparison](../catalog-recovery.md), a router accepts only a leader that has or discards its commands, and
+a rebooted sole voter first awaits every router in `router_urls`.
+
+**Tests.** `rolled_back_sole_voter_awaits_the_router_with_the_current_catalog` and
+`wrong_confirmation_overwrites_nothing_and_a_restore_brings_the_commands_back`.

@@ -1,4 +1,4 @@
-# A restore waits for a choice about a readmitted archive (open)
+# A restore waits for a choice about a readmitted archive
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -7,12 +7,10 @@ would have discarded a saved upload (3 of 3).
 
 **Cause.** That command cannot change this machine's list of retired archives, and the message did not consider it.
 
-**Attempt.** The messages name the readmission and how to keep the commands first. The wait itself stays: the list and the logs
+**Attempt.** The messages name the readmission and how to keep the commands first. The wait itself stayed: the list and the logs
 look the same if the node was retired while it was stopped.
 
-**Cost.** The operator removes the key from the list.
+**Fix.** The operator's machine saves the catalog's head with the retirements. By [one comparison](../catalog-recovery.md), the log of a
+readmitted archive covers that head, which shows that the saved retirement is outdated.
 
-**Test.** `restore_says_how_to_keep_the_log_of_an_archive_that_another_machine_readmitted`.
-
-A list with each retirement's position in the log could end the wait, and was not built.
-`tests/known-bugs/operator/readmitted-archive-stays-listed.py` is expected to fail.
+**Test.** `restore_ends_on_the_log_of_an_archive_that_another_machine_readmitted`.

@@ -1,4 +1,4 @@
-# Retiring a retired archive again does not discard its log (open)
+# Retiring a retired archive again does not discard its log
 
 **Found by** an independent model-run test of recent changes.
 
@@ -11,4 +11,7 @@ command keeps the record that the first had discarded nothing.
 **Attempt.** Removing that record (d38ddf37) was undone. Routers that were rolled back to a time after a needless second
 retirement then served a revoked link (2 of 2), which is worse than an outage that names its cause.
 
-**Test.** `tests/known-bugs/operator/repeated-retirement-does-not-discard.py`, which is expected to fail.
+**Fix.** With [one comparison](../catalog-recovery.md), `--force` commits an exclusion, which gives up the commands that are older than itself.
+A plain retirement gives up none, so a needless second one hides nothing.
+
+**Test.** `forced_retirement_of_a_stopped_and_retired_archive_gives_up_its_log`.

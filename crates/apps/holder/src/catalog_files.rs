@@ -244,6 +244,7 @@ mod tests {
 
     use blindcast_format::{ClusterId, PackId, PackRef, PackSerial};
     use blindcast_holder_core::store::format_record_name;
+    use blindcast_protocol::archive::PositionProof;
     use object_store::{
         memory::InMemory,
         throttle::{ThrottleConfig, ThrottledStore},
@@ -265,7 +266,7 @@ mod tests {
             entry_hash: None,
             term_id: None,
             last_command: None,
-            mac: None,
+            proof: PositionProof::Absent,
         };
         let content =
             stream::iter(bytes.chunks(1 << 16).map(|part| Ok(Bytes::copy_from_slice(part))));

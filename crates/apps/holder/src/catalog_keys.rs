@@ -17,6 +17,7 @@ use blindcast_format::{PublicKey, Signed, SigningKey};
 use blindcast_process::files::{read_json, write_json};
 use blindcast_protocol::archive::PolledPosition;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
 use crate::volume::get_state_directory;
@@ -53,7 +54,7 @@ impl KeyHistory {
     }
 
     fn read_file(path: PathBuf) -> Self {
-        let mut record: KeyRecord = read_json(&path).unwrap_or_default();
+        let mut record: KeyRecord = read_record(&path).unwrap_or_default();
         // The current key of another location belongs to a store that was moved, not erased.
         for (_, other) in read_other_histories(&path) {
             if let Some(moved) = other.keys.first() {
@@ -134,12 +135,26 @@ impl KeyHistory {
     }
 }
 
+/// Also reads the records of 0.3.0, whose positions have an optional `mac` instead of a `proof`.
+/// Both have the same signed encoding.
+fn read_record(path: &Path) -> anyhow::Result<KeyRecord> {
+    let mut record: Value = read_json(path)?;
+    let keys = record.get_mut("keys").and_then(Value::as_array_mut).into_iter().flatten();
+    for position in keys.filter_map(|key| key.get_mut("value")?.as_object_mut()) {
+        if let Some(mac) = position.remove("mac") {
+            let proof = if mac.is_null() { json!("Absent") } else { json!({ "Mac": mac }) };
+            position.insert("proof".to_owned(), proof);
+        }
+    }
+    Ok(serde_json::from_value(record)?)
+}
+
 fn read_other_histories(path: &Path) -> Vec<(PathBuf, KeyRecord)> {
     let entries = fs::read_dir(path.with_file_name("")).into_iter().flatten().flatten();
     // A kill can leave the temporary file of a write, whose name starts with a dot.
     let entries = entries.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
     let paths = entries.map(|entry| entry.path()).filter(|other| other != path);
-    paths.filter_map(|other| read_json(&other).ok().map(|keys| (other, keys))).collect()
+    paths.filter_map(|other| read_record(&other).ok().map(|keys| (other, keys))).collect()
 }
 
 /// Leaves `path` as the only location whose current key is `key`.
@@ -171,6 +186,42 @@ mod tests {
         let history = read_history("first");
         history.record_position(current).await;
         assert_eq!(history.list_former_keys(), [erased]);
+    }
+
+    #[test]
+    fn record_of_0_3_0_keeps_its_signature() {
+        /// The encoding of `PolledPosition` in that release.
+        #[derive(Serialize)]
+        struct Position {
+            cluster: blindcast_format::ClusterId,
+            history: u64,
+            index: u64,
+            entry_hash: Option<u64>,
+            term_id: Option<u64>,
+            last_command: Option<()>,
+            mac: Option<[u8; 16]>,
+        }
+        #[derive(Serialize)]
+        struct Polled(Option<Position>);
+        impl blindcast_format::Signable for Polled {
+            const DOMAIN: &'static str = PolledPosition::DOMAIN;
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let keys = [None, Some([7; 16])].map(|mac| {
+            SigningKey::from_seed(&[1; 32]).sign(Polled(Some(Position {
+                cluster: blindcast_format::ClusterId([1; 16]),
+                history: 2,
+                index: 3,
+                entry_hash: Some(4),
+                term_id: Some(5),
+                last_command: None,
+                mac,
+            })))
+        });
+        let path = directory.path().join("first");
+        write_json(&path, &json!({ "keys": keys, "is_successor": true })).unwrap();
+        let keys = read_record(&path).unwrap().keys;
+        assert_eq!(keys.iter().filter(|key| key.verify().is_ok()).count(), 2);
     }
 
     #[tokio::test]

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
-use blindcast_catalog::{CatalogView, Outcome, Rejection};
+use blindcast_catalog::{
+    CatalogNode, CatalogView, Comparison, Conflict, Outcome, Rejection, schema::Conflicts,
+    table::ReadTables,
+};
 use blindcast_format::PublicKey;
 use blindcast_protocol::archive::PollId;
 use serde::{Deserialize, Serialize};
@@ -10,6 +13,8 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout},
 };
+
+use crate::store::catalog::DiskCatalog;
 
 /// Covers a poll, a write to a bucket and the next poll.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(4);
@@ -24,7 +29,7 @@ pub(crate) struct ProgressReport {
     pub(crate) stored_index: Option<u64>,
     /// The history and index in the poll itself, which does not include deferred entries.
     pub(crate) polled_index: Option<(u64, u64)>,
-    pub(crate) is_conflicting: bool,
+    pub(crate) conflict: Option<Conflict>,
     pub(crate) poll_id: PollId,
 }
 
@@ -56,6 +61,9 @@ pub struct ArchiveStatus {
     pub stored_index: Option<u64>,
     /// The archive has confirmed commands that this cluster lacks, and follows it no further.
     pub is_conflicting: bool,
+    /// The archive claims such commands, and no known cluster secret has signed its position.
+    #[serde(default)]
+    pub is_unverified: bool,
 }
 
 pub(crate) struct ArchiveProgress {
@@ -111,10 +119,12 @@ impl ArchiveProgress {
         ids.find(|id| id.start_time_us != own.start_time_us)
     }
 
-    pub(crate) fn list_statuses(&self, catalog: &dyn CatalogView) -> Vec<ArchiveStatus> {
+    pub(crate) fn list_statuses(&self, catalog: &DiskCatalog) -> Vec<ArchiveStatus> {
+        let conflicts = self.list_conflicts(catalog);
         let reports = self.reports.borrow().clone();
         let statuses = catalog.list_archives().into_iter().map(|(key, archive)| {
             let (time, report) = reports.get(&key).copied().unzip();
+            let conflict = conflicts.get(&CatalogNode::Archive(key));
             ArchiveStatus {
                 key,
                 name: archive.name,
@@ -122,18 +132,30 @@ impl ArchiveProgress {
                 is_online: time.is_some_and(|time| time.elapsed() < OFFLINE_TIMEOUT),
                 is_known_offline: self.is_known_offline(key),
                 stored_index: report.and_then(|report| report.stored_index),
-                is_conflicting: archive.is_conflicting
-                    || report.is_some_and(|report| report.is_conflicting),
+                is_conflicting: conflict.is_some_and(|conflict| conflict.is_authentic),
+                is_unverified: conflict.is_some_and(|conflict| !conflict.is_authentic),
             }
         });
         statuses.collect()
     }
 
-    /// Returns whether an enrolled archive has confirmed commands that `catalog` lacks.
-    pub(crate) fn has_conflict(&self, catalog: &dyn CatalogView) -> bool {
-        self.list_statuses(catalog)
-            .iter()
-            .any(|archive| archive.is_conflicting && !archive.is_retired)
+    /// Returns the conflicts in `catalog`, and the reported ones that it has not resolved. A report
+    /// acts even if no disk can take its command.
+    pub(crate) fn list_conflicts(&self, catalog: &DiskCatalog) -> BTreeMap<CatalogNode, Conflict> {
+        let tables = &catalog.get_version().tables;
+        let mut conflicts = BTreeMap::from_iter(tables.list_all::<Conflicts>().unwrap_or_default());
+        let reports = self.reports.borrow().clone();
+        for (key, (_, report)) in reports {
+            let node = CatalogNode::Archive(key);
+            if let Some(conflict @ Conflict { head: Some(head), is_authentic: true }) =
+                report.conflict
+                && let Ok(summary) = tables.read_summary()
+                && summary.compare(node, head) == Comparison::Conflicting
+            {
+                conflicts.insert(node, conflict);
+            }
+        }
+        conflicts
     }
 
     /// Waits until an enrolled archive has stored entry `index`, unless none is enrolled.
@@ -175,7 +197,7 @@ mod tests {
                 key,
                 stored_index,
                 polled_index: Some((0, polled_index)),
-                is_conflicting: false,
+                conflict: None,
                 poll_id,
             });
             progress.reports.borrow()[&key].1.stored_index

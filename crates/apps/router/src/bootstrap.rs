@@ -39,10 +39,9 @@ pub fn bootstrap_with_revisions(
     config.validate()?;
     let store = Store::open(config)?;
     check_store_is_empty(&store)?;
-    start_history(config, &store, |file| {
+    let cluster = start_history(config, &store, |file| {
         let command = Command::SetCluster(Cluster { id: ClusterId(rand::random()), operator });
         file.write(|tables| Ok(apply(tables, get_wall_time(), &command)?.result?))?;
-        file.write(|tables| tables.record_bootstrap_secret(&config.cluster_secret))?;
         let mut revisions = revisions.peekable();
         while revisions.peek().is_some() {
             file.write(|tables| {
@@ -53,7 +52,9 @@ pub fn bootstrap_with_revisions(
             })?;
         }
         Ok(())
-    })
+    })?;
+    // The first start then awaits no other router.
+    store.mark_current().map(|()| cluster)
 }
 
 /// Fails if a router in `router_urls` has a catalog, beside which a new cluster would answer.
@@ -62,7 +63,7 @@ pub(crate) async fn check_cluster_is_new(config: &RouterConfig) -> anyhow::Resul
     // A router with a catalog would announce its history.
     check_store_is_empty(&store)?;
     let rpc = Rpc::new(config, store.catalog)?;
-    for probe in rpc.probe_all_routers(&config.router_urls).await {
+    for probe in rpc.probe_all_routers(&config.router_urls).await.into_values() {
         ensure!(
             probe.history.is_none(),
             "router {} already has a catalog; a router with an empty data directory copies it when \

@@ -51,6 +51,9 @@ impl Server {
         let Some(digest) = &own.catalog.digest else { return Ok(()) };
         let digests: Vec<_> = (statuses.iter())
             .filter(|status| status.catalog.applied_index == own.catalog.applied_index)
+            // A catalog with other commands is no damaged copy, and only a leader that covers it
+            // may replace it.
+            .filter(|status| status.catalog.last_command == own.catalog.last_command)
             .filter_map(|status| {
                 Some((status.catalog.digest.as_deref()?, own.voters.contains(&status.id)))
             })

@@ -163,6 +163,8 @@ impl Server {
             result = self.maintain_registration() => result,
             error = replica.wait_for_failure() => Err(error),
             error = replica.wait_for_successor() => Err(error),
+            error = replica.wait_for_replacement() => Err(error),
+            never = replica.run_comparisons() => match never {},
             () = replica.run_leader_maintenance() => Err(anyhow!("the leader's maintenance task stopped")),
             Err(error) = self.run_monitor() => Err(error),
             never = self.run_title_scans() => match never {},
@@ -237,7 +239,7 @@ impl Server {
     ) -> anyhow::Result<()> {
         loop {
             sleep(ASSESSMENT_INTERVAL).await;
-            let is_doubtful = self.replica.has_archive_conflict() || self.replica.awaits_archive();
+            let is_doubtful = self.replica.has_conflict() || self.replica.awaits_archive();
             if freshness == CatalogFreshness::Current && !is_doubtful {
                 continue;
             }

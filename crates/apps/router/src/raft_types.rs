@@ -6,6 +6,7 @@ use blindcast_catalog::{Command, Outcome, Rejection};
 use blindcast_protocol::WallTime;
 use openraft::{EmptyNode, alias};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) type CatalogResult = Result<Outcome, Rejection>;
 
@@ -20,6 +21,11 @@ pub(crate) type LogId = alias::LogIdOf<TypeConfig>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<TypeConfig>;
 pub(crate) type Vote = alias::VoteOf<TypeConfig>;
 pub(crate) type Metrics = openraft::RaftMetrics<TypeConfig>;
+
+/// Tells apart the entries that a rolled-back cluster has given one log ID.
+pub(crate) fn hash_entry(entry: &Entry) -> u64 {
+    xxh3_64(&postcard::to_vec(entry).expect("entries have an encoding"))
+}
 
 /// The same in every attempt to commit one command.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -9,13 +9,15 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use blindcast_catalog::{
-    Cluster, Command, RetentionHold, apply_entry, hold_deleted_titles, prepare_restored_catalog,
+    Cluster, Command, Head, RestorePlan, RetentionHold, SavedSummary, apply_entry,
+    hold_deleted_titles, prepare_restored_catalog,
     schema::{Archives, Clusters},
     table::ReadTables,
 };
 use blindcast_format::{ClusterId, PublicKey};
 use blindcast_native::get_wall_time;
 use blindcast_process::files::{read_json, write_json};
+use blindcast_protocol::archive::LogPosition;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -34,9 +36,6 @@ use crate::{
 
 const PENDING_FILE_NAME: &str = "pending-restore-v1.json";
 
-/// The list of retired archives, beside the operator's credentials.
-pub(crate) const RETIRED_ARCHIVES_FILE_NAME: &str = "retired-archives-v1.json";
-
 /// Returns where a pending restore keeps a copy of its backup, to apply an archive's segments to it.
 pub(crate) fn get_backup_path(directory: &Path) -> PathBuf {
     directory.join("pending-restore.backup")
@@ -47,13 +46,15 @@ pub(crate) fn get_backup_path(directory: &Path) -> PathBuf {
 pub(crate) struct PendingRestore {
     /// Replaces the catalog's operator key.
     pub(crate) new_operator: Option<PublicKey>,
-    /// Archives that are retired instead of awaited.
+    /// Archives that are excluded instead of awaited.
     pub(crate) skipped_archives: Vec<PublicKey>,
     /// The restore may end although no archive has a catalog.
     pub(crate) is_backup_sufficient: bool,
-    /// Archives whose catalogs may predate their retirement. Each repeat reads them anew.
-    #[serde(default)]
-    pub(crate) retired_archives: BTreeSet<PublicKey>,
+    /// Each repeat reads it anew.
+    pub(crate) saved_summary: Option<SavedSummary>,
+    /// What 0.3.0 stored instead of `saved_summary`.
+    #[serde(rename = "retired_archives", skip_serializing)]
+    pub(crate) retired_archives_v4: Option<BTreeSet<PublicKey>>,
 }
 
 impl PendingRestore {
@@ -65,11 +66,13 @@ impl PendingRestore {
         self.is_backup_sufficient |= earlier.is_backup_sufficient;
     }
 
-    /// Returns whether the operator has discarded the catalog from `origin`. The commands of an
-    /// enrolled archive are kept if it is lost after it has supplied them.
-    pub(crate) fn discards_origin(&self, origin: &RestoreOrigin) -> bool {
-        origin.was_archive_retired
-            && origin.archive.is_some_and(|key| self.skipped_archives.contains(&key))
+    pub(crate) fn to_plan(&self) -> RestorePlan {
+        let converted = self.retired_archives_v4.clone().map(SavedSummary::from_retired_archives);
+        RestorePlan {
+            saved_summary: self.saved_summary.clone().or(converted),
+            skipped_archives: self.skipped_archives.iter().copied().collect(),
+            is_backup_sufficient: self.is_backup_sufficient,
+        }
     }
 
     pub(crate) fn read(directory: &Path) -> anyhow::Result<Option<Self>> {
@@ -106,19 +109,17 @@ pub(crate) fn restore(
     let write_pending_file = || write_json(&directory.join(PENDING_FILE_NAME), restore);
     let (copy_path, origin) =
         (get_backup_path(directory), store.catalog.get_version().tables.read_origin()?);
-    let needs_backup = origin
-        .is_some_and(|origin| restore.discards_origin(&origin) && origin.backup_position.is_some());
-    let Some(path) = backup_path.or(needs_backup.then_some(&copy_path)) else {
+    let Some(path) = backup_path else {
         if check_store_is_empty(&store).is_err() {
-            store.catalog.write(|tables| apply_choices(tables, restore))?;
+            store.catalog.write(|tables| apply_choices(tables, config, restore))?;
         }
         return write_pending_file().map(|()| None);
     };
     let result = install_restored_catalog(config, &store, restore, |file| {
         read_backup(BufReader::new(File::open(path)?), |batch| file.append(&batch))?;
         file.finish()?;
-        let position = file.write(|tables| tables.read_position())?;
-        let position = position.context("the backup has no catalog")?;
+        let position = file.write(|tables| read_source_position(tables, config))?;
+        let head = Head::from_log_position(&position);
         let cluster = file.write(|tables| Ok(tables.get::<Clusters>(&())?))?;
         ensure!(
             cluster.is_none_or(|cluster| requested_operator != Some(cluster.operator)),
@@ -131,23 +132,17 @@ pub(crate) fn restore(
         write_pending_file()?;
         if let Some(origin) = origin
             && origin.archive.is_some()
-            && !restore.discards_origin(&origin)
-            && store.catalog.get_version().tables.includes_position(&position)?
+            && store.catalog.get_version().tables.read_summary()?.covers(head)
         {
             bail!(BackupIncludedError(RestoreOrigin { backup_position: Some(position), ..origin }));
         }
-        Ok(RestoreOrigin {
-            position,
-            archive: None,
-            was_archive_retired: false,
-            backup_position: Some(position),
-        })
+        Ok(RestoreOrigin::from_backup(position))
     });
     let result = result.or_else(|error| {
         let BackupIncludedError(origin) = error.downcast()?;
         store.catalog.write(|tables| {
             tables.write_origin(origin)?;
-            apply_choices(tables, restore)
+            apply_choices(tables, config, restore)
         })?;
         anyhow::Ok(origin.position.cluster)
     });
@@ -156,6 +151,15 @@ pub(crate) fn restore(
         tracing::warn!(%error, "cannot copy the backup, so an archive must have no damaged file");
     }
     Ok(Some(cluster))
+}
+
+/// Returns the position of a backup or an archived catalog. Its proof holds the time of its head.
+pub(crate) fn read_source_position(
+    tables: &WritableTables<'_>,
+    config: &RouterConfig,
+) -> anyhow::Result<LogPosition> {
+    let position = tables.read_position()?.context("the file has no catalog")?;
+    tables.sign_position(position, &config.cluster_secret)
 }
 
 fn copy_backup(path: &Path, directory: &Path) -> io::Result<()> {
@@ -182,17 +186,21 @@ pub(crate) fn install_restored_catalog(
                 hold_deleted_titles(tables, RetentionHold::AwaitsCollection)?;
             }
             tables.record_ancestor(origin)?;
-            tables.remove_bootstrap_secret()?;
             tables.get_raw_table_mut(PROPOSAL_TABLE)?.retain(|_, _| false)?;
             prepare_restored_catalog(tables, get_wall_time())?;
-            apply_choices(tables, restore)
+            apply_choices(tables, config, restore)
         })
     })
 }
 
 /// Applies the choices as commands of a term of their own, so that no earlier backup includes them.
-fn apply_choices(tables: &mut WritableTables<'_>, restore: &PendingRestore) -> anyhow::Result<()> {
-    let mut commands = vec![create_term_command(false)];
+fn apply_choices(
+    tables: &mut WritableTables<'_>,
+    config: &RouterConfig,
+    restore: &PendingRestore,
+) -> anyhow::Result<()> {
+    let key = config.cluster_secret.to_position_key().get_public_key();
+    let mut commands = vec![create_term_command(false), Command::RecordSigningKey { key }];
     if let Some((cluster, operator)) = tables.get::<Clusters>(&())?.zip(restore.new_operator) {
         commands.push(Command::SetCluster(Cluster { operator, ..cluster }));
     }
@@ -200,7 +208,7 @@ fn apply_choices(tables: &mut WritableTables<'_>, restore: &PendingRestore) -> a
         if tables.get::<Archives>(&key)?.is_none() {
             commands.push(Command::EnrollArchive { key, name: String::new() });
         }
-        commands.push(Command::RetireArchive { key });
+        commands.push(Command::ExcludeArchive { key });
     }
     for command in commands {
         apply_entry(tables, 0, 0, get_wall_time(), &command)?.result?;

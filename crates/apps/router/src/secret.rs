@@ -27,6 +27,11 @@ impl Secret {
     pub fn to_signing_key(&self) -> SigningKey {
         SigningKey::from_seed(&blake3::derive_key("blindcast v1 operator key", self.as_bytes()))
     }
+
+    /// Returns the key with which routers sign log positions, if this is the cluster secret.
+    pub(crate) fn to_position_key(&self) -> SigningKey {
+        SigningKey::from_seed(&blake3::derive_key("blindcast v4 position key", self.as_bytes()))
+    }
 }
 
 impl fmt::Debug for Secret {

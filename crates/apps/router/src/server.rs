@@ -8,11 +8,11 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::CatalogView;
+use blindcast_catalog::{CatalogView, schema::LastCommand, table::ReadTables};
 use blindcast_native::{Handle, get_wall_time};
 use blindcast_process::files::read_backup_time_s;
 use blindcast_protocol::RouterId;
-use blindcast_router_core::{ReplicationMode, Router};
+use blindcast_router_core::{CatalogFreshness, ReplicationMode, Router};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
@@ -58,9 +58,13 @@ impl Server {
             return Some(reason);
         }
         let Some(core) = self.core.get() else {
-            return self.replica.describe_recovery().or(Some("joining the cluster".to_owned()));
+            let reason = self.replica.describe_conflict().or(self.replica.describe_recovery());
+            return reason.or(Some("joining the cluster".to_owned()));
         };
-        core.call(|router, _| router.describe_unreadiness()).map(str::to_owned)
+        let reason = core.call(|router, _| router.describe_unreadiness())?;
+        // The core does not know which node conflicts.
+        let is_conflict = Some(reason) == CatalogFreshness::RolledBack.describe_refusal();
+        is_conflict.then(|| self.replica.describe_conflict()).flatten().or(Some(reason.to_owned()))
     }
 
     pub(crate) fn get_status(&self) -> RouterStatus {
@@ -74,10 +78,14 @@ impl Server {
         let version = replica.store.catalog.get_version();
         let last_applied = version.read_meta().ok().and_then(|meta| meta.last_applied);
         let digest = version.tables.read_digest().ok().flatten();
-        let mut archives = replica.archives.list_statuses(&*replica.store.catalog);
+        let mut archives = replica.archives.list_statuses(&replica.store.catalog);
         archives.retain(|archive| !archive.is_retired);
-        let following =
-            archives.iter().filter(|archive| archive.is_online && !archive.is_conflicting);
+        let following = archives.iter().filter(|archive| {
+            archive.is_online && !archive.is_conflicting && !archive.is_unverified
+        });
+        let conflicts = replica.list_conflicts();
+        let conflict_count = conflicts.values().filter(|conflict| conflict.is_authentic).count();
+        let last_command = version.tables.get::<LastCommand>(&()).ok().flatten();
         RouterStatus {
             id: replica.config.id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -103,6 +111,8 @@ impl Server {
                     .map(|archive| archive.stored_index.unwrap_or(0))
                     .min(),
                 digest: digest.map(|digest| format!("{digest:032x}")),
+                last_command: last_command
+                    .map(|last| format!("{:016x}:{}", last.term_id, last.index)),
                 totals: replica.store.catalog.get_totals(),
                 revision_cache_hit_count: hit_count,
                 revision_cache_miss_count: miss_count,
@@ -110,6 +120,9 @@ impl Server {
             titles: self.monitor.get_titles().as_deref().map(count_titles),
             failed_archive_count: archives.len() - following.count(),
             awaited_archive_count: replica.list_awaited_archives().len(),
+            conflict_count: conflict_count + usize::from(replica.get_refused_leader().is_some()),
+            unverified_conflict_count: conflicts.len() - conflict_count,
+            awaited_routers: replica.list_awaited_urls(),
             certificate_expiry_s: self
                 .certificate_expiry_s
                 .as_ref()

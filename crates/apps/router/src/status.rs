@@ -43,6 +43,15 @@ pub struct RouterStatus {
     /// Archive nodes that must compare their logs before the routers serve.
     #[serde(default)]
     pub awaited_archive_count: usize,
+    /// Nodes with commands that the catalog lacks, for which the routers refuse all sessions.
+    #[serde(default)]
+    pub conflict_count: usize,
+    /// Archive nodes that claim such commands without a valid signature. Nothing is deleted meanwhile.
+    #[serde(default)]
+    pub unverified_conflict_count: usize,
+    /// The routers that `routers confirm` has skipped. Nothing is deleted until they answer.
+    #[serde(default)]
+    pub awaited_routers: Vec<String>,
     /// False if tabs keep only the archived packs that are in demand.
     #[serde(default)]
     pub is_replication_full: bool,
@@ -61,6 +70,9 @@ pub struct CatalogStatistics {
     pub archived_index: Option<u64>,
     /// Hash of all rows at `applied_index`, which is equal on all routers.
     pub digest: Option<String>,
+    /// The term ID and index of the last applied command. It differs between diverged catalogs.
+    #[serde(default)]
+    pub last_command: Option<String>,
     pub totals: Totals,
     pub revision_cache_hit_count: u64,
     pub revision_cache_miss_count: u64,

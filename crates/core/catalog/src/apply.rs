@@ -4,14 +4,15 @@ use blindcast_format::{PublicKey, TitleId};
 use blindcast_protocol::{WallTime, invitation::Invitation, session::AccessDenial};
 
 use crate::{
-    Archive, CatalogTime, Change, Cluster, Command, Member, Outcome, Rejection, RetentionHold,
-    RouterRecord,
-    history::{COLLECTED_SERIAL_COUNT, has_uncompared_archive},
+    Archive, CatalogNode, CatalogTime, Change, Cluster, Command, Member, Outcome, Rejection,
+    RetentionHold, RouterRecord,
+    conflicts::is_deletion_suspended,
+    history::COLLECTED_SERIAL_COUNT,
     hold_deleted_titles,
     schema::{
-        Archives, Clusters, ComparedRetirements, FormerOwners, Members, OperatorDeletions,
-        RemovedRouters, RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns,
-        Titles, UncomparedArchives, UnknownSerials, UsedInvitations,
+        Archives, Clusters, FormerOwners, Members, OperatorDeletions, RemovedRouters,
+        RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns, Titles,
+        UncomparedArchives, UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
     table::{StorageResult, WriteTables},
@@ -68,11 +69,15 @@ impl<T: WriteTables> Transaction<'_, T> {
                     let reason = format!("router {} is the only router", id.0);
                     return Err(Rejection::Invalid { reason }.into());
                 }
+                self.exclude_router(id)?;
                 self.tables.remove::<Routers>(&id)?;
                 self.tables.insert::<RemovedRouters>(id, ())?;
                 self.changes.push(Change::RoutersChanged);
             }
-            Command::AllowRouter { id } => self.tables.remove::<RemovedRouters>(&id)?,
+            Command::AllowRouter { id } => {
+                self.tables.remove::<RemovedRouters>(&id)?;
+                self.readmit_node(CatalogNode::Router(id))?;
+            }
             Command::Reserve { owner, lease, title, duration, ref packs } => {
                 return self.reserve(owner, lease, title, duration, packs, 0);
             }
@@ -112,7 +117,7 @@ impl<T: WriteTables> Transaction<'_, T> {
                     self.end_first_upload_leases()?;
                 }
             }
-            Command::SetArchiveCompared { key } => {
+            Command::SetArchiveComparedV4 { key } => {
                 self.tables.remove::<UncomparedArchives>(&key)?;
             }
             Command::ConfirmHistory => self.confirm_history()?,
@@ -155,33 +160,25 @@ impl<T: WriteTables> Transaction<'_, T> {
                 self.purge_final_deletions()?;
                 self.set_archive(key, Archive { name: name.clone(), ..archive })?;
             }
-            Command::SetArchiveConflict { key, is_conflicting } => {
-                let mut archive = Archive { is_conflicting, ..self.read_archive(key)? };
-                if is_conflicting && self.tables.get::<ComparedRetirements>(&key)?.is_some() {
-                    self.tables.remove::<ComparedRetirements>(&key)?;
-                    archive.is_retired = false;
-                }
-                self.set_enrollment(key, archive)?;
+            Command::SetArchiveConflictV4 { key, is_conflicting } => {
+                self.set_conflict_v4(key, is_conflicting)?;
             }
-            Command::RetireArchive { key } => {
-                let archive = self.read_archive(key)?;
-                let is_compared = !archive.is_retired
-                    && !archive.is_conflicting
-                    && self.tables.get::<UncomparedArchives>(&key)?.is_none();
-                self.set_archive(key, Archive { is_retired: true, ..archive })?;
-                if self.has_term()? {
-                    if is_compared {
-                        self.tables.insert::<ComparedRetirements>(key, ())?;
-                    }
-                    hold_deleted_titles(self.tables, RetentionHold::AwaitsArchive)?;
-                }
-                self.tables.remove::<UncomparedArchives>(&key)?;
+            Command::RecordSigningKey { key } => self.record_signing_key(key)?,
+            Command::RecordComparison { node, conflict } => {
+                self.record_comparison(node, conflict)?
+            }
+            Command::SetAwaitedRouters { ref urls } => self.set_awaited_routers(urls)?,
+            Command::DiscardHistory { position } => self.discard_history(position)?,
+            Command::RetireArchive { key } => self.retire_archive(key)?,
+            Command::ExcludeArchive { key } => {
+                self.retire_archive(key)?;
+                self.exclude_node(CatalogNode::Archive(key))?;
             }
             Command::AllowArchive { key } => {
                 let archive = self.read_archive(key)?;
                 if self.has_term()? {
-                    self.tables.remove::<ComparedRetirements>(&key)?;
-                    self.set_enrollment(key, Archive { is_retired: false, ..archive })?;
+                    self.readmit_node(CatalogNode::Archive(key))?;
+                    self.set_enrollment_v4(key, Archive { is_retired: false, ..archive })?;
                 } else if archive.is_retired {
                     self.tables.remove::<Archives>(&key)?;
                 }
@@ -198,9 +195,9 @@ impl<T: WriteTables> Transaction<'_, T> {
             }
             Command::ExpireLeasesV1 => self.expire_leases(CatalogTime(self.wall_time.0))?,
             Command::CollectUnknownPacks => {
-                if has_uncompared_archive(self.tables)? {
-                    let reason = "an archive node has confirmed commands, or may have, that saved \
-                                  the unknown packs";
+                if is_deletion_suspended(self.tables)? {
+                    let reason = "an archive node or a router has confirmed commands, or may have, \
+                                  that saved the unknown packs";
                     return Err(Rejection::Invalid { reason: reason.to_owned() }.into());
                 }
                 if self.has_term()? {
@@ -273,19 +270,21 @@ impl<T: WriteTables> Transaction<'_, T> {
         Ok(())
     }
 
-    fn read_archive(&self, key: PublicKey) -> ApplyResult<Archive> {
+    pub(crate) fn read_archive(&self, key: PublicKey) -> ApplyResult<Archive> {
         Ok(self.tables.get::<Archives>(&key)?.ok_or(Rejection::ArchiveNotFound { key })?)
     }
 
-    /// Like [`Self::set_archive`], and awaits an enrolled archive for as long as it conflicts.
-    fn set_enrollment(&mut self, key: PublicKey, archive: Archive) -> StorageResult<()> {
-        if archive.is_conflicting && !archive.is_retired && self.has_term()? {
-            self.tables.insert::<UncomparedArchives>(key, false)?;
+    fn retire_archive(&mut self, key: PublicKey) -> ApplyResult {
+        let archive = self.read_archive(key)?;
+        if self.has_term()? {
+            self.record_retirement_v4(key, &archive)?;
+            hold_deleted_titles(self.tables, RetentionHold::AwaitsArchive)?;
         }
-        self.set_archive(key, archive)
+        self.set_archive(key, Archive { is_retired: true, ..archive })?;
+        Ok(self.tables.remove::<UncomparedArchives>(&key)?)
     }
 
-    fn set_archive(&mut self, key: PublicKey, archive: Archive) -> StorageResult<()> {
+    pub(crate) fn set_archive(&mut self, key: PublicKey, archive: Archive) -> StorageResult<()> {
         if self.tables.get::<Archives>(&key)?.as_ref() != Some(&archive) {
             self.tables.insert::<Archives>(key, archive)?;
             self.changes.push(Change::ArchivesChanged);

@@ -10,7 +10,7 @@ use blindcast_protocol::Timestamp;
 
 use crate::{
     CatalogTime, CatalogView, Command,
-    history::{awaits_archive, has_uncompared_archive},
+    conflicts::{is_deletion_suspended, is_service_suspended},
     schema::Clock,
     table::{StorageResult, WriteTables},
     transaction::Transaction,
@@ -60,13 +60,13 @@ impl<T: WriteTables> Transaction<'_, T> {
 
     pub(crate) fn advance_clock(&mut self, time: CatalogTime) -> StorageResult<()> {
         // Owners cannot renew their leases.
-        if awaits_archive(self.tables)? {
+        if is_service_suspended(self.tables)? {
             return Ok(());
         }
         let time = time.max(self.clock.unwrap_or_default());
         self.tables.insert::<Clock>((), time)?;
         // A rollback may have lost the commit of a lease's packs, or an undeletion.
-        if has_uncompared_archive(self.tables)? {
+        if is_deletion_suspended(self.tables)? {
             return Ok(());
         }
         self.expire_leases(time)?;

@@ -9,7 +9,10 @@ use blindcast_format::{
 use blindcast_protocol::{RouterId, WallTime, invitation::Invitation, session::CredentialId};
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogTime, Cluster, LeaseId, LivePack, RouterRecord, schema::RevisionNumber};
+use crate::{
+    CatalogNode, CatalogTime, Cluster, CommandPosition, Conflict, LeaseId, LivePack, RouterRecord,
+    schema::RevisionNumber,
+};
 
 /// Longer durations are reduced to this one, which bounds the life of an abandoned upload's packs.
 pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(24 * 3600);
@@ -176,6 +179,7 @@ pub enum Command {
         key: PublicKey,
         name: String,
     },
+    /// Ends every wait for an archive. Its commands can still conflict.
     RetireArchive {
         key: PublicKey,
     },
@@ -188,9 +192,8 @@ pub enum Command {
         key: PublicKey,
         invitation: Invitation,
     },
-    /// Records whether an archive has confirmed commands that this catalog lacks. A conflict enrolls
-    /// an archive in `ComparedRetirements` again.
-    SetArchiveConflict {
+    /// Only in version 4 logs: records whether an archive has commands that this catalog lacks.
+    SetArchiveConflictV4 {
         key: PublicKey,
         is_conflicting: bool,
     },
@@ -221,8 +224,8 @@ pub enum Command {
         /// Makes the catalog wait for every enrolled archive to compare its log.
         is_rollback_possible: bool,
     },
-    /// Records that an archive has no command that this catalog lacks.
-    SetArchiveCompared {
+    /// Only in version 4 logs: ends the wait for an archive.
+    SetArchiveComparedV4 {
         key: PublicKey,
     },
     /// Lets routers serve although archives have not compared their logs.
@@ -255,6 +258,28 @@ pub enum Command {
         /// The length of all live and booked packs for which the proposer's tabs have space.
         max_total_bytes: u64,
     },
+    /// Follows `BeginTerm` if the leader signs log positions with a key that the catalog lacks.
+    RecordSigningKey {
+        key: PublicKey,
+    },
+    /// Records whether `node` has commands that this catalog neither has nor gives up. If it has
+    /// none, it is no longer awaited.
+    RecordComparison {
+        node: CatalogNode,
+        conflict: Option<Conflict>,
+    },
+    /// Nothing is deleted until the routers at `urls` have answered.
+    SetAwaitedRouters {
+        urls: Vec<String>,
+    },
+    /// Allows the overwriting of the copies that end at `position`, or earlier in its term.
+    DiscardHistory {
+        position: CommandPosition,
+    },
+    /// Like `RetireArchive`, and the commands that the archive has now cause no conflict.
+    ExcludeArchive {
+        key: PublicKey,
+    },
 }
 
 impl Command {
@@ -272,14 +297,17 @@ impl Command {
     }
 
     /// Returns whether routers issue the command again by themselves, so that its loss is harmless.
-    pub(crate) fn is_bookkeeping(&self) -> bool {
+    pub fn is_bookkeeping(&self) -> bool {
         matches!(
             self,
             Self::AdvanceClock { .. }
                 | Self::BeginTerm { .. }
                 | Self::SetRouter(_)
-                | Self::SetArchiveConflict { .. }
-                | Self::SetArchiveCompared { .. }
+                | Self::SetArchiveConflictV4 { .. }
+                | Self::SetArchiveComparedV4 { .. }
+                | Self::RecordSigningKey { .. }
+                | Self::RecordComparison { .. }
+                | Self::SetAwaitedRouters { .. }
                 | Self::ConfirmHistory
         )
     }
@@ -289,7 +317,10 @@ impl Command {
         (self.changes_access() && !self.is_restoration())
             || matches!(
                 self,
-                Self::RemoveMember { .. } | Self::RemoveRouter { .. } | Self::RetireArchive { .. }
+                Self::RemoveMember { .. }
+                    | Self::RemoveRouter { .. }
+                    | Self::RetireArchive { .. }
+                    | Self::ExcludeArchive { .. }
             )
     }
 
@@ -309,7 +340,8 @@ impl Command {
     /// Returns whether the catalog rejects the command after a withdrawal that its sender had not seen.
     pub fn can_be_superseded(&self) -> bool {
         // A retirement relies on the copies of the other archives.
-        self.is_restoration() || matches!(self, Self::RetireArchive { .. })
+        self.is_restoration()
+            || matches!(self, Self::RetireArchive { .. } | Self::ExcludeArchive { .. })
     }
 
     /// Returns 1 if only version 1 logs can have the command, and 2 if it needs a migrated catalog.
@@ -322,6 +354,7 @@ impl Command {
             | Self::AdvanceClock { .. }
             | Self::EnrollArchive { .. }
             | Self::RetireArchive { .. }
+            | Self::ExcludeArchive { .. }
             | Self::AllowArchive { .. }
             | Self::BeginTerm { .. }
             | Self::CommitRevision { .. }

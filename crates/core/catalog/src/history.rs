@@ -10,11 +10,12 @@ pub use blindcast_protocol::archive::CommandPosition;
 
 use crate::{
     Applied, Command, Rejection, apply,
+    conflicts::compute_head_time,
     schema::{
-        Archives, CurrentTerm, FormerOwners, LastCommand, LastWithdrawal, Terms, Tombstones,
-        UncomparedArchives, UnknownSerials,
+        Archives, CurrentTerm, FormerOwners, HeadTime, LastCommand, LastWithdrawal, Terms,
+        Tombstones, UncomparedArchives, UnknownSerials,
     },
-    table::{ReadTables, StorageResult, TableKey, WriteTables},
+    table::{StorageResult, WriteTables},
     transaction::{ApplyResult, Transaction},
 };
 
@@ -41,7 +42,13 @@ pub fn apply_entry(
         return Ok(Applied { result: Err(Rejection::Superseded), changes: Vec::new() });
     }
     let applied = apply(tables, wall_time, command)?;
-    if applied.result.is_ok() && !command.is_bookkeeping() {
+    // This gives a migrated catalog an exact head.
+    let is_first_command = matches!(command, Command::RecordSigningKey { .. })
+        && tables.get::<LastCommand>(&())?.is_none();
+    if applied.result.is_ok() && (is_first_command || !command.is_bookkeeping()) {
+        if let Some(time) = compute_head_time(tables, wall_time)? {
+            tables.insert::<HeadTime>((), time)?;
+        }
         tables.insert::<Terms>(term_id, index)?;
         tables.insert::<LastCommand>((), CommandPosition { term_id, index })?;
         if command.is_withdrawal() {
@@ -49,24 +56,6 @@ pub fn apply_entry(
         }
     }
     Ok(applied)
-}
-
-/// Returns whether the catalog has applied the command at `position`.
-pub fn includes_position(
-    tables: &impl ReadTables,
-    position: CommandPosition,
-) -> StorageResult<bool> {
-    Ok(tables.get::<Terms>(&position.term_id)? >= Some(position.index))
-}
-
-/// Returns whether an archive may have commands that a rollback took from this catalog.
-pub(crate) fn has_uncompared_archive(tables: &impl ReadTables) -> StorageResult<bool> {
-    Ok(tables.find_first::<UncomparedArchives>(&TableKey::MIN)?.is_some())
-}
-
-/// Returns whether routers refuse owners because of such an archive.
-pub(crate) fn awaits_archive(tables: &impl ReadTables) -> StorageResult<bool> {
-    Ok(tables.list_all::<UncomparedArchives>()?.iter().any(|(_, is_confirmed)| !is_confirmed))
 }
 
 impl<T: WriteTables> Transaction<'_, T> {

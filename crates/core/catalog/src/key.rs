@@ -3,7 +3,7 @@
 use blindcast_format::{MerkleRoot, PackId, PackSerial, PublicKey, TitleId};
 use blindcast_protocol::RouterId;
 
-use crate::LeaseId;
+use crate::{CatalogNode, LeaseId};
 
 /// A key with a fixed-length encoding whose byte order equals the key's order.
 pub trait TableKey: Copy + Ord {
@@ -46,6 +46,24 @@ impl<A: TableKey, B: TableKey> TableKey for (A, B) {
 
     fn decode(input: &mut &[u8]) -> Option<Self> {
         Some((A::decode(input)?, B::decode(input)?))
+    }
+}
+
+impl TableKey for CatalogNode {
+    const MIN: Self = Self::Router(RouterId::MIN);
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        match *self {
+            Self::Router(id) => ([0], (id, [0; 30])).encode(output),
+            Self::Archive(key) => ([1], key).encode(output),
+        }
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        match <[u8; 1]>::decode(input)? {
+            [0] => <(RouterId, [u8; 30])>::decode(input).map(|(id, _)| Self::Router(id)),
+            [_] => TableKey::decode(input).map(Self::Archive),
+        }
     }
 }
 

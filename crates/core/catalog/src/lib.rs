@@ -15,8 +15,10 @@
 mod apply;
 mod clock;
 mod command;
+mod conflicts;
 mod credentials;
 mod deletion;
+mod former_retirements;
 mod history;
 mod key;
 mod leases;
@@ -27,8 +29,10 @@ mod records;
 mod relocation;
 mod rentals;
 mod restore;
+mod restore_plan;
 pub mod schema;
 mod serials;
+mod summary;
 pub mod table;
 mod titles;
 mod transaction;
@@ -40,9 +44,10 @@ pub use command::{
     Change, Command, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT, Outcome,
     PackReservation, Rejection, RevocationTarget,
 };
+pub use conflicts::Conflict;
 pub use credentials::CredentialStatus;
 pub use deletion::{RETENTION_PERIOD, hold_deleted_titles};
-pub use history::{CommandPosition, MAX_SERIAL_GAP, apply_entry, includes_position};
+pub use history::{CommandPosition, MAX_SERIAL_GAP, apply_entry};
 pub use memory::MemoryCatalog;
 pub use notes::check_note_length;
 pub use records::{
@@ -50,7 +55,11 @@ pub use records::{
     RetentionHold, RouterRecord, Title, TitleHead, Totals,
 };
 pub use restore::prepare_restored_catalog;
+pub use restore_plan::{
+    ArchiveAnswer, Refusal, RestorePlan, RestoreSource, RestoreWait, SavedSummary,
+};
 pub use serials::{LiveSerials, SerialSet, scan_live_serials};
+pub use summary::{CatalogNode, Comparison, Head, Summary};
 pub use titles::preload_revision;
 pub use transaction::Applied;
 pub use view::{AccessError, CatalogView, TableSource, iterate_packs};

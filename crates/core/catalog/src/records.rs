@@ -83,8 +83,8 @@ pub struct Archive {
     pub name: String,
     /// A retired archive counts for nothing, and cannot enroll itself again.
     pub is_retired: bool,
-    /// The archive has confirmed commands that this catalog lacks.
-    pub is_conflicting: bool,
+    /// Always false from schema version 5 on, which has the table `Conflicts`.
+    pub is_conflicting_v4: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,8 +4,10 @@ use blindcast_format::PackSerial;
 use blindcast_protocol::WallTime;
 
 use crate::{
-    Archive, Change, Outcome,
-    schema::{Archives, LastWithdrawal, Leases, RemovedRouters, Routers, UnknownSerials},
+    Archive, CatalogNode, Change, Outcome,
+    schema::{
+        Archives, Conflicts, LastWithdrawal, Leases, RemovedRouters, Routers, UnknownSerials,
+    },
     table::{StorageResult, WriteTables},
     transaction::Transaction,
 };
@@ -18,14 +20,18 @@ const SERIALS_PER_SECOND: u64 = 1 << 20;
 /// Prepares the tables of a backup, which the lost catalog may have been ahead of.
 ///
 /// Serials that may have been assigned since the backup, and those of uploads that may have been
-/// saved since, become unknown instead of removed. The router list and the archives' conflicts are
-/// cleared.
+/// saved since, become unknown instead of removed. The router list and the conflicts are cleared.
 pub fn prepare_restored_catalog(tables: &mut impl WriteTables, now: WallTime) -> StorageResult<()> {
     Transaction::run(tables, now, |transaction| {
         transaction.migrate_schema()?;
         for ((owner, lease), _) in transaction.tables.list_all::<Leases>()? {
             transaction.end_lease(owner, lease)?;
         }
+        for (id, ()) in transaction.tables.list_all::<RemovedRouters>()? {
+            transaction.tables.remove::<RemovedRouters>(&id)?;
+            transaction.readmit_node(CatalogNode::Router(id))?;
+        }
+        transaction.set_awaited_routers(&[])?;
         let Transaction { tables, counters, changes, .. } = transaction;
         for change in changes.drain(..) {
             if let Change::PackRemoved(serial) = change {
@@ -40,11 +46,11 @@ pub fn prepare_restored_catalog(tables: &mut impl WriteTables, now: WallTime) ->
         for (id, _) in tables.list_all::<Routers>()? {
             tables.remove::<Routers>(&id)?;
         }
-        for (id, ()) in tables.list_all::<RemovedRouters>()? {
-            tables.remove::<RemovedRouters>(&id)?;
+        for (node, _) in tables.list_all::<Conflicts>()? {
+            tables.remove::<Conflicts>(&node)?;
         }
         for (key, archive) in tables.list_all::<Archives>()? {
-            tables.insert::<Archives>(key, Archive { is_conflicting: false, ..archive })?;
+            tables.insert::<Archives>(key, Archive { is_conflicting_v4: false, ..archive })?;
         }
         // The indexes of the new history start at 0.
         tables.remove::<LastWithdrawal>(&())?;

@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use crate::records::RevisionNumber;
 use crate::{
-    Archive, CatalogTime, Cluster, CommandPosition, DeletedTitle, LeaseId, LivePack, Member,
-    RetentionHold, RouterRecord, Title, TitleHead, Totals, key::TableKey,
+    Archive, CatalogNode, CatalogTime, Cluster, CommandPosition, Conflict, DeletedTitle, LeaseId,
+    LivePack, Member, RetentionHold, RouterRecord, Title, TitleHead, Totals, key::TableKey,
 };
 
 /// Version of the table set and of the encoding of its rows and of `Command`.
-pub const SCHEMA_VERSION: u32 = 4;
+pub const SCHEMA_VERSION: u32 = 5;
 
 /// Versions that are read. Each has only added tables and commands to the one before it.
 pub const READABLE_SCHEMA_VERSIONS: RangeInclusive<u32> = 1..=SCHEMA_VERSION;
@@ -171,7 +171,19 @@ define_tables! {
     FormerOwners, former_owners: (TitleId, PublicKey) => ();
     /// The titles and latest roots of `DeletedTitles` that were deleted before any archive enrolled.
     FinalDeletions, final_deletions: (TitleId, MerkleRoot) => ();
-    /// Retired archives whose retirement discarded no log, because they were neither awaited nor in
-    /// conflict. Only a readmission that a rollback has undone can have given them later commands.
+    /// Only in schema version 4: the retired archives whose retirement gave up no log.
     ComparedRetirements, compared_retirements: PublicKey => ();
+    /// The `Head::time` of `LastCommand`. Empty before the first `RecordSigningKey`.
+    HeadTime, head_time: () => WallTime;
+    /// The keys with which routers have signed log positions, one for each `cluster_secret`.
+    SigningKeys, signing_keys: PublicKey => ();
+    /// Like `Terms`, for the commands of other copies that may be overwritten.
+    DiscardedTerms, discarded_terms: u64 => u64;
+    /// A node's copy causes no conflict if its `Head::time` is below this time.
+    Exclusions, exclusions: CatalogNode => WallTime;
+    Conflicts, conflicts: CatalogNode => Conflict;
+    /// The URLs of the routers that have not answered since a rollback became possible. Never empty.
+    AwaitedRouters, awaited_routers: () => Vec<String>;
+    /// The last URLs of `RemovedRouters`, from schema version 5 on.
+    RemovedRouterUrls, removed_router_urls: RouterId => String;
 }

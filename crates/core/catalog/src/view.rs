@@ -16,8 +16,8 @@ use blindcast_protocol::{
 use crate::{
     Archive, CatalogTime, Cluster, DeletedTitle, LivePack, LiveSerials, Member, PackStatus,
     RetentionHold, RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals,
+    conflicts::is_service_suspended,
     credentials::{CredentialStatus, read_credential_status},
-    history::awaits_archive,
     notes::list_ticket_notes,
     rentals::{has_revoked_rental, list_revoked_rentals},
     scan_live_serials,
@@ -343,7 +343,7 @@ impl<S: TableSource> CatalogView for S {
         let has_deadline = self.read(|tables| {
             let has_deadline = tables.find_first::<Leases>(&TableKey::MIN)?.is_some()
                 || tables.find_first::<DeletedTitles>(&TableKey::MIN)?.is_some();
-            Ok(has_deadline && !awaits_archive(tables)?)
+            Ok(has_deadline && !is_service_suspended(tables)?)
         });
         has_deadline == Some(true)
     }

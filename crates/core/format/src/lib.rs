@@ -51,7 +51,7 @@ pub use reconstruction::{
 pub use revision::{ChunkLocation, LocatedChunk, Revision, RevisionError};
 pub use sequence::deserialize_until_invalid;
 pub use signature_cache::enable_signature_cache;
-pub use signing::{PublicKey, Signable, SignatureError, Signed, SigningKey};
+pub use signing::{PublicKey, Signable, Signature, SignatureError, Signed, SigningKey};
 pub use slice::{
     BLOCK_LENGTH, BlockRange, PackTree, PackTreeBuilder, Slice, SliceError, VerifiedSlice,
 };

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use ed25519_dalek::{Signature, Signer, VerifyingKey};
+pub use ed25519_dalek::Signature;
+use ed25519_dalek::{Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 pub use crate::ids::PublicKey;
@@ -65,6 +66,15 @@ pub struct Signed<T> {
 }
 
 impl<T: Signable> Signed<T> {
+    /// Joins a signature that was stored alone with its value. [`Self::verify`] checks the result.
+    pub fn from_parts(value: T, signer: PublicKey, signature: Signature) -> Self {
+        Self { value, signer, signature }
+    }
+
+    pub fn get_signature(&self) -> Signature {
+        self.signature
+    }
+
     /// Returns the value if the signature is valid. The caller decides whether to trust the signer.
     pub fn verify(&self) -> Result<&T, SignatureError> {
         let digest = compute_digest(&self.value);

@@ -6,8 +6,11 @@
 
 use std::{fmt, str::FromStr};
 
-use blindcast_format::{ClusterId, Signable, Signed};
+use blindcast_format::{ClusterId, PublicKey, Signable, Signature, Signed, SigningKey};
+use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::WallTime;
 
 /// Answered with the next file, with 204 if there is none for a few seconds, with 409 if the
 /// archive has entries that the cluster lacks, with 410 if it is retired, or with 428 to request
@@ -86,32 +89,90 @@ pub struct LogPosition {
     pub term_id: Option<u64>,
     /// The last command whose loss matters. `None` until a term has had one.
     pub last_command: Option<CommandPosition>,
-    /// A router's MAC of the other fields, in the label of a file that it sends to an archive.
-    pub mac: Option<[u8; 16]>,
+    pub proof: PositionProof,
+}
+
+/// What shows that a router has committed a [`LogPosition`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PositionProof {
+    /// Before 0.3.0.
+    Absent,
+    /// In 0.3.0: a MAC of the other fields under the cluster secret.
+    Mac([u8; 16]),
+    /// `head_time` is that of `last_command`. A file name has no space for the signer's key.
+    Signature { head_time: WallTime, signature: Signature },
+}
+
+impl PositionProof {
+    pub fn get_head_time(&self) -> WallTime {
+        match *self {
+            Self::Signature { head_time, .. } => head_time,
+            Self::Absent | Self::Mac(_) => WallTime::default(),
+        }
+    }
+}
+
+/// A position without its proof, and its head's time.
+#[derive(Serialize)]
+struct PositionClaim(LogPosition, WallTime);
+
+impl Signable for PositionClaim {
+    const DOMAIN: &'static str = "blindcast v4 log position";
 }
 
 /// Identifies a command, and with it every earlier one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommandPosition {
     pub term_id: u64,
     pub index: u64,
 }
 
-/// The encoding of the absent `term_id`, `last_command` and `mac`, which file names omit.
+/// The encoding of the absent `term_id`, `last_command` and `proof`, which file names omit.
 const NO_TERM_SUFFIX: &str = "000000";
 
+/// Starts the base64 form of a signed position, whose hexadecimal form would exceed a file name.
+const SIGNED_PREFIX: &str = "v4";
+
 impl LogPosition {
-    /// Returns the form in file names. Without a term it is that of releases before 0.3.0.
+    /// Returns the form in file names. Without a signature it is that of the release that wrote it.
     pub fn to_text(&self) -> String {
-        let mut text = encode_text(self);
-        if self.term_id.is_none() && self.last_command.is_none() && self.mac.is_none() {
-            text.truncate(text.len() - NO_TERM_SUFFIX.len());
+        let bytes = postcard::to_vec(self).expect("positions have an encoding");
+        let mut text = hex::encode(&bytes);
+        match (self.term_id, self.last_command, self.proof) {
+            (.., PositionProof::Signature { .. }) => {
+                text = format!("{SIGNED_PREFIX}{}", BASE64URL_NOPAD.encode(&bytes));
+            }
+            (None, None, PositionProof::Absent) => text.truncate(text.len() - NO_TERM_SUFFIX.len()),
+            _ => {}
         }
         text
     }
 
     fn from_text(text: &str) -> Option<Self> {
-        decode_text(text).or_else(|| decode_text(&format!("{text}{NO_TERM_SUFFIX}")))
+        match text.strip_prefix(SIGNED_PREFIX) {
+            Some(text) => postcard::from_bytes(&BASE64URL_NOPAD.decode(text.as_bytes()).ok()?).ok(),
+            None => decode_text(text).or_else(|| decode_text(&format!("{text}{NO_TERM_SUFFIX}"))),
+        }
+    }
+
+    pub fn without_proof(self) -> Self {
+        Self { proof: PositionProof::Absent, ..self }
+    }
+
+    pub fn with_signature(self, key: &SigningKey, head_time: WallTime) -> Self {
+        let signature = key.sign(PositionClaim(self.without_proof(), head_time)).get_signature();
+        Self { proof: PositionProof::Signature { head_time, signature }, ..self }
+    }
+
+    pub fn is_signed_by(&self, signer: PublicKey) -> bool {
+        let PositionProof::Signature { head_time, signature } = self.proof else { return false };
+        let claim = PositionClaim(self.without_proof(), head_time);
+        Signed::from_parts(claim, signer, signature).verify().is_ok()
+    }
+
+    /// Returns the position of the last entry, with the history as its term.
+    pub fn get_end(&self) -> CommandPosition {
+        CommandPosition { term_id: self.history, index: self.index }
     }
 
     pub fn has_same_history(&self, other: &Self) -> bool {
@@ -175,5 +236,39 @@ mod tests {
         let position = LogPosition { term_id: Some(0), last_command, ..label.position };
         let label = FileLabel { position, ..label };
         assert_eq!(label.to_string().parse::<FileLabel>().unwrap(), label);
+    }
+
+    #[test]
+    fn label_with_a_mac_keeps_its_text() {
+        let text = format!("{}0203010401050105060{}.log", "01".repeat(16), "1".repeat(33));
+        let label: FileLabel = text.parse().unwrap();
+        assert_eq!(label.position.proof, PositionProof::Mac([0x11; 16]));
+        assert_eq!(label.to_string(), text);
+    }
+
+    #[test]
+    fn signed_label_fits_a_file_name_and_covers_every_field() {
+        let [key, other_key] = [1, 2].map(|seed| SigningKey::from_seed(&[seed; 32]));
+        let position = LogPosition {
+            cluster: ClusterId([1; 16]),
+            history: u64::MAX,
+            index: u64::MAX,
+            entry_hash: Some(u64::MAX),
+            term_id: Some(u64::MAX),
+            last_command: Some(CommandPosition { term_id: u64::MAX, index: u64::MAX }),
+            proof: PositionProof::Absent,
+        };
+        let position = position.with_signature(&key, WallTime(u64::MAX));
+        let label = FileLabel { is_snapshot: true, position };
+        assert!(format!("catalog-000000000000-{label}#1").len() <= 255);
+        assert_eq!(label.to_string().parse::<FileLabel>().unwrap(), label);
+
+        assert!(position.is_signed_by(key.get_public_key()));
+        assert!(!position.is_signed_by(other_key.get_public_key()));
+        let PositionProof::Signature { signature, .. } = position.proof else { unreachable!() };
+        let proof = PositionProof::Signature { head_time: WallTime(1), signature };
+        for changed in [LogPosition { proof, ..position }, LogPosition { index: 1, ..position }] {
+            assert!(!changed.is_signed_by(key.get_public_key()));
+        }
     }
 }

@@ -174,21 +174,25 @@ fn conflict_is_reported_after_a_restore_with_a_new_cluster_secret() {
 }
 
 #[test]
-fn conflict_is_reported_after_a_restore_with_the_first_cluster_secret() {
+fn position_under_an_unknown_cluster_secret_raises_an_alert_and_stops_deletion() {
     let mut fixture = Fixture::start(1);
     fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
     let first_config = restart_with_new_secret(&mut fixture.routers[0]);
     let archive = start_archive(&fixture);
     wait_until("the archive is enrolled", || get_archive_status(&fixture)["is_online"] == true);
-    let revoked_link = fixture.revoke_new_link();
+    fixture.revoke_new_link();
     drop(archive);
     lose_routers(&mut fixture);
     fs::write(&fixture.routers[0].config_path, first_config).unwrap();
     fixture.restore_catalog(&["catalog.backup", "--backup-only"]);
     fixture.routers[0].wait_for_response("/ready", "200 OK");
     let _archive = start_archive(&fixture);
-    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
-    fixture.assert_session_is_refused(&revoked_link, CONFLICT_REASON);
+    wait_until("the router reports the archive's position", || {
+        fixture.list_statuses()[0]["unverified_conflict_count"] == 1
+    });
+    assert_eq!(get_archive_status(&fixture)["is_unverified"], true);
+    fixture.cluster.assert_failure(&["catalog", "collect-unknown"], CONFLICT_REASON);
+    fixture.assert_files_are_readable();
 }
 
 #[test]

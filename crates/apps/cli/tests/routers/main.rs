@@ -5,6 +5,7 @@ mod archive_identity;
 mod archived_catalog;
 mod damaged_disks;
 mod deleted_titles;
+mod diverged_routers;
 mod failover;
 mod fixture;
 mod machine_faults;

@@ -17,6 +17,8 @@ use crate::{
     support::wait_until,
 };
 
+const SUMMARY_PATH: &str = "cluster/operator.summary-v1.json";
+
 #[test]
 fn concurrent_retirements_keep_one_of_the_only_two_copies() {
     let fixture = Fixture::start(3);
@@ -85,10 +87,26 @@ fn retirement_that_only_the_catalog_records_is_known_to_a_later_restore() {
     let (fixture, mut archive) = start_with_backup();
     archive.process = None;
     fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
-    // 0.2.0 did not write this file.
-    fs::remove_file(fixture.cluster.get_path("cluster/retired-archives-v1.json")).unwrap();
+    // As on another machine.
+    fs::remove_file(fixture.cluster.get_path(SUMMARY_PATH)).unwrap();
     fixture.wait_for_routers();
     assert_restore_ignores_archive(fixture, archive);
+}
+
+#[test]
+fn retirement_that_the_list_of_0_3_0_records_is_known_to_a_restore_after_the_upgrade() {
+    let (mut fixture, mut retired) = start_with_backup();
+    retired.process = None;
+    fixture.cluster.run_command(&["archives", "retire", &retired.key]);
+    let list_path = fixture.cluster.get_path("cluster/retired-archives-v1.json");
+    fs::remove_file(fixture.cluster.get_path(SUMMARY_PATH)).unwrap();
+    fs::write(&list_path, format!("[{:?}]", retired.key)).unwrap();
+    fixture.wait_for_routers();
+    assert!(!list_path.exists());
+    lose_routers(&mut fixture);
+    retired.start(&fixture);
+    fixture.restore_catalog(&[]);
+    fixture.routers[0].wait_for_response("/ready", &format!("{}, which was retired", retired.key));
 }
 
 /// Restores into the directory `rehearsal`, with another address and `cluster_secret`.
@@ -204,20 +222,16 @@ fn restore_of_only_a_backup_does_not_end_on_the_log_of_a_retired_archive() {
 }
 
 #[test]
-fn restore_says_how_to_keep_the_log_of_an_archive_that_another_machine_readmitted() {
+fn restore_ends_on_the_log_of_an_archive_that_another_machine_readmitted() {
     let (mut fixture, archive) = start_with_backup();
-    let list_path = fixture.cluster.get_path("cluster/retired-archives-v1.json");
+    let summary_path = fixture.cluster.get_path(SUMMARY_PATH);
     fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
-    let outdated_list = fs::read(&list_path).unwrap();
+    let outdated_summary = fs::read(&summary_path).unwrap();
     fixture.cluster.run_command(&["archives", "add", &archive.key]);
     fixture.wait_for_complete_archives(1);
     fixture.save_file();
-    fs::write(&list_path, outdated_list).unwrap();
+    fs::write(&summary_path, outdated_summary).unwrap();
     lose_routers(&mut fixture);
-    fixture.restore_catalog(&["catalog.backup", "--backup-only"]);
-    fixture.routers[0].wait_for_response("/ready", "if `archives add` has readmitted it");
-    fixture.routers[0].stop(Signal::TERM);
-    fs::write(&list_path, "[]").unwrap();
     fixture.restore_catalog(&["catalog.backup"]);
     fixture.assert_recovery(1);
 }
@@ -241,7 +255,7 @@ fn start_with_lagging_archive() -> (Fixture, [Archive; 2]) {
 fn check_discarding_of_adopted_log(first_options: &[&str], is_listed: bool) {
     let (mut fixture, [retired, _lagging]) = start_with_lagging_archive();
     if !is_listed {
-        fs::remove_file(fixture.cluster.get_path("cluster/retired-archives-v1.json")).unwrap();
+        fs::remove_file(fixture.cluster.get_path(SUMMARY_PATH)).unwrap();
     }
     fixture.restore_catalog(first_options);
     fixture.routers[0].wait_for_response("/ready", &format!("{}, which was retired", retired.key));

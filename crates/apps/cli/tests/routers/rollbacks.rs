@@ -81,7 +81,7 @@ impl Fixture {
     }
 
     /// Wrongly declares that no volume was rolled back.
-    fn confirm_routers(&self) {
+    pub(crate) fn confirm_routers(&self) {
         wait_until("the router is ready", || {
             self.cluster.create_command(&["routers", "confirm", "0"]).output().unwrap();
             self.list_statuses().first().is_some_and(|status| status["is_ready"] == true)
@@ -96,7 +96,7 @@ impl Fixture {
     }
 
     /// Makes the log longer than `index` without an archive's confirmation.
-    fn extend_log(&self, index: u64) {
+    pub(crate) fn extend_log(&self, index: u64) {
         let title_id = &self.files[0].0.title_id;
         while self.list_statuses()[0]["catalog"]["applied_index"].as_u64().unwrap() <= index {
             let arguments = ["grant", title_id, "--expires=1h"];
@@ -210,6 +210,35 @@ fn second_retirement_discards_the_log_of_a_readmitted_archive() {
     wait_until("the archive knows that it is retired", || {
         fixture.cluster.get_path("first/catalog-retired").exists()
     });
+    fixture.assert_recovery(1);
+}
+
+#[test]
+fn forced_retirement_of_a_stopped_and_retired_archive_gives_up_its_log() {
+    let (fixture, mut archive, _) = roll_back_past_readmission();
+    fixture.wait_for_routers();
+    fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
+    let files = archive.list_files(&fixture);
+    archive.start(&fixture);
+    wait_until("the archive knows that it is retired", || {
+        fixture.cluster.get_path("first/catalog-retired").exists()
+    });
+    fixture.assert_recovery(1);
+    assert!(archive.list_files(&fixture).is_superset(&files));
+}
+
+#[test]
+fn discarding_lets_the_cluster_overwrite_an_archive_s_log() {
+    let (mut fixture, Rollback { mut archive, .. }) = start_rolled_back_cluster(1);
+    archive.start(&fixture);
+    let remedy = format!("catalog discard {}", archive.key);
+    fixture.routers[0].wait_for_response("/ready", &remedy);
+    fixture.cluster.run_command(&Vec::from_iter(remedy.split(' ')));
+    fixture.files.pop();
+    fixture.assert_recovery(1);
+    fixture.save_file();
+    lose_routers(&mut fixture);
+    fixture.restore_catalog(&[]);
     fixture.assert_recovery(1);
 }
 
@@ -579,7 +608,7 @@ fn check_restore_beside_retired_archive(has_archive_learned: bool) {
         wait_until("the archive knows that it is retired", || {
             fixture.cluster.get_path("first/catalog-retired").exists()
         });
-        fs::remove_file(fixture.cluster.get_path("cluster/retired-archives-v1.json")).unwrap();
+        fs::remove_file(fixture.cluster.get_path("cluster/operator.summary-v1.json")).unwrap();
     }
     assert_restore_awaits_successor(fixture, retired, successor, &revoked_link);
 }
@@ -616,32 +645,6 @@ fn restore_finds_an_unlisted_archive_whose_other_routers_are_silent() {
 }
 
 #[test]
-fn router_that_returns_with_a_discarded_log_copies_the_catalog_of_the_leader() {
-    let mut fixture = Fixture::start(3);
-    let disks = fixture.snapshot_routers();
-    fixture.extend_log(200);
-    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
-    for (router, disk) in fixture.routers[..2].iter_mut().zip(&disks) {
-        router.clear_shared_memory();
-        router.roll_back_volume(disk);
-        router.start();
-    }
-    wait_until("the rolled-back routers are ready", || {
-        for id in ["0", "1"] {
-            fixture.cluster.create_command(&["routers", "confirm", id]).output().unwrap();
-        }
-        fixture.list_statuses().first().is_some_and(|status| status["is_ready"] == true)
-    });
-    fixture.routers[2].start();
-    wait_until("the router has moved its catalog aside", || {
-        fs::read_to_string(&fixture.routers[2].log).unwrap().contains("that the leader lacks")
-    });
-    fixture.wait_for_routers();
-    let revoked_link = fixture.revoke_new_link();
-    fixture.assert_link_fails(&revoked_link, "revoked");
-}
-
-#[test]
 fn ready_says_why_a_rebooted_router_does_not_vote() {
     let mut fixture = Fixture::start(3);
     fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
@@ -669,7 +672,7 @@ fn restore_ends_on_a_readmitted_archive() {
 }
 
 #[test]
-fn confirmation_before_the_election_keeps_unknown_packs_until_the_archive_has_compared() {
+fn confirmation_before_the_election_keeps_unknown_packs_until_every_node_has_compared() {
     let mut fixture = Fixture::start(3);
     let mut archive = Archive::enroll(&fixture, "first");
     archive.process = None;
@@ -689,6 +692,11 @@ fn confirmation_before_the_election_keeps_unknown_packs_until_the_archive_has_co
     fixture.cluster.assert_failure(&collect, CONFLICT_REASON);
     archive.start(&fixture);
     wait_until("the archive follows again", || fixture.enroll_member().1);
+    fixture.cluster.assert_failure(&collect, CONFLICT_REASON);
+    fixture.routers[2].start();
+    wait_until("the skipped router has answered", || {
+        fixture.list_statuses().iter().all(|status| status["awaited_routers"] == json!([]))
+    });
     fixture.cluster.run_command(&collect);
 }
 

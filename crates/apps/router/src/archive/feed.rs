@@ -4,21 +4,22 @@ use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use blindcast_catalog::{
-    CatalogView, Command, MAX_TEXT_LENGTH,
-    schema::{ComparedRetirements, UncomparedArchives},
+    CatalogNode, CatalogView, Command, MAX_TEXT_LENGTH, schema::UncomparedArchives,
     table::ReadTables,
 };
 use blindcast_format::PublicKey;
 use blindcast_protocol::archive::{ArchivePoll, FileLabel, LogPosition, PolledPosition};
 use openraft::EntryPayload;
 use tokio::time::{Instant, sleep};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::files::FileContent;
+use super::{
+    comparison::{compare_entry, find_conflict, record_comparison},
+    files::FileContent,
+};
 use crate::{
     archive_progress::ProgressReport,
     raft::{Replica, messages::Request},
-    raft_types::{Entry, Proposal},
+    raft_types::{Entry, Proposal, hash_entry},
     store::log::LogStore,
 };
 
@@ -50,49 +51,29 @@ pub(crate) async fn answer_poll(
     let catalog = &replica.store.catalog;
     let own = read_current_position(replica, poll).await?;
     let record = catalog.get_archive(key);
-    if record.as_ref().is_some_and(|archive| archive.is_retired)
-        && !was_readmitted(replica, key, &own, poll.position)?
-    {
-        return Ok(PollAnswer::Retired);
-    }
-    let is_conflicting =
-        !contains_archived_log(replica, poll.position, poll.has_conflicted).await?;
+    let is_retired = record.as_ref().is_some_and(|archive| archive.is_retired);
+    let conflict = find_conflict(replica, key, poll.position, poll.has_conflicted).await?;
     if record.is_none() {
         replica.propose(Command::EnrollArchive { key, name: poll.name.clone() }).await?;
     }
-    let is_uncompared = catalog.get_version().tables.get::<UncomparedArchives>(&key)?.is_some();
-    // Whoever has the archive token can invent a position.
-    if is_conflicting
-        && !is_uncompared
-        && record.as_ref().is_none_or(|archive| !archive.is_conflicting)
-        && !is_credible(replica, poll.position)?
-    {
-        return Ok(PollAnswer::Conflict);
-    }
+    let is_following = conflict.is_none() && !is_retired;
     // An archive that needs a snapshot may have lost a file, and then confirms nothing.
     let stored_index = match poll.position.filter(|_| !poll.needs_snapshot) {
-        Some(position) if !is_conflicting && continues_log(replica, &own, &position).await? => {
+        Some(position) if is_following && continues_log(replica, &own, &position).await? => {
             Some(position.index)
         }
         _ => None,
     };
     let polled_index = poll.position.map(get_sort_key);
-    let report =
-        ProgressReport { key, stored_index, polled_index, is_conflicting, poll_id: poll.id };
-    // The report acts even if no disk can take the command, which outlasts restarts.
+    let report = ProgressReport { key, stored_index, polled_index, conflict, poll_id: poll.id };
     broadcast_report(replica, report);
-    if record.as_ref().is_some_and(|archive| archive.is_conflicting) != is_conflicting {
-        replica.propose(Command::SetArchiveConflict { key, is_conflicting }).await?;
-    }
-    if is_conflicting {
-        return Ok(PollAnswer::Conflict);
-    }
-    if is_uncompared {
-        replica.propose(Command::SetArchiveCompared { key }).await?;
+    record_comparison(replica, key, conflict).await?;
+    if !is_following {
+        return Ok(if conflict.is_some() { PollAnswer::Conflict } else { PollAnswer::Retired });
     }
     // If this log were stored beside a longer one, a restore could not choose between the two.
     let deadline = Instant::now() + POLL_TIMEOUT;
-    let is_feeding_allowed = || !replica.has_archive_conflict() && !replica.awaits_archive();
+    let is_feeding_allowed = || !replica.has_conflict() && !replica.awaits_archive();
     while !is_feeding_allowed() {
         if Instant::now() >= deadline {
             return Ok(PollAnswer::Idle);
@@ -122,22 +103,6 @@ pub(crate) async fn answer_poll(
     Ok(PollAnswer::Idle)
 }
 
-/// Returns whether a retired archive's `position` shows a readmission that a rollback has undone.
-fn was_readmitted(
-    replica: &Replica,
-    key: PublicKey,
-    own: &LogPosition,
-    position: Option<LogPosition>,
-) -> anyhow::Result<bool> {
-    let Some(position) = position else { return Ok(false) };
-    let tables = &replica.store.catalog.get_version().tables;
-    // A restore starts another history, and may have discarded the archive's log.
-    Ok(position.has_same_history(own)
-        && is_authentic(replica, position)
-        && tables.get::<ComparedRetirements>(&key)?.is_some()
-        && !tables.includes_position(&position)?)
-}
-
 /// Compares the logs of the keys that the sender of `poll` has lost, which would otherwise be awaited
 /// for ever, and then retires them. Returns whether the sender may forget them.
 pub(crate) async fn retire_former_keys(
@@ -154,9 +119,9 @@ pub(crate) async fn retire_former_keys(
         && catalog.get_archive(sender).is_some_and(|archive| !archive.is_retired);
     for former in &poll.former_keys {
         let key = former.get_signer();
-        let Some(archive) = catalog.get_archive(key).filter(|archive| !archive.is_retired) else {
+        if catalog.get_archive(key).is_none_or(|archive| archive.is_retired) {
             continue;
-        };
+        }
         let &PolledPosition(position) = former.verify()?;
         // A store that has polled since was moved, not erased.
         if replica.archives.get_polled_index(key) > position.map(get_sort_key) {
@@ -164,16 +129,15 @@ pub(crate) async fn retire_former_keys(
         }
         is_retirement_stored = false;
         // Only the operator may give up the commands of a conflicting archive.
-        if archive.is_conflicting || !replica.archives.is_known_offline(key) {
+        if replica.list_conflicts().contains_key(&CatalogNode::Archive(key))
+            || !replica.archives.is_known_offline(key)
+        {
             continue;
         }
         let is_uncompared = catalog.get_version().tables.get::<UncomparedArchives>(&key)?.is_some();
-        if !contains_archived_log(replica, position, false).await? {
-            if is_uncompared || is_credible(replica, position)? {
-                replica.propose(Command::SetArchiveConflict { key, is_conflicting: true }).await?;
-            }
-        } else if is_uncompared {
-            replica.propose(Command::SetArchiveCompared { key }).await?;
+        let conflict = find_conflict(replica, key, position, false).await?;
+        if conflict.is_some() || is_uncompared {
+            record_comparison(replica, key, conflict).await?;
         } else if is_replaced && !replica.awaits_archive() {
             replica.propose(Command::RetireArchive { key }).await?;
             tracing::warn!(%key, name = poll.name, "retired an archive whose store has a new identity");
@@ -213,60 +177,6 @@ fn is_deferrable(entries: &[Entry]) -> bool {
 
 fn read_own_position(replica: &Replica) -> anyhow::Result<LogPosition> {
     replica.store.catalog.get_version().tables.read_position()?.context("the router has no catalog")
-}
-
-fn compute_mac(replica: &Replica, position: LogPosition) -> [u8; 16] {
-    let key =
-        blake3::derive_key("blindcast v3 log position", replica.config.cluster_secret.as_bytes());
-    let text = LogPosition { mac: None, ..position }.to_text();
-    *blake3::keyed_hash(&key, text.as_bytes())
-        .as_bytes()
-        .first_chunk()
-        .expect("a hash has 32 bytes")
-}
-
-/// Returns whether a router with the current cluster secret has committed `position`.
-fn is_authentic(replica: &Replica, position: LogPosition) -> bool {
-    // The comparison of hashes takes constant time.
-    position
-        .mac
-        .is_some_and(|mac| blake3::hash(&mac) == blake3::hash(&compute_mac(replica, position)))
-}
-
-/// Returns whether routers may have committed `position`. One from an earlier release or cluster
-/// secret has no valid MAC, so a MAC is required only in a cluster that cannot have had either.
-fn is_credible(replica: &Replica, position: Option<LogPosition>) -> anyhow::Result<bool> {
-    let tables = &replica.store.catalog.get_version().tables;
-    Ok(position.is_some_and(|position| is_authentic(replica, position))
-        || !tables.was_bootstrapped_with(&replica.config.cluster_secret)?)
-}
-
-fn hash_entry(entry: &Entry) -> u64 {
-    xxh3_64(&postcard::to_vec(entry).expect("entries have an encoding"))
-}
-
-/// Compares the entry at `position` with the local one. Returns `None` if either is purged.
-async fn compare_entry(replica: &Replica, position: &LogPosition) -> anyhow::Result<Option<bool>> {
-    let entry = replica.store.log.read_batch(position.index..=position.index).await?.pop();
-    let hashes = entry.as_ref().map(hash_entry).zip(position.entry_hash);
-    Ok(hashes.map(|(own, archived)| own == archived))
-}
-
-/// Returns whether the local catalog has every command of an archive at `position`.
-async fn contains_archived_log(
-    replica: &Replica,
-    position: Option<LogPosition>,
-    has_conflicted: bool,
-) -> anyhow::Result<bool> {
-    let Some(position) = position else { return Ok(true) };
-    let is_included = replica.store.catalog.get_version().tables.includes_position(&position)?;
-    if !is_included
-        || position.last_command.is_some()
-        || !position.has_same_history(&read_own_position(replica)?)
-    {
-        return Ok(is_included);
-    }
-    Ok(compare_entry(replica, &position).await?.unwrap_or(!has_conflicted))
 }
 
 /// Returns whether the archived log is a prefix of the local one, so that a segment can extend it.
@@ -309,7 +219,7 @@ async fn read_next_file(replica: &Replica, start: Option<u64>) -> anyhow::Result
     let last_entry = log.read_batch(own.index..=own.index).await?.pop();
     let last_entry = last_entry.filter(|entry| Some(entry.log_id) == meta.last_applied);
     let position = LogPosition { entry_hash: last_entry.as_ref().map(hash_entry), ..own };
-    let position = LogPosition { mac: Some(compute_mac(replica, position)), ..position };
+    let position = version.tables.sign_position(position, &replica.config.cluster_secret)?;
     if let Some(start) = start.filter(|_| last_entry.is_some())
         && let Some(entries) = read_segment(log, start, own.index).await?
     {
@@ -329,11 +239,15 @@ fn broadcast_report(replica: &Replica, report: ProgressReport) {
 
 #[cfg(test)]
 mod tests {
-    use blindcast_protocol::RouterId;
+    use blindcast_catalog::CommandPosition;
+    use blindcast_protocol::{RouterId, WallTime, archive::PositionProof};
     use futures_util::FutureExt;
 
     use super::*;
-    use crate::{RouterConfig, Secret, faults::Faults, store::Store, test_cluster::TestCluster};
+    use crate::{
+        RouterConfig, Secret, archive::comparison::compute_mac, faults::Faults, store::Store,
+        test_cluster::TestCluster,
+    };
 
     fn create_poll(position: Option<LogPosition>) -> ArchivePoll {
         ArchivePoll {
@@ -362,45 +276,73 @@ mod tests {
         replica.shutdown().await;
     }
 
-    #[test]
-    fn invented_position_is_refused_and_stops_no_router() {
-        check_invented_positions(&TestCluster::start());
+    /// Returns a position with a command that the router lacks, and no proof.
+    fn create_later_position(replica: &Replica) -> LogPosition {
+        let own = read_own_position(replica).unwrap();
+        let index = own.index + 100;
+        let last_command = own.last_command.map(|last| CommandPosition { index, ..last });
+        LogPosition { index, last_command, ..own }
     }
 
-    /// Known bug `archive-token-stops-delivery`.
-    #[test]
-    #[should_panic(expected = "has_archive_conflict")]
-    fn invented_position_stops_no_router_after_a_change_of_the_secret() {
-        check_invented_positions(&TestCluster::start_with(Some(Secret::generate())));
+    fn send_poll(
+        cluster: &TestCluster<1>,
+        key: PublicKey,
+        position: Option<LogPosition>,
+    ) -> PollAnswer {
+        let replica = &cluster.routers[0].server.replica;
+        cluster.runtime.block_on(answer_poll(replica, key, &create_poll(position))).unwrap()
     }
 
-    /// A rollback of the routers' machines can undo a change of the secret too.
     #[test]
-    fn position_from_another_secret_conflicts_after_a_possible_rollback() {
-        let TestCluster { routers, runtime, .. } = &TestCluster::<1>::start();
-        let replica = &routers[0].server.replica;
+    fn invented_position_stops_deletion_but_no_router() {
+        let cluster = &TestCluster::start_with(Some(Secret::generate()));
+        let TestCluster { routers: [router], client, runtime, .. } = cluster;
+        let (replica, key) = (&router.server.replica, PublicKey([1; 32]));
+        // Neither a change of the secret nor a possible rollback makes such a position credible.
         let command = Command::BeginTerm { term_id: 1, serial_gap: 0, is_rollback_possible: true };
         runtime.block_on(replica.propose(command)).unwrap();
-        let mut position =
-            LogPosition { mac: Some([1; 16]), ..read_own_position(replica).unwrap() };
-        (position.index, position.last_command) = (position.index + 100, None);
-        let poll = create_poll(Some(position));
-        runtime.block_on(answer_poll(replica, PublicKey([1; 32]), &poll)).unwrap();
-        assert!(replica.has_archive_conflict());
+        let later = create_later_position(replica);
+        for invented in [
+            later,
+            LogPosition { last_command: None, ..later },
+            LogPosition { proof: PositionProof::Mac([1; 16]), ..later },
+            later.with_signature(&Secret::generate().to_position_key(), WallTime(u64::MAX)),
+        ] {
+            assert!(matches!(send_poll(cluster, key, Some(invented)), PollAnswer::Conflict));
+            assert!(!replica.has_conflict() && !replica.awaits_archive());
+            assert_eq!(router.get_status().unverified_conflict_count, 1);
+            runtime.block_on(client.execute(&Command::CollectUnknownPacks)).unwrap_err();
+            runtime.block_on(client.discard_conflict(CatalogNode::Archive(key))).unwrap_err();
+            assert!(matches!(send_poll(cluster, key, None), PollAnswer::File(..)));
+            assert_eq!(router.get_status().unverified_conflict_count, 0);
+        }
     }
 
-    fn check_invented_positions(TestCluster { routers, runtime, .. }: &TestCluster<1>) {
-        let (replica, key) = (&routers[0].server.replica, PublicKey([1; 32]));
-        let send_poll =
-            |position| runtime.block_on(answer_poll(replica, key, &create_poll(position))).unwrap();
-        let PollAnswer::File(FileLabel { position, .. }, _) = send_poll(None) else {
-            panic!("expected a snapshot")
-        };
-        let (mut later_command, index) = (position, position.index + 100);
-        later_command.last_command.as_mut().unwrap().index = index;
-        for invented in [later_command, LogPosition { index, last_command: None, ..position }] {
-            assert!(matches!(send_poll(Some(invented)), PollAnswer::Conflict));
-            assert!(!replica.has_archive_conflict() && !replica.awaits_archive());
+    #[test]
+    fn position_with_a_known_signature_or_mac_conflicts_until_it_is_discarded() {
+        let cluster = &TestCluster::start();
+        let TestCluster { routers: [router], client, runtime, .. } = cluster;
+        let (replica, key) = (&router.server.replica, PublicKey([1; 32]));
+        let (secret, earlier_key) =
+            (&replica.config.cluster_secret, Secret::generate().to_position_key());
+        let command = Command::RecordSigningKey { key: earlier_key.get_public_key() };
+        runtime.block_on(replica.propose(command)).unwrap();
+        let later = create_later_position(replica);
+        let [first, second, third] = [1, 2, 3].map(|term_id| LogPosition {
+            last_command: Some(CommandPosition { term_id, index: 1 }),
+            ..later
+        });
+        for position in [
+            first.with_signature(&secret.to_position_key(), WallTime(1)),
+            second.with_signature(&earlier_key, WallTime(1)),
+            LogPosition { proof: PositionProof::Mac(compute_mac(third, secret)), ..third },
+        ] {
+            assert!(matches!(send_poll(cluster, key, Some(position)), PollAnswer::Conflict));
+            assert!(replica.has_conflict());
+            let discard = client.discard_conflict(CatalogNode::Archive(key));
+            runtime.block_on(discard).unwrap();
+            assert!(!replica.has_conflict());
+            assert!(matches!(send_poll(cluster, key, Some(position)), PollAnswer::File(..)));
         }
     }
 }

@@ -10,9 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_catalog::{
-    CatalogView,
-    schema::{Archives, CurrentTerm},
-    table::ReadTables,
+    ArchiveAnswer, CatalogView, Head, Refusal, RestorePlan, RestoreSource, RestoreWait,
 };
 use blindcast_format::PublicKey;
 use blindcast_protocol::archive::{ArchivePoll, LogPosition};
@@ -20,21 +18,24 @@ use blindcast_protocol::archive::{ArchivePoll, LogPosition};
 use super::files::{SEGMENT_HEADER, replay_files, replay_segments};
 use crate::{
     RouterConfig,
-    restore::{
-        PendingRestore, RETIRED_ARCHIVES_FILE_NAME, get_backup_path, install_restored_catalog,
-    },
-    store::{
-        Store, backup::read_backup, catalog::DiskCatalog, lineage::RestoreOrigin,
-        tables::WritableTables,
-    },
+    restore::{PendingRestore, get_backup_path, install_restored_catalog, read_source_position},
+    store::{Store, backup::read_backup, catalog::DiskCatalog, lineage::RestoreOrigin},
 };
 
 /// Time for an archive that was enrolled after the backup to make contact. It retries each second.
 const DISCOVERY_DURATION: Duration = Duration::from_secs(5);
 
+const KEEP_RETIRED_REMEDY: &str = "move operator.summary-v1.json and retired-archives-v1.json away \
+    from operator.toml, restart the node without its file catalog-retired if it has one, and repeat \
+    `blindcast catalog restore`";
+
+const WITHOUT_BACKUP_REMEDY: &str = "move this router's data directory away and run `blindcast \
+    catalog restore` with the same options, but without a backup file";
+
 pub(crate) struct Replay {
     config: RouterConfig,
     restore: PendingRestore,
+    plan: RestorePlan,
     /// Locked while an archive sends its files.
     state: Mutex<State>,
 }
@@ -53,43 +54,8 @@ struct State {
     discovery_start: Instant,
     /// The latest poll of each archive.
     polls: BTreeMap<PublicKey, ArchivePoll>,
-    /// Why the current catalog was not replaced with that of an archive.
+    /// Why the current catalog was not replaced with that of an archive: a [`Refusal`] or a failure.
     errors: BTreeMap<PublicKey, anyhow::Error>,
-}
-
-/// An archive's catalog and the current one each have commands that the other lacks.
-#[derive(Debug, thiserror::Error)]
-#[error("the archived and the restored catalog each have commands that the other lacks")]
-struct ForkError {
-    /// The operator has chosen the current catalog, by retiring the archive in it.
-    is_discarded: bool,
-    /// The archive's log is from before 0.3.0, and may also continue the current catalog.
-    is_uncertain: bool,
-    /// The archive that supplied the current catalog, unless the backup is forked too.
-    other_archive: Option<PublicKey>,
-}
-
-impl ForkError {
-    fn describe_choice(&self, key: PublicKey) -> String {
-        let (other, remedy) = match self.other_archive {
-            Some(other) => (
-                format!("archive node {other}"),
-                format!("repeat `blindcast catalog restore` with `--without-archive {other}`"),
-            ),
-            None => (
-                "the backup".to_owned(),
-                "move this router's data directory away and run `blindcast catalog restore` with \
-                 the same options, but without a backup file"
-                    .to_owned(),
-            ),
-        };
-        let verb = if self.is_uncertain { "may each have" } else { "each have" };
-        format!(
-            "archive node {key} and {other} {verb} commands that the other lacks, and both are \
-             unchanged; to keep those of archive node {key}, stop this router and {remedy}; to \
-             keep those of {other}, repeat the command with `--without-archive {key}`"
-        )
-    }
 }
 
 impl State {
@@ -97,8 +63,80 @@ impl State {
         Ok(&self.store.as_ref().context("the router is starting")?.catalog)
     }
 
-    fn find_fork(&self, key: PublicKey) -> Option<&ForkError> {
-        self.errors.get(&key)?.downcast_ref()
+    fn read_origin(&self) -> anyhow::Result<Option<RestoreOrigin>> {
+        self.get_catalog()?.get_version().tables.read_origin()
+    }
+
+    fn read_source(&self) -> anyhow::Result<RestoreSource> {
+        let Some(origin) = self.read_origin()? else { return Ok(RestoreSource::default()) };
+        let mut summary = self.get_catalog()?.get_version().tables.read_summary()?;
+        // The restore applies its own commands again to any catalog that it adopts.
+        summary.head = Head::from_log_position(&origin.position);
+        let backup_head = origin.backup_position.as_ref().map(Head::from_log_position);
+        let backup_head = backup_head.unwrap_or_default();
+        Ok(RestoreSource { summary, archive: origin.archive, backup_head })
+    }
+
+    fn get_answer(&self, source: &RestoreSource, key: PublicKey) -> ArchiveAnswer {
+        let poll = self.polls.get(&key);
+        let head = poll.and_then(|poll| {
+            let position = poll.position?;
+            let head = Head::from_log_position(&position);
+            // An index alone does not show that a log which routers have refused is included.
+            let is_diverged = position.last_command.is_none()
+                && poll.has_conflicted
+                && source.archive != Some(key);
+            Some(if is_diverged { head.to_diverged() } else { head })
+        });
+        let refusal = self.errors.get(&key).and_then(|error| error.downcast_ref().copied());
+        ArchiveAnswer { head, was_retired: poll.is_some_and(|poll| poll.was_retired), refusal }
+    }
+
+    /// Names what the restore waits for, and the ways to end the wait.
+    fn describe_wait(&self, wait: RestoreWait) -> String {
+        let skip =
+            |key| format!("repeat `blindcast catalog restore` with `--without-archive {key}`");
+        let without_archives = "if the cluster has no archive node, repeat `blindcast catalog \
+                                restore BACKUP` with `--backup-only`";
+        match wait {
+            RestoreWait::Archive(key) => match self.errors.get(&key) {
+                Some(error) => format!(
+                    "the restore cannot read the catalog of archive node {key} ({error:#}) and keeps \
+                     trying; to discard the commands that only that node has, {}",
+                    skip(key)
+                ),
+                None => format!(
+                    "the restore waits for the catalog of archive node {key}; start that node or, if \
+                     it is lost, {}",
+                    skip(key)
+                ),
+            },
+            RestoreWait::UnlistedArchive(key) => {
+                format!("{}; {without_archives}", self.describe_wait(RestoreWait::Archive(key)))
+            }
+            RestoreWait::EnrolledArchive => format!(
+                "the restore waits for the catalog of an enrolled archive node; start those nodes \
+                 or, {without_archives}; to end on a retired node's catalog, {KEEP_RETIRED_REMEDY}"
+            ),
+            RestoreWait::Choice(key, Refusal::Diverged { other }) => {
+                let (other, remedy) = match other {
+                    Some(other) => (format!("archive node {other}"), skip(other)),
+                    None => ("the backup".to_owned(), WITHOUT_BACKUP_REMEDY.to_owned()),
+                };
+                format!(
+                    "archive node {key} and {other} each have commands that the other lacks, and \
+                     both are unchanged; to keep those of archive node {key}, stop this router and \
+                     {remedy}; to keep those of {other}, {}",
+                    skip(key)
+                )
+            }
+            RestoreWait::Choice(key, Refusal::Retired | Refusal::Excluded) => format!(
+                "the restore waits, because it has found further commands on archive node {key}, \
+                 which was retired; start the enrolled archive nodes; to keep those commands, \
+                 {KEEP_RETIRED_REMEDY}; to discard them, {}",
+                skip(key)
+            ),
+        }
     }
 }
 
@@ -110,36 +148,11 @@ impl Replay {
             polls: BTreeMap::new(),
             errors: BTreeMap::new(),
         });
-        Self { config, restore, state }
+        Self { config, plan: restore.to_plan(), restore, state }
     }
 
     fn lock_state(&self) -> anyhow::Result<MutexGuard<'_, State>> {
         self.state.try_lock().map_err(|_| anyhow!("replaying an archive node's catalog"))
-    }
-
-    /// Returns whether the catalog has every command of the sender of `poll`, and is not discarded.
-    fn includes_archive(
-        &self,
-        state: &State,
-        key: PublicKey,
-        poll: &ArchivePoll,
-    ) -> anyhow::Result<bool> {
-        let Some(position) = poll.position else { return Ok(true) };
-        let tables = &state.get_catalog()?.get_version().tables;
-        let origin = tables.read_origin()?;
-        if origin.is_some_and(|origin| self.restore.discards_origin(&origin)) {
-            return Ok(false);
-        }
-        // An index alone does not show that a log which routers have refused is included.
-        let is_comparable = position.last_command.is_some()
-            || !poll.has_conflicted
-            || origin.is_some_and(|origin| origin.archive == Some(key));
-        Ok(is_comparable && tables.includes_position(&position)?)
-    }
-
-    fn was_retired(&self, state: &State, key: PublicKey) -> bool {
-        self.restore.retired_archives.contains(&key)
-            || state.polls.get(&key).is_some_and(|poll| poll.was_retired)
     }
 
     /// Returns `None` unless the sender of `poll` has commands that the catalog lacks and may adopt.
@@ -149,20 +162,19 @@ impl Replay {
         poll: &ArchivePoll,
     ) -> anyhow::Result<Option<FileRequest>> {
         let mut state = self.lock_state()?;
-        if self.restore.skipped_archives.contains(&key) {
-            return Ok(None);
-        }
         // Its files may fail to arrive, and the catalog may not list it yet.
         let previous = state.polls.insert(key, poll.clone());
-        if previous.is_some_and(|previous| previous.position != poll.position) {
+        if previous.is_some_and(|previous| {
+            (previous.position, previous.was_retired) != (poll.position, poll.was_retired)
+        }) {
             state.errors.remove(&key);
         }
-        // An archive that the catalog shows as retired may have been readmitted since.
-        if self.includes_archive(&state, key, poll)? || state.find_fork(key).is_some() {
+        let source = state.read_source()?;
+        if !self.plan.needs_copy(&source, key, state.get_answer(&source, key)) {
             return Ok(None);
         }
         // The files that failed may be ones that the backup covers.
-        let origin = state.get_catalog()?.get_version().tables.read_origin()?;
+        let origin = state.read_origin()?;
         let backup_position = origin.and_then(|origin| origin.backup_position).filter(|_| {
             state.errors.contains_key(&key) && get_backup_path(&self.config.data_directory).exists()
         });
@@ -177,8 +189,7 @@ impl Replay {
     ) -> anyhow::Result<()> {
         let mut state = self.lock_state()?;
         let store = state.store.as_ref().context("the router is starting")?;
-        let origin = store.catalog.get_version().tables.read_origin()?;
-        let is_retired = store.catalog.get_archive(key).is_some_and(|archive| archive.is_retired);
+        let (origin, source) = (state.read_origin()?, state.read_source()?);
         let result = install_restored_catalog(&self.config, store, &self.restore, |file| {
             let mut header = Vec::new();
             input.by_ref().take(SEGMENT_HEADER.len() as u64).read_to_end(&mut header)?;
@@ -191,12 +202,12 @@ impl Replay {
                 replay_files(input, file)?;
             }
             file.write(|tables| {
-                origin
-                    .map_or(Ok(()), |origin| self.check_replacement(tables, origin, is_retired))?;
+                let answer = state.get_answer(&source, key);
+                self.plan.check_adoption(&source, key, answer, &tables.read_summary()?)?;
                 Ok(RestoreOrigin {
-                    position: tables.read_position()?.context("the snapshot is empty")?,
+                    position: read_source_position(tables, &self.config)?,
                     archive: Some(key),
-                    was_archive_retired: self.was_retired(&state, key),
+                    was_archive_retired: false,
                     backup_position: origin.and_then(|origin| origin.backup_position),
                 })
             })
@@ -212,116 +223,22 @@ impl Replay {
         Ok(())
     }
 
-    /// Fails unless `candidate` has the commands of the catalog from `origin`, or the operator has
-    /// discarded those. `is_retired` says whether that catalog retires the candidate's archive.
-    fn check_replacement(
-        &self,
-        candidate: &WritableTables<'_>,
-        origin: RestoreOrigin,
-        is_retired: bool,
-    ) -> anyhow::Result<()> {
-        // Without a term only indexes are compared. A retired archive's longer log is then either
-        // one that the operator has discarded, or that of a node that was readmitted.
-        let is_included = candidate.includes_position(&origin.position)?;
-        let is_uncertain =
-            is_included && is_retired && candidate.get::<CurrentTerm>(&())?.is_none();
-        if is_included && !is_uncertain {
-            return Ok(());
-        }
-        let backup_position = origin.backup_position;
-        let has_backup =
-            backup_position.map_or(Ok(true), |end| candidate.includes_position(&end))?;
-        let Some(other) = origin.archive.filter(|_| has_backup) else {
-            bail!(ForkError {
-                is_discarded: is_retired && !is_uncertain,
-                is_uncertain,
-                other_archive: None
-            });
-        };
-        let is_other_retired = candidate.get::<Archives>(&other)?.is_some_and(|row| row.is_retired);
-        ensure!(
-            self.restore.skipped_archives.contains(&other) || (is_other_retired && !is_retired),
-            ForkError {
-                is_discarded: is_retired && !is_other_retired && !is_uncertain,
-                is_uncertain,
-                other_archive: Some(other)
-            }
-        );
-        Ok(())
-    }
-
     /// Closes the store once no archive can have a newer catalog. An error says what it awaits.
     pub(crate) fn finish(&self) -> anyhow::Result<()> {
         let mut state = self.lock_state()?;
         let catalog = state.get_catalog()?;
-        let describe_wait = |key: PublicKey| match state.errors.get(&key) {
-            Some(error) => format!(
-                "the restore cannot read the catalog of archive node {key} ({error:#}) and keeps \
-                 trying; to discard the commands that only that node has, repeat `blindcast \
-                 catalog restore` with `--without-archive {key}`"
-            ),
-            None => format!(
-                "the restore waits for the catalog of archive node {key}; start that node or, if it \
-                 is lost, repeat `blindcast catalog restore` with `--without-archive {key}`"
-            ),
-        };
-        let mut enrolled_positions = Vec::new();
-        for (&key, poll) in &state.polls {
-            if self.includes_archive(&state, key, poll)? {
-                let is_enrolled = !poll.was_retired
-                    && !self.restore.retired_archives.contains(&key)
-                    && catalog.get_archive(key).is_none_or(|archive| !archive.is_retired);
-                enrolled_positions.extend(poll.position.filter(|_| is_enrolled));
-            } else {
-                let fork = state.find_fork(key).with_context(|| describe_wait(key))?;
-                ensure!(fork.is_discarded, fork.describe_choice(key));
-            }
-        }
-        for (key, archive) in catalog.list_archives() {
-            ensure!(archive.is_retired || state.polls.contains_key(&key), describe_wait(key));
-        }
-        let is_sufficient = self.restore.is_backup_sufficient || !enrolled_positions.is_empty();
-        if let Some(key) =
-            state.polls.keys().find(|key| self.restore.retired_archives.contains(key))
-        {
-            ensure!(
-                is_sufficient,
-                "the restore waits for an enrolled archive node, because archive node {key} was \
-                 retired and may lack later commands; if `archives add` has readmitted it, or no \
-                 other catalog exists, remove that key from {RETIRED_ARCHIVES_FILE_NAME} beside the \
-                 operator's file, and repeat `blindcast catalog restore`"
-            );
-        }
-        // A backup cannot show that no archive was enrolled after it.
-        ensure!(
-            is_sufficient,
-            "the restore waits for an archive node's catalog; start the enrolled archive nodes or, \
-             if the cluster has none, repeat `blindcast catalog restore BACKUP` with `--backup-only`"
-        );
-        let origin = catalog.get_version().tables.read_origin()?;
-        if let Some(RestoreOrigin { archive: Some(key), position, was_archive_retired, .. }) =
-            origin
-        {
-            // An enrolled archive that lags does not show that the cluster kept the later commands.
-            let is_confirmed = enrolled_positions.iter().any(|enrolled| {
-                enrolled.last_command == position.last_command
-                    && (position.last_command.is_some() || enrolled.index >= position.index)
-            });
-            let condition = if was_archive_retired { "" } else { " on an empty data directory" };
-            ensure!(
-                is_confirmed || !self.was_retired(&state, key),
-                "the restore has found commands after the backup on archive node {key}, which was \
-                 retired; if `archives add` has readmitted it, or otherwise to keep them, remove that \
-                 key from {RETIRED_ARCHIVES_FILE_NAME}, restart the node without its file \
-                 catalog-retired if it has one, and repeat `blindcast catalog restore`; to discard \
-                 them, repeat the command with `--without-archive {key}`{condition}"
-            );
-        }
+        let source = state.read_source()?;
+        let answers =
+            state.polls.keys().map(|key| (*key, state.get_answer(&source, *key))).collect();
+        let completion = self.plan.check_completion(&source, &answers);
+        completion.map_err(|wait| anyhow!(state.describe_wait(wait)))?;
         let has_waited = state.discovery_start.elapsed() >= DISCOVERY_DURATION;
         ensure!(
             has_waited && catalog.get_cluster().is_some(),
             "the restore waits for archive nodes"
         );
+        // The archives have just been compared, and no other router has this history.
+        state.store.iter().try_for_each(Store::mark_current)?;
         PendingRestore::remove(&self.config.data_directory)?;
         state.store = None;
         Ok(())
@@ -365,11 +282,13 @@ mod tests {
             new_operator: None,
             skipped_archives: Vec::new(),
             is_backup_sufficient: true,
-            retired_archives: Default::default(),
+            saved_summary: None,
+            retired_archives_v4: None,
         };
         restore(&config, Some(&path), &mut choices).unwrap();
         let replay = Replay::new(config.clone(), choices, Store::open(&config).unwrap());
         replay.receive_files(key, &discarded[..]).unwrap_err();
-        assert!(!replay.lock_state().unwrap().find_fork(key).unwrap().is_discarded);
+        let refusal = replay.lock_state().unwrap().errors[&key].downcast_ref().copied();
+        assert_eq!(refusal, Some(Refusal::Diverged { other: None }));
     }
 }

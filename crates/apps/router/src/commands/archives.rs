@@ -1,20 +1,13 @@
 //! `blindcast archives`.
 
-use std::{
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use blindcast_catalog::Command;
 use blindcast_format::PublicKey;
 use blindcast_router_core::ArchivePacks;
 use serde_json::json;
 
-use super::{
-    options::load_client,
-    report::{Report, join_lines},
-    retired_archives::record_retirement,
-};
+use super::report::{Report, join_lines};
 use crate::{ArchiveStatus, OperatorClient, archive_progress::OFFLINE_TIMEOUT};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,7 +21,8 @@ pub enum ArchivesCommand {
     /// Stop counting on an archive node, so that uploads and restores no longer wait for it
     Retire {
         key: PublicKey,
-        /// Retire it even if it has the only copy of some packs, which loses them
+        /// Retire it even if it has the only copy of some packs, which loses them, and give up
+        /// the commands that only it has
         #[arg(long)]
         force: bool,
     },
@@ -36,8 +30,11 @@ pub enum ArchivesCommand {
 
 fn format_archive(archive: &ArchiveStatus, packs: &[ArchivePacks]) -> String {
     let state = match archive.stored_index {
-        _ if archive.is_retired => "retired".to_owned(),
         _ if archive.is_conflicting => "has confirmed commands that the cluster lacks".to_owned(),
+        _ if archive.is_unverified => {
+            "claims further commands without a valid signature".to_owned()
+        }
+        _ if archive.is_retired => "retired".to_owned(),
         _ if !archive.is_online => "offline".to_owned(),
         Some(index) => format!("online, at log entry {index}"),
         None => "online, copying the catalog".to_owned(),
@@ -67,7 +64,7 @@ async fn wait_for_pack_counts(
             Instant::now() < deadline,
             "archive {key} is online but has not listed its packs, so it may have the only copy \
              of some; check its log, or pass --force; to discard only the commands of an archive that \
-             is ahead of the routers, stop it, move its catalog-* files away and start it"
+             is ahead of the routers, run `blindcast catalog discard {key}`"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -83,12 +80,20 @@ async fn check_sole_copies(client: &OperatorClient, key: PublicKey) -> anyhow::R
     Ok(())
 }
 
+async fn has_conflict(client: &OperatorClient, key: PublicKey) -> anyhow::Result<bool> {
+    let mut archives = client.list_archives().await?.into_iter();
+    Ok(archives
+        .any(|archive| archive.key == key && (archive.is_conflicting || archive.is_unverified)))
+}
+
 impl ArchivesCommand {
-    pub(super) async fn execute(self, operator_path: &Path) -> anyhow::Result<Report> {
-        let client = &load_client(operator_path)?;
+    pub(super) async fn execute(self, client: &OperatorClient) -> anyhow::Result<Report> {
         let needs_check = matches!(self, Self::Retire { force: false, .. });
         let (command, action, key) = match self {
             Self::Add { key } => (Command::AllowArchive { key }, "Readmitted", key),
+            Self::Retire { key, force } if force || has_conflict(client, key).await? => {
+                (Command::ExcludeArchive { key }, "Retired", key)
+            }
             Self::Retire { key, .. } => (Command::RetireArchive { key }, "Retired", key),
             Self::List => {
                 let archives = client.list_archives().await?;
@@ -102,9 +107,6 @@ impl ArchivesCommand {
             Report { text: format!("{action} archive {key}."), json: json!({ "key": key }) };
         let check =
             || async { if needs_check { check_sole_copies(client, key).await } else { Ok(()) } };
-        let mut report = report.add_receipt(client.execute_checked(&command, check).await?);
-        let is_retired = matches!(command, Command::RetireArchive { .. });
-        record_retirement(operator_path, key, is_retired, &mut report);
-        Ok(report)
+        Ok(report.add_receipt(client.execute_checked(&command, check).await?))
     }
 }

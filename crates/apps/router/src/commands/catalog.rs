@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::ensure;
-use blindcast_catalog::Command;
+use blindcast_catalog::{CatalogNode, Command};
 use blindcast_format::{ClusterId, PublicKey, TitleId};
+use blindcast_protocol::RouterId;
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -15,9 +16,7 @@ use super::{
     options::{RouterOptions, SYSTEM_OPERATOR_FILE, load_client},
     pack_verification::{VerificationArguments, verify_packs},
     report::{Report, join_lines},
-    retired_archives::{
-        is_rehearsal, read_retired_archives, record_rehearsed_retirement, record_retirement,
-    },
+    saved_summary::read_saved_summary,
 };
 use crate::{
     OperatorConfig, RouterConfig, Secret, TitleHealth,
@@ -60,6 +59,12 @@ pub enum CatalogCommand {
     },
     /// Declare that a stopped router's copied data directory is current, not an older backup
     ConfirmDirectory(RouterOptions),
+    /// End a conflict by letting the leader overwrite the commands that only this node has
+    Discard {
+        /// A router's ID or an archive node's key
+        #[arg(value_parser = parse_node)]
+        node: CatalogNode,
+    },
     /// Let tabs delete the packs that were uploaded after the restored backup was taken
     CollectUnknown,
     /// Check that archive nodes or native tabs hold an intact copy of every pack in a backup
@@ -77,6 +82,12 @@ pub enum CatalogCommand {
     Delete { title_id: TitleId },
     /// Print the token with which an archive node registers
     ArchiveToken(RouterOptions),
+}
+
+fn parse_node(text: &str) -> Result<CatalogNode, &'static str> {
+    let router = text.parse().ok().map(RouterId).map(CatalogNode::Router);
+    (router.or_else(|| text.parse().ok().map(CatalogNode::Archive)))
+        .ok_or("expected a router's ID or an archive node's key")
 }
 
 async fn load_or_create_operator(path: &Path, config: &RouterConfig) -> anyhow::Result<PublicKey> {
@@ -172,7 +183,8 @@ impl CatalogCommand {
                     new_operator,
                     skipped_archives,
                     is_backup_sufficient: backup_only,
-                    retired_archives: read_retired_archives(operator_path)?,
+                    saved_summary: read_saved_summary(operator_path)?,
+                    retired_archives_v4: None,
                 };
                 let mut report = match restore(&config, backup.as_deref(), &mut choices)? {
                     Some(cluster) => {
@@ -196,16 +208,8 @@ impl CatalogCommand {
                     report.json["is_operator_key_new"] = is_operator_key_new.into();
                     report.text += &describe_operator_file(operator_path, is_operator_key_new);
                 }
-                let is_rehearsal = !choices.skipped_archives.is_empty()
-                    && is_rehearsal(operator_path, &config).await;
                 for key in &choices.skipped_archives {
                     report.text += &format!("\nArchive node {key} is retired.");
-                    if is_rehearsal {
-                        report.text += " That does not affect the cluster that is running.";
-                        record_rehearsed_retirement(operator_path, *key, &mut report);
-                    } else {
-                        record_retirement(operator_path, *key, true, &mut report);
-                    }
                 }
                 Ok(report)
             }
@@ -220,6 +224,11 @@ impl CatalogCommand {
                 confirm_directory(&config)?;
                 let text = format!("Router {} may vote with this data directory.", config.id.0);
                 Ok(Report { text, json: json!({ "id": config.id }) })
+            }
+            Self::Discard { node } => {
+                let receipt = load_client(operator_path)?.discard_conflict(node).await?;
+                let text = format!("Discarded the commands that only {node} has.");
+                Ok(Report { text, json: json!({}) }.add_receipt(receipt))
             }
             Self::CollectUnknown => {
                 let command = Command::CollectUnknownPacks;

@@ -6,8 +6,8 @@ mod members;
 mod options;
 mod pack_verification;
 mod report;
-mod retired_archives;
 mod routers;
+mod saved_summary;
 
 use std::{
     env,
@@ -26,8 +26,8 @@ use self::{
     members::MemberCommand,
     options::{OperatorOptions, RouterOptions, load_client},
     report::Report,
-    retired_archives::{has_rehearsed_retirements, import_retirements},
     routers::RoutersCommand,
+    saved_summary::save_summary,
 };
 use crate::{
     RouterConfig, create_runtime, process::start_router_in_mode, startup::StartMode,
@@ -109,8 +109,8 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
         operator_path.clone()
     };
     let mut connect = |options| load_client(&resolve_path(options));
-    // These succeed only with a leader, and are the steps that follow an upgrade or a restore.
-    let needs_import = matches!(
+    // These succeed only with a leader, and change the archives or end an upgrade or a restore.
+    let needs_summary = matches!(
         command,
         Command::Archives { .. } | Command::Routers { command: RoutersCommand::Wait { .. }, .. }
     );
@@ -118,7 +118,7 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
         Command::Router(options) => return run_router(&options.config_file).await,
         Command::Member { operator, command } => command.execute(&connect(operator)?).await,
         Command::Routers { operator, command } => command.execute(&connect(operator)?).await,
-        Command::Archives { operator, command } => command.execute(&resolve_path(operator)).await,
+        Command::Archives { operator, command } => command.execute(&connect(operator)?).await,
         Command::Catalog { operator, command } => command.execute(&resolve_path(operator)).await,
         Command::Dashboard { operator, revoke: Some(token), .. } => {
             let receipt = connect(operator)?.revoke_token(&token).await?;
@@ -131,8 +131,8 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
             Ok(Report { json: json!({ "url": url, "token": token }), text: url })
         }
     }?;
-    if needs_import || has_rehearsed_retirements(&operator_path) {
-        import_retirements(&operator_path, &mut report).await;
+    if needs_summary {
+        save_summary(&operator_path, &mut report).await;
     }
     Ok(report)
 }

@@ -10,7 +10,10 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use blindcast_catalog::{CatalogView, Command, Outcome, Rejection, RouterRecord};
+use blindcast_catalog::{
+    CatalogNode, CatalogView, Command, Conflict, Head, Outcome, Rejection, RouterRecord,
+    SavedSummary,
+};
 use blindcast_format::TitleId;
 use blindcast_native::get_wall_time;
 use blindcast_process::files::record_backup_time;
@@ -47,6 +50,8 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
         .route("/api/v1/routers", get(list_routers))
         .route("/api/v1/archives", get(list_archives))
         .route("/api/v1/archives/packs", get(list_archive_packs))
+        .route("/api/v1/conflicts", get(list_conflicts))
+        .route("/api/v1/summary", post(get_later_summary))
         .route("/api/v1/titles", get(list_titles))
         .route("/api/v1/members", get(list_members))
         .route("/api/v1/titles/{id}/updated", get(get_title_version))
@@ -144,7 +149,7 @@ async fn get_overview(
 ) -> Json<Overview> {
     let url = server.replica.config.storefront_url.as_deref();
     let storefront = StorefrontHealth::fetch(&server.replica.rpc.client, url).await;
-    let archives = server.replica.archives.list_statuses(&*server.replica.store.catalog);
+    let archives = server.replica.archives.list_statuses(&server.replica.store.catalog);
     Json(server.monitor.get_overview(query.span, server.started.elapsed(), archives, storefront))
 }
 
@@ -168,7 +173,28 @@ async fn list_routers(
 async fn list_archives(Observer(server, _): Observer) -> ApiResult<Json<Vec<ArchiveStatus>>> {
     let replica = &server.replica;
     replica.wait_for_barrier().await.map_err(to_api_error)?;
-    Ok(Json(replica.archives.list_statuses(&*replica.store.catalog)))
+    Ok(Json(replica.archives.list_statuses(&replica.store.catalog)))
+}
+
+async fn list_conflicts(
+    Observer(server, _): Observer,
+) -> ApiResult<Json<Vec<(CatalogNode, Conflict)>>> {
+    server.replica.wait_for_barrier().await.map_err(to_api_error)?;
+    Ok(Json(Vec::from_iter(server.replica.list_conflicts())))
+}
+
+/// Returns the catalog's summary, if it supersedes the one that ends at `saved_head`.
+async fn get_later_summary(
+    Observer(server, _): Observer,
+    Json(saved_head): Json<Head>,
+) -> ApiResult<Json<Option<SavedSummary>>> {
+    server.replica.wait_for_barrier().await.map_err(to_api_error)?;
+    let summary = server.replica.store.catalog.get_version().tables.read_summary();
+    let summary = summary.map_err(to_internal_error)?;
+    let is_later = summary.supersedes(saved_head);
+    Ok(Json(
+        is_later.then_some(SavedSummary { head: summary.head, retirements: summary.retirements }),
+    ))
 }
 
 async fn list_archive_packs(Observer(server, _): Observer) -> ApiResult<Json<Vec<ArchivePacks>>> {
@@ -218,8 +244,8 @@ async fn execute_command(
     Query(query): Query<CommandQuery>,
     Json(command): Json<Command>,
 ) -> ApiResult<Json<CommandReceipt>> {
-    if matches!(command, Command::CollectUnknownPacks) && server.replica.has_archive_conflict() {
-        let reason = "an archive node has confirmed commands that may have saved the unknown packs";
+    if matches!(command, Command::CollectUnknownPacks) && server.replica.has_conflict() {
+        let reason = "another node has confirmed commands that may have saved the unknown packs";
         return Err(ApiError(StatusCode::CONFLICT, reason.to_owned()));
     }
     let result = match query.base_index {

@@ -36,7 +36,7 @@ use crate::{
 };
 
 const CONFLICT_MESSAGE: &str = "this archive has confirmed commands that the cluster lacks; \
-    restore the cluster while this archive runs, or move the archive's catalog-* files away";
+    restore the cluster while this archive runs, or give them up with `blindcast catalog discard`";
 
 /// Silence after which the router gives up an archive's files, so that another may send its own.
 const REPLAY_READ_TIMEOUT: Duration = Duration::from_secs(60);

@@ -7,22 +7,17 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use blindcast_catalog::{Command, Rejection, RouterRecord};
+use blindcast_catalog::{
+    CatalogNode, Command, Conflict, Head, Rejection, RouterRecord, SavedSummary,
+};
 use blindcast_format::{PublicKey, SigningKey, TitleId};
 use blindcast_native::get_wall_time;
 use blindcast_process::http::to_http_url;
-use blindcast_protocol::{
-    archive::POLL_PATH,
-    invitation::{Invitation, InvitationLink},
-};
-use blindcast_router_core::{ArchivePacks, derive_archive_token};
-use futures_util::{
-    StreamExt,
-    future::{join_all, select_ok},
-    stream::FuturesUnordered,
-};
+use blindcast_protocol::invitation::{Invitation, InvitationLink};
+use blindcast_router_core::ArchivePacks;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -30,7 +25,7 @@ use super::{
     token::{create_token, verify_token},
 };
 use crate::{
-    ArchiveStatus, MAX_VOTER_COUNT, RouterStatus, Secret, TitleHealth,
+    ArchiveStatus, MAX_VOTER_COUNT, RouterStatus, TitleHealth,
     http_client::create_client,
     store::backup::{read_backup, write_atomically},
 };
@@ -45,9 +40,6 @@ const DIRECT_REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 const COMMITTED_ROUTERS_PATH: &str = "/api/v1/routers?is_linearizable=true";
-
-/// The [`POLL_PATH`] of 0.2.0, beside which a restore may be rehearsed before the upgrade.
-const PREVIOUS_POLL_PATH: &str = "/archive/v1/poll";
 
 const INTERRUPTION_MESSAGE: &str =
     "the router stopped the backup; its log says whether its catalog is damaged";
@@ -264,39 +256,45 @@ impl OperatorClient {
         self.execute(&command).await
     }
 
-    /// Returns whether the cluster has neither `secret` nor a router at `router_url`. It decodes no
-    /// status, because that of 0.2.0 has other fields.
-    pub(crate) async fn is_separate_cluster(
+    /// Returns the catalog's summary, if it supersedes the one that ends at `saved_head`.
+    pub(crate) async fn fetch_later_summary(
         &self,
-        router_url: &str,
-        secret: &Secret,
-    ) -> anyhow::Result<bool> {
-        let comparisons = self.router_urls.iter().map(|url| {
-            Box::pin(async move {
-                timeout(STATUS_TIMEOUT, self.get_json::<IgnoredAny>(url, "/api/v1/status"))
-                    .await??;
-                let routers: Vec<RouterRecord> = self.get_json(url, COMMITTED_ROUTERS_PATH).await?;
-                anyhow::Ok(
-                    routers.iter().all(|router| router.url != router_url)
-                        && !self.has_cluster_secret(url, secret).await?,
-                )
-            })
-        });
-        Ok(select_ok(comparisons).await?.0)
+        saved_head: Option<Head>,
+    ) -> anyhow::Result<Option<SavedSummary>> {
+        let request =
+            self.create_request(Method::POST, self.find_router().await?, "/api/v1/summary")?;
+        Ok(send_request(request.json(&saved_head.unwrap_or_default())).await?.json().await?)
     }
 
-    /// Sends the archive token of `secret` without a poll. Routers check the token first.
-    async fn has_cluster_secret(&self, url: &str, secret: &Secret) -> anyhow::Result<bool> {
-        let token = hex::encode(derive_archive_token(secret.as_bytes()));
-        for path in [POLL_PATH, PREVIOUS_POLL_PATH] {
-            let request = self.client.post(to_http_url(url, path)?).bearer_auth(&token);
-            match request.timeout(RESPONSE_TIMEOUT).send().await?.status() {
-                StatusCode::BAD_REQUEST => return Ok(true),
-                StatusCode::UNAUTHORIZED => return Ok(false),
-                _ => {}
-            }
+    /// Lets the leader overwrite the commands with which `node` conflicts. It asks every router,
+    /// because that node may itself lead the routers that share its commands.
+    pub async fn discard_conflict(&self, node: CatalogNode) -> anyhow::Result<CommandReceipt> {
+        let mut listings: FuturesUnordered<_> = (self.router_urls.iter())
+            .map(async |url| {
+                (url, self.get_json::<Vec<(CatalogNode, Conflict)>>(url, "/api/v1/conflicts").await)
+            })
+            .collect();
+        let mut errors = String::new();
+        while let Some((url, listing)) = listings.next().await {
+            let listing =
+                listing.inspect_err(|error| errors += &format!("; {url}: {}", error.root_cause()));
+            let mut conflicts = listing.unwrap_or_default().into_iter();
+            let Some((_, conflict)) = conflicts.find(|(other, _)| *other == node) else { continue };
+            // An invented position could give up commands that do not exist yet.
+            let head = conflict.head.filter(|_| conflict.is_authentic).with_context(|| {
+                format!(
+                    "{node} has reported no position that a known cluster_secret has signed; start \
+                     it without its catalog-* files, or run `blindcast archives retire --force`"
+                )
+            })?;
+            let command = Command::DiscardHistory { position: head.position };
+            let request = self.create_request(Method::POST, url, "/api/v1/commands")?;
+            return Ok(send_request(request.json(&command)).await?.json().await?);
         }
-        bail!("router {url} does not check archive tokens")
+        bail!(
+            "no leader has recorded a conflict with {node}; if there is no leader, run `blindcast \
+             routers confirm` for each router whose commands are to be kept{errors}"
+        )
     }
 
     pub async fn list_archives(&self) -> anyhow::Result<Vec<ArchiveStatus>> {
@@ -395,38 +393,5 @@ mod tests {
         let receipt = runtime.block_on(operator.revoke_token(&token)).unwrap();
         assert_eq!(get_metrics_status(), StatusCode::UNAUTHORIZED);
         assert!(receipt.skipped_routers.is_empty(), "{receipt:?}");
-    }
-
-    #[test]
-    fn cluster_secret_is_compared_with_routers_of_this_and_the_previous_release() {
-        use axum::{
-            http::HeaderMap,
-            routing::{get, post},
-        };
-        let TestCluster { routers: [router], client, runtime, .. } = &TestCluster::start();
-        let (secret, other_secret) =
-            (&router.server.replica.config.cluster_secret, &Secret::generate());
-        let record = router.server.replica.config.to_record().unwrap();
-        let token = derive_archive_token(secret.as_bytes());
-        let answer_poll = async move |headers: HeaderMap| {
-            let is_valid = headers["authorization"] == format!("Bearer {}", hex::encode(token));
-            if is_valid { StatusCode::BAD_REQUEST } else { StatusCode::UNAUTHORIZED }
-        };
-        // The answers of a 0.2.0 router that has a `web_directory`.
-        let routes = axum::Router::new()
-            .route("/api/v1/status", get("{}"))
-            .route("/api/v1/routers", get(axum::Json([record.clone()])))
-            .route("/archive/v1/poll", post(answer_poll))
-            .fallback(StatusCode::METHOD_NOT_ALLOWED);
-        runtime.block_on(async {
-            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let urls = vec![format!("ws://{}", listener.local_addr().unwrap())];
-            tokio::spawn(axum::serve(listener, routes).into_future());
-            for client in [client, &OperatorClient::new(urls, client.key.clone()).unwrap()] {
-                assert!(!client.is_separate_cluster("ws://other", secret).await.unwrap());
-                assert!(!client.is_separate_cluster(&record.url, other_secret).await.unwrap());
-                assert!(client.is_separate_cluster("ws://other", other_secret).await.unwrap());
-            }
-        });
     }
 }

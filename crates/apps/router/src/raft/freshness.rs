@@ -54,10 +54,6 @@ fn compute_freshness(
 }
 
 impl Replica {
-    pub(crate) fn has_archive_conflict(&self) -> bool {
-        self.archives.has_conflict(&*self.store.catalog)
-    }
-
     /// Returns whether an enrolled archive has yet to compare its log after a possible rollback.
     pub(crate) fn awaits_archive(&self) -> bool {
         self.store.catalog.list_uncompared_archives().is_none_or(|keys| !keys.is_empty())
@@ -66,18 +62,24 @@ impl Replica {
     /// Returns the archives that have not compared their logs and are not known to conflict.
     pub(crate) fn list_awaited_archives(&self) -> Vec<ArchiveStatus> {
         let keys = self.store.catalog.list_uncompared_archives().unwrap_or_default();
-        let mut archives = self.archives.list_statuses(&*self.store.catalog);
+        let mut archives = self.archives.list_statuses(&self.store.catalog);
         archives.retain(|archive| keys.contains(&archive.key) && !archive.is_conflicting);
         archives
     }
 
     /// Names an awaited archive and the ways to end the wait, unless another one conflicts.
     pub(crate) fn describe_archive_wait(&self) -> Option<String> {
-        let ArchiveStatus { key, name, .. } = self.list_awaited_archives().pop()?;
-        (!self.has_archive_conflict()).then(|| {
+        let ArchiveStatus { key, name, is_unverified, .. } = self.list_awaited_archives().pop()?;
+        let remedy = if is_unverified {
+            "it claims that it has confirmed commands that the routers lack, under an unknown \
+             cluster_secret or from before 0.3.0; run `blindcast catalog restore` to keep them"
+        } else {
+            "start that node"
+        };
+        (!self.has_conflict()).then(|| {
             format!(
                 "most voters have rebooted, so routers refuse viewers and owners until archive node \
-                 {key} ({name:?}) shows that their volumes were not rolled back; start that node, \
+                 {key} ({name:?}) shows that their volumes were not rolled back; {remedy}, \
                  or run `blindcast routers confirm {}` if no router's volume was rolled back, or \
                  `blindcast archives retire {key}` if the node is lost",
                 self.get_id()
@@ -89,7 +91,7 @@ impl Replica {
         self.has_started_assessment.store(true, Ordering::SeqCst);
         let freshness = self.compare_with_routers().await?;
         Ok(match freshness {
-            _ if self.has_archive_conflict() => CatalogFreshness::RolledBack,
+            _ if self.has_conflict() => CatalogFreshness::RolledBack,
             CatalogFreshness::Current if self.awaits_archive() => CatalogFreshness::Unconfirmed,
             _ => freshness,
         })
@@ -108,7 +110,7 @@ impl Replica {
 
     async fn compare_with_routers(self: &Arc<Self>) -> anyhow::Result<CatalogFreshness> {
         // Sessions must end without waiting for any router.
-        if self.has_archive_conflict() && self.is_log_current() {
+        if self.has_conflict() && self.is_log_current() {
             return Ok(CatalogFreshness::RolledBack);
         }
         if self.is_admitted()

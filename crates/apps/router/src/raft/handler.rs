@@ -33,9 +33,18 @@ impl Replica {
             let is_probe = matches!(request, Request::Probe);
             ensure!(is_probe, "router {id} has the catalog of another bootstrap or restore");
         }
+        let (request, verdict) = match request {
+            Request::Compared { report, verdict, request } => (*request, Some((report, verdict))),
+            request => (request, None),
+        };
+        if let Some(vote) = request.get_leader_vote() {
+            self.admit_leader(&vote)?;
+            if let Some(report) = self.check_leader(envelope, &vote, verdict).await? {
+                return Ok(Response::LogReport(report));
+            }
+        }
         Ok(match request {
             Request::Append(request) => {
-                self.admit_leader(&request.vote)?;
                 Response::Append(self.raft.append_entries(request).await?.into())
             }
             Request::Vote(request) => {
@@ -70,6 +79,7 @@ impl Replica {
             }
             Request::Position => Response::Position(self.read_position().await?),
             Request::WaitForEntry { index } => self.wait_for_entry(index).await,
+            Request::WaitForApplication { index } => self.answer_application_request(index).await,
             Request::Propose { .. } | Request::Register(_) | Request::ReadIndex => {
                 self.answer_as_leader(&request).await?
             }
@@ -77,13 +87,13 @@ impl Replica {
                 self.archives.record_report(report);
                 Response::ArchiveProgress
             }
+            Request::Compared { .. } => bail!("a compared request is nested in another"),
             Request::Status => bail!("a status request is not for the replica"),
         })
     }
 
     /// Keeps a deposed leader from interrupting the current leader's transfer.
     fn admit_snapshot(&self, vote: &Vote) -> anyhow::Result<()> {
-        self.admit_leader(vote)?;
         self.store.check_directory()?;
         let own_vote = self.get_metrics().vote;
         ensure!(vote.leader_id >= own_vote.leader_id, "vote {vote} is below {own_vote}");

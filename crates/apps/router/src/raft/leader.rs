@@ -45,7 +45,7 @@ fn choose_voters(
     has_quorum(&voters, responsive).then_some(voters)
 }
 
-fn has_quorum(voters: &BTreeSet<NodeId>, responsive: &BTreeSet<NodeId>) -> bool {
+pub(super) fn has_quorum(voters: &BTreeSet<NodeId>, responsive: &BTreeSet<NodeId>) -> bool {
     2 * voters.intersection(responsive).count() > voters.len()
 }
 

@@ -1,6 +1,8 @@
 //! The requests between routers, and their responses.
 
-use blindcast_catalog::{Command, RouterRecord, schema::RevisionNumber};
+use std::collections::BTreeSet;
+
+use blindcast_catalog::{Command, Head, RouterRecord, schema::RevisionNumber};
 use blindcast_format::PublicKey;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
@@ -8,6 +10,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::replacement::{LogReport, Verdict};
 use crate::{
     archive_progress::ProgressReport,
     raft_types::{CatalogResult, LogId, NodeId, ProposalId, StoredMembership, TypeConfig, Vote},
@@ -57,6 +60,27 @@ pub(crate) enum Request {
         index: u64,
         archive: Option<PublicKey>,
     },
+    /// Repeats a leader's `request`, which was answered with `report`.
+    Compared {
+        report: LogReport,
+        verdict: Verdict,
+        request: Box<Request>,
+    },
+    /// Like `WaitForEntry`, also for a router that does not serve yet.
+    WaitForApplication {
+        index: u64,
+    },
+}
+
+impl Request {
+    /// Returns the sender's vote, if the request can change the receiver's log or catalog.
+    pub(super) fn get_leader_vote(&self) -> Option<Vote> {
+        match self {
+            Self::Append(request) => Some(request.vote),
+            Self::SnapshotBatch { vote, .. } | Self::SnapshotEnd { vote, .. } => Some(*vote),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +104,8 @@ pub(crate) enum Response {
         is_effective: bool,
     },
     ArchiveProgress,
+    /// The leader must send `Request::Compared`.
+    LogReport(LogReport),
 }
 
 /// openraft's `AppendResult`, which has no encoding of its own.
@@ -125,8 +151,12 @@ pub(crate) struct Probe {
     pub(super) disk: DiskState,
     pub(super) vote: Vote,
     pub(super) last_log_id: Option<LogId>,
-    /// Exceeds `last_log_id` if a rolled-back leader has truncated the log.
-    pub(super) last_applied: Option<LogId>,
+    /// Its last applied command.
+    pub(super) head: Head,
+    /// A stamp file or a read barrier has shown that its log is not rolled back.
+    pub(super) is_log_proven: bool,
+    /// The last URLs of the routers that its catalog has removed.
+    pub(super) removed_urls: BTreeSet<String>,
     pub(super) membership: StoredMembership,
     /// A quorum acknowledged the router as leader after the probe arrived.
     pub(super) is_confirmed_leader: bool,

@@ -2,6 +2,7 @@
 //!
 //! Raft is on the upload and administration paths only. Seeks and repair read the local replica.
 
+mod conflicts;
 mod freshness;
 mod handler;
 pub(crate) mod leader;
@@ -11,6 +12,7 @@ mod probe;
 mod propagation;
 mod proposals;
 pub(crate) mod recovery;
+mod replacement;
 mod replica;
 pub(crate) mod rpc;
 pub(crate) mod state_machine;

@@ -16,12 +16,13 @@ use openraft::{
 
 use super::{
     messages::{Request, Response},
+    replacement::compute_verdict,
     rpc::Rpc,
     state_machine::SnapshotData,
 };
 use crate::{
     raft_types::{NodeId, TypeConfig, Vote},
-    store::snapshot::stream_batches,
+    store::{catalog::DiskCatalog, log::LogStore, snapshot::stream_batches},
 };
 
 /// Covers a TLS handshake and a flush. openraft's own deadline is one heartbeat interval.
@@ -32,18 +33,23 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
-pub(super) struct NetworkFactory(pub(super) Arc<Rpc>);
+#[derive(Clone)]
+pub(super) struct NetworkFactory {
+    pub(super) rpc: Arc<Rpc>,
+    pub(super) catalog: Arc<DiskCatalog>,
+    pub(super) log: LogStore,
+}
 
 impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
     type Network = Network;
 
     async fn new_client(&mut self, target: NodeId, _: &EmptyNode) -> Network {
-        Network { rpc: self.0.clone(), target }
+        Network { local: self.clone(), target }
     }
 }
 
 pub(super) struct Network {
-    rpc: Arc<Rpc>,
+    local: NetworkFactory,
     target: NodeId,
 }
 
@@ -54,7 +60,7 @@ fn to_unreachable(error: anyhow::Error) -> Unreachable<TypeConfig> {
 /// Sends a request and extracts the expected variant of the response.
 macro_rules! call {
     ($network:expr, $request:expr, $variant:path) => {
-        match $network.rpc.call($network.target, &$request, MESSAGE_TIMEOUT).await {
+        match $network.send_request($request, MESSAGE_TIMEOUT).await {
             Ok($variant(response)) => Ok(response),
             Ok(_) => Err(to_unreachable(anyhow!("unexpected response type")).into()),
             Err(error) => Err(to_unreachable(error).into()),
@@ -63,6 +69,23 @@ macro_rules! call {
 }
 
 impl Network {
+    /// Repeats `request` with a verdict, if the target first reports its log.
+    async fn send_request(&self, request: Request, timeout: Duration) -> anyhow::Result<Response> {
+        let NetworkFactory { rpc, catalog, log } = &self.local;
+        let response = rpc.call(self.target, &request, timeout).await?;
+        let (Response::LogReport(report), Some(vote)) = (&response, request.get_leader_vote())
+        else {
+            return Ok(response);
+        };
+        let verdict = compute_verdict(catalog, log, &vote, self.target, report).await?;
+        let request =
+            Request::Compared { report: report.clone(), verdict, request: request.into() };
+        match rpc.call(self.target, &request, timeout).await? {
+            Response::LogReport(_) => bail!("the log of router {} has changed", self.target),
+            response => Ok(response),
+        }
+    }
+
     async fn send_snapshot(
         &self,
         vote: Vote,
@@ -73,11 +96,11 @@ impl Network {
         let mut batches = stream_batches(version);
         while let Some(batch) = batches.recv().await {
             let request = Request::SnapshotBatch { vote, transfer, index, batch: batch? };
-            self.rpc.call(self.target, &request, SNAPSHOT_TIMEOUT).await?;
+            self.send_request(request, SNAPSHOT_TIMEOUT).await?;
             index += 1;
         }
         let request = Request::SnapshotEnd { vote, transfer, batch_count: index };
-        match self.rpc.call(self.target, &request, SNAPSHOT_TIMEOUT).await? {
+        match self.send_request(request, SNAPSHOT_TIMEOUT).await? {
             Response::SnapshotEnd(response) => Ok(response),
             _ => bail!("unexpected response type"),
         }

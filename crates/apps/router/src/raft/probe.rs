@@ -1,10 +1,13 @@
 //! Asks the other routers for their Raft state, which they answer even before they are admitted.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{anyhow, ensure};
 use blindcast_catalog::{CatalogView, RouterRecord};
-use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
@@ -15,10 +18,7 @@ use super::{
 };
 use crate::{
     raft_types::{LogId, NodeId},
-    store::{
-        DiskState, StoreFailure,
-        tables::{CatalogMeta, History},
-    },
+    store::{DiskState, tables::History},
 };
 
 /// Exceeds the time for which a leader without a quorum tries to confirm its leadership.
@@ -33,28 +33,29 @@ fn create_successor_error(url: &str) -> anyhow::Error {
     )
 }
 
-fn get_index(log_id: Option<LogId>) -> Option<u64> {
-    log_id.map(|id| id.index)
-}
-
-/// Returns whether `probe` is of a confirmed leader whose log ends before the entry that `meta` has applied.
-pub(super) fn is_outdated_leader(probe: &Probe, meta: &CatalogMeta) -> bool {
-    probe.is_confirmed_leader
-        && probe.history == meta.history
-        && get_index(probe.last_log_id) < get_index(meta.last_applied)
-}
-
 impl Rpc {
-    /// Returns the answers of the known routers and of those at `configured_urls`.
-    pub(crate) async fn probe_all_routers(&self, configured_urls: &[String]) -> Vec<Probe> {
-        let (urls, request) = (self.merge_urls(configured_urls), Request::Probe);
-        let calls = urls.iter().map(|url| self.call_url(url, None, &request, PROBE_TIMEOUT));
-        let to_probe = |response| match response {
-            Ok(Response::Probe(probe)) => Some(*probe),
-            _ => None,
-        };
-        join_all(calls).await.into_iter().filter_map(to_probe).collect()
+    /// Returns the answers of the known routers and of those at `configured_urls`, by URL.
+    pub(crate) async fn probe_all_routers(
+        &self,
+        configured_urls: &[String],
+    ) -> BTreeMap<String, Probe> {
+        let calls = self.merge_urls(configured_urls).into_iter().map(async |url| {
+            match self.call_url(&url, None, &Request::Probe, PROBE_TIMEOUT).await {
+                Ok(Response::Probe(probe)) => Some((url, *probe)),
+                _ => None,
+            }
+        });
+        join_all(calls).await.into_iter().flatten().collect()
     }
+}
+
+/// The result of [`Replica::probe_routers`].
+#[derive(Default)]
+pub(super) struct ProbeAnswers {
+    /// Of the other routers with this history, or with none.
+    pub(super) probes: BTreeMap<NodeId, Probe>,
+    /// The members of `router_urls` whose requests failed.
+    pub(super) silent_urls: BTreeSet<String>,
 }
 
 impl Replica {
@@ -74,7 +75,9 @@ impl Replica {
             disk: if self.is_admitted() { DiskState::Original } else { self.store.initial_state },
             vote: metrics.vote,
             last_log_id: self.get_last_log_id(),
-            last_applied: self.store.catalog.get_version().read_meta()?.last_applied,
+            head: self.store.catalog.get_version().tables.read_summary()?.head,
+            is_log_proven: self.is_log_proven(),
+            removed_urls: self.list_removed_urls()?,
             membership: (*metrics.membership_config).clone(),
             is_confirmed_leader: is_confirmed && metrics.vote == vote,
         })
@@ -98,60 +101,21 @@ impl Replica {
         Ok(())
     }
 
-    /// Fails, after moving the catalog aside, if the logs of a confirmed leader and of most voters end
-    /// before the entry that `meta` has applied. Only a rollback of those voters causes that. Read
-    /// `meta` before `probes`.
-    pub(super) fn check_applied_log(
-        &self,
-        meta: &CatalogMeta,
-        probes: &[Probe],
-    ) -> anyhow::Result<()> {
-        let Some(leader) = probes.iter().find(|probe| is_outdated_leader(probe, meta)) else {
-            return Ok(());
-        };
-        // A minority that is rolled back to before the others joined must not displace their log.
-        let is_outdated = |id: &NodeId| {
-            probes.iter().any(|probe| {
-                (probe.id, probe.history) == (*id, meta.history)
-                    && get_index(probe.last_log_id).max(get_index(probe.last_applied))
-                        <= get_index(leader.last_log_id)
-            })
-        };
-        let voters = || meta.membership.voter_ids();
-        if 2 * voters().filter(is_outdated).count() <= voters().count() {
-            return Ok(());
-        }
-        self.store.quarantine()?;
-        let error = anyhow!(
-            "the catalog has log entries that the leader lacks, so the voters of router {} were \
-             rolled back; the files in damaged-* may be their only copy",
-            leader.id
-        );
-        Err(error.context(StoreFailure))
-    }
-
     /// Returns once a router with a later restore of this cluster has sent or answered a request.
-    /// The probes also tell the routers of an earlier history about this one. Also returns the
-    /// error of [`Self::check_applied_log`].
+    /// The probes also tell the routers of an earlier history about this one.
     pub(crate) async fn wait_for_successor(&self) -> anyhow::Error {
         let probe_periodically = async {
             loop {
-                let meta = self.store.catalog.get_version().read_meta();
                 let probes = self.rpc.probe_all_routers(&self.config.router_urls).await;
-                for probe in &probes {
+                for probe in probes.values() {
                     self.compare_history(probe.history, &probe.url).ok();
-                }
-                if let Ok(meta) = meta
-                    && let Err(error) = self.check_applied_log(&meta, &probes)
-                {
-                    return error;
                 }
                 sleep(HISTORY_PROBE_INTERVAL).await;
             }
         };
         let mut receiver = self.successor_url.subscribe();
         tokio::select! {
-            error = probe_periodically => error,
+            never = probe_periodically => never,
             Ok(url) = receiver.wait_for(Option::is_some) => {
                 create_successor_error(url.as_deref().unwrap_or_default())
             }
@@ -159,22 +123,31 @@ impl Replica {
     }
 
     /// Probes every known router, and learns their URLs.
-    pub(super) async fn probe_routers(&self) -> anyhow::Result<BTreeMap<NodeId, Probe>> {
+    pub(super) async fn probe_routers(&self) -> anyhow::Result<ProbeAnswers> {
         let own_url = self.config.to_record()?.url;
         let history = self.rpc.get_history()?;
         let urls = self.rpc.merge_urls(&self.config.router_urls);
         let request = Request::Probe;
-        let mut calls: FuturesUnordered<_> =
-            urls.iter().map(|url| self.rpc.call_url(url, None, &request, PROBE_TIMEOUT)).collect();
-        let (mut probes, mut leader) = (BTreeMap::new(), None);
+        let mut calls: FuturesUnordered<_> = urls
+            .iter()
+            .map(|url| {
+                self.rpc
+                    .call_url(url, None, &request, PROBE_TIMEOUT)
+                    .map(move |response| (url, response))
+            })
+            .collect();
+        let (mut answers, mut leader) = (ProbeAnswers::default(), None);
         // A router without a catalog awaits every answer, to notice another that has its ID.
         while (leader.is_none() || history.is_none())
-            && let Some(response) = calls.next().await
+            && let Some((called_url, response)) = calls.next().await
         {
             let probe = match response {
                 Ok(Response::Probe(probe)) => *probe,
                 Ok(_) => continue,
                 Err(error) => {
+                    if self.config.router_urls.contains(called_url) {
+                        answers.silent_urls.insert(called_url.clone());
+                    }
                     *self.lock_probe_error() = Some(format!("{error:#}"));
                     continue;
                 }
@@ -189,17 +162,17 @@ impl Replica {
             } else {
                 self.rpc.learn_url(probe.id, url);
                 leader = leader.or(probe.is_confirmed_leader.then_some(probe.id));
-                probes.insert(probe.id, probe);
+                answers.probes.insert(probe.id, probe);
             }
         }
         if !self.is_admitted() {
             // Another router may have taken this ID while this one was down.
-            let newest = probes.values().max_by_key(|probe| probe.last_log_id);
+            let newest = answers.probes.values().max_by_key(|probe| probe.last_log_id);
             let routers = newest.map_or(&[][..], |probe| &probe.routers);
             self.check_id_is_free(&self.config.to_record()?, routers).await?;
         }
         *self.probed_leader.lock().expect("no thread panics with the lock") = leader;
-        Ok(probes)
+        Ok(answers)
     }
 
     /// Fails if `routers` has the ID of `router` at another URL, and a router with that ID runs there.
@@ -221,31 +194,5 @@ impl Replica {
 
     pub(super) fn lock_probe_error(&self) -> std::sync::MutexGuard<'_, Option<String>> {
         self.probe_error.lock().expect("no thread panics with the lock")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_cluster::TestCluster;
-
-    #[test]
-    fn catalog_is_moved_aside_only_if_most_voters_lack_its_entries() {
-        let TestCluster::<3> { routers, runtime, .. } = &TestCluster::start();
-        let mut replicas = routers.each_ref().map(|router| &router.server.replica);
-        replicas.sort_by_key(|replica| replica.raft.is_leader());
-        let [_, other, leader] =
-            replicas.map(|replica| runtime.block_on(replica.create_probe()).unwrap());
-        let leader = Probe { is_confirmed_leader: true, ..leader };
-        let later_id = leader.last_log_id.map(|id| LogId { index: id.index + 100, ..id });
-        let mut meta = replicas[0].store.catalog.get_version().read_meta().unwrap();
-        (meta.last_applied, meta.membership) = (later_id, leader.membership.clone());
-        let check_beside_voter = |last_log_id, last_applied| {
-            let probes = [leader.clone(), Probe { last_log_id, last_applied, ..other.clone() }];
-            replicas[0].check_applied_log(&meta, &probes)
-        };
-        check_beside_voter(later_id, None).unwrap();
-        check_beside_voter(leader.last_log_id, later_id).unwrap();
-        assert!(check_beside_voter(leader.last_log_id, None).unwrap_err().is::<StoreFailure>());
     }
 }

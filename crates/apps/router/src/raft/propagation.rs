@@ -1,4 +1,5 @@
-//! Delays the result of a command that changes access until every connected router has applied it.
+//! Delays the result of a command until most voters have applied it, and that of one that changes
+//! access until every connected router has.
 //!
 //! Routers check tickets against their own replicas, so a commit alone stops no delivery. The leader
 //! does the waiting, because the proposer may be cut off from a router that the leader reaches. See
@@ -14,12 +15,12 @@ use anyhow::ensure;
 use blindcast_catalog::{CatalogView, Outcome, Rejection};
 use blindcast_protocol::RouterId;
 use blindcast_router_core::is_majority;
-use futures_util::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Replica,
-    leader::RESPONSE_TIMEOUT,
+    leader::{RESPONSE_TIMEOUT, has_quorum},
     messages::{Request, Response},
     replica::POLL_INTERVAL,
 };
@@ -29,6 +30,37 @@ use crate::raft_types::{CatalogResult, NodeId};
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Replica {
+    /// Waits until most voters have applied entry `index`. A router protects only its applied
+    /// commands from a rolled-back leader, because Raft may have to truncate the others.
+    pub(super) async fn wait_for_application(&self, index: u64) -> Result<(), Rejection> {
+        let membership = self.get_metrics().membership_config;
+        let others = membership.voter_ids().filter(|id| *id != self.get_id());
+        let mut requests: FuturesUnordered<_> = others
+            .map(async |id| {
+                self.repeat_until_effective(id, &Request::WaitForApplication { index }).await;
+                id
+            })
+            .collect();
+        let mut applied = BTreeSet::from([self.get_id()]);
+        let wait = async {
+            let voter_sets = membership.get_joint_config();
+            while !voter_sets.iter().all(|voters| has_quorum(voters, &applied)) {
+                applied.extend(requests.next().await);
+            }
+        };
+        timeout(PROPAGATION_TIMEOUT, wait).await.map_err(|_| Rejection::Unavailable {
+            reason: format!(
+                "the command is committed, but only voters {applied:?} have applied it; repeat it \
+                 once most voters are connected and can write"
+            ),
+        })
+    }
+
+    pub(super) async fn answer_application_request(&self, index: u64) -> Response {
+        let is_effective = self.wait_for_leader_index(index, RESPONSE_TIMEOUT).await;
+        Response::WaitForEntry { is_effective }
+    }
+
     /// Waits until each other router has applied entry `index` or is disconnected. The outcome names
     /// the disconnected ones. The rejection names the routers that did neither in time, or all
     /// that lack the entry if tabs may follow them. The outer error is the loss of the leadership.
@@ -63,8 +95,12 @@ impl Replica {
 
     /// Returns once router `id` serves nothing from a catalog that lacks entry `index`.
     async fn request_application(&self, id: NodeId, index: u64) {
+        self.repeat_until_effective(id, &Request::WaitForEntry { index }).await;
+    }
+
+    async fn repeat_until_effective(&self, id: NodeId, request: &Request) {
         loop {
-            match self.rpc.call(id, &Request::WaitForEntry { index }, RESPONSE_TIMEOUT).await {
+            match self.rpc.call(id, request, RESPONSE_TIMEOUT).await {
                 Ok(Response::WaitForEntry { is_effective: true }) => return,
                 _ => sleep(POLL_INTERVAL).await,
             }
@@ -90,7 +126,7 @@ impl Replica {
     pub(super) async fn wait_for_entry(&self, index: u64) -> Response {
         // A later assessment requires the entry before this router serves.
         let is_effective = !self.has_started_assessment.load(Ordering::SeqCst)
-            || self.wait_for_applied_index(index, RESPONSE_TIMEOUT).await;
+            || self.wait_for_leader_index(index, RESPONSE_TIMEOUT).await;
         Response::WaitForEntry { is_effective }
     }
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow, bail};
 use blindcast_catalog::{CatalogTime, CatalogView, Command, Outcome, Rejection, RouterRecord};
 use blindcast_format::PublicKey;
 use blindcast_native::get_wall_time;
+use futures_util::future::OptionFuture;
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -106,11 +107,22 @@ impl Replica {
         if matches!(request, Request::Register(_)) && result.is_err() {
             return result;
         }
-        if !self.wait_for_applied_index(index, timeout).await {
+        if !self.wait_for_leader_index(index, timeout).await {
             let reason = format!("this router has not reached entry {index}");
             return Err(Rejection::Unavailable { reason });
         }
         result
+    }
+
+    /// Returns whether the leader's entry `index` was applied within `timeout`. A diverged log can
+    /// reach that index without the entry.
+    pub(super) async fn wait_for_leader_index(&self, index: u64, timeout: Duration) -> bool {
+        let deadline = Instant::now() + timeout;
+        let is_applied = self.wait_for_applied_index(index, timeout).await;
+        while is_applied && !self.shares_leader_log() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL / 10).await;
+        }
+        is_applied && self.shares_leader_log()
     }
 
     pub(crate) fn find_leader(&self) -> Option<NodeId> {
@@ -170,6 +182,7 @@ impl Replica {
             return Ok(Response::Committed { index: 0, result: Err(rejection) });
         }
         let needs_propagation = command.changes_access();
+        let is_bookkeeping = command.is_bookkeeping();
         let is_deletion = matches!(command, Command::DeleteTitleVersion { .. });
         let (index, mut result) = self.append_command(id, command).await?;
         drop(removal_guard);
@@ -177,10 +190,15 @@ impl Replica {
         if is_deletion && matches!(result, Err(Rejection::TitleNotFound { .. })) {
             result = Ok(Outcome::Done);
         }
-        // A rejected command waits too, because it may repeat one whose result was lost.
-        if needs_propagation {
-            let propagation = self.wait_for_propagation(index).await?;
-            result = propagation.and_then(|outcome| result.and(Ok(outcome)));
+        let needs_application = !is_bookkeeping && result.is_ok();
+        let (application, propagation) = tokio::join!(
+            OptionFuture::from(needs_application.then(|| self.wait_for_application(index))),
+            // A rejected command waits too, because it may repeat one whose result was lost.
+            OptionFuture::from(needs_propagation.then(|| self.wait_for_propagation(index))),
+        );
+        result = application.unwrap_or(Ok(())).and(result);
+        if let Some(propagation) = propagation {
+            result = propagation?.and_then(|outcome| result.and(Ok(outcome)));
         }
         Ok(Response::Committed { index, result })
     }
@@ -244,7 +262,7 @@ mod tests {
             stored_index: Some(u64::MAX),
             polled_index: None,
             poll_id: Default::default(),
-            is_conflicting: false,
+            conflict: None,
         };
         leader.archives.record_report(report);
         assert_eq!(runtime.block_on(follower.wait_for_archive(None)), Ok(Outcome::Done));

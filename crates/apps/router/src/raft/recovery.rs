@@ -5,8 +5,9 @@
 //! has three phases:
 //!
 //! 1. `Closed`: the router answers only probes. It probes the others until a leader commits a
-//!    new entry, necessarily without this router, or until every other voter has answered. Either
-//!    result is an upper bound of the votes and committed entries that it may have forgotten.
+//!    new entry, necessarily without this router, or until every router that may be a voter has
+//!    answered. Either result is an upper bound of the votes and committed entries that it may have
+//!    forgotten.
 //! 2. `CatchingUp`: it accepts entries from leaders at or above that bound, and does not campaign.
 //! 3. `Open`: its log has reached the bound, and it is an ordinary node.
 //!
@@ -15,7 +16,7 @@
 //! has the alternatives.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     convert::Infallible,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -27,8 +28,10 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Replica,
+    conflicts::needs_configured_routers,
+    freshness::has_half_of_voters,
     messages::{Probe, Request, Response},
-    probe::is_outdated_leader,
+    probe::ProbeAnswers,
     replica::{Admission, Bound, POLL_INTERVAL},
 };
 use crate::{
@@ -47,8 +50,9 @@ const MARKER_INTERVAL: Duration = Duration::from_secs(2);
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Returns the bound that the answers of `others` establish, or the reason why there is none.
-fn compute_bound(own: &Probe, others: &BTreeMap<NodeId, Probe>) -> Result<Bound, String> {
+/// Returns the bound that the answers establish, or the reason why there is none.
+fn compute_bound(own: &Probe, answers: &ProbeAnswers) -> Result<Bound, String> {
+    let others = &answers.probes;
     let is_original = own.disk == DiskState::Original;
     if let Some(leader) = others.values().find(|probe| probe.is_confirmed_leader) {
         let Probe { vote, last_log_id, .. } = *leader;
@@ -64,17 +68,28 @@ fn compute_bound(own: &Probe, others: &BTreeMap<NodeId, Probe>) -> Result<Bound,
     }
     let voters = newest.membership.voter_ids();
     let missing: Vec<_> = voters.filter(|id| *id != own.id && !others.contains_key(id)).collect();
+    let remedy = if is_original {
+        format!(
+            "; start them, or run `blindcast routers confirm {}` if this router's volume was not \
+             rolled back",
+            own.id
+        )
+    } else {
+        String::new()
+    };
     if !missing.is_empty() {
-        let remedy = if is_original {
-            format!(
-                "; start them, or run `blindcast routers confirm {}` if this router's volume was \
-                 not rolled back",
-                own.id
-            )
-        } else {
-            String::new()
-        };
         return Err(format!("there is no leader, and voters {missing:?} do not answer{remedy}"));
+    }
+    // The voters may have been rolled back to before these routers joined.
+    let silent_urls: Vec<_> = answers.silent_urls.difference(&newest.removed_urls).collect();
+    let is_proven = |id: &NodeId| probes().any(|probe| probe.id == *id && probe.is_log_proven);
+    if !silent_urls.is_empty()
+        && needs_configured_routers(newest.membership.voter_ids().count())
+        && !has_half_of_voters(newest.membership.get_joint_config(), is_proven)
+    {
+        return Err(format!(
+            "there is no leader, and routers {silent_urls:?} in router_urls do not answer{remedy}"
+        ));
     }
     let unverified: BTreeSet<_> = probes()
         .filter(|probe| probe.disk == DiskState::Unverified)
@@ -236,16 +251,14 @@ impl Replica {
         let started = Instant::now();
         let mut next_warning = started + PHASE_TIMEOUT;
         loop {
-            let meta = self.store.catalog.get_version().read_meta()?;
-            let mut others = self.probe_routers().await?;
-            if others.values().any(|probe| is_outdated_leader(probe, &meta)) {
-                let probes = self.rpc.probe_all_routers(&self.config.router_urls).await;
-                self.check_applied_log(&meta, &probes)?;
+            let mut answers = self.probe_routers().await?;
+            if self.is_log_current() {
+                answers.silent_urls.clear();
             }
-            for probe in others.values_mut().filter(|probe| probe.is_confirmed_leader) {
+            for probe in answers.probes.values_mut().filter(|probe| probe.is_confirmed_leader) {
                 self.void_forgotten_votes(probe).await;
             }
-            let mut reason = match compute_bound(&self.create_probe().await?, &others) {
+            let mut reason = match compute_bound(&self.create_probe().await?, &answers) {
                 Ok(bound) => return Ok(Some(bound)),
                 Err(_) if self.is_log_current() && started.elapsed() >= PHASE_TIMEOUT => {
                     return Ok(None);
@@ -312,7 +325,7 @@ mod tests {
         let candidate_log_id = replicas.iter().map(|other| other.get_last_log_id()).max().unwrap();
         runtime.block_on(async {
             let mut leader = loop {
-                let probes = replica.probe_routers().await.unwrap();
+                let probes = replica.probe_routers().await.unwrap().probes;
                 match probes.into_values().find(|probe| probe.is_confirmed_leader) {
                     Some(probe) => break probe,
                     None => sleep(PROBE_INTERVAL).await,
@@ -337,12 +350,26 @@ mod tests {
         let compute_bound_beside_learner = |entry_count| {
             let last_log_id =
                 own.last_log_id.map(|id| LogId { index: id.index + entry_count, ..id });
-            compute_bound(&own, &BTreeMap::from([(7, Probe { id: 7, last_log_id, ..own.clone() })]))
+            let probes = [(7, Probe { id: 7, last_log_id, ..own.clone() })].into();
+            compute_bound(&own, &ProbeAnswers { probes, ..Default::default() })
         };
         compute_bound_beside_learner(0).unwrap();
         let reason = compute_bound_beside_learner(1).unwrap_err();
         for expected in ["learner 7", "catalog restore", "routers confirm 0"] {
             assert!(reason.contains(expected), "{reason}");
         }
+    }
+
+    #[test]
+    fn unproven_sole_voter_awaits_each_configured_router_that_was_not_removed() {
+        let TestCluster { routers, runtime, .. } = &TestCluster::<1>::start();
+        let probe = runtime.block_on(routers[0].server.replica.create_probe()).unwrap();
+        let own = Probe { is_confirmed_leader: false, is_log_proven: false, ..probe };
+        let silent_urls = BTreeSet::from(["ws://silent".to_owned()]);
+        let answers = ProbeAnswers { silent_urls: silent_urls.clone(), ..Default::default() };
+        let reason = compute_bound(&own, &answers).unwrap_err();
+        assert!(reason.contains("ws://silent") && reason.contains("routers confirm 0"), "{reason}");
+        compute_bound(&Probe { is_log_proven: true, ..own.clone() }, &answers).unwrap();
+        compute_bound(&Probe { removed_urls: silent_urls, ..own }, &answers).unwrap();
     }
 }

@@ -6,10 +6,11 @@ use std::{
 };
 
 use openraft::{Instant, Raft, SnapshotPolicy, async_runtime::WatchReceiver};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::{
     network::NetworkFactory,
+    replacement::LeaderCheck,
     rpc::Rpc,
     state_machine::{ChangeListener, StateMachine},
 };
@@ -59,6 +60,9 @@ pub(crate) struct Replica {
     pub(crate) listener: Arc<ChangeListener>,
     pub(super) raft: Raft<TypeConfig, StateMachine>,
     pub(super) admission: watch::Sender<Admission>,
+    pub(super) leader_check: Mutex<LeaderCheck>,
+    /// Notified if a leader's catalog is to replace this router's diverged one.
+    pub(super) replacement_signal: Notify,
     /// A stamp file or a read barrier has established that the log is not rolled back.
     pub(super) is_log_current: AtomicBool,
     /// The operator has declared that, and may be mistaken.
@@ -116,7 +120,11 @@ impl Replica {
         let raft = Raft::new(
             config.id.0,
             Arc::new(raft_config.validate()?),
-            NetworkFactory(rpc.clone()),
+            NetworkFactory {
+                rpc: rpc.clone(),
+                catalog: store.catalog.clone(),
+                log: store.log.clone(),
+            },
             store.log.clone(),
             StateMachine { catalog: store.catalog.clone(), listener: listener.clone() },
         )
@@ -136,6 +144,8 @@ impl Replica {
             listener,
             raft,
             admission: watch::Sender::new(Admission::Closed { reason: "starting".to_owned() }),
+            leader_check: Mutex::new(LeaderCheck::Pending),
+            replacement_signal: Notify::new(),
             stamp: tokio::sync::OnceCell::new(),
             begun_vote: tokio::sync::Mutex::default(),
             removal_lock: tokio::sync::Mutex::default(),

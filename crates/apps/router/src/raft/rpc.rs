@@ -42,6 +42,7 @@ pub(crate) struct Envelope {
     /// `None` if the sender knows only the receiver's URL.
     pub(crate) receiver: Option<NodeId>,
     pub(crate) history: Option<History>,
+    pub(crate) process_id: u64,
     nonce: u128,
     body_hash: [u8; 32],
 }
@@ -56,6 +57,8 @@ impl Envelope {
 pub(crate) struct Rpc {
     id: NodeId,
     url: String,
+    /// Random, so that it differs after every restart.
+    pub(crate) process_id: u64,
     request_key: [u8; 32],
     response_key: [u8; 32],
     pub(crate) client: reqwest::Client,
@@ -75,6 +78,7 @@ impl Rpc {
         Ok(Self {
             id: config.id.0,
             url: config.to_record()?.url,
+            process_id: rand::random(),
             request_key: blake3::derive_key("blindcast v1 replication request", secret),
             response_key: blake3::derive_key("blindcast v1 replication response", secret),
             client: create_client(config.trusted_certificates_file.as_deref())?,
@@ -158,6 +162,7 @@ impl Rpc {
             sender_url: self.url.clone(),
             receiver,
             history: self.get_history()?,
+            process_id: self.process_id,
             nonce: rand::random(),
             body_hash: blake3::hash(&body).into(),
         })?;

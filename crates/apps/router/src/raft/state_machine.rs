@@ -5,10 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use blindcast_catalog::{
-    CatalogView, Change, Command, Outcome, Rejection, apply_entry, schema::CurrentTerm,
-    table::ReadTables,
-};
+use blindcast_catalog::{CatalogView, Change, Outcome, Rejection, apply_entry};
 use futures_util::{Stream, StreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
@@ -110,12 +107,6 @@ fn apply_proposal(
     let key = encode_key(&(base_index, nonce));
     if let Some(result) = tables.read_value(PROPOSAL_TABLE, &key)? {
         return Ok(result);
-    }
-    // The first term always has the flag, because no router has a stamp before its first start.
-    if let Command::BeginTerm { is_rollback_possible: true, .. } = proposal.command
-        && tables.get::<CurrentTerm>(&())?.is_some()
-    {
-        tables.remove_bootstrap_secret()?;
     }
     let applied = apply_entry(tables, index, base_index, proposal.time, &proposal.command)?;
     changes.extend(applied.changes);

@@ -1,12 +1,13 @@
 //! The command with which a leader starts, before it accepts another or confirms a read.
 //!
 //! A rollback of most voters looks like their reboot. The leader says whether one is possible, and
-//! the catalog then awaits the archives. See `journal/bugs/rollback-serves-revoked-link.md`.
+//! the catalog then awaits the archives and the silent routers. See
+//! `journal/bugs/rollback-serves-revoked-link.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::ensure;
-use blindcast_catalog::{Command, MAX_SERIAL_GAP};
+use blindcast_catalog::{Command, MAX_SERIAL_GAP, schema::SigningKeys, table::ReadTables};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 
 use super::{Replica, freshness::has_half_of_voters, messages::Position};
@@ -38,9 +39,22 @@ impl Replica {
             let evidence = self.collect_log_evidence().await?;
             let command = create_term_command(evidence != LogEvidence::Proven);
             self.append_command(self.create_proposal_id(), command).await?.1?;
-            if evidence == LogEvidence::Confirmed {
-                self.append_command(self.create_proposal_id(), Command::ConfirmHistory).await?.1?;
+            let mut commands = Vec::new();
+            let key = self.config.cluster_secret.to_position_key().get_public_key();
+            if self.store.catalog.get_version().tables.get::<SigningKeys>(&key)?.is_none() {
+                commands.push(Command::RecordSigningKey { key });
             }
+            if evidence != LogEvidence::Proven {
+                let probes = self.rpc.probe_all_routers(&self.config.router_urls).await;
+                commands.extend(self.list_comparison_commands(&probes, true)?);
+            }
+            if evidence == LogEvidence::Confirmed {
+                commands.push(Command::ConfirmHistory);
+            }
+            for command in commands {
+                self.append_command(self.create_proposal_id(), command).await?.1?;
+            }
+            self.accept_own_leadership();
             *begun_vote = Some(vote);
         }
         Ok(())

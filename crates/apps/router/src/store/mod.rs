@@ -18,7 +18,7 @@ mod verification;
 use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -39,6 +39,7 @@ use crate::{RouterConfig, faults::Faults, raft::state_machine::apply_entries};
 
 const LOG_FILE_NAME: &str = "raft.redb";
 const QUARANTINE_PREFIX: &str = "damaged-";
+const REPLACEMENT_PREFIX: &str = "replaced-";
 
 /// Marks an error after which the router recovers by opening its data directory again.
 #[derive(Debug, thiserror::Error)]
@@ -83,22 +84,29 @@ impl Store {
                 let is_catalog_intact = DiskCatalog::open(&config.data_directory, 1).is_ok();
                 let names = [LOG_FILE_NAME, CATALOG_FILE_NAME];
                 let names = if is_catalog_intact { &names[..1] } else { &names[..] };
-                quarantine_files(&config.data_directory, names)?;
+                move_files_aside(&config.data_directory, QUARANTINE_PREFIX, names)?;
                 Self::open(config)
             }
             result => result,
         }
     }
 
-    /// Moves the files aside. The store stays usable until it is opened again.
-    pub(crate) fn quarantine(&self) -> io::Result<()> {
-        quarantine_files(self.catalog.get_directory(), &[LOG_FILE_NAME, CATALOG_FILE_NAME])
+    /// Moves damaged files aside. The store stays usable until it is opened again.
+    pub(crate) fn quarantine(&self) -> io::Result<PathBuf> {
+        let names = [LOG_FILE_NAME, CATALOG_FILE_NAME];
+        move_files_aside(self.catalog.get_directory(), QUARANTINE_PREFIX, &names)
+    }
+
+    /// Like [`Self::quarantine`], for intact files that a leader's catalog replaces.
+    pub(crate) fn move_replaced_files(&self) -> io::Result<PathBuf> {
+        let names = [LOG_FILE_NAME, CATALOG_FILE_NAME];
+        move_files_aside(self.catalog.get_directory(), REPLACEMENT_PREFIX, &names)
     }
 
     /// Names the directory to which files were last moved, if there is one.
     pub(crate) fn describe_quarantine(&self) -> Option<String> {
         let directory = self.catalog.get_directory();
-        let number = find_last_quarantine(directory).ok()??;
+        let number = find_last_number(directory, QUARANTINE_PREFIX).ok()??;
         let path = directory.join(format!("{QUARANTINE_PREFIX}{number}"));
         Some(format!("damaged files were moved to {}", path.display()))
     }
@@ -241,28 +249,28 @@ fn read_directory_id(directory: &Path) -> io::Result<(u64, u64)> {
     fs::metadata(directory).map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
-/// Returns the highest number of a quarantine in `directory`.
-fn find_last_quarantine(directory: &Path) -> io::Result<Option<u64>> {
+/// Returns the highest number that follows `prefix` in a name in `directory`.
+fn find_last_number(directory: &Path, prefix: &str) -> io::Result<Option<u64>> {
     let mut last_number = None;
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name();
-        let suffix = name.to_str().and_then(|name| name.strip_prefix(QUARANTINE_PREFIX));
+        let suffix = name.to_str().and_then(|name| name.strip_prefix(prefix));
         last_number = last_number.max(suffix.and_then(|suffix| suffix.parse().ok()));
     }
     Ok(last_number)
 }
 
-/// Moves the files `names` to a new subdirectory, because those of an earlier quarantine may be the
-/// only copy of confirmed commands. `catalog backup` can read it as a data directory.
-fn quarantine_files(directory: &Path, names: &[&str]) -> io::Result<()> {
-    let number = find_last_quarantine(directory)?.map_or(1, |number| number + 1);
-    let destination = directory.join(format!("{QUARANTINE_PREFIX}{number}"));
+/// Moves the files `names` to a new subdirectory, and returns its path. An earlier one may have the
+/// only copy of confirmed commands. `catalog backup` can read each as a data directory.
+fn move_files_aside(directory: &Path, prefix: &str, names: &[&str]) -> io::Result<PathBuf> {
+    let number = find_last_number(directory, prefix)?.map_or(1, |number| number + 1);
+    let destination = directory.join(format!("{prefix}{number}"));
     fs::create_dir(&destination)?;
     for name in names.iter().filter(|name| directory.join(name).exists()) {
         fs::rename(directory.join(name), destination.join(name))?;
     }
     sync_directory(&destination)?;
-    sync_directory(directory)
+    sync_directory(directory).map(|()| destination)
 }
 
 fn remove_files(directory: &Path, is_obsolete: impl Fn(&str) -> bool) -> io::Result<()> {
@@ -284,7 +292,12 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         for number in 1..=11 {
             fs::write(directory.path().join(CATALOG_FILE_NAME), [number]).unwrap();
-            quarantine_files(directory.path(), &[LOG_FILE_NAME, CATALOG_FILE_NAME]).unwrap();
+            move_files_aside(
+                directory.path(),
+                QUARANTINE_PREFIX,
+                &[LOG_FILE_NAME, CATALOG_FILE_NAME],
+            )
+            .unwrap();
         }
         for number in 1..=11 {
             let path = directory.path().join(format!("damaged-{number}/{CATALOG_FILE_NAME}"));

@@ -182,12 +182,7 @@ impl<'a> WritableTables<'a> {
     }
 
     /// Removes the row if `value` is `None`.
-    pub(super) fn replace_row(
-        &mut self,
-        name: &str,
-        key: &[u8],
-        value: Option<&[u8]>,
-    ) -> StorageResult<()> {
+    fn replace_row(&mut self, name: &str, key: &[u8], value: Option<&[u8]>) -> StorageResult<()> {
         let table = self.get_raw_table_mut(name)?;
         let previous = match value {
             Some(value) => table.insert(key, value),

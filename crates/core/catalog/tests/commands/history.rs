@@ -1,6 +1,9 @@
 //! Terms, the positions of commands, and the order of withdrawals.
 
-use blindcast_catalog::{CommandPosition, apply_entry, includes_position};
+use blindcast_catalog::{
+    CatalogNode, CommandPosition, Comparison, Conflict, Head, Summary, apply_entry,
+    schema::Conflicts, table::ReadTables,
+};
 
 use super::*;
 
@@ -24,7 +27,19 @@ impl Fixture {
 
     fn includes(&self, term_id: u64, index: u64) -> bool {
         let position = CommandPosition { term_id, index };
-        self.catalog.read(|tables| includes_position(tables, position)).unwrap()
+        self.read_summary().covers(Head { position, ..Default::default() })
+    }
+
+    fn read_summary(&self) -> Summary {
+        self.catalog.read(|tables| Summary::read(tables, &[])).unwrap()
+    }
+
+    fn list_conflicts(&self) -> Vec<(CatalogNode, Conflict)> {
+        self.catalog.read(|tables| tables.list_all::<Conflicts>()).unwrap()
+    }
+
+    fn enroll_archive(&self, key: PublicKey) {
+        self.apply(Command::EnrollArchive { key, name: String::new() }).unwrap();
     }
 }
 
@@ -58,14 +73,80 @@ fn clock_stops_until_every_enrolled_archive_has_compared_its_log() {
     fixture.advance_clock(2 * LEASE_DURATION);
     assert_eq!(fixture.list_live_packs(), packs);
     assert_eq!(fixture.catalog.list_uncompared_archives(), Some(Vec::new()));
-    for command in
-        [Command::SetArchiveCompared { key: ARCHIVE }, Command::RetireArchive { key: ARCHIVE }]
-    {
+    for command in [
+        Command::RecordComparison { node: CatalogNode::Archive(ARCHIVE), conflict: None },
+        Command::RetireArchive { key: ARCHIVE },
+    ] {
         let fixture = fixture.clone();
         fixture.apply(command).unwrap();
         fixture.advance_clock(2 * LEASE_DURATION);
         assert_eq!(fixture.list_live_packs(), []);
     }
+}
+
+#[test]
+fn nothing_expires_beside_an_awaited_router_or_an_unverified_report() {
+    let conflict =
+        Some(Conflict { head: Some(Head::default().to_diverged()), is_authentic: false });
+    let node = CatalogNode::Archive(ARCHIVE);
+    for [start, end] in [
+        [vec!["ws://a".to_owned()], vec![]].map(|urls| Command::SetAwaitedRouters { urls }),
+        [conflict, None].map(|conflict| Command::RecordComparison { node, conflict }),
+    ] {
+        let fixture = Fixture::new();
+        let packs = fixture.reserve(1, &[1]).unwrap();
+        fixture.apply(start).unwrap();
+        fixture.advance_clock(2 * LEASE_DURATION);
+        assert_eq!(fixture.list_live_packs(), packs);
+        fixture.apply(Command::CollectUnknownPacks).unwrap_err();
+        fixture.apply(end).unwrap();
+        fixture.advance_clock(CLOCK_STEP);
+        assert_eq!(fixture.list_live_packs(), []);
+    }
+}
+
+#[test]
+fn exclusion_ends_a_conflict_whose_clock_was_ahead() {
+    let (fixture, node) = (Fixture::new(), CatalogNode::Archive(ARCHIVE));
+    fixture.begin_term(1, false);
+    fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
+    fixture.enroll_archive(ARCHIVE);
+    let head = Head { time: fixture.now + LEASE_DURATION, ..Head::default().to_diverged() };
+    let conflict = Some(Conflict { head: Some(head), is_authentic: true });
+    fixture.apply(Command::RecordComparison { node, conflict }).unwrap();
+    fixture.apply(Command::RetireArchive { key: ARCHIVE }).unwrap();
+    assert_eq!(fixture.list_conflicts().len(), 1);
+    fixture.apply(Command::ExcludeArchive { key: ARCHIVE }).unwrap();
+    // The record of a poll that was compared before the exclusion.
+    fixture.apply(Command::RecordComparison { node, conflict }).unwrap();
+    assert_eq!(fixture.list_conflicts(), []);
+    assert_eq!(fixture.read_summary().compare(node, head), Comparison::Excluded);
+    fixture.apply(Command::AllowArchive { key: ARCHIVE }).unwrap();
+    assert_eq!(fixture.read_summary().compare(node, head), Comparison::Conflicting);
+}
+
+#[test]
+fn migration_keeps_the_conflicts_and_the_discarded_logs_of_version_4() {
+    let fixture = Fixture::new();
+    fixture.begin_term(1, false);
+    let keys @ [compared, discarded, conflicting] = [1, 2, 3].map(|byte| PublicKey([byte; 32]));
+    keys.into_iter().for_each(|key| fixture.enroll_archive(key));
+    for key in [discarded, conflicting] {
+        fixture.apply(Command::SetArchiveConflictV4 { key, is_conflicting: true }).unwrap();
+    }
+    for key in [compared, discarded] {
+        fixture.apply(Command::RetireArchive { key }).unwrap();
+    }
+    let compare_archives = || {
+        let (summary, head) = (fixture.read_summary(), Head::default().to_diverged());
+        keys.map(|key| summary.compare(CatalogNode::Archive(key), head))
+    };
+    let expected = [Comparison::Conflicting, Comparison::Excluded, Comparison::Conflicting];
+    assert_eq!(compare_archives(), expected);
+    fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
+    assert_eq!(compare_archives(), expected);
+    let conflict = Conflict { head: None, is_authentic: true };
+    assert_eq!(fixture.list_conflicts(), [(CatalogNode::Archive(conflicting), conflict)]);
 }
 
 #[test]

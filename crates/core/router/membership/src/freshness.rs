@@ -12,7 +12,7 @@ pub enum CatalogFreshness {
     /// A running router has a revision that it lacks. The router refuses tabs too, because it
     /// would neither list their replicas of that revision nor repair them.
     Outdated,
-    /// An archive has confirmed commands that the whole cluster lacks. The router ends all
+    /// An archive or a router has confirmed commands that the leader lacks. The router ends all
     /// sessions, because it would honor revoked links.
     RolledBack,
 }
@@ -27,9 +27,8 @@ impl CatalogFreshness {
                  enrolled archive nodes confirm its catalog",
             ),
             Self::RolledBack => Some(
-                "an archive node has confirmed commands that the cluster lacks; the operator must \
-                 run `blindcast catalog restore`, or discard them: restart that node without its \
-                 catalog-* files, or give up its packs too with `blindcast archives retire --force`",
+                "an archive node or a router has confirmed commands that the cluster lacks; the \
+                 operator must run `blindcast catalog restore` or `blindcast catalog discard`",
             ),
             Self::Outdated => Some(
                 "the router has restarted and refuses all sessions until a leader updates its \
