@@ -55,7 +55,6 @@ pub struct ArchiveStatus {
     pub is_retired: bool,
     pub is_online: bool,
     /// False also while a router that has just started waits for the archive's first poll.
-    #[serde(default)]
     pub is_known_offline: bool,
     /// The archive has stored every command up to this log entry, steps of the clock aside.
     pub stored_index: Option<u64>,

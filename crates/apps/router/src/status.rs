@@ -25,7 +25,6 @@ pub struct RouterStatus {
     /// False while uploads cannot proceed through this router.
     pub has_leader: bool,
     pub leader: Option<RouterId>,
-    #[serde(default)]
     pub is_voter: bool,
     pub voters: Vec<RouterId>,
     /// `voters` is the union of an old and a new set, and a quorum needs a majority of each.
@@ -41,7 +40,6 @@ pub struct RouterStatus {
     /// Enrolled archive nodes that are offline or refuse to follow the log.
     pub failed_archive_count: usize,
     /// Archive nodes that must compare their logs before the routers serve.
-    #[serde(default)]
     pub awaited_archive_count: usize,
     /// Nodes with commands that the catalog lacks, for which the routers refuse all sessions.
     #[serde(default)]
@@ -53,12 +51,10 @@ pub struct RouterStatus {
     #[serde(default)]
     pub awaited_routers: Vec<String>,
     /// False if tabs keep only the archived packs that are in demand.
-    #[serde(default)]
     pub is_replication_full: bool,
     /// Unix time at which the TLS certificate in use expires.
     pub certificate_expiry_s: Option<u64>,
     /// Unix time of the latest complete backup from this router, or 0.
-    #[serde(default)]
     pub backup_time_s: u64,
 }
 

@@ -27,7 +27,6 @@ pub struct TitleCounts {
     pub safe_count: u64,
     pub degraded_count: u64,
     pub archive_only_count: u64,
-    #[serde(default)]
     pub damaged_count: u64,
     pub archive_offline_count: u64,
     pub lost_count: u64,

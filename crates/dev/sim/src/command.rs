@@ -37,7 +37,7 @@ pub enum Command {
         #[arg(long, default_value_t = 1000)]
         count: u32,
         /// Skip the seeds that have another profile
-        #[arg(long, alias = "theme")]
+        #[arg(long)]
         profile: Option<FaultProfile>,
         /// Print the scenario file of one seed instead
         #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "count", "profile"])]

@@ -37,6 +37,5 @@ pub struct CommandReceipt {
     /// An archive is enrolled, but none has stored the command, so a restore would undo it.
     pub is_archive_pending: bool,
     /// The routers that did not answer. Any that still runs enforces the command once it reconnects.
-    #[serde(default)]
     pub skipped_routers: Vec<RouterId>,
 }
