@@ -1,15 +1,48 @@
 //! A peer's data channels: prepared offers, signaling, reuse and expiry.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
     ConnectionId, Outbox, Output, PeerAddress, Timestamp,
+    session::Role,
     signal::{OfferId, PreparedOffer, SessionDescription, SignalBody, SignalMessage},
 };
 
-use super::config::DialerConfig;
 use crate::sessions::Sessions;
+
+/// Allows for a lost DTLS or SCTP handshake packet, which is retransmitted after a second.
+pub(super) const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// An unanswered offer is sent through both routers after this time, and again whenever its age has
+/// doubled: a busy router needs longer to notice that the next router has failed.
+const RESEND_DELAY: Duration = Duration::from_millis(500);
+
+/// A prepared offer that was given to a router is not used elsewhere for this long.
+const LEND_DURATION: Duration = Duration::from_secs(1);
+
+/// A NAT may drop the mapping of a prepared offer without any sign.
+const OFFER_LIFETIME: Duration = Duration::from_secs(120);
+
+/// Longer than any requester's timeout, so that the requester closes first.
+const INCOMING_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// At the limit of incoming channels, an offer displaces a peer's second channel that has been idle
+/// this long.
+const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Browsers slow down with more than a few dozen connections.
+const DEFAULT_MAX_INCOMING_COUNT: usize = 96;
+
+/// Outgoing channels that stay open without traffic.
+const MAX_IDLE_OUTGOING_COUNT: usize = 24;
+
+/// Time for which an unused outgoing channel stays open. A tab rarely reads twice from the same
+/// peer.
+const TAB_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The same for a viewer, which returns to the same holders as it scrubs.
+const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 enum Kind {
@@ -57,7 +90,7 @@ pub(crate) struct ConnectFailure {
 pub(crate) struct Channels {
     channels: BTreeMap<ConnectionId, Channel>,
     open_count: usize,
-    config: &'static DialerConfig,
+    outgoing_idle_timeout: Duration,
     pub(crate) max_incoming_count: usize,
     /// No channel needs attention before this time.
     check_at: Option<Timestamp>,
@@ -66,12 +99,15 @@ pub(crate) struct Channels {
 }
 
 impl Channels {
-    pub(super) fn new(config: &'static DialerConfig) -> Self {
+    pub(super) fn new(role: Role) -> Self {
         Self {
             channels: BTreeMap::new(),
             open_count: 0,
-            config,
-            max_incoming_count: config.max_incoming_count,
+            outgoing_idle_timeout: match role {
+                Role::Tab => TAB_IDLE_TIMEOUT,
+                Role::Client => CLIENT_IDLE_TIMEOUT,
+            },
+            max_incoming_count: DEFAULT_MAX_INCOMING_COUNT,
             check_at: None,
             prepare_at: Timestamp::default(),
         }
@@ -135,7 +171,7 @@ impl Channels {
             connection,
             Channel { kind, description: None, is_open: false, active_at: now },
         );
-        self.schedule_check(now + self.config.offer_lifetime);
+        self.schedule_check(now + OFFER_LIFETIME);
         connection
     }
 
@@ -176,7 +212,7 @@ impl Channels {
             &channel.description,
         ) {
             (Kind::Prepared { lent_until }, Some(description)) if *lent_until <= now => {
-                *lent_until = now + self.config.lend_duration;
+                *lent_until = now + LEND_DURATION;
                 Some(PreparedOffer { id: OfferId(connection.0), description: description.clone() })
             }
             _ => None,
@@ -197,13 +233,10 @@ impl Channels {
         if let Some(channel) = self.channels.get_mut(&ConnectionId(offer.0))
             && matches!(channel.kind, Kind::Prepared { .. })
         {
-            channel.kind = Kind::Outgoing {
-                peer,
-                answered_at: None,
-                resend_at: Some(now + self.config.resend_delay),
-            };
+            channel.kind =
+                Kind::Outgoing { peer, answered_at: None, resend_at: Some(now + RESEND_DELAY) };
             channel.active_at = now;
-            self.schedule_check(now + self.config.resend_delay);
+            self.schedule_check(now + RESEND_DELAY);
         }
     }
 
@@ -357,7 +390,7 @@ impl Channels {
         open.sort_unstable();
         let surplus = open.windows(2).filter(|pair| pair[0].0 == pair[1].0);
         let (active_at, connection) = surplus.map(|pair| (pair[0].1, pair[0].2)).min()?;
-        (now - active_at >= self.config.surplus_idle_timeout).then_some(connection)
+        (now - active_at >= SURPLUS_IDLE_TIMEOUT).then_some(connection)
     }
 
     fn accept_offer(
@@ -393,7 +426,7 @@ impl Channels {
             connection,
             Channel { kind, description: None, is_open: false, active_at: now },
         );
-        self.schedule_check(now + self.config.open_timeout);
+        self.schedule_check(now + OPEN_TIMEOUT);
         true
     }
 
@@ -402,7 +435,7 @@ impl Channels {
         let Some(channel) = self.channels.get_mut(&connection) else { return false };
         self.open_count += usize::from(!channel.is_open);
         (channel.is_open, channel.active_at, channel.description) = (true, now, None);
-        self.schedule_check(now + self.config.outgoing_idle_timeout);
+        self.schedule_check(now + self.outgoing_idle_timeout);
         true
     }
 
@@ -418,7 +451,7 @@ impl Channels {
             .get(&connection)
             .is_some_and(|channel| matches!(channel.kind, Kind::Prepared { .. }))
         {
-            self.prepare_at = now + self.config.resend_delay;
+            self.prepare_at = now + RESEND_DELAY;
             self.schedule_check(self.prepare_at);
         }
     }
@@ -458,7 +491,7 @@ impl Channels {
         for (&connection, channel) in &mut self.channels {
             let timeout = match &mut channel.kind {
                 Kind::Prepared { lent_until } => {
-                    self.config.offer_lifetime.max(*lent_until - channel.active_at)
+                    OFFER_LIFETIME.max(*lent_until - channel.active_at)
                 }
                 Kind::Outgoing { .. } if channel.is_open => {
                     if is_used(connection) {
@@ -466,18 +499,18 @@ impl Channels {
                     } else {
                         idle.push((channel.active_at, connection));
                     }
-                    self.config.outgoing_idle_timeout
+                    self.outgoing_idle_timeout
                 }
                 Kind::Outgoing { resend_at, .. } => {
                     if let Some(resend_at) = resend_at.as_mut().filter(|at| **at <= now) {
-                        *resend_at = now + (now - channel.active_at).max(self.config.resend_delay);
+                        *resend_at = now + (now - channel.active_at).max(RESEND_DELAY);
                         resent.push(connection);
                     }
                     timeouts.extend(*resend_at);
-                    self.config.open_timeout
+                    OPEN_TIMEOUT
                 }
-                Kind::Incoming { .. } if channel.is_open => self.config.incoming_idle_timeout,
-                Kind::Incoming { .. } => self.config.open_timeout,
+                Kind::Incoming { .. } if channel.is_open => INCOMING_IDLE_TIMEOUT,
+                Kind::Incoming { .. } => OPEN_TIMEOUT,
             };
             match channel.active_at + timeout {
                 expires_at if expires_at <= now => expired.push(connection),
@@ -492,10 +525,7 @@ impl Channels {
         }
         idle.sort_unstable();
         expired.extend(
-            idle.iter()
-                .rev()
-                .skip(self.config.max_idle_outgoing_count)
-                .map(|&(_, connection)| connection),
+            idle.iter().rev().skip(MAX_IDLE_OUTGOING_COUNT).map(|&(_, connection)| connection),
         );
         expired
     }
@@ -533,7 +563,7 @@ mod tests {
 
     #[test]
     fn offer_at_the_limit_displaces_only_an_idle_second_channel() {
-        let mut channels = Channels::new(DialerConfig::for_role(Role::Tab));
+        let mut channels = Channels::new(Role::Tab);
         channels.max_incoming_count = 3;
         let (identity, rng) = (SigningKey::from_seed(&[1; 32]), StdRng::seed_from_u64(1));
         let (sessions, outbox) =

@@ -4,7 +4,6 @@
 //! how the round trips and handshakes of this peer's channels relate to that.
 
 mod channels;
-mod config;
 mod nat_detector;
 mod reachability;
 
@@ -20,10 +19,17 @@ use blindcast_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use self::{
-    channels::Channels, config::DialerConfig, nat_detector::NatDetector, reachability::Reachability,
-};
+use self::{channels::Channels, nat_detector::NatDetector, reachability::Reachability};
 use crate::{failures::RecentFailures, sessions::Sessions};
+
+/// Round trips from an answer to an open channel, until one is measured: ICE, DTLS and SCTP.
+const HANDSHAKE_RTT_COUNT: f64 = 3.0;
+
+/// Outgoing channels up to which copies open several to one source.
+const MAX_OUTGOING_COUNT: usize = 64;
+
+/// The same for copies of last replicas.
+const MAX_URGENT_OUTGOING_COUNT: usize = 80;
 
 /// A duration as a multiple of the round trip through the routers.
 #[derive(Debug, Default)]
@@ -56,7 +62,6 @@ pub(crate) struct DialedChannel {
 
 #[derive(Debug)]
 pub(crate) struct Dialer {
-    config: &'static DialerConfig,
     pub(crate) channels: Channels,
     pub(crate) reachability: Reachability,
     pub(crate) nat: NatDetector,
@@ -68,12 +73,10 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub(crate) fn new(role: Role, is_relay_only: bool, is_filter_test_repeated: bool) -> Self {
-        let config = DialerConfig::for_role(role);
         Self {
-            config,
-            channels: Channels::new(config),
-            reachability: Reachability::new(config, is_relay_only),
-            nat: NatDetector::new(config, is_filter_test_repeated),
+            channels: Channels::new(role),
+            reachability: Reachability::new(is_relay_only),
+            nat: NatDetector::new(role, is_filter_test_repeated),
             unreachable_peers: RecentFailures::default(),
             measurements: FxHashMap::default(),
             rtt_ratio: RelayRttRatio::default(),
@@ -82,7 +85,7 @@ impl Dialer {
     }
 
     pub(crate) fn allow_peers(&mut self, now: Timestamp) {
-        self.reachability = Reachability::new(self.config, false);
+        self.reachability = Reachability::new(false);
         self.reachability.handle_session_started(now);
     }
 
@@ -111,8 +114,8 @@ impl Dialer {
         let Some(gateway) = sessions.list().first() else { return Vec::new() };
         let relay_rtt = gateway.rtt + source.get_rtt();
         let expected_rtt = relay_rtt.mul_f64(self.rtt_ratio.0.unwrap_or(1.0));
-        let open_delay = relay_rtt
-            .mul_f64(1.0 + self.handshake_ratio.0.unwrap_or(self.config.handshake_rtt_count));
+        let open_delay =
+            relay_rtt.mul_f64(1.0 + self.handshake_ratio.0.unwrap_or(HANDSHAKE_RTT_COUNT));
         let channels = self.channels.connect(now, source.address, channel_count, sessions, outbox);
         let dialed = channels.into_iter().map(|channel| {
             let measurement =
@@ -132,7 +135,7 @@ impl Dialer {
 
     /// Returns how many further channels the copy of a last replica may open.
     pub(crate) fn count_urgent_channels(&self) -> usize {
-        self.config.max_urgent_outgoing_count.saturating_sub(self.channels.list_outgoing().count())
+        MAX_URGENT_OUTGOING_COUNT.saturating_sub(self.channels.list_outgoing().count())
     }
 
     /// Returns how many further channels a copy may open to `peer`. If the peer was busy, asks it again.
@@ -153,10 +156,7 @@ impl Dialer {
             .get(&newest.connection)
             .is_some_and(|measurement| measurement.has_spare_capacity)
         {
-            return self
-                .config
-                .max_outgoing_count
-                .saturating_sub(self.channels.list_outgoing().count());
+            return MAX_OUTGOING_COUNT.saturating_sub(self.channels.list_outgoing().count());
         }
         outbox.send_control(newest.connection, TransferMessage::Echo { sent_at: now });
         0

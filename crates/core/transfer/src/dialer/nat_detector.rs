@@ -4,19 +4,32 @@
 //! two STUN servers saw. The filter test offers a channel to a tab and discards the candidates of
 //! the answer, so the channel opens only if the NAT admits a stranger. See `journal/nat-pairing.md`.
 
-use std::net::{IpAddr, SocketAddr};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
     ConnectionId, Outbox, Output, Timestamp,
     nat::{NatBehavior, NatProfile},
+    session::Role,
     signal::{OfferId, SessionDescription, SignalBody, SignalMessage, Source},
 };
 use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description};
 use rustc_hash::FxHashSet;
 
-use super::{channels::send_signal, config::DialerConfig};
+use super::channels::{OPEN_TIMEOUT, send_signal};
 use crate::sessions::Sessions;
+
+/// Requests for a target of the test of the NAT's filter. A small cluster has none that this peer
+/// never contacted. With `EndpointConfig::is_filter_test_repeated`, it limits the failed tests
+/// instead.
+const MAX_FILTER_TEST_COUNT: u32 = 4;
+
+/// Time from a client's first local description to the test of its NAT's filter, so that its first
+/// seek precedes the test. A tab tests at once.
+const CLIENT_FILTER_TEST_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 struct FilterTest {
@@ -30,7 +43,7 @@ struct FilterTest {
 #[derive(Debug)]
 pub(crate) struct NatDetector {
     pub(crate) profile: NatProfile,
-    config: &'static DialerConfig,
+    role: Role,
     public_ips: Vec<IpAddr>,
     /// The next description is compared with `public_ips`.
     is_move_suspected: bool,
@@ -48,10 +61,10 @@ pub(crate) struct NatDetector {
 }
 
 impl NatDetector {
-    pub(super) fn new(config: &'static DialerConfig, is_repeating: bool) -> Self {
+    pub(super) fn new(role: Role, is_repeating: bool) -> Self {
         Self {
             profile: NatProfile::default(),
-            config,
+            role,
             public_ips: Vec::new(),
             is_move_suspected: false,
             is_repeating,
@@ -60,6 +73,13 @@ impl NatDetector {
             deadline: None,
             test: None,
             contacted_peers: FxHashSet::default(),
+        }
+    }
+
+    fn get_filter_test_delay(&self) -> Duration {
+        match self.role {
+            Role::Tab => Duration::ZERO,
+            Role::Client => CLIENT_FILTER_TEST_DELAY,
         }
     }
 
@@ -100,7 +120,7 @@ impl NatDetector {
             && addresses.iter().any(SocketAddr::is_ipv4)
         {
             (self.profile.ipv4, self.deadline) =
-                (NatBehavior::Restricted, Some(now + self.config.filter_test_delay));
+                (NatBehavior::Restricted, Some(now + self.get_filter_test_delay()));
         }
         if let Some(test) = self.test.as_ref().filter(|test| test.connection == connection) {
             description.candidates.retain(|candidate| {
@@ -129,7 +149,7 @@ impl NatDetector {
             && ips.iter().any(|ip| !self.public_ips.contains(ip));
         if has_moved {
             self.end_test(false, outbox);
-            *self = Self::new(self.config, self.is_repeating);
+            *self = Self::new(self.role, self.is_repeating);
         }
         if ips.len() >= self.public_ips.len() {
             self.public_ips = ips;
@@ -155,7 +175,7 @@ impl NatDetector {
             let connection = outbox.allocate_connection();
             outbox.push(Output::CreateOffer { connection });
             self.test = Some(FilterTest { connection, target: *target, is_answered: false });
-            self.deadline = Some(now + self.config.open_timeout);
+            self.deadline = Some(now + OPEN_TIMEOUT);
         }
     }
 
@@ -200,12 +220,12 @@ impl NatDetector {
         let Some(deadline) = self.deadline.as_mut().filter(|deadline| **deadline <= now) else {
             return false;
         };
-        let max_count = self.config.max_filter_test_count;
+        let max_count = MAX_FILTER_TEST_COUNT;
         let is_answered = self.test.as_ref().map(|test| test.is_answered);
         if is_answered == Some(true) {
             (self.attempt_count, self.failure_count) = (0, self.failure_count + 1);
         }
-        *deadline = now + self.config.open_timeout * (1 << self.attempt_count.min(max_count));
+        *deadline = now + OPEN_TIMEOUT * (1 << self.attempt_count.min(max_count));
         self.attempt_count += 1;
         // One handshake may also time out because either peer was short of CPU time.
         let is_exhausted = if self.is_repeating {

@@ -1,10 +1,17 @@
 //! Finds out whether data channels work on this peer's network, before a seek depends on it.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use blindcast_protocol::Timestamp;
 
-use super::config::DialerConfig;
+/// Time for a router to name tabs for the reachability test, and for a channel to one to open.
+const REACHABILITY_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// The interval between failed reachability tests doubles within this range.
+const REACHABILITY_INTERVALS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(300);
+
+/// Consecutive failed handshakes after which a working network is tested again.
+const MAX_FAILURE_COUNT: u32 = 4;
 
 #[derive(Debug)]
 enum Phase {
@@ -17,20 +24,18 @@ enum Phase {
 pub(crate) struct Reachability {
     /// `None` until the first test ends.
     pub(crate) is_direct: Option<bool>,
-    config: &'static DialerConfig,
     phase: Phase,
     test_interval: Duration,
     failure_count: u32,
 }
 
 impl Reachability {
-    pub(super) fn new(config: &'static DialerConfig, is_relay_only: bool) -> Self {
+    pub(super) fn new(is_relay_only: bool) -> Self {
         let is_direct = is_relay_only.then_some(false);
         Self {
             is_direct,
-            config,
             phase: Phase::Idle,
-            test_interval: config.reachability_intervals.start,
+            test_interval: REACHABILITY_INTERVALS.start,
             failure_count: 0,
         }
     }
@@ -49,20 +54,18 @@ impl Reachability {
     pub(crate) fn accept_targets(&mut self, now: Timestamp) -> bool {
         let is_waiting = matches!(self.phase, Phase::Testing { has_target: false, .. });
         if is_waiting {
-            self.phase =
-                Phase::Testing { until: now + self.config.reachability_timeout, has_target: true };
+            self.phase = Phase::Testing { until: now + REACHABILITY_TIMEOUT, has_target: true };
         }
         is_waiting
     }
 
     pub(crate) fn handle_channel_opened(&mut self) {
-        *self = Self { is_direct: Some(true), ..Self::new(self.config, false) };
+        *self = Self { is_direct: Some(true), ..Self::new(false) };
     }
 
     pub(crate) fn handle_handshake_failed(&mut self, now: Timestamp) {
         self.failure_count += 1;
-        if self.failure_count >= self.config.max_failure_count && matches!(self.phase, Phase::Idle)
-        {
+        if self.failure_count >= MAX_FAILURE_COUNT && matches!(self.phase, Phase::Idle) {
             self.phase = Phase::Waiting { until: now };
         }
     }
@@ -71,10 +74,8 @@ impl Reachability {
     pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
         match self.phase {
             Phase::Waiting { until } if until <= now => {
-                self.phase = Phase::Testing {
-                    until: now + self.config.reachability_timeout,
-                    has_target: false,
-                };
+                self.phase =
+                    Phase::Testing { until: now + REACHABILITY_TIMEOUT, has_target: false };
                 return true;
             }
             Phase::Testing { until, has_target } if until <= now => {
@@ -82,8 +83,7 @@ impl Reachability {
                     self.is_direct = Some(false);
                 }
                 self.phase = Phase::Waiting { until: now + self.test_interval };
-                self.test_interval =
-                    (2 * self.test_interval).min(self.config.reachability_intervals.end);
+                self.test_interval = (2 * self.test_interval).min(REACHABILITY_INTERVALS.end);
             }
             _ => {}
         }
