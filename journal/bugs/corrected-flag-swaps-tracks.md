@@ -1,13 +1,13 @@
-# Adding or omitting one of two accessibility flags swaps two tracks (open)
+# Adding or omitting one of two accessibility flags swapped two tracks
 
 **Found by** an independent model-run test of recent changes.
 
 **Symptom.** Untitled streams of one language kept their order and changed their content. One export flagged two of them, and
 the other only the later one. The tracks swapped names, which the upload printed (3 of 3).
 
-**Cause.** A regression of [the generated titles](hearing-impaired-stream-replaced.md), which are ignored only if a sole
-flag comes or goes.
+**Cause.** A regression of [the generated titles](hearing-impaired-stream-replaced.md), which were ignored only if a sole
+flag came or went.
 
-**Not attempted.** The change was kept, because without it one flagged stream, which is commoner, replaces the dialogue.
+**Fix.** [One matcher](../track-identity.md) compares flags as fields. Both assignments differ by one flag here, so order decides.
 
-**Test.** `tests/known-bugs/operator/corrected-flag-swaps-tracks.py`, which is expected to fail.
+**Test.** `omitting_one_of_two_hearing_impaired_flags_swaps_no_tracks`, and `audio_and_subtitles_are_matched_by_the_same_rules`.

@@ -336,7 +336,8 @@ fn reordered_export_sets_the_default_audio_and_restores_no_removed_track() {
     assert_eq!(upload_export(["deu", "fra", "eng"], &revise).1, "deu eng");
     cluster.run_command(&["edit", &title_id, "--remove-track=audio:3"]);
     assert_eq!(upload_export(["deu", "eng", "fra"], &revise).1, "eng");
-    assert_eq!(upload_export(["und", "eng", "und"], &revise).1, "eng");
+    let untagged = [&revise[..], &["--map=audio=audio:3", "--map=audio:3=audio:2"]].concat();
+    assert_eq!(upload_export(["und", "eng", "und"], &untagged).1, "eng");
 }
 
 #[test]
@@ -360,7 +361,7 @@ fn export_with_only_a_dub_is_identified_by_its_sound_or_refused() {
     run_program("ffmpeg", "-i {} -c:v copy -af volume=0.5 -t 2 {}", &[&paths[0], &paths[1]]);
     cluster.assert_failure(
         &["upload", "quiet.mp4", "--revision-of", &first.title_id],
-        "may be a new version of track audio or of track audio:2",
+        "--map audio=audio:2  if it is a version of \"French\"",
     );
     remux_film(&cluster, "-map 0:v -map 0:a:0 -metadata:s:a:0 language=fra", "tagged.mp4");
     assert_eq!(upload_export("tagged.mp4"), expected);
@@ -579,10 +580,84 @@ fn untitled_hearing_impaired_stream_replaces_its_own_track() {
     generate_subtitled_export(&cluster, "c.mkv", &["B3"], &flag(0));
     write_cue(&cluster, "A2");
     let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
-    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+    let (revise, choices) =
+        (&*format!("--revision-of={title_id}"), ["subtitle:und=subtitle:und:2"]);
+    upload_with_choices(&cluster, &["upload", "b.mkv", revise], &choices);
     assert_eq!(list_cue_texts(&cluster, title_id), ["A1", "B2"]);
-    cluster.run_command(&["upload", "c.mkv", "--revision-of", title_id, "--subtitle=und=A2.srt"]);
+    upload_with_choices(&cluster, &["upload", "c.mkv", revise, "--subtitle=und=A2.srt"], &choices);
     assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B3"]);
+}
+
+/// Requires that `command` is refused with a `--map` option for each of `choices`, and runs it with them.
+fn upload_with_choices(cluster: &Cluster, command: &[&str], choices: &[&str]) {
+    let mut arguments = command.to_vec();
+    for choice in choices {
+        cluster.assert_failure(command, &format!("--map {choice} "));
+        arguments.extend(["--map", choice]);
+    }
+    cluster.run_command(&arguments);
+}
+
+#[test]
+fn omitting_one_of_two_hearing_impaired_flags_swaps_no_tracks() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["A1", "B1"], "-disposition:s hearing_impaired");
+    generate_subtitled_export(
+        &cluster,
+        "b.mkv",
+        &["A2", "B2"],
+        "-disposition:s:1 hearing_impaired",
+    );
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
+}
+
+#[test]
+fn chosen_tracks_can_be_corrected_and_are_repaired_without_the_option() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["A1", "B1"], "");
+    generate_subtitled_export(&cluster, "b.mkv", &["B2"], "");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let revise = ["upload", "b.mkv", "--revision-of", title_id];
+    let revise_with = |option| cluster.run_command(&[&revise[..], &[option]].concat());
+    upload_with_choices(&cluster, &revise, &["subtitle:und=subtitle:und"]);
+    revise_with("--map=subtitle:und=subtitle:und:3");
+    assert_eq!(list_cue_texts(&cluster, title_id), ["B2", "B1", "B2"]);
+    // The mistakes were no edits, so they do not keep the first file's stream out.
+    cluster.run_command(&[
+        "upload",
+        "a.mkv",
+        "--revision-of",
+        title_id,
+        "--remove-track=subtitle:und:3",
+    ]);
+    let root = revise_with("--map=subtitle:und=subtitle:und:2")["merkle_root"].clone();
+    assert_eq!(revise_with("--map=subtitle:und=subtitle:und:2")["merkle_root"], root);
+
+    let cluster = lose_all_packs(cluster);
+    cluster.run_command(&["upload", "a.mkv"]);
+    for _ in 0..2 {
+        assert_eq!(cluster.run_command(&revise)["merkle_root"], root);
+    }
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A1", "B2"]);
+}
+
+#[test]
+fn file_replaces_a_stream_with_invalid_text_in_a_revision_and_its_repair() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["A1"], "-c:s copy");
+    fs::write(cluster.get_path("latin1.srt"), b"1\n00:00:01,000 --> 00:00:01,500\nCaf\xe9\n")
+        .unwrap();
+    generate_export(&cluster, "b.mkv", "-i DIRECTORY/latin1.srt -c:s copy -vf hflip");
+    write_cue(&cluster, "A2");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let revise = ["upload", "b.mkv", "--revision-of", title_id, "--subtitle=und=A2.srt"];
+    cluster.assert_failure(&revise[..4], "is not valid UTF-8");
+    cluster.run_command(&revise);
+    let cluster = lose_all_packs(cluster);
+    cluster.run_command(&revise);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2"]);
 }
 
 #[test]
@@ -690,7 +765,11 @@ fn removal_with_an_export_that_lacks_the_tracks_admits_streams_with_other_titles
     cluster.run_command(&["upload", "b.mkv", &revise, audio, subtitles]);
     cluster.run_command(&["upload", "c.mkv", &revise]);
     assert_eq!(get_title(&cluster)["tracks"], json!(["video", "audio"]));
-    cluster.run_command(&["upload", "d.mkv", &revise]);
+    upload_with_choices(
+        &cluster,
+        &["upload", "d.mkv", &revise],
+        &["audio:2=audio:3", "subtitle:und=subtitle:und:2"],
+    );
     assert_eq!(
         get_title(&cluster)["tracks"],
         json!(["video", "audio", "audio:3", "subtitle:und:2"])
@@ -791,7 +870,7 @@ fn export_with_other_keyframes_is_asked_for_an_audio_stream_that_it_lacks() {
     generate_export(&cluster, "b.mp4", &format!("{inputs} -vf fps=50 -t 1.98"));
     let title_id = &*cluster.upload_file(&cluster.get_path("a.mp4"), &[]).title_id;
     cluster.assert_failure(
-        &["upload", "b.mp4", "--revision-of", title_id],
+        &["upload", "b.mp4", "--revision-of", title_id, "--map=audio=audio"],
         "audio:2 does not fit the new video's segments: export the film with that stream",
     );
 }
@@ -812,7 +891,11 @@ fn untitled_audio_description_replaces_its_own_track() {
         })
     };
     let [mix, description] = read_tracks();
-    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+    upload_with_choices(
+        &cluster,
+        &["upload", "b.mkv", "--revision-of", title_id],
+        &["audio=audio:2"],
+    );
     let actual = read_tracks();
     assert_eq!((actual[0] == mix, actual[1] == description), (true, false));
 }

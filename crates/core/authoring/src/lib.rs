@@ -2,7 +2,6 @@
 //!
 //! Both derive a title's identity and its sources here, so one file is one title from either.
 
-pub mod audio_names;
 mod chapter_titles;
 pub mod history;
 pub mod identity;
@@ -10,5 +9,5 @@ pub mod outcome;
 pub mod revision;
 pub mod screener;
 pub mod source;
-pub mod subtitle_names;
 pub mod summary;
+pub mod tracks;

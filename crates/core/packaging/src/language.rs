@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindcast_title::{Track, TrackKind};
+use blindcast_title::{FileStream, Track, TrackKind};
 use isolang::Language;
 
 /// ISO 639-2 bibliographic codes, which Matroska uses and `isolang` lacks, with their 639-1 codes.
@@ -18,11 +18,8 @@ const MACINTOSH_CODES: [&str; 2] = [
     "cy eu ca la qu gn ay tt ug dz jv",
 ];
 
-/// The title of an untitled subtitle stream that is flagged as for the hearing impaired.
-pub const HEARING_IMPAIRED_TITLE: &str = "Hearing impaired";
-
-/// The title of an untitled audio stream that is flagged as for the visually impaired.
-pub const AUDIO_DESCRIPTION_TITLE: &str = "Audio description";
+/// Ends the packaged name of a subtitle stream whose own name is that of an added file.
+pub const SHADOWED_STREAM_SUFFIX: &str = ":1";
 
 fn look_up_code(table: &'static str, key: &str) -> Option<&'static str> {
     table.split(' ').find_map(|pair| pair.strip_prefix(key)?.strip_prefix('='))
@@ -82,6 +79,20 @@ pub fn create_label(language: Option<&str>, title: Option<&str>, default_label: 
     }
 }
 
+/// Returns the title that the label of `stream` shows: its own, or else one that names its flag.
+pub fn get_display_title(stream: &FileStream) -> Option<&str> {
+    let accessible_title = if stream.is_audio() { "Audio description" } else { "Hearing impaired" };
+    (stream.title.as_deref())
+        .or(stream.is_forced.then_some("Forced"))
+        .or(stream.is_accessible.then_some(accessible_title))
+}
+
+/// Returns the label of the track of `stream`, before equal labels are numbered.
+pub fn create_stream_label(stream: &FileStream) -> String {
+    let default_label = if stream.is_audio() { "Audio" } else { "Subtitles" };
+    create_label(stream.language.as_deref(), get_display_title(stream), default_label)
+}
+
 /// Describes an audio or subtitle track by its language tag and its title in the source.
 pub fn describe_track(
     name: String,
@@ -107,13 +118,10 @@ pub fn number_duplicate_labels(tracks: &mut [Track]) {
     }
 }
 
-/// Returns whether the labels may differ only by what [`number_duplicate_labels`] appends.
-pub fn is_duplicate_label(first: &str, second: &str) -> bool {
-    let [first, second] = [first, second].map(|label| {
-        let base = label.rsplit_once(' ').filter(|(_, number)| number.parse::<u16>().is_ok());
-        [label, base.map_or(label, |(base, _)| base)]
-    });
-    first.iter().any(|base| second.contains(base))
+/// Returns `label` without a suffix that [`number_duplicate_labels`] may have appended.
+pub fn strip_label_number(label: &str) -> &str {
+    let parts = label.rsplit_once(' ').filter(|(_, number)| number.parse::<u16>().is_ok());
+    parts.map_or(label, |(base, _)| base)
 }
 
 #[cfg(test)]

@@ -11,8 +11,9 @@ use std::{
 use blindcast_format::{Fingerprint, SegmentIndex, TrackIndex, VerifiedHeader};
 use serde::{Deserialize, Serialize};
 
-/// Metadata without an origin and chapter sources is encoded as version 1, which lacks only those.
-pub const METADATA_VERSION: u8 = 2;
+/// Metadata is encoded in the earliest version that has its fields, so that a repeated edit yields the
+/// saved bytes. Version 2 lacks the origin's streams, and version 1 the origin and chapter sources.
+pub const METADATA_VERSION: u8 = 3;
 
 /// A seek fetches and decodes a segment from its start, so its latency grows with this duration.
 /// It admits a keyframe interval of 3 s and a short remainder.
@@ -70,6 +71,30 @@ pub struct FilmOrigin {
     pub removed_streams: Vec<Track>,
     /// By track name, the audio lead with which kept subtitles were added, if it was another.
     pub subtitle_leads_ms: BTreeMap<String, u32>,
+    /// The file's audio and subtitle streams in its order. Empty before 0.4.0, and from Studio.
+    #[serde(skip)]
+    pub streams: Vec<FileStream>,
+}
+
+/// What a video file says about an audio or subtitle stream. Labels derive from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileStream {
+    /// The name of its track. In a film that is only packaged, that is the stream's own name.
+    pub name: String,
+    /// BCP 47 tag.
+    pub language: Option<String>,
+    pub title: Option<String>,
+    /// Whether it is the audio stream that players select.
+    pub is_default: bool,
+    pub is_forced: bool,
+    /// Whether it is flagged for the visually impaired if audio, and else for the hearing impaired.
+    pub is_accessible: bool,
+}
+
+impl FileStream {
+    pub fn is_audio(&self) -> bool {
+        self.name.starts_with("audio")
+    }
 }
 
 impl FilmOrigin {
@@ -232,7 +257,10 @@ impl Metadata {
     pub fn encode(&self) -> Vec<u8> {
         let bytes = match (&self.origin, &self.chapter_sources[..]) {
             (None, []) => postcard::to_vec(&(1u8, self)),
-            (origin, sources) => postcard::to_vec(&(METADATA_VERSION, self, origin, sources)),
+            (origin @ Some(FilmOrigin { streams, .. }), sources) if !streams.is_empty() => {
+                postcard::to_vec(&(METADATA_VERSION, self, origin, sources, streams))
+            }
+            (origin, sources) => postcard::to_vec(&(2u8, self, origin, sources)),
         };
         bytes.expect("metadata has an encoding")
     }
@@ -241,11 +269,17 @@ impl Metadata {
         let decoded = match bytes.split_first() {
             None => return Err(MetadataError::Malformed("no version byte".into())),
             Some((1, body)) => postcard::from_bytes(body),
-            Some((&METADATA_VERSION, body)) => {
+            Some((2, body)) => {
                 postcard::from_bytes(body).map(|(metadata, origin, chapter_sources)| Self {
                     origin,
                     chapter_sources,
                     ..metadata
+                })
+            }
+            Some((&METADATA_VERSION, body)) => {
+                postcard::from_bytes(body).map(|(metadata, origin, chapter_sources, streams)| {
+                    let origin = Option::map(origin, |origin| FilmOrigin { streams, ..origin });
+                    Self { origin, chapter_sources, ..metadata }
                 })
             }
             Some((&actual, _)) => return Err(MetadataError::UnsupportedVersion { actual }),
@@ -461,9 +495,13 @@ pub(crate) mod tests {
 
     #[test]
     fn rejects_other_versions_truncation_and_inconsistent_chapters() {
-        for (version, origin, source_count) in
-            [(1, None, 0), (2, None, 2), (2, Some(FilmOrigin::default()), 2)]
-        {
+        let streams = vec![FileStream { is_accessible: true, ..FileStream::default() }];
+        for (version, origin, source_count) in [
+            (1, None, 0),
+            (2, None, 2),
+            (2, Some(FilmOrigin::default()), 2),
+            (3, Some(FilmOrigin { streams, ..FilmOrigin::default() }), 2),
+        ] {
             let chapter_sources = vec![Fingerprint([1; 16]); source_count];
             let metadata = Metadata { origin, chapter_sources, ..create_metadata() };
             let bytes = metadata.encode();
@@ -472,7 +510,7 @@ pub(crate) mod tests {
                 assert!(Metadata::decode(&bytes[..length]).is_err());
             }
         }
-        assert_eq!(Metadata::decode(&[3]), Err(MetadataError::UnsupportedVersion { actual: 3 }));
+        assert_eq!(Metadata::decode(&[4]), Err(MetadataError::UnsupportedVersion { actual: 4 }));
         let metadata =
             Metadata { chapter_sources: vec![Fingerprint([1; 16])], ..create_metadata() };
         assert!(Metadata::decode(&metadata.encode()).is_err());

@@ -7,8 +7,8 @@ use blindcast_authoring::{
     history::TitleHistory,
     outcome::{NOT_SAVED, describe_lost_tracks},
     revision::merge_tracks,
-    subtitle_names::rename_added_tracks,
     summary::read_saved_metadata,
+    tracks::rename_added_tracks,
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig};
 use blindcast_format::{Fingerprint, TitleId};

@@ -1,27 +1,20 @@
 //! The `upload` command.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, anyhow, ensure};
 use blindcast_authoring::{
-    audio_names::{get_audio_names, rename_audio_tracks},
     history::{FilmChanges, FilmFile, TitleHistory, create_film_matcher},
     identity::{InputKind, UploadInputs},
     outcome::{NOT_SAVED, Unconfirmed, is_latest_unrestored},
     source::{PackagedTracks, SubtitledFilm, create_source},
-    subtitle_names::{rename_subtitle_tracks, resolve_file_name},
     summary::{create_mismatch_error, issue_link, read_saved_metadata},
+    tracks::{StreamAssignment, resolve_file_name},
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
 use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
-use blindcast_media::{
-    PackageOptions, PackagedFilm, Rendition, TrackFile, WorkDirectory, package_film,
-};
+use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
 use blindcast_packaging::PACKAGING_VERSION;
 use blindcast_protocol::owner::{Request, Response};
 use blindcast_title::{Metadata, Track};
@@ -48,8 +41,12 @@ pub struct UploadOptions {
     /// renditions and other tracks; unchanged chunks are not sent
     #[arg(long, value_name = "TITLE_ID")]
     revision_of: Option<TitleId>,
+    /// Save a stream of the file as that track of the title, such as audio=audio:2; a refused
+    /// upload prints the choices
+    #[arg(long = "map", value_name = "STREAM=TRACK", requires = "revision_of")]
+    assignments: Vec<StreamAssignment>,
     /// Store any file byte for byte, instead of packaging a film
-    #[arg(long, conflicts_with_all = ["media", "names"])]
+    #[arg(long, conflicts_with_all = ["media", "names", "assignments"])]
     raw: bool,
     /// Encrypt under new keys, which no earlier link or storefront has
     #[arg(long)]
@@ -291,29 +288,24 @@ impl Upload {
         work: &WorkDirectory,
     ) -> anyhow::Result<Source> {
         match &request.healed {
-            Some(saved) => self.create_healing_source(
-                &request,
-                &read_saved_metadata(&self.owner, saved.get_header())?,
-                work,
-            ),
+            Some(healed) => self.create_healing_source(&request, healed, work),
             None => self.create_new_source(&request, work),
         }
     }
 
-    /// Packages the file as it was for the revision that `saved` describes.
+    /// Packages the file as it was for the revision `healed`.
     fn create_healing_source(
         &self,
         request: &SourceRequest,
-        saved: &Metadata,
+        healed: &Revision,
         work: &WorkDirectory,
     ) -> anyhow::Result<Source> {
+        let saved = &read_saved_metadata(&self.owner, healed.get_header())?;
         if self.options.raw {
             return Ok(create_raw_source(&self.input, saved, request));
         }
-        let is_own_revision = request.healed.as_ref().is_some_and(|healed| {
-            healed.get_header().get_description().source_fingerprint
-                == self.compute_source_fingerprint()
-        });
+        let is_own_revision = healed.get_header().get_description().source_fingerprint
+            == self.compute_source_fingerprint();
         let mut renditions: Vec<_> = list_renditions(saved).collect();
         // Before version 3, renditions were scaled from the largest, even if that was then removed.
         if saved.packaging_version < 3 && !renditions.is_empty() && is_own_revision {
@@ -321,43 +313,27 @@ impl Upload {
                 self.options.removals.names.iter().filter_map(|name| parse_rendition(name)),
             );
         }
-        let mut origin = saved.origin.clone().unwrap_or_default();
-        let (mut file_names, mut distinct_streams) = (Vec::new(), BTreeMap::new());
-        for TrackFile { language, .. } in &self.options.package.subtitles {
-            let (name, saved_name) =
-                (format!("subtitle:{language}"), self.resolve_subtitle_name(language, saved));
-            origin.subtitle_leads_ms.insert(name.clone(), saved.get_subtitle_lead_ms(&saved_name));
-            if let Some(track_name) = origin.subtitle_names.remove(&name)
-                && track_name != saved_name
-            {
-                origin.subtitle_names.insert(format!("{name}:1"), track_name);
-                distinct_streams.insert(name.clone(), None);
-            }
-            file_names.push((name, saved_name));
-        }
+        let subtitle_leads_ms = self.options.package.subtitles.iter().map(|file| {
+            let saved_name = self.resolve_subtitle_name(&file.language, saved);
+            (format!("subtitle:{}", file.language), saved.get_subtitle_lead_ms(&saved_name))
+        });
         let package = PackageOptions {
             no_renditions: renditions.is_empty(),
             renditions,
             packaging_version: Some(saved.packaging_version),
             audio_lead_ms: Some(saved.get_audio_lead_ms()),
             saved_duration_ms: Some(saved.timeline.get_duration_ms()),
-            subtitle_leads_ms: origin.subtitle_leads_ms,
-            distinct_streams,
+            subtitle_leads_ms: subtitle_leads_ms.collect(),
+            keeps_shadowed_streams: true,
             ..self.options.package.clone()
         };
-        let mut film = self.package_film(&package, work)?;
-        // A file with another code for its language replaces a stream only if it did in `saved`.
-        file_names.retain(|(_, name)| {
-            origin.overridden_tracks.contains(name) || film.metadata.find_track(name).is_none()
-        });
-        origin.subtitle_names.extend(file_names);
-        self.rename_tracks(&mut film, get_audio_names(saved), origin.subtitle_names);
-        let own_tracks = Arc::new(FilmTracks(film));
-        let mut film = SubtitledFilm::new(own_tracks.clone());
+        let film = Arc::new(FilmTracks(self.package_film(&package, work)?));
         let history = TitleHistory::open(&self.owner, &request.revisions)?;
+        let file_names: Vec<_> = self.iter_file_names().collect();
+        let (own_tracks, _) = history.restore_mapping(&film, &file_names, healed)?.apply(film);
+        let mut film = SubtitledFilm::new(own_tracks.clone());
         for track @ Track { name, .. } in saved.tracks.iter().filter(|track| track.is_subtitle()) {
-            if let Some(healed) = &request.healed
-                && let Some((number, earlier)) = history.find_copy_source(healed, name)
+            if let Some((number, earlier)) = history.find_copy_source(healed, name)
                 && !history.is_reproduced(&own_tracks, healed, name)
                 && let Err(error) = (self.check_track_holders(earlier, name))
                     .and_then(|()| self.download_subtitle_track(earlier, name))
@@ -443,43 +419,26 @@ impl Upload {
                 (options.no_renditions, options.renditions) =
                     (sizes.is_empty(), Vec::from_iter(sizes));
             }
+            options.keeps_shadowed_streams = true;
             options.saved_duration_ms = Some(latest.timeline.get_duration_ms());
             // Further tracks leave the saved ones as they are.
             options.packaging_version =
                 (revision_of.is_none() && !rotate_keys).then_some(latest.packaging_version);
         }
-        for TrackFile { language, .. } in &package.subtitles {
-            let name = format!("subtitle:{language}");
-            let labels = history.list_other_subtitle_labels(&name);
-            options.distinct_streams.insert(name, Some(labels));
-        }
-        let videos = package.renditions.iter().map(|size| format!("video:{}p", size.short_side));
-        let mut film = self.package_film(&options, work)?;
-        let titled_tracks = film.metadata.tracks.clone();
-        if film.is_from_mp4 {
-            history.remove_unread_titles(&mut film.metadata.tracks);
-        }
-        let film = Arc::new(FilmTracks(film));
+        let film = Arc::new(FilmTracks(self.package_film(&options, work)?));
         let mut changes = FilmChanges {
             file,
-            named_tracks: self.iter_file_names().chain(videos).collect(),
+            named_tracks: self.iter_file_names().collect(),
             removed_tracks: removals.names.clone(),
-            untitled_subtitles: film.0.untitled_subtitles.clone(),
             is_replacement: revision_of.is_some(),
         };
-        let audio_names =
-            history.match_audio_tracks(&film, &changes).inspect_err(|_| work.remove())?;
-        let subtitle_names = history.match_subtitle_tracks(&film, &changes);
-        for name in &mut changes.named_tracks {
-            *name = subtitle_names.get(name).unwrap_or(name).clone();
-        }
-        let FilmTracks(mut film) = Arc::into_inner(film).expect("no source refers to the film");
-        film.metadata.tracks = titled_tracks;
-        let renamings = self.rename_tracks(&mut film, &audio_names, subtitle_names);
+        let mapping = history.match_tracks(&film, &changes, &self.options.assignments)?;
+        let videos = package.renditions.iter().map(|size| format!("video:{}p", size.short_side));
+        changes.named_tracks = mapping.iter_file_tracks().cloned().chain(videos).collect();
+        let (film, renamings) = mapping.apply(film);
         let download_subtitles =
             |saved: &Revision, name: &str| self.download_subtitle_track(saved, name);
-        let (source, notes) =
-            history.merge_film(Arc::new(FilmTracks(film)), &changes, download_subtitles)?;
+        let (source, notes) = history.merge_film(film, &changes, download_subtitles)?;
         renamings.iter().chain(&notes).for_each(|note| self.display.print_note(note));
         Ok(source)
     }
@@ -495,31 +454,6 @@ impl Upload {
     fn resolve_subtitle_name(&self, language: &str, saved: &Metadata) -> String {
         let file_names: Vec<_> = self.iter_file_names().collect();
         resolve_file_name(&format!("subtitle:{language}"), &saved.tracks, &file_names)
-    }
-
-    /// Gives the tracks of `film` their names in the title, and returns a note for each change.
-    fn rename_tracks(
-        &self,
-        film: &mut PackagedFilm,
-        audio_names: &[String],
-        mut subtitle_names: BTreeMap<String, String>,
-    ) -> Vec<String> {
-        let file_names: Vec<_> = self.iter_file_names().collect();
-        let is_file: Vec<_> =
-            film.metadata.tracks.iter().map(|track| file_names.contains(&track.name)).collect();
-        let mut notes = rename_audio_tracks(&mut film.metadata, audio_names);
-        notes.extend(rename_subtitle_tracks(&mut film.metadata, &subtitle_names));
-        notes.extend(film.remove_replaced_streams(&is_file));
-        let origin = film.metadata.origin.get_or_insert_default();
-        origin.subtitle_streams = (origin.subtitle_streams.iter())
-            .map(|name| subtitle_names.get(name).unwrap_or(name).clone())
-            .collect();
-        subtitle_names.retain(|name, _| !file_names.contains(name));
-        // The origin has the packaged names of a command without files.
-        origin.subtitle_names = (subtitle_names.into_iter())
-            .map(|(name, new_name)| (name.strip_suffix(":1").unwrap_or(&name).into(), new_name))
-            .collect();
-        notes
     }
 
     fn package_film(

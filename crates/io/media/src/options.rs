@@ -48,10 +48,10 @@ pub struct PackageOptions {
     /// By track name, the other audio leads of that revision's subtitle files
     #[arg(skip)]
     pub subtitle_leads_ms: BTreeMap<String, u32>,
-    /// By a subtitle file's name, the labels (`None` for any) with which the stream of that name
-    /// belongs to another track, and is therefore packaged too, as `NAME:1`
+    /// Also package a subtitle stream that has the name of a file, as `NAME:1`, because it may
+    /// belong to another track of the title
     #[arg(skip)]
-    pub distinct_streams: BTreeMap<String, Option<BTreeSet<String>>>,
+    pub keeps_shadowed_streams: bool,
 }
 
 impl PackageOptions {

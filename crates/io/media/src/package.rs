@@ -6,13 +6,13 @@ use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::{
     PackagingError, SegmentedTrack,
     ladder::{EncodingTarget, Ladder},
-    language::{AUDIO_DESCRIPTION_TITLE, describe_track},
+    language::{SHADOWED_STREAM_SUFFIX, describe_track, get_display_title},
     number_duplicate_labels,
     plan::{Plan, SourceChapter, list_chapter_marks},
     subtitles::{create_segment, shift_cues},
     to_seconds,
 };
-use blindcast_title::{FilmOrigin, Metadata, Track, TrackKind};
+use blindcast_title::{FileStream, FilmOrigin, Metadata, Track, TrackKind};
 
 use crate::{
     MediaError, PackageOptions, PackagingProgress, TrackFile, WorkDirectory,
@@ -44,10 +44,6 @@ pub struct PackagedFilm {
     pub metadata: Metadata,
     /// One line for the uploader about each stream: copied, re-encoded or left out, and why.
     pub notes: Vec<String>,
-    /// The names of the subtitle tracks that have no title, which a label does not tell.
-    pub untitled_subtitles: Vec<String>,
-    /// Whether the video file is in MP4 or QuickTime format.
-    pub is_from_mp4: bool,
     tracks: Vec<TrackContent>,
     /// Holds the encoded samples of `tracks`.
     _work: WorkDirectory,
@@ -95,9 +91,8 @@ pub fn package_tracks(
     let work = WorkDirectory::create_temporary()?;
     let files = TrackFiles::read(options, &work)?;
     let metadata = Metadata { tracks: Vec::new(), ..metadata.clone() };
-    let (notes, untitled_subtitles, is_from_mp4, tracks) = Default::default();
-    PackagedFilm { metadata, notes, untitled_subtitles, is_from_mp4, tracks, _work: work }
-        .add_track_files(files, options, &|_| ())
+    let (notes, tracks) = Default::default();
+    PackagedFilm { metadata, notes, tracks, _work: work }.add_track_files(files, options, &|_| ())
 }
 
 /// The owner's additional tracks. They are read first, so that a bad one wastes no encoding.
@@ -140,13 +135,18 @@ fn package_source(
     let audio_lead_ms =
         options.audio_lead_ms.unwrap_or_else(|| source.measure_audio_lead_ms(&film));
     notes.extend(describe_audio_lead("audio", audio_lead_ms));
-    let subtitle_streams = add_embedded_tracks(
+    let mut streams = add_embedded_tracks(
         &mut files.subtitles,
         &source,
         film.container_origin,
         options,
         &mut notes,
     )?;
+    let subtitle_streams = streams.values().map(|stream| stream.name.clone()).collect();
+    for (index, audio) in film.audio.iter().enumerate() {
+        let description = audio.stream.describe(get_audio_name(index), film.packaging_version);
+        streams.insert(audio.stream.index, FileStream { is_default: index == 0, ..description });
+    }
     notes.extend(source.list_other_streams());
     let chapters = source.list_chapters(film.packaging_version, &mut notes)?;
     let VideoPlan { plan, copy, mark_count } =
@@ -201,27 +201,23 @@ fn package_source(
     let metadata = Metadata {
         name: name.unwrap_or(&file_stem).into(),
         packaging_version: options.get_packaging_version(),
-        origin: Some(FilmOrigin { subtitle_streams, ..FilmOrigin::from_audio_lead(audio_lead_ms) }),
+        origin: Some(FilmOrigin {
+            subtitle_streams,
+            streams: streams.values().cloned().collect(),
+            ..FilmOrigin::from_audio_lead(audio_lead_ms)
+        }),
         chapter_sources: Vec::new(),
         timeline: plan.to_timeline(),
         chapters: plan.chapters,
         tracks: Vec::new(),
     };
-    let mut output = PackagedFilm {
-        metadata,
-        notes,
-        untitled_subtitles: Vec::new(),
-        is_from_mp4: source.probe.format.is_mp4(),
-        tracks: Vec::new(),
-        _work: film.input.work.clone(),
-    };
+    let mut output =
+        PackagedFilm { metadata, notes, tracks: Vec::new(), _work: film.input.work.clone() };
     let main_track = video_tracks.next().expect("the main track is copied or encoded");
     output.add_video_track("video".into(), main.size, main_track)?;
     for (index, (audio, track)) in film.audio.iter().zip(audio_tracks?).enumerate() {
-        let (language, title) = (audio.stream.get_language(), audio.stream.tags.get_text("title"));
-        let is_description =
-            audio.stream.has_disposition("visual_impaired") && film.packaging_version >= 3;
-        let title = title.or(is_description.then_some(AUDIO_DESCRIPTION_TITLE));
+        let (language, title) =
+            (audio.stream.get_language(), get_display_title(&streams[&audio.stream.index]));
         output.add_audio_track(get_audio_name(index), language, title, track)?;
     }
     for ((name, target), track) in renditions.into_iter().zip(video_tracks) {
@@ -429,6 +425,9 @@ impl PackagedFilm {
         subtitles: SubtitleTracks,
         options: &PackageOptions,
     ) -> Result<(), MediaError> {
+        let mut subtitles = Vec::from_iter(subtitles);
+        // A stream that a file then replaces must not change the numbers in the other labels.
+        subtitles.sort_by_key(|(name, _)| name.ends_with(SHADOWED_STREAM_SUFFIX));
         for (name, mut track) in subtitles {
             if track.has_audio_lead {
                 let lead_ms = options.subtitle_leads_ms.get(&name).copied();
@@ -448,24 +447,9 @@ impl PackagedFilm {
             }
             self.notes.push(note);
             let (language, title) = (track.language.as_deref(), track.title.as_deref());
-            self.untitled_subtitles.extend(title.is_none().then(|| name.clone()));
             self.metadata.tracks.push(describe_track(name, language, title, TrackKind::Subtitle));
         }
         Ok(())
-    }
-
-    /// Removes each stream that has the name of an added file. `is_file` is by track index.
-    pub fn remove_replaced_streams(&mut self, is_file: &[bool]) -> Vec<String> {
-        let (tracks, mut notes) = (self.metadata.tracks.clone(), Vec::new());
-        for (index, Track { name, .. }) in tracks.iter().enumerate().rev() {
-            let mut others = tracks.iter().zip(is_file);
-            if !is_file[index] && others.any(|(other, is_file)| *is_file && other.name == *name) {
-                self.metadata.tracks.remove(index);
-                self.tracks.remove(index);
-                notes.push(format!("{name}: the stream is left out, because a file provides it"));
-            }
-        }
-        notes
     }
 
     /// Returns the sample table of a video or audio track.

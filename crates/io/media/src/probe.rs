@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeMap, fs::File, io::Read};
 
+use blindcast_packaging::language::convert_to_bcp47;
 use blindcast_packaging::schedule::Rational;
 use blindcast_packaging::{
     SECOND, language::is_language_tag, matroska::Crop, plan::SourceChapter, rescale,
 };
+use blindcast_title::FileStream;
 use serde::Deserialize;
 
 use crate::{
@@ -120,6 +122,20 @@ impl Tags {
 }
 
 impl Stream {
+    /// Describes an audio or subtitle stream. Flags are read from packaging version 3 on.
+    pub(crate) fn describe(&self, name: String, packaging_version: u32) -> FileStream {
+        let has_flag = |flag| packaging_version >= 3 && self.has_disposition(flag);
+        let is_audio = self.codec_type == "audio";
+        FileStream {
+            name,
+            language: self.get_language().map(convert_to_bcp47),
+            title: self.tags.get_text("title").map(Into::into),
+            is_default: false,
+            is_forced: !is_audio && has_flag("forced"),
+            is_accessible: has_flag(if is_audio { "visual_impaired" } else { "hearing_impaired" }),
+        }
+    }
+
     /// Returns the note for a stream that no track holds.
     pub(crate) fn describe_omission(&self, reason: &str) -> String {
         format!("stream {}: left out, because {reason}", self.index)

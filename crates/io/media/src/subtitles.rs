@@ -1,21 +1,17 @@
 //! Reads subtitle files and embedded text streams, and names their tracks.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::File,
-    io::Read,
-    path::Path,
-};
+use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
 
 use blindcast_packaging::{
     PackagingError, SECOND,
-    language::{HEARING_IMPAIRED_TITLE, create_label},
+    language::{SHADOWED_STREAM_SUFFIX, get_display_title},
     rescale,
     subtitles::{
         Cue, ParsedSubtitles, ShiftedExtraction, has_film_times, parse_extracted_subtitles,
         parse_subtitles, shift_cues,
     },
 };
+use blindcast_title::FileStream;
 
 use crate::{
     MediaError, PackageOptions, TrackFile,
@@ -154,38 +150,18 @@ fn describe_unreadable(stream: &Stream) -> String {
 }
 
 /// Adds the source's text streams to `tracks`. A file replaces the stream that has its name.
-/// Returns the names of the streams, including the replaced ones.
+/// Returns the streams by index, including the replaced ones.
 pub(crate) fn add_embedded_tracks(
     tracks: &mut SubtitleTracks,
     source: &Source,
     origin: i64,
     options: &PackageOptions,
     notes: &mut Vec<String>,
-) -> Result<BTreeSet<String>, MediaError> {
-    let mut stream_names = BTreeSet::new();
+) -> Result<BTreeMap<usize, FileStream>, MediaError> {
+    let mut descriptions = BTreeMap::new();
     let mut streams = source.probe.list_streams("subtitle");
     // The plain name goes to a complete track rather than one with only the forced cues.
     streams.sort_by_key(|stream| stream.has_disposition("forced"));
-    let is_marked_forced =
-        |stream: &Stream| stream.has_disposition("forced") && options.get_packaging_version() >= 3;
-    let get_title = |stream: &Stream| {
-        let is_hearing_impaired =
-            stream.has_disposition("hearing_impaired") && options.get_packaging_version() >= 3;
-        (stream.tags.get_text("title"))
-            .or(is_marked_forced(stream).then_some("Forced"))
-            .or(is_hearing_impaired.then_some(HEARING_IMPAIRED_TITLE))
-            .map(String::from)
-    };
-    let create_stream_label = |stream: &Stream| {
-        create_label(stream.get_language(), get_title(stream).as_deref(), "Subtitles")
-    };
-    let is_readable = |stream: &Stream| {
-        get_extraction_options(stream).is_some() || stream.codec_name == "mov_text"
-    };
-    let complete_labels: Vec<_> = (streams.iter().copied())
-        .filter(|stream| is_readable(stream) && !is_marked_forced(stream))
-        .map(create_stream_label)
-        .collect();
     let directory = source.input.work.create_scratch()?;
     let mut invocation = source.input.add_to(Invocation::new_ffmpeg().add_options("-copyts"));
     // ASS has centiseconds, so the film's start is moved onto a whole second.
@@ -194,30 +170,28 @@ pub(crate) fn add_embedded_tracks(
     for stream in streams {
         let (index, language) = (stream.index, stream.get_language());
         let copy_options = get_extraction_options(stream);
-        if !is_readable(stream) {
+        if copy_options.is_none() && stream.codec_name != "mov_text" {
             notes.push(stream.describe_omission(&describe_unreadable(stream)));
             continue;
         }
         let mut name = format!("subtitle:{}", language.unwrap_or("und"));
-        if is_marked_forced(stream) {
+        let description = stream.describe(String::new(), options.get_packaging_version());
+        if description.is_forced {
             name += ":forced";
         }
         let count = counts.entry(name.clone()).and_modify(|count| *count += 1).or_insert(1);
         if *count > 1 {
             name = format!("{name}:{count}");
         }
-        let label = create_stream_label(stream);
-        // A label that several streams share identifies no track.
-        let is_unique = complete_labels.iter().filter(|other| **other == label).count() == 1;
-        if let Some(labels) = options.distinct_streams.get(&name)
-            && labels.as_ref().is_none_or(|labels| is_unique && labels.contains(&label))
-        {
-            name += ":1";
-        }
-        stream_names.insert(name.clone());
-        if tracks.contains_key(&name) {
-            notes.push(stream.describe_omission(&format!("a file provides {name}")));
-            continue;
+        descriptions.insert(index, FileStream { name: name.clone(), ..description });
+        let omission = (tracks.contains_key(&name))
+            .then(|| stream.describe_omission(&format!("a file provides {name}")));
+        if omission.is_some() {
+            if !options.keeps_shadowed_streams {
+                notes.extend(omission);
+                continue;
+            }
+            name += SHADOWED_STREAM_SUFFIX;
         }
         let offsets = [offset, offset + EXTRACTION_SHIFT];
         let paths = offsets.map(|offset| directory.path().join(format!("{index}-{offset}")));
@@ -233,16 +207,22 @@ pub(crate) fn add_embedded_tracks(
                 edits = extract_text(&source.input, stream, offset, version, path)?;
             }
         }
-        outputs.push((name, stream, paths, edits));
+        outputs.push((name, stream, paths, edits, omission));
     }
     if outputs.iter().any(|(_, stream, ..)| get_extraction_options(stream).is_some()) {
         invocation.add_options("-xerror").run("extracting subtitles")?;
     }
-    for (name, stream, [path, shifted_path], edits) in outputs {
+    for (name, stream, [path, shifted_path], edits, omission) in outputs {
         let description = format!("{} stream {}", stream.codec_name, stream.index);
         let to_ms = |time| rescale(time, 1, 1000);
         let shifted = Some((&*shifted_path, to_ms(offset)));
-        let mut track = read_track(&path, shifted, description, stream.get_language(), options)?;
+        let result = read_track(&path, shifted, description, stream.get_language(), options);
+        // A file is the remedy for a stream whose text is invalid.
+        if omission.is_some() && matches!(result, Err(MediaError::Packaging(_))) {
+            notes.extend(omission);
+            continue;
+        }
+        let mut track = result?;
         track.cues = match edits {
             Some(edits) => {
                 let cues = apply_edits(&shift_cues(track.cues, -to_ms(offset)), &edits);
@@ -250,8 +230,8 @@ pub(crate) fn add_embedded_tracks(
             }
             None => shift_cues(track.cues, -to_ms(origin + offset)),
         };
-        track.title = get_title(stream);
+        track.title = get_display_title(&descriptions[&stream.index]).map(Into::into);
         tracks.insert(name, track);
     }
-    Ok(stream_names)
+    Ok(descriptions)
 }

@@ -215,13 +215,8 @@ impl Model {
         let film = Arc::new(film);
         let [named_tracks, removed_tracks] = [added.is_some(), upload.subtitles == Some(None)]
             .map(|is_listed| Vec::from_iter(is_listed.then(|| SUBTITLES.to_owned())));
-        let changes = FilmChanges {
-            file,
-            named_tracks,
-            removed_tracks,
-            untitled_subtitles: Vec::new(),
-            is_replacement: is_revision,
-        };
+        let changes =
+            FilmChanges { file, named_tracks, removed_tracks, is_replacement: is_revision };
         self.notes.lock().unwrap().clear();
         let latest_notes = self.notes.clone();
         self.run_uploader(config, move |request| {

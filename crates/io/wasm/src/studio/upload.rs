@@ -8,9 +8,9 @@ use blindcast_authoring::{
     identity::UploadInputs,
     outcome::{describe_lost_tracks, explain_failure, list_lost_names},
     revision::{merge_tracks, open_latest},
-    source::{create_raw_source, create_source},
-    subtitle_names::rename_added_tracks,
+    source::{PackagedTracks, create_raw_source, create_source},
     summary::read_saved_metadata,
+    tracks::{TrackMapping, rename_added_tracks},
 };
 use blindcast_client_core::owner::{
     BaseRevision, OwnerClientConfig, SavedUpload, Source, SourceRequest, UploadConfig, UploadEvent,
@@ -299,7 +299,8 @@ impl Upload {
                 Ok(create_raw_source(metadata, &file.content, request, read_block))
             }
             (SourceFile::Film(film), Some(saved)) => {
-                create_source(&read_saved_metadata(owner, saved.get_header())?, Some(film.clone()))
+                let saved = read_saved_metadata(owner, saved.get_header())?;
+                create_source(&saved, Some(TrackMapping::from_saved(&saved).apply(film.clone()).0))
             }
             (SourceFile::Film(film), None) => self.create_new_source(film, request),
         }
@@ -325,23 +326,22 @@ impl Upload {
             history.is_latest_from_file(file),
             "the film's latest version is from another file"
         );
+        // The file is that of the latest revision, so its streams keep their tracks.
+        let mapping = history.get_latest().map(TrackMapping::from_saved).unwrap_or_default();
+        let (film, _) = mapping.apply(film.clone());
         let lost_latest = request.lost_tracks.iter().filter(|lost| lost.is_latest);
         let removed_tracks: Vec<_> = (lost_latest.flat_map(|lost| list_lost_names(owner, lost)))
-            .filter(|name| !name.starts_with("video") && film.metadata.find_track(name).is_none())
+            .filter(|name| {
+                !name.starts_with("video") && film.get_metadata().find_track(name).is_none()
+            })
             .collect();
         let describe_removal =
             |name| format!("{name}: left out, because it is lost; add it again under Edit");
         self.notes.borrow_mut().extend(removed_tracks.iter().map(describe_removal));
-        let changes = FilmChanges {
-            file,
-            named_tracks: Vec::new(),
-            removed_tracks,
-            untitled_subtitles: Vec::new(),
-            is_replacement: false,
-        };
-        let (source, notes) = history.merge_film(film.clone(), &changes, |_, _| {
-            bail!("the new version has other chapter times")
-        })?;
+        let changes =
+            FilmChanges { file, named_tracks: Vec::new(), removed_tracks, is_replacement: false };
+        let (source, notes) = history
+            .merge_film(film, &changes, |_, _| bail!("the new version has other chapter times"))?;
         self.notes.borrow_mut().extend(notes);
         Ok(source)
     }

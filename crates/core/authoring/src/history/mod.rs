@@ -4,24 +4,16 @@
 //! does not return with a file that still has it, unless the command names it or another video
 //! file has changed it since.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, ensure};
 use blindcast_client_core::owner::{FilmMatcher, Source};
 use blindcast_format::{Fingerprint, Revision, Segment, TrackIndex};
 use blindcast_keys::RootSecret;
-use blindcast_packaging::{
-    PACKAGING_VERSION,
-    language::{describe_track, is_duplicate_label, is_language_tag},
-    number_duplicate_labels,
-};
+use blindcast_packaging::{PACKAGING_VERSION, language::is_language_tag};
 use blindcast_title::{FilmOrigin, Metadata, Track};
 
 use crate::{
-    audio_names::{choose_audio_names, get_audio_names, is_embedded, move_default_audio},
     chapter_titles::{
         TracedChapter, apply_edits, has_outdated_titles, list_chapters, trace_revision,
     },
@@ -29,9 +21,11 @@ use crate::{
     source::{
         PackagedTracks, SubtitledFilm, create_partial_source, create_source, list_cut_end_segments,
     },
-    subtitle_names::{choose_subtitle_names, list_other_labels},
     summary::read_saved_metadata,
+    tracks::{get_audio_names, is_embedded, is_remapped, move_default_audio},
 };
+
+mod mapping;
 
 struct SavedRevision {
     revision: Arc<Revision>,
@@ -83,7 +77,8 @@ type RevisionPair = [SavedRevision; 2];
 fn is_edit([before, after]: &RevisionPair) -> bool {
     if after.get_file().is_some() {
         return before.get_file() == after.get_file()
-            && before.get_main_segments() == after.get_main_segments();
+            && before.get_main_segments() == after.get_main_segments()
+            && !is_remapped(&before.metadata, &after.metadata);
     }
     after.metadata.tracks.iter().enumerate().all(|(index, track @ Track { name, .. })| {
         let is_rendition = index > 0 && track.is_video();
@@ -104,56 +99,6 @@ fn has_same_times(first: &Metadata, second: &Metadata) -> bool {
     first.chapters.len() == second.chapters.len()
         && (0..first.chapters.len())
             .all(|index| first.get_chapter_times_ms(index) == second.get_chapter_times_ms(index))
-}
-
-/// Before packaging version 3, the titles in MP4 files were not read. Removes those of `tracks` that no
-/// revision has, if a track of their kind and language was last saved by such a version.
-pub(crate) fn remove_unread_titles<'a>(
-    tracks: &mut [Track],
-    revisions: impl Iterator<Item = &'a Metadata> + Clone,
-) {
-    let versions = revisions.flat_map(|metadata| {
-        let removed = metadata.origin.iter().flat_map(|origin| &origin.removed_streams);
-        removed.chain(&metadata.tracks).map(|track| (track, metadata.packaging_version))
-    });
-    let last_versions: BTreeMap<_, _> =
-        versions.clone().map(|version| (&version.0.name, version)).collect();
-    for track in tracks.iter_mut().filter(|track| !track.is_video()) {
-        let is_sibling = |other: &Track| {
-            (other.is_audio(), other.is_subtitle(), &other.language)
-                == (track.is_audio(), track.is_subtitle(), &track.language)
-        };
-        let untitled =
-            describe_track(String::new(), track.language.as_deref(), None, track.kind.clone());
-        let has_saved_title = !is_duplicate_label(&track.label, &untitled.label)
-            && versions.clone().any(|(other, _)| {
-                is_sibling(other) && is_duplicate_label(&other.label, &track.label)
-            });
-        let may_be_unread = (last_versions.values())
-            .any(|(other, packaging_version)| *packaging_version < 3 && is_sibling(other));
-        if may_be_unread && !has_saved_title {
-            track.label = untitled.label;
-        }
-    }
-    number_duplicate_labels(tracks);
-}
-
-/// Returns whether the title lacks the track `name` since an upload removed it whose video file had no
-/// stream for it. A later stream with another title is then a new one. `revisions` are oldest first.
-pub(crate) fn is_removed_without_stream<'a>(
-    revisions: impl Iterator<Item = &'a Metadata>,
-    name: &str,
-) -> bool {
-    let mut is_removed = false;
-    for saved in revisions {
-        let Some(origin) = &saved.origin else { continue };
-        if origin.removed_streams.iter().any(|track| track.name == name) {
-            return false;
-        }
-        is_removed = saved.find_track(name).is_none()
-            && (is_removed || origin.overridden_tracks.contains(name));
-    }
-    is_removed
 }
 
 /// Returns the matcher of the revisions from the video file with the plain fingerprint `file`.
@@ -188,8 +133,6 @@ pub struct FilmChanges {
     /// The tracks that its options add or replace.
     pub named_tracks: Vec<String>,
     pub removed_tracks: Vec<String>,
-    /// The packaged names of the subtitle tracks that have no title.
-    pub untitled_subtitles: Vec<String>,
     /// The command also replaces what earlier packaging rules made of the same file.
     pub is_replacement: bool,
 }
@@ -412,7 +355,8 @@ impl TitleHistory {
         };
         // With the same file and rules, every difference from the latest revision is the owner's.
         let is_same_file = self.is_latest_from_file(changes.file)
-            && (!changes.is_replacement || latest.packaging_version == PACKAGING_VERSION);
+            && (!changes.is_replacement || latest.packaging_version == PACKAGING_VERSION)
+            && !is_remapped(latest, packaged);
         let edited = if is_same_file && packaged.chapters.len() == latest.chapters.len() {
             list_chapters(latest)
         } else {
@@ -552,62 +496,6 @@ impl TitleHistory {
         self.list_edits(|saved| saved.find_segments(name), |pair| is_track_edit(pair, name))
     }
 
-    /// Gives the `tracks` of an MP4 file the labels by which they are matched.
-    pub fn remove_unread_titles(&self, tracks: &mut [Track]) {
-        remove_unread_titles(tracks, self.revisions.iter().map(|saved| &saved.metadata));
-    }
-
-    /// Returns for each audio stream of `film` the name of the saved track with its language,
-    /// because an export can omit or reorder streams.
-    pub fn match_audio_tracks(
-        &self,
-        film: &Arc<impl PackagedTracks>,
-        changes: &FilmChanges,
-    ) -> anyhow::Result<Vec<String>> {
-        match self.get_latest() {
-            Some(latest) if self.is_latest_from_file(changes.file) => {
-                Ok(get_audio_names(latest).to_vec())
-            }
-            _ => choose_audio_names(
-                film.get_metadata(),
-                self.revisions.iter().map(|saved| &saved.metadata),
-                &[&changes.named_tracks[..], &changes.removed_tracks].concat(),
-                |stream, track| self.has_same_content(film, stream, track),
-            ),
-        }
-    }
-
-    /// Returns by packaged name the other names that subtitle tracks of `film` have in the title.
-    pub fn match_subtitle_tracks(
-        &self,
-        film: &Arc<impl PackagedTracks>,
-        changes: &FilmChanges,
-    ) -> BTreeMap<String, String> {
-        choose_subtitle_names(
-            film.get_metadata(),
-            changes,
-            &Vec::from_iter(self.revisions.iter().map(|saved| &saved.metadata)),
-            self.is_latest_from_file(changes.file),
-            |stream, track| self.has_same_content(film, stream, track),
-        )
-    }
-
-    /// Returns the labels that only other complete subtitle tracks than `name` have had.
-    pub fn list_other_subtitle_labels(&self, name: &str) -> BTreeSet<String> {
-        list_other_labels(self.revisions.iter().flat_map(|saved| &saved.metadata.tracks), name)
-    }
-
-    /// Returns whether `stream` of `film` is known to yield the chunks that `track` last had.
-    fn has_same_content(
-        &self,
-        film: &Arc<impl PackagedTracks>,
-        stream: &Track,
-        track: &Track,
-    ) -> bool {
-        (self.revisions.iter().rfind(|saved| saved.metadata.find_track(&track.name).is_some()))
-            .is_some_and(|saved| self.has_saved_chunks(film, stream, saved, &track.name))
-    }
-
     /// Returns whether the track `name` of `film` is known to yield the chunks that it has in `healed`.
     pub fn is_reproduced(
         &self,
@@ -615,25 +503,29 @@ impl TitleHistory {
         healed: &Revision,
         name: &str,
     ) -> bool {
-        let stream = film.get_metadata().tracks.iter().find(|track| track.name == name);
-        (stream.zip(self.find_revision(healed)))
-            .is_some_and(|(stream, saved)| self.has_saved_chunks(film, stream, saved, name))
+        (self.find_revision(healed))
+            .is_some_and(|saved| self.has_saved_chunks(film, name, saved, name))
     }
 
     fn find_revision(&self, revision: &Revision) -> Option<&SavedRevision> {
         self.revisions.iter().find(|saved| saved.revision.get_root() == revision.get_root())
     }
 
-    /// Returns whether `stream` of `film` is known to yield the chunks of the track `name` of `saved`.
+    /// Returns whether the track `packaged_name` of `film` is known to yield the chunks of the track
+    /// `name` of `saved`.
     fn has_saved_chunks(
         &self,
         film: &Arc<impl PackagedTracks>,
-        stream: &Track,
+        packaged_name: &str,
         saved: &SavedRevision,
         name: &str,
     ) -> bool {
-        let Some(saved_track) = saved.metadata.find_track(name) else { return false };
-        let metadata = Metadata { tracks: vec![stream.clone()], ..film.get_metadata().clone() };
+        let mut metadata = film.get_metadata().clone();
+        metadata.tracks.retain(|track| track.name == packaged_name);
+        let (Some(saved_track), [_]) = (saved.metadata.find_track(name), &metadata.tracks[..])
+        else {
+            return false;
+        };
         create_source(&metadata, Some(film.clone())).is_ok_and(|mut source| {
             // A chunk's key depends on its track's name.
             source.tracks[0].name = name.into();

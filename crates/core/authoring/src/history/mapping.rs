@@ -1,0 +1,91 @@
+//! The tracks of a packaged film in a title: matched for a new revision, or as a saved one stores them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::Context;
+use blindcast_format::Revision;
+use blindcast_title::FilmOrigin;
+
+use super::{FilmChanges, FilmFile, TitleHistory, is_edit};
+use crate::{
+    source::PackagedTracks,
+    tracks::{
+        MatchRequest, SavedTracks, StreamAssignment, TrackMapping, find_packaged_name,
+        match_streams, resolve_file_name,
+    },
+};
+
+impl TitleHistory {
+    /// Returns the track of each stream of `film`, and of each file in `changes.named_tracks`. Fails
+    /// with the `--map` options if that of a stream is ambiguous.
+    pub fn match_tracks(
+        &self,
+        film: &Arc<impl PackagedTracks>,
+        changes: &FilmChanges,
+        assignments: &[StreamAssignment],
+    ) -> anyhow::Result<TrackMapping> {
+        let (packaged, file_names) = (film.get_metadata(), &changes.named_tracks);
+        let latest_tracks = self.get_latest().map_or(&[][..], |latest| &latest.tracks);
+        let excluded_names = [&file_names[..], &changes.removed_tracks].concat();
+        let file_tracks: Vec<_> = (file_names.iter())
+            .map(|name| resolve_file_name(name, latest_tracks, &excluded_names))
+            .collect();
+        let mut saved = SavedTracks::default();
+        let edit_flags = std::iter::once(false).chain(self.revisions.array_windows().map(is_edit));
+        for (revision, is_edit) in self.revisions.iter().zip(edit_flags) {
+            saved.add_revision(&revision.metadata, is_edit);
+        }
+        let has_same_content = |stream_name: &str, track_name: &str| {
+            let last =
+                self.revisions.iter().rfind(|saved| saved.find_segments(track_name).is_some());
+            (find_packaged_name(packaged, file_names, stream_name).zip(last))
+                .is_some_and(|(name, last)| self.has_saved_chunks(film, name, last, track_name))
+        };
+        let streams = match_streams(&MatchRequest {
+            streams: packaged.origin.as_ref().map_or(&[], |origin| &origin.streams),
+            saved: &saved,
+            assignments,
+            stored_mapping: self.find_stored_mapping(changes.file),
+            file_tracks: &file_tracks,
+            removed_tracks: &changes.removed_tracks,
+            has_same_content: &has_same_content,
+        })?;
+        let files = file_names.iter().cloned().zip(file_tracks.into_iter().map(Some)).collect();
+        Ok(TrackMapping { streams, files })
+    }
+
+    /// Returns the mapping with which all streams of `file` were last saved.
+    fn find_stored_mapping(&self, file: FilmFile) -> Option<TrackMapping> {
+        let has_all_streams = |origin: &FilmOrigin| {
+            origin.file == file.plain_fingerprint
+                && !origin.subtitle_streams.contains(FilmOrigin::UNKNOWN_SUBTITLE_STREAM)
+        };
+        (self.revisions.iter().map(|saved| &saved.metadata))
+            .rfind(|saved| saved.origin.as_ref().is_some_and(has_all_streams))
+            .or(self.get_latest().filter(|_| self.is_latest_from_file(file)))
+            .map(TrackMapping::from_saved)
+    }
+
+    /// Returns the mapping that `healed` stores, with a track for each of the added `file_names`. A
+    /// file is left out if a stream of `film` yields the saved chunks of its track.
+    pub fn restore_mapping(
+        &self,
+        film: &Arc<impl PackagedTracks>,
+        file_names: &[String],
+        healed: &Revision,
+    ) -> anyhow::Result<TrackMapping> {
+        let saved = self.find_revision(healed).context("the title lacks the repaired revision")?;
+        let mut mapping = TrackMapping::from_saved(&saved.metadata);
+        mapping.files = file_names.iter().map(|name| (name.clone(), None)).collect();
+        let choose_track = |file_name: &String| {
+            let name = resolve_file_name(file_name, &saved.metadata.tracks, file_names);
+            let is_from_stream = film.get_metadata().tracks.iter().any(|track| {
+                mapping.find_stream_track(&track.name) == Some(&name)
+                    && self.has_saved_chunks(film, &track.name, saved, &name)
+            });
+            (file_name.clone(), (!is_from_stream).then_some(name))
+        };
+        mapping.files = BTreeMap::from_iter(file_names.iter().map(choose_track));
+        Ok(mapping)
+    }
+}

@@ -1,0 +1,300 @@
+use std::collections::BTreeMap;
+
+use blindcast_packaging::{
+    language::{create_stream_label, describe_track},
+    number_duplicate_labels,
+};
+use blindcast_title::{FileStream, FilmOrigin, Metadata, Track, TrackKind};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+use super::{MatchRequest, SavedTracks, match_streams, names::iter_numbered_names};
+
+/// Each word is a stream's language or `-`, and then optionally `~` if it is accessible, `^` if it is
+/// forced, `/` and its title, and `=` and its content. A stream without that has unique content. The
+/// prefix `!` marks a removed track, and `+` a track from a file.
+struct Export {
+    is_audio: bool,
+    words: Vec<String>,
+    streams: Vec<FileStream>,
+}
+
+impl Export {
+    fn parse(is_audio: bool, text: &str) -> Self {
+        let mut streams: Vec<FileStream> = Vec::new();
+        for word in text.split_whitespace() {
+            let description = word.split('=').next().unwrap();
+            let (tags, title) = description.split_once('/').unzip();
+            let tag = tags.unwrap_or(description).trim_matches(['!', '+', '~', '^']);
+            let (language, is_forced) = ((tag != "-").then(|| tag.to_owned()), word.contains('^'));
+            let tag = language.as_deref().unwrap_or("und");
+            let base = match (is_audio, word.contains('+')) {
+                (true, true) => format!("audio:{tag}"),
+                (true, false) => "audio".into(),
+                (false, _) => format!("subtitle:{tag}{}", if is_forced { ":forced" } else { "" }),
+            };
+            let name = iter_numbered_names(&base)
+                .find(|name| streams.iter().all(|stream| stream.name != *name))
+                .unwrap();
+            let (is_default, is_accessible) = (name == "audio", word.contains('~'));
+            let title = title.map(Into::into);
+            streams.push(FileStream {
+                name,
+                language,
+                title,
+                is_default,
+                is_forced,
+                is_accessible,
+            });
+        }
+        Self { is_audio, words: text.split_whitespace().map(Into::into).collect(), streams }
+    }
+
+    fn find_content(&self, name: &str) -> Option<&str> {
+        let index = self.streams.iter().position(|stream| stream.name == name)?;
+        Some(self.words[index].split_once('=')?.1)
+    }
+
+    /// Returns the revision that the release with `metadata_version` saves.
+    fn create_revision(&self, metadata_version: u8) -> Metadata {
+        let kind = match self.is_audio {
+            true => TrackKind::Audio { codec: String::new(), peak_bit_s: 1, channel_count: 2 },
+            false => TrackKind::Subtitle,
+        };
+        let create_track = |stream: &FileStream| Track {
+            label: create_stream_label(stream),
+            ..describe_track(stream.name.clone(), stream.language.as_deref(), None, kind.clone())
+        };
+        let mut tracks: Vec<_> = self.streams.iter().map(create_track).collect();
+        number_duplicate_labels(&mut tracks);
+        let mut words = self.words.iter();
+        let removed_streams =
+            tracks.extract_if(.., |_| words.next().unwrap().contains('!')).collect();
+        let (mut streams, mut words) = (self.streams.clone(), self.words.iter());
+        streams.retain(|_| !words.next().unwrap().contains('+'));
+        let subtitle_streams = streams.iter().map(|stream| stream.name.clone()).collect();
+        streams.retain(|_| metadata_version >= 3);
+        let origin =
+            FilmOrigin { removed_streams, subtitle_streams, streams, ..Default::default() };
+        Metadata {
+            tracks,
+            packaging_version: if metadata_version == 1 { 2 } else { 3 },
+            origin: (metadata_version > 1).then_some(origin),
+            ..Metadata::describe_raw_file(String::new(), 0)
+        }
+    }
+}
+
+/// Returns the track of each stream of `export`. `first` has the content of the tracks.
+fn match_export(
+    saved: &SavedTracks,
+    first: &Export,
+    export: &Export,
+    options: &[&str],
+) -> anyhow::Result<Vec<String>> {
+    let assignments: Vec<_> = options.iter().map(|option| option.parse().unwrap()).collect();
+    let names = match_streams(&MatchRequest {
+        streams: &export.streams,
+        saved,
+        assignments: &assignments,
+        stored_mapping: None,
+        file_tracks: &[],
+        removed_tracks: &[],
+        has_same_content: &|stream_name, track_name| {
+            let content = export.find_content(stream_name);
+            content.is_some() && content == first.find_content(track_name)
+        },
+    })?;
+    Ok(export.streams.iter().map(|stream| names[&stream.name].clone()).collect())
+}
+
+fn save_export(export: &Export, metadata_version: u8) -> SavedTracks {
+    let mut saved = SavedTracks::default();
+    saved.add_revision(&export.create_revision(metadata_version), false);
+    saved
+}
+
+/// Each case has the saved export, the new one, and for each of its streams the index of the saved
+/// one or `+` for a new track. `?` is a refusal.
+fn assert_matches(is_audio: bool, metadata_version: u8, cases: &[(&str, &str, &str)]) {
+    for &(saved_text, export_text, expected) in cases {
+        let [first, export] = [saved_text, export_text].map(|text| Export::parse(is_audio, text));
+        let result = match_export(&save_export(&first, metadata_version), &first, &export, &[]);
+        let describe_track = |name: &String| {
+            let index = first.streams.iter().position(|stream| stream.name == *name);
+            index.map_or("+".into(), |index| index.to_string())
+        };
+        let actual =
+            result.map_or("?".into(), |names| String::from_iter(names.iter().map(describe_track)));
+        assert_eq!(
+            actual, expected,
+            "{saved_text:?} to {export_text:?}, is_audio {is_audio}, version {metadata_version}"
+        );
+    }
+}
+
+#[test]
+fn audio_and_subtitles_are_matched_by_the_same_rules() {
+    let cases = [
+        // Language.
+        ("", "en fr", "++"),
+        ("en fr", "fr", "1"),
+        ("en de fr", "fr en", "20"),
+        ("en fr", "en de fr", "0+1"),
+        ("en de", "en fr", "?"),
+        ("en", "-", "?"),
+        ("- fr", "fr -", "10"),
+        // Content.
+        ("en=a en=b", "en=b", "1"),
+        ("en=a en=b", "en=b en", "10"),
+        ("en/A=a en/B=b", "en/A=b en/B=a", "10"),
+        ("en=a en=a", "en=a en=a", "01"),
+        ("en=a en=b", "en=b en=b", "?"),
+        ("en=a fr=a", "fr=a en=a", "10"),
+        ("en=a fr=b", "-=b -=a", "10"),
+        ("-=a fr=b", "fr=a", "0"),
+        ("en=a fr=b", "fr=a", "?"),
+        // Title.
+        ("en/A en/B", "en/B", "1"),
+        ("en/A en/B", "en en/A", "10"),
+        ("en/A en/B", "en/C", "?"),
+        ("en/A en/B", "en/A en/C", "?"),
+        ("en/A en/A", "en/A", "?"),
+        ("en/A en/A", "en/A en/A", "01"),
+        ("en/English_A en/B", "en/English_A", "0"),
+        ("en/A en", "en en/B", "?"),
+        // Order and flags.
+        ("en en", "en/A en", "01"),
+        ("en en", "en", "?"),
+        ("en", "en en", "?"),
+        ("en~ en~", "en en~", "01"),
+        ("en en~", "en~ en~", "01"),
+        ("en en~", "en en", "01"),
+        ("en en~", "en~ en", "?"),
+        ("en~=a en", "en=a en~", "01"),
+        ("en en~", "en~", "?"),
+        // Removed tracks and added files.
+        ("en !fr", "fr en", "10"),
+        ("en !fr", "en de", "0+"),
+        ("en !fr", "en -", "?"),
+        ("en !fr fr", "en fr", "?"),
+        ("en !fr fr", "en fr fr", "012"),
+        ("en +fr", "en fr", "01"),
+        ("en +fr", "en de", "0+"),
+        ("en +fr", "en fr~", "?"),
+        ("en +en", "en", "0"),
+        ("en=a +en", "en=a en", "?"),
+    ];
+    for (is_audio, metadata_version) in [(true, 2), (true, 3), (false, 2), (false, 3)] {
+        assert_matches(is_audio, metadata_version, &cases);
+    }
+}
+
+#[test]
+fn forced_and_complete_subtitles_replace_each_other_only_with_equal_cues() {
+    let cases = [
+        ("en en^", "en^", "1"),
+        ("en en^", "en^ en", "10"),
+        ("en", "en en^", "0+"),
+        ("en/A", "en^/A", "?"),
+        ("en=a", "en^=a", "0"),
+        ("+en", "en^", "+"),
+    ];
+    [2, 3].into_iter().for_each(|version| assert_matches(false, version, &cases));
+    // These revisions do not show which tracks are forced.
+    let cases = [
+        ("en en", "en/A en~", "01"),
+        ("en=a en=b", "en=a en^=b", "01"),
+        ("en en", "en en^", "?"),
+        ("en en", "en en en^", "?"),
+        ("en", "en^", "?"),
+    ];
+    assert_matches(false, 1, &cases);
+}
+
+#[test]
+fn order_is_that_of_the_latest_export_with_all_remaining_tracks() {
+    let mut first = Export::parse(false, "en en");
+    let mut saved = save_export(&first, 3);
+    first.streams.reverse();
+    saved.add_revision(&first.create_revision(3), false);
+    let actual = match_export(&saved, &first, &Export::parse(false, "en en"), &[]).unwrap();
+    assert_eq!(actual, ["subtitle:en:2", "subtitle:en"]);
+}
+
+#[test]
+fn moved_default_flag_contradicts_the_order() {
+    let [first, mut export] = ["en en"; 2].map(|text| Export::parse(true, text));
+    export.streams.reverse();
+    assert!(match_export(&save_export(&first, 3), &first, &export, &[]).is_err());
+}
+
+#[test]
+fn default_stream_that_may_have_gained_or_lost_its_tag_replaces_no_other_track() {
+    let cases = [("- fr", "fr", "?"), ("- +fr", "fr", "?"), ("en -", "-", "?"), ("- fr", "-", "0")];
+    assert_matches(true, 3, &cases);
+}
+
+#[test]
+fn invalid_assignment_is_refused_with_its_cause() {
+    let [first, export] = ["en fr"; 2].map(|text| Export::parse(true, text));
+    for (options, expected) in [
+        (&["audio:3=audio"][..], "its audio and subtitle streams are [audio, audio:2]"),
+        (&["audio=subtitle:en"], "tracks [audio, audio:2], or a new name such as audio:3"),
+        (&["audio=video"], "expected one of the title's tracks"),
+        (&["audio=audio", "audio:2=audio"], "names the same stream or track"),
+        (&["audio=audio", "audio=audio:2"], "names the same stream or track"),
+    ] {
+        let error = match_export(&save_export(&first, 3), &first, &export, options).unwrap_err();
+        assert!(error.to_string().contains(expected), "{options:?}: {error}");
+    }
+}
+
+/// An export omits streams, changes content, and either reorders its streams or changes one flag.
+/// Streams with equal descriptions keep their order, because nothing could reveal an exchange.
+#[test]
+fn random_export_gets_its_own_tracks_or_options_that_select_them() {
+    let mut outcome_counts = BTreeMap::new();
+    for seed in 0..3000 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let is_audio = rng.random();
+        let descriptions = ["-", "fr", "en", "en", "en~", "en~", "en/Mix", "en/Commentary"];
+        let mut words = Vec::from_iter(descriptions.into_iter().filter(|_| rng.random()));
+        words.shuffle(&mut rng);
+        let create_word = |index: usize| format!("{}={index}", words[index]);
+        let first =
+            Export::parse(is_audio, &Vec::from_iter((0..words.len()).map(create_word)).join(" "));
+        let mut indices = Vec::from_iter((0..words.len()).filter(|_| rng.random_ratio(4, 5)));
+        let mut flipped_index = None;
+        if rng.random() {
+            let keys: BTreeMap<_, u32> = words.iter().map(|word| (word, rng.random())).collect();
+            indices.sort_by_key(|index| keys[&words[*index]]);
+        } else {
+            flipped_index = Some(rng.random_range(0..descriptions.len()));
+        }
+        let change_word = |index: &usize| {
+            let word = match (words[*index], flipped_index == Some(*index)) {
+                ("en", true) => "en~",
+                ("en~", true) => "en",
+                (word, _) => word,
+            };
+            if rng.random() { format!("{word}={index}") } else { word.into() }
+        };
+        let export =
+            Export::parse(is_audio, &Vec::from_iter(indices.iter().map(change_word)).join(" "));
+        let expected = Vec::from_iter(indices.iter().map(|index| &*first.streams[*index].name));
+        let saved = save_export(&first, rng.random_range(2..=3));
+        let result = match_export(&saved, &first, &export, &[]);
+        *outcome_counts.entry(result.is_ok()).or_insert(0) += 1;
+        let actual = result.unwrap_or_else(|error| {
+            let options = Vec::from_iter(
+                (export.streams.iter().zip(&expected))
+                    .map(|(stream, name)| format!("{}={name}", stream.name))
+                    .filter(|option| error.to_string().contains(&format!("--map {option} "))),
+            );
+            let options = Vec::from_iter(options.iter().map(String::as_str));
+            match_export(&saved, &first, &export, &options).unwrap()
+        });
+        assert_eq!(actual, expected, "seed {seed}: {:?} to {:?}", first.words, export.words);
+    }
+    assert!(outcome_counts[&true] > 2000 && outcome_counts[&false] > 100, "{outcome_counts:?}");
+}
