@@ -32,7 +32,11 @@ pub use track::SegmentedTrack;
 
 /// Version of the rules that turn a source into stored segments. A repair uses the version of the
 /// saved revision, so that it reproduces that revision's chunks.
-pub const PACKAGING_VERSION: u32 = 3;
+pub const PACKAGING_VERSION: u32 = 4;
+
+/// The first packaging version that cuts audio at the exact samples of an edit list. Everything else
+/// has the chunks of the version before it.
+pub const EXACT_CUT_VERSION: u32 = 4;
 
 /// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.
 pub const MAX_SEGMENT_LENGTH: u64 = 3 << 20;

@@ -23,7 +23,7 @@ use crate::{
     latest::{TrackRemovals, save_on_latest},
     progress::ProgressDisplay,
     save::{create_report, create_upload_config, save_revision},
-    source::create_source,
+    source::{create_source, package_for_repair},
 };
 
 #[derive(Clone, clap::Args)]
@@ -91,6 +91,7 @@ fn apply_edit(
     let revision = request.healed.as_ref().or(request.revisions.last());
     let revision = revision.ok_or(RequestError::TitleNotFound(options.title_id))?;
     let mut latest = read_saved_metadata(owner, revision.get_header())?;
+    let history = TitleHistory::open(owner, &request.revisions)?;
     let mut film = None;
     if !files.0.is_empty() {
         ensure!(
@@ -98,7 +99,11 @@ fn apply_edit(
             "title {} is a raw file, which has no other tracks",
             options.title_id
         );
-        let film = film.insert(package_tracks(&latest, &options.package)?);
+        let package = |options: &PackageOptions| Ok(package_tracks(&latest, options)?);
+        let film = film.insert(match &request.healed {
+            Some(healed) => package_for_repair(&history, healed, &options.package, package)?,
+            None => package(&options.package)?,
+        });
         files.check_unchanged()?;
         let (added, removed_names) = (&mut film.metadata.tracks, &options.removals.names);
         film.notes.extend(rename_added_tracks(added, &latest.tracks, removed_names));
@@ -113,7 +118,6 @@ fn apply_edit(
         latest.chapter_sources = latest.list_chapter_sources(revision.get_header());
     }
     let added = film.as_ref().map_or(&[][..], |film| &film.metadata.tracks);
-    let history = TitleHistory::open(owner, &request.revisions)?;
     let removals = history.list_pending_removals(&options.removals.names, &[&latest.tracks, added]);
     latest.reset_subtitle_leads(added);
     let tracks = merge_tracks(latest.tracks, added, &removals)?;

@@ -2,10 +2,13 @@
 
 use std::{io, sync::Arc};
 
-use blindcast_authoring::source::{self, PackagedTracks, SegmentedTrack};
+use blindcast_authoring::{
+    history::TitleHistory,
+    source::{self, PackagedTracks, SegmentedTrack},
+};
 use blindcast_client_core::owner::{Source, SourceRequest};
-use blindcast_format::{SegmentIndex, TrackIndex};
-use blindcast_media::PackagedFilm;
+use blindcast_format::{Revision, SegmentIndex, TrackIndex};
+use blindcast_media::{PackageOptions, PackagedFilm};
 use blindcast_title::Metadata;
 
 use crate::input::InputFile;
@@ -26,6 +29,23 @@ pub(crate) fn create_source(
     film: Option<PackagedFilm>,
 ) -> anyhow::Result<Source> {
     source::create_source(metadata, film.map(|film| Arc::new(FilmTracks(film))))
+}
+
+/// Packages the sources of `healed`. An edit keeps its title's packaging version, so only the saved
+/// chunks show whether a dub was cut at whole packets.
+pub(crate) fn package_for_repair(
+    history: &TitleHistory,
+    healed: &Revision,
+    options: &PackageOptions,
+    package: impl Fn(&PackageOptions) -> anyhow::Result<PackagedFilm>,
+) -> anyhow::Result<PackagedFilm> {
+    let film = Arc::new(FilmTracks(package(options)?));
+    let cut_dubs = &film.0.cut_dubs;
+    if cut_dubs.is_empty() || cut_dubs.iter().any(|name| history.is_reproduced(&film, healed, name))
+    {
+        return Ok(Arc::into_inner(film).expect("no source refers to the film").0);
+    }
+    package(&PackageOptions { cuts_dubs_at_packets: true, ..options.clone() })
 }
 
 pub(crate) struct FilmTracks(pub(crate) PackagedFilm);

@@ -26,7 +26,7 @@ use crate::{
     progress::ProgressDisplay,
     request::execute_request,
     save::{create_report, create_upload_config, save_revision},
-    source::{FilmTracks, create_raw_source},
+    source::{FilmTracks, create_raw_source, package_for_repair},
 };
 
 #[derive(clap::Args)]
@@ -327,8 +327,11 @@ impl Upload {
             keeps_shadowed_streams: true,
             ..self.options.package.clone()
         };
-        let film = Arc::new(FilmTracks(self.package_film(&package, work)?));
         let history = TitleHistory::open(&self.owner, &request.revisions)?;
+        let film = package_for_repair(&history, healed, &package, |options| {
+            self.package_film(options, work)
+        })?;
+        let film = Arc::new(FilmTracks(film));
         let file_names: Vec<_> = self.iter_file_names().collect();
         let (own_tracks, _) = history.restore_mapping(&film, &file_names, healed)?.apply(film);
         let mut film = SubtitledFilm::new(own_tracks.clone());

@@ -3,11 +3,14 @@
 //! Each ffmpeg process opens and demuxes all streams of the source. One process therefore handles
 //! many tracks, which keeps the CPU time linear in their number.
 
+use std::path::{Path, PathBuf};
+
 use blindcast_packaging::{
     SECOND,
     checks::{MAX_DRIFT, check_audio_timing},
     count_cut_samples,
     formats::check_audio_format,
+    mp4::Edit,
     plan::Plan,
     rescale, to_seconds,
 };
@@ -15,6 +18,7 @@ use rayon::prelude::*;
 
 use crate::{
     MediaError,
+    audio_edits::encode_edits,
     error::separate_copy_failure,
     ffmpeg::{Invocation, run_pipeline},
     input::Input,
@@ -25,7 +29,7 @@ use crate::{
 
 const ENCODED_CODEC: &str = "mp4a.40.2";
 
-const SAMPLE_RATE: i64 = 48_000;
+pub(crate) const SAMPLE_RATE: i64 = 48_000;
 
 /// Samples per AAC frame. ffmpeg's encoder emits one frame before the first input sample.
 const FRAME_SAMPLE_COUNT: i64 = 1024;
@@ -63,6 +67,8 @@ pub(crate) struct AudioPackager<'a> {
     plan: &'a Plan,
     /// For each stream, its copy or the reason why it must be encoded.
     copies: Vec<Result<AudioTrack, String>>,
+    /// For each stream, the edits that its encoding applies in place of ffmpeg.
+    edits: Vec<Vec<Edit>>,
 }
 
 impl<'a> AudioPackager<'a> {
@@ -112,7 +118,13 @@ impl<'a> AudioPackager<'a> {
                 }
             })
             .collect::<Result<_, _>>()?;
-        Ok(Self { input, streams, origin, plan, copies })
+        let edits = streams.iter().map(|_| Vec::new()).collect();
+        Ok(Self { input, streams, origin, plan, copies, edits })
+    }
+
+    /// Makes an encoding cut each stream at the exact samples of its `edits`, unless it has none.
+    pub(crate) fn set_edits(&mut self, edits: Vec<Vec<Edit>>) {
+        self.edits = edits;
     }
 
     /// Says what happens to the stream at `index`, and why.
@@ -159,67 +171,80 @@ impl<'a> AudioPackager<'a> {
 
     /// Encodes the streams that were not copied, and returns all tracks.
     pub(crate) fn finish(self, tracker: &ProgressTracker) -> Result<Vec<AudioTrack>, MediaError> {
-        let streams = self.list_encoded_streams();
-        let batches = streams.par_chunks(streams.len().div_ceil(MAX_BATCH_COUNT).max(1));
-        let encode_batch = |batch| {
-            tracker.track_step(self.estimate_batch_cost(batch), |report_ratio| {
-                self.encode_batch(batch, report_ratio)
-            })
+        let (cut_indices, other_indices): (Vec<_>, Vec<_>) = (0..self.streams.len())
+            .filter(|index| self.copies[*index].is_err())
+            .partition(|index| !self.edits[*index].is_empty());
+        let batch_length = other_indices.len().div_ceil(MAX_BATCH_COUNT).max(1);
+        let encode_batch = |indices: &[usize]| {
+            let batch: Vec<_> = indices.iter().map(|index| &self.streams[*index]).collect();
+            let tracks = tracker.track_step(self.estimate_batch_cost(&batch), |report_ratio| {
+                let duration = self.plan.get_duration() as f64;
+                let report_time = &mut |time| report_ratio(time as f64 / duration);
+                let directory = match &self.edits[indices[0]][..] {
+                    [] => self.encode_batch(&batch, report_time),
+                    edits => self.encode_cut_stream(batch[0], edits, report_time),
+                };
+                self.read_encodings(&batch, &directory?)
+            });
+            Ok(Vec::from_iter(indices.iter().copied().zip(tracks?)))
         };
-        let encoded: Vec<_> = batches.map(encode_batch).collect::<Result<_, _>>()?;
-        let mut encoded = encoded.into_iter().flatten();
-        Ok(self
-            .copies
-            .into_iter()
-            .filter_map(|copy| copy.ok().or_else(|| encoded.next()))
-            .collect())
+        let batches = other_indices.par_chunks(batch_length).chain(cut_indices.par_chunks(1));
+        let encoded: Vec<_> = batches.map(encode_batch).collect::<Result<_, MediaError>>()?;
+        let mut tracks = self.copies;
+        encoded.into_iter().flatten().for_each(|(index, track)| tracks[index] = Ok(track));
+        Ok(tracks.into_iter().flatten().collect())
+    }
+
+    fn count_samples(&self) -> i64 {
+        rescale(self.plan.get_duration(), SAMPLE_RATE, SECOND)
+    }
+
+    /// Returns the directory of the encoding of the excerpts of `audio` that `edits` present.
+    fn encode_cut_stream(
+        &self,
+        audio: &AudioStream,
+        edits: &[Edit],
+        report_time: &mut dyn FnMut(i64),
+    ) -> Result<PathBuf, MediaError> {
+        encode_edits(self.input, audio, edits, self.origin, self.count_samples(), report_time)
     }
 
     /// ffmpeg resets its filters whenever the input's format changes. The first process therefore
     /// has only stateless filters, and gives the second one timestamped PCM of a constant format.
+    /// Returns the directory of the encodings.
     fn encode_batch(
         &self,
         batch: &[&AudioStream],
-        report_ratio: &mut dyn FnMut(f64),
-    ) -> Result<Vec<AudioTrack>, MediaError> {
-        let duration = self.plan.get_duration();
-        let sample_count = rescale(duration, SAMPLE_RATE, SECOND);
-        let [origin_s, max_drift_s] = [self.origin, MAX_DRIFT].map(to_seconds);
+        report_time: &mut dyn FnMut(i64),
+    ) -> Result<PathBuf, MediaError> {
         let mut decoder =
             self.input.add_to(Invocation::new_ffmpeg().add_options("-copyts -filter_threads 1"));
         let mut encoder =
             Invocation::new_ffmpeg().add_options("-copyts -filter_threads 1 -f nut -i pipe:0");
         for (index, audio) in batch.iter().enumerate() {
-            let channel_count = get_encoded_channel_count(audio);
-            let conversion = format!(
-                "asetpts=PTS-({origin_s:.6})/TB,{}aresample={SAMPLE_RATE},\
-                 aformat=sample_fmts=s32:channel_layouts={channel_count}c,atrim=start=0",
-                create_downmix_filter(audio).unwrap_or_else(|| get_layout_filter(audio).into()),
+            decoder = decoder.add_options(&format!("-map 0:{}", audio.stream.index)).add_argument(
+                &format!("-filter:a:{index}"),
+                create_conversion_filter(audio, self.origin),
             );
-            decoder = decoder
-                .add_options(&format!("-map 0:{}", audio.stream.index))
-                .add_argument(&format!("-filter:a:{index}"), conversion);
-            let alignment = format!(
-                "aresample=async=1:min_hard_comp={max_drift_s}:first_pts=0,apad,\
-                 atrim=end_sample={sample_count}"
-            );
-            let bit_s = channel_count * BIT_S_PER_CHANNEL;
-            encoder = encoder
-                .add_options(&format!("-map 0:{index} -af {alignment} -b:a {bit_s}"))
-                .add_options("-c:a aac -aac_coder fast -flags +bitexact")
-                .add_track_output(index);
+            let alignment = create_alignment_filter(self.count_samples());
+            encoder = encoder.add_options(&format!("-map 0:{index} -af {alignment}"));
+            encoder = add_encoded_output(encoder, audio, index);
         }
         // Packets wait in the muxing queue until every stream has started.
         let decoder =
             decoder.add_options("-c:a pcm_s32le -max_muxing_queue_size 1000000 -f nut pipe:1");
-        let mut report_time = |time| report_ratio(time as f64 / duration as f64);
-        let directory =
-            self.input.run_encoding(vec![decoder, encoder], "encoding audio", &mut report_time)?;
+        self.input.run_encoding(vec![decoder, encoder], "encoding audio", report_time)
+    }
 
+    fn read_encodings(
+        &self,
+        batch: &[&AudioStream],
+        directory: &Path,
+    ) -> Result<Vec<AudioTrack>, MediaError> {
         let to_time = |frame_index| rescale(frame_index * FRAME_SAMPLE_COUNT, SECOND, SAMPLE_RATE);
-        let last_frame_index = (sample_count - 1) / FRAME_SAMPLE_COUNT;
+        let last_frame_index = (self.count_samples() - 1) / FRAME_SAMPLE_COUNT;
         let read_track = |(index, audio): (usize, &&AudioStream)| {
-            let part = TrackPart::read(&directory, index, to_time(-1))?;
+            let part = TrackPart::read(directory, index, to_time(-1))?;
             check_extent(&part, last_frame_index as u64 + 2, to_time(last_frame_index))?;
             let samples = SpooledTrack::join_parts(vec![part], self.plan)?;
             let channel_count = get_encoded_channel_count(audio);
@@ -227,6 +252,36 @@ impl<'a> AudioPackager<'a> {
         };
         batch.iter().enumerate().map(read_track).collect()
     }
+}
+
+/// Returns stateless filters that yield the encoded format of `audio` from the source time `origin` on.
+pub(crate) fn create_conversion_filter(audio: &AudioStream, origin: i64) -> String {
+    format!(
+        "asetpts=PTS-({:.6})/TB,{}aresample={SAMPLE_RATE},\
+         aformat=sample_fmts=s32:channel_layouts={}c,atrim=start=0",
+        to_seconds(origin),
+        create_downmix_filter(audio).unwrap_or_else(|| get_layout_filter(audio).into()),
+        get_encoded_channel_count(audio),
+    )
+}
+
+/// Returns filters that yield exactly `sample_count` samples from time 0, with silence in the gaps.
+pub(crate) fn create_alignment_filter(sample_count: i64) -> String {
+    let max_drift_s = to_seconds(MAX_DRIFT);
+    format!(
+        "aresample=async=1:min_hard_comp={max_drift_s}:first_pts=0,apad,atrim=end_sample={sample_count}"
+    )
+}
+
+pub(crate) fn add_encoded_output(
+    encoder: Invocation,
+    audio: &AudioStream,
+    output_index: usize,
+) -> Invocation {
+    let bit_s = get_encoded_channel_count(audio) * BIT_S_PER_CHANNEL;
+    encoder
+        .add_options(&format!("-b:a {bit_s} -c:a aac -aac_coder fast -flags +bitexact"))
+        .add_track_output(output_index)
 }
 
 /// Fails unless `part` has `expected_count` frames, the last of which starts at `expected_time`.
@@ -275,7 +330,7 @@ fn check_copy(audio: &AudioStream, origin: i64, plan: &Plan) -> Result<String, S
     })
 }
 
-fn get_encoded_channel_count(audio: &AudioStream) -> u32 {
+pub(crate) fn get_encoded_channel_count(audio: &AudioStream) -> u32 {
     match audio.decoded.layouts.last() {
         _ if create_downmix_filter(audio).is_some() => 2,
         Some((6.., _)) => 6,

@@ -162,7 +162,24 @@ pub(crate) fn compute_step_key<'a>(
     Ok(hasher.finalize().to_string())
 }
 
-/// Runs ffmpeg processes in `directory`, each reading the standard output of the previous one.
+/// Starts processes in `directory`, each reading the standard output of the previous one.
+pub(crate) fn spawn_pipeline(
+    pipeline: impl Iterator<Item = Invocation>,
+    directory: &Path,
+    action: &str,
+) -> Result<Vec<Process>, MediaError> {
+    let mut processes: Vec<Process> = Vec::new();
+    for mut invocation in pipeline {
+        if let Some(previous) = processes.last() {
+            invocation.command.stdin(previous.stdout.get_ref().as_fd().try_clone_to_owned()?);
+        }
+        invocation.command.current_dir(directory);
+        processes.push(invocation.spawn(action)?);
+    }
+    Ok(processes)
+}
+
+/// Runs the ffmpeg processes of [`spawn_pipeline`] to their end.
 /// `report_time` receives the microseconds that the last one has written, and at its end `i64::MAX`.
 pub(crate) fn run_pipeline(
     mut pipeline: Vec<Invocation>,
@@ -171,14 +188,7 @@ pub(crate) fn run_pipeline(
     report_time: &mut dyn FnMut(i64),
 ) -> Result<(), MediaError> {
     let last = pipeline.pop().expect("a pipeline has a process").add_options("-progress pipe:1");
-    let mut processes: Vec<Process> = Vec::new();
-    for mut invocation in pipeline.into_iter().chain([last]) {
-        if let Some(previous) = processes.last() {
-            invocation.command.stdin(previous.stdout.get_ref().as_fd().try_clone_to_owned()?);
-        }
-        invocation.command.current_dir(directory);
-        processes.push(invocation.spawn(action)?);
-    }
+    let mut processes = spawn_pipeline(pipeline.into_iter().chain([last]), directory, action)?;
     let last = processes.last_mut().expect("a pipeline has a process");
     for line in (&mut last.stdout).lines() {
         if let Some(Ok(time)) = line?.strip_prefix("out_time_us=").map(str::parse) {

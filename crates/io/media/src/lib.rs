@@ -4,6 +4,7 @@
 //! copied, every other one is encoded, and each resulting track is compared with the source.
 
 mod audio;
+mod audio_edits;
 mod decode;
 mod error;
 mod export;

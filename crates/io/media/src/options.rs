@@ -48,6 +48,9 @@ pub struct PackageOptions {
     /// By track name, the other audio leads of that revision's subtitle files
     #[arg(skip)]
     pub subtitle_leads_ms: BTreeMap<String, u32>,
+    /// Cut audio files at whole packets, to reproduce a dub from before `EXACT_CUT_VERSION`
+    #[arg(skip)]
+    pub cuts_dubs_at_packets: bool,
     /// Also package a subtitle stream that has the name of a file, as `NAME:1`, because it may
     /// belong to another track of the title
     #[arg(skip)]

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, path::Path};
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::{
-    PackagingError, SegmentedTrack,
+    EXACT_CUT_VERSION, PackagingError, SegmentedTrack,
     ladder::{EncodingTarget, Ladder},
     language::{SHADOWED_STREAM_SUFFIX, describe_track, get_display_title},
     number_duplicate_labels,
@@ -44,6 +44,8 @@ pub struct PackagedFilm {
     pub metadata: Metadata,
     /// One line for the uploader about each stream: copied, re-encoded or left out, and why.
     pub notes: Vec<String>,
+    /// The tracks from audio files whose edit list has a cut.
+    pub cut_dubs: Vec<String>,
     tracks: Vec<TrackContent>,
     /// Holds the encoded samples of `tracks`.
     _work: WorkDirectory,
@@ -91,8 +93,12 @@ pub fn package_tracks(
     let work = WorkDirectory::create_temporary()?;
     let files = TrackFiles::read(options, &work)?;
     let metadata = Metadata { tracks: Vec::new(), ..metadata.clone() };
-    let (notes, tracks) = Default::default();
-    PackagedFilm { metadata, notes, tracks, _work: work }.add_track_files(files, options, &|_| ())
+    let (notes, cut_dubs, tracks) = Default::default();
+    PackagedFilm { metadata, notes, cut_dubs, tracks, _work: work }.add_track_files(
+        files,
+        options,
+        &|_| (),
+    )
 }
 
 /// The owner's additional tracks. They are read first, so that a bad one wastes no encoding.
@@ -156,13 +162,16 @@ fn package_source(
     }
 
     let encoder = VideoEncoder::new(&film);
-    let audio = AudioPackager::copy_streams(
+    let mut audio = AudioPackager::copy_streams(
         film.input,
         &film.audio,
         film.container_origin,
         &plan,
         film.packaging_version,
     )?;
+    if film.packaging_version >= EXACT_CUT_VERSION {
+        audio.set_edits(source.list_audio_edits(&film.audio)?);
+    }
     let ladder = Ladder::new(encoder.get_source_size(), &plan);
     let main = match &copy {
         Ok(track) => {
@@ -211,8 +220,13 @@ fn package_source(
         chapters: plan.chapters,
         tracks: Vec::new(),
     };
-    let mut output =
-        PackagedFilm { metadata, notes, tracks: Vec::new(), _work: film.input.work.clone() };
+    let mut output = PackagedFilm {
+        metadata,
+        notes,
+        cut_dubs: Vec::new(),
+        tracks: Vec::new(),
+        _work: film.input.work.clone(),
+    };
     let main_track = video_tracks.next().expect("the main track is copied or encoded");
     output.add_video_track("video".into(), main.size, main_track)?;
     for (index, (audio, track)) in film.audio.iter().zip(audio_tracks?).enumerate() {
@@ -400,8 +414,14 @@ impl PackagedFilm {
             // A file with a picture is aligned by its first frame.
             let lead_ms = source.find_video().map_or(self.metadata.get_audio_lead_ms(), |_| 0);
             origin += i64::from(lead_ms) * 1000;
-            let audio =
+            let mut audio =
                 AudioPackager::copy_streams(&source.input, &streams[..1], origin, &plan, version)?;
+            // An edit keeps its title's packaging version, and must be able to correct a dub.
+            let edits = source.list_audio_edits(&streams[..1])?;
+            if !edits[0].is_empty() && !options.cuts_dubs_at_packets {
+                self.cut_dubs.push(name.clone());
+                audio.set_edits(edits);
+            }
             notes.insert(0, audio.describe_stream(0));
             self.notes.extend(notes.iter().map(|note| format!("{name}: {note}")));
             self.notes.extend(describe_audio_lead(&name, lead_ms));

@@ -11,7 +11,7 @@ use blindcast_packaging::{
     checks::MAX_CHAPTER_COUNT,
     language::{convert_to_bcp47, convert_to_container_code},
     matroska::{DefaultEdition, read_chapters, read_picture_crop},
-    mp4::{MovieTrack, read_first_fragment_time, read_movie_tracks},
+    mp4::{Edit, MovieTrack, read_first_fragment_time, read_movie_tracks},
     plan::{SourceChapter, compute_audio_lead_ms},
     to_seconds,
     zero_fill::{Interruption, find_interruption},
@@ -443,6 +443,25 @@ impl Source {
             time.or((index == 0).then_some(scan.first_time))?.checked_sub(expected_time)
         });
         Ok(delay.filter(|delay| REORDERING_DELAYS.contains(delay)).unwrap_or(0))
+    }
+
+    /// Returns for each of `streams` its edits if it has several, and otherwise none.
+    pub(crate) fn list_audio_edits(
+        &self,
+        streams: &[AudioStream],
+    ) -> Result<Vec<Vec<Edit>>, MediaError> {
+        let mut tracks = match self.probe.format.is_mp4() {
+            true => self.read_movie(|_, tracks| Ok(tracks))?,
+            false => Vec::new(),
+        };
+        // ffmpeg applies no cuts to a fragmented file, whose tracks have no `end_time`.
+        tracks.retain(|track| track.edits.len() > 1 && track.end_time.is_some());
+        let take_edits = |audio: &AudioStream| {
+            let track =
+                tracks.iter_mut().find(|track| Some(track.id) == audio.stream.get_track_id());
+            track.map(|track| std::mem::take(&mut track.edits)).unwrap_or_default()
+        };
+        Ok(streams.iter().map(take_edits).collect())
     }
 
     fn read_movie_track<T>(

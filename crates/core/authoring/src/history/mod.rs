@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use blindcast_client_core::owner::{FilmMatcher, Source};
 use blindcast_format::{Fingerprint, Revision, Segment, TrackIndex};
 use blindcast_keys::RootSecret;
-use blindcast_packaging::{PACKAGING_VERSION, language::is_language_tag};
+use blindcast_packaging::{EXACT_CUT_VERSION, PACKAGING_VERSION, language::is_language_tag};
 use blindcast_title::{FilmOrigin, Metadata, Track};
 
 use crate::{
@@ -93,6 +93,11 @@ fn is_edit([before, after]: &RevisionPair) -> bool {
 /// Returns whether a change of the track `name` is the owner's, and not a video file's.
 fn is_track_edit(pair: &RevisionPair, name: &str) -> bool {
     is_edit(pair) || pair[1].has_override(name)
+}
+
+/// Returns whether two packaging versions yield the same chapters, labels and subtitle chunks.
+fn has_comparable_rules(first: u32, second: u32) -> bool {
+    first == second || [first.min(second) + 1, first.max(second)] == [EXACT_CUT_VERSION; 2]
 }
 
 fn has_same_times(first: &Metadata, second: &Metadata) -> bool {
@@ -355,7 +360,8 @@ impl TitleHistory {
         };
         // With the same file and rules, every difference from the latest revision is the owner's.
         let is_same_file = self.is_latest_from_file(changes.file)
-            && (!changes.is_replacement || latest.packaging_version == PACKAGING_VERSION)
+            && (!changes.is_replacement
+                || has_comparable_rules(latest.packaging_version, PACKAGING_VERSION))
             && !is_remapped(latest, packaged);
         let edited = if is_same_file && packaged.chapters.len() == latest.chapters.len() {
             list_chapters(latest)
@@ -555,8 +561,8 @@ impl TitleHistory {
             return Ok(false);
         }
         // After a recut or under other rules, the same stream yields other chunks.
-        let is_comparable = (film.packaging_version, &film.timeline)
-            == (latest.metadata.packaging_version, &latest.metadata.timeline);
+        let is_comparable = film.timeline == latest.metadata.timeline
+            && has_comparable_rules(film.packaging_version, latest.metadata.packaging_version);
         let edits = self.list_track_edits(name);
         let may_be_edited =
             !edits.is_empty() || latest.has_override(name) || latest.get_file().is_none();

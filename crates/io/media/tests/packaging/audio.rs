@@ -174,9 +174,12 @@ fn leaves_out_the_middle_part_that_an_edit_list_cuts() {
     }
 }
 
-/// The open bug edit-list-cut-shifts-audio.
+/// Returns the times in units of 10 ms at which `sound` starts or ends.
+fn list_sound_changes(sound: &[bool]) -> Vec<usize> {
+    (1..sound.len()).filter(|index| sound[*index] != sound[index - 1]).collect()
+}
+
 #[test]
-#[should_panic(expected = "the tone starts at")]
 fn keeps_long_audio_frames_synchronized_after_a_cut_in_an_edit_list() {
     let workspace = Workspace::new();
     let tone = LATE_TONE.replace("gte(t,3)", "gte(t,5)");
@@ -186,6 +189,49 @@ fn keeps_long_audio_frames_synchronized_after_a_cut_in_an_edit_list() {
     replace_edit_lists(&source, &[&[(1000, 0), (4000, 38_400)], &[(1000, 0), (4000, 144_000)]]);
     let film = package_once(&source, &PackageOptions::default()).unwrap();
     assert_tone_starts_at_3_s(&detect_sound(&workspace, &film, TrackIndex(1)));
+
+    // A repair reproduces the early sound of version 3, but a new dub for such a title is exact.
+    let options = PackageOptions { packaging_version: Some(3), ..Default::default() };
+    let saved = package_once(&source, &options).unwrap();
+    let saved_sound = detect_sound(&workspace, &saved, TrackIndex(1));
+    assert!(list_sound_changes(&saved_sound)[0] < 295);
+    let audio = vec![TrackFile { language: "fr".into(), path: source }];
+    let mut options = PackageOptions { audio, ..Default::default() };
+    let dub = package_tracks(&saved.metadata, &options).unwrap();
+    assert_tone_starts_at_3_s(&detect_sound(&workspace, &dub, TrackIndex(0)));
+    options.cuts_dubs_at_packets = true;
+    let dub = package_tracks(&saved.metadata, &options).unwrap();
+    assert_eq!(detect_sound(&workspace, &dub, TrackIndex(0)), saved_sound);
+}
+
+#[test]
+fn cuts_repeated_and_reordered_excerpts_at_their_samples() {
+    let workspace = Workspace::new();
+    for (codec_options, rate, delay) in [
+        ("-c:a alac -ar 44100", 44_100, 0),
+        ("-c:a flac -strict -2 -ac 6", 48_000, 0),
+        ("-c:a aac", 48_000, 1024),
+    ] {
+        // The second audio track has no cut.
+        let arguments =
+            format!("{VIDEO} {LATE_TONE} -map 0 -map 1 -map 1 -c:v mpeg4 -g 1 {codec_options}");
+        let source = workspace.generate_source("a.mp4", &arguments);
+        // Plays nothing for 0.5 s, then 2.5 to 3.5 s twice, 0 to 1 s, 4 to 4.5 s, and 1 s past the end.
+        let to_ticks = |time_ms: u32| time_ms * (rate / 100) / 10 + delay;
+        let edits = [(1000, 2500), (1000, 2500), (1000, 0), (500, 4000), (1000, 9000)];
+        let edits = edits.map(|(duration_ms, start_ms)| (duration_ms, to_ticks(start_ms)));
+        let edits = [&[(500, u32::MAX)][..], &edits].concat();
+        replace_edit_lists(&source, &[&[(5000, 0)], &edits, &[(5000, delay)]]);
+        let film = package_once(&source, &PackageOptions::default()).unwrap();
+        let actual = list_sound_changes(&detect_sound(&workspace, &film, TrackIndex(1)));
+        let expected = [100, 150, 200, 250, 350, 400];
+        let is_near = |(actual, expected): (&usize, usize)| actual.abs_diff(expected) <= 1;
+        assert!(
+            actual.len() == 6 && actual.iter().zip(expected).all(is_near),
+            "{codec_options}: {actual:?}"
+        );
+        assert_tone_starts_at_3_s(&detect_sound(&workspace, &film, TrackIndex(2)));
+    }
 }
 
 #[test]
