@@ -22,8 +22,8 @@ were `lost` after 13 s.
 
 **Cost.** One more title state, metric and directory update. A title that is lost through damage is first `damaged`, in simulation for 4 to 14 s.
 
-**Limits** (from the code). A title stays `damaged` while no tab takes an order. After a failed repair it stays `lost` until one succeeds, also if a
-further damaged replica returns.
+**Limits** (from the code). A title stays `damaged` while no tab takes an order. After a failed repair it stayed `lost` if a
+further damaged replica returned, which was [fixed later](mergeable-pack-stays-lost-after-staggered-return.md).
 
 **Tests** (simulated). In `upload/requests.rs`: `title_whose_damaged_replicas_have_every_block_is_not_reported_as_lost` and
 `title_whose_replicas_all_lack_one_block_is_reported_as_lost`. In `durability/damage.rs`: `failed_merge_is_final_if_the_stripe_allows_no_block_repair`.

@@ -99,10 +99,11 @@ pub enum DirectoryUpdate {
         /// `byte_count` is the sender's decayed sum over all routers, from a snapshot.
         is_total: bool,
     },
-    /// Repair has tried every way to restore the pack from its damaged replicas. This holds until
-    /// the pack has no excluded replica.
+    /// Repair has tried every way to restore the pack from the corrupt replicas of `holders`. This
+    /// holds until the pack has no excluded replica.
     RepairFailed {
         serial: PackSerial,
+        holders: Vec<PeerId>,
     },
 }
 
@@ -234,9 +235,10 @@ pub enum RouterRequest {
         evidence: Evidence,
     },
     Gateway(GatewayRequest),
-    /// To the coordinator: parity did not restore the blocks that the pack's damaged replicas lack.
+    /// To the coordinator: parity did not restore the blocks that the replicas of `holders` lack.
     BlockRepairFailed {
         serial: PackSerial,
+        holders: Vec<PeerId>,
     },
     /// Asks for `BarrierPassed`. `time` is on the sender's clock.
     Barrier {

@@ -182,7 +182,7 @@ pub(crate) fn undelete_title(
     let restored = match (live, deletions.pop()) {
         (Some(live), _) if is_resumed => live,
         (None, Some(deleted)) if deleted.summary.is_lost && !options.force => bail!(
-            "title {title} is not among those that `undelete` lists, and stays deleted, because no node has some of its packs; upload the file again, or pass --force to return the rest to the catalog"
+            "title {title} is not among those that `undelete` lists, and stays deleted, because some of its packs are absent or damaged beyond repair; upload the file again, or pass --force to return the rest to the catalog"
         ),
         (_, Some(deleted)) => request_undeletion(config, deleted, skipped_roots.clone())?,
         (Some(_), None) => bail!(
@@ -215,7 +215,7 @@ pub(crate) fn undelete_title(
     for root in &skipped_roots {
         write!(
             report.text,
-            "\nSkipped the later deletion {root}, because no node has some of its packs."
+            "\nSkipped the later deletion {root}, because some of its packs are absent or damaged beyond repair."
         )?;
     }
     report.json["skipped_roots"] = json!(skipped_roots);

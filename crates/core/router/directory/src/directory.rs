@@ -19,6 +19,7 @@ use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
+    failed_repairs::FailedRepairs,
     pack_table::{Contribution, PackEntry, PackState, PackTable, PackTotals, TabIndex},
     popularity::Popularity,
     statistics::TabCounts,
@@ -52,8 +53,8 @@ pub struct Directory {
     packs: PackTable,
     /// The inverse of the tabs' `excluded_packs`.
     excluded_holders: FxHashMap<PackSerial, Vec<TabIndex>>,
-    /// The keys of `excluded_holders` that had a `DirectoryUpdate::RepairFailed`.
-    unrepairable_packs: FxHashSet<PackSerial>,
+    /// Only of the keys of `excluded_holders`.
+    failed_repairs: FailedRepairs,
     detached: FxHashSet<PeerId>,
     archives: BTreeSet<PeerId>,
     /// Packs whose state or number of counted holders changed. The consumer drains it.
@@ -111,8 +112,25 @@ impl Directory {
         self.excluded_holders.keys().copied()
     }
 
-    pub fn has_failed_repair(&self, serial: PackSerial) -> bool {
-        self.unrepairable_packs.contains(&serial)
+    /// Returns the responsive nodes that have a corrupt replica of the pack.
+    pub fn list_corrupt_holders(&self, serial: PackSerial) -> impl Iterator<Item = PeerId> {
+        self.list_excluded(serial)
+            .filter(|(holder, reason)| holder.is_responsive && *reason == Exclusion::Corrupt)
+            .map(|(holder, _)| holder.address.id)
+    }
+
+    /// Returns whether [`Self::list_corrupt_holders`] has replicas that no failed repair read together.
+    pub fn has_untried_replicas(&self, serial: PackSerial) -> bool {
+        let holders = Vec::from_iter(self.list_corrupt_holders(serial));
+        !holders.is_empty() && !self.failed_repairs.contains(serial, &holders)
+    }
+
+    /// Like [`Self::has_copy`], but false if all copies are corrupt and their repair has failed.
+    pub fn has_restorable_copy(&self, serial: PackSerial) -> bool {
+        let holders = Vec::from_iter(self.list_excluded(serial).map(|(node, _)| node.address.id));
+        self.list_holders(serial).next().is_some()
+            || self.list_excluded(serial).any(|(_, reason)| reason != Exclusion::Corrupt)
+            || !(holders.is_empty() || self.failed_repairs.contains(serial, &holders))
     }
 
     /// Returns whether a tab has a surplus or excluded replica of the pack.
@@ -208,8 +226,7 @@ impl Directory {
             updates.extend(entry.excluded_packs.iter().map(exclude));
         }
         // Every snapshot has these, because they apply only after one of the pack's exclusions.
-        let unrepairable = self.unrepairable_packs.iter();
-        updates.extend(unrepairable.map(|&serial| DirectoryUpdate::RepairFailed { serial }));
+        updates.extend(self.failed_repairs.create_snapshot());
         updates.extend(
             self.transfers.create_snapshot(router).chain(self.popularity.create_snapshot()),
         );
@@ -310,9 +327,11 @@ impl Directory {
             DirectoryUpdate::AddDemand { group, byte_count, is_total } => {
                 return self.popularity.add_demand(*group, *byte_count, *is_total);
             }
-            DirectoryUpdate::RepairFailed { serial } => {
-                let has_excluded = self.excluded_holders.contains_key(serial);
-                return self.unrepairable_packs.extend(has_excluded.then_some(*serial));
+            DirectoryUpdate::RepairFailed { serial, holders } => {
+                if self.excluded_holders.contains_key(serial) {
+                    self.failed_repairs.insert(*serial, holders);
+                }
+                return;
             }
             DirectoryUpdate::SetRecord(record) => record.address.id,
             DirectoryUpdate::Add { tab, .. }
@@ -365,7 +384,7 @@ impl Directory {
             holders.get_mut().retain(|holder| *holder != index);
             if holders.get().is_empty() {
                 holders.remove();
-                self.unrepairable_packs.remove(&serial);
+                self.failed_repairs.remove_pack(serial);
             }
         }
     }

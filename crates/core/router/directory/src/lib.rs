@@ -4,6 +4,7 @@
 //! serve readers see it through a [`SourceDirectory`].
 
 mod directory;
+mod failed_repairs;
 mod pack_table;
 mod partitions;
 mod popularity;

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Bound};
 
-use blindcast_format::PackSerial;
+use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     RequestId, RouterId, Timestamp,
     mesh::{TaskId, TransferKey},
@@ -33,6 +33,8 @@ pub(crate) struct Attempt {
     pub(crate) transfers: Vec<TransferKey>,
     /// No source counts, so each may be damaged.
     pub(crate) is_fallback: bool,
+    /// Of the pack at the start.
+    pub(crate) corrupt_holders: Vec<PeerId>,
 }
 
 pub(crate) enum Wait {
@@ -55,8 +57,10 @@ pub(crate) struct Task {
     pub(crate) rejection_count: u8,
     /// The latest result of `count_corrupt_replicas`.
     pub(crate) corrupt_count: u8,
-    /// The next attempt copies the damaged replicas. Such copies alternate with block repairs.
+    /// A damaged replica has left, so the next attempt copies the others.
     pub(crate) skips_block_repair: bool,
+    /// The latest attempt was a block repair. A copy follows, unless there are further replicas to try.
+    pub(crate) has_failed_block_repair: bool,
     /// When a gateway first answered `NoSpace`, unless another outcome followed.
     pub(crate) shortage_start: Option<Timestamp>,
     /// Since when only slow tabs have had space for the copy.

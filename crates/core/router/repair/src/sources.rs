@@ -213,9 +213,7 @@ pub(crate) fn is_lost(directory: &Directory, serial: PackSerial) -> bool {
 
 /// Returns the number of responsive holders with a corrupt replica, up to `REPLICA_COUNT`.
 pub(crate) fn count_corrupt_replicas(directory: &Directory, serial: PackSerial) -> u8 {
-    let corrupt = (directory.list_excluded(serial))
-        .filter(|(holder, reason)| holder.is_responsive && *reason == Exclusion::Corrupt);
-    corrupt.take(REPLICA_COUNT).count() as u8
+    directory.list_corrupt_holders(serial).take(REPLICA_COUNT).count() as u8
 }
 
 /// Returns whether the intact blocks of a pack exist only in damaged replicas, and in too few.

@@ -29,7 +29,6 @@ use crate::{
     coordinator::Coordinator,
     eviction::Evictor,
     gateway::Gateway,
-    sources::count_corrupt_replicas,
 };
 
 /// Sum of the holders' uplinks below which viewers also play from archives
@@ -111,12 +110,11 @@ impl Storage {
         PackHealth { replica_count: health.replica_count + u8::from(is_readable), ..health }
     }
 
-    /// Like [`Self::get_readable_health`], but a pack also has a replica if it has a corrupt one
-    /// whose repair has not failed.
+    /// Like [`Self::get_readable_health`], but a pack also has a replica if it has corrupt ones
+    /// whose joint repair has not failed.
     pub fn get_repaired_health(&self, serial: PackSerial) -> PackHealth {
-        let (health, directory) = (self.get_readable_health(serial), &self.shared.directory);
-        let is_repairable =
-            count_corrupt_replicas(directory, serial) > 0 && !directory.has_failed_repair(serial);
+        let health = self.get_readable_health(serial);
+        let is_repairable = self.shared.directory.has_untried_replicas(serial);
         PackHealth { replica_count: health.replica_count.max(is_repairable.into()), ..health }
     }
 
@@ -127,6 +125,11 @@ impl Storage {
     /// Returns whether any node claims a copy of the pack, counted or not.
     pub fn has_copy(&self, serial: PackSerial) -> bool {
         self.shared.directory.has_copy(serial)
+    }
+
+    /// Like [`Self::has_copy`], but false if all copies are corrupt and their repair has failed.
+    pub fn has_restorable_copy(&self, serial: PackSerial) -> bool {
+        self.shared.directory.has_restorable_copy(serial)
     }
 
     /// Returns the counted holders.
@@ -510,8 +513,8 @@ impl Storage {
             RouterRequest::Offer { serial, offer } => {
                 self.coordinator.add_offer(scope, from, serial, offer)
             }
-            RouterRequest::BlockRepairFailed { serial } => {
-                self.coordinator.handle_block_repair_failure(scope, from, serial)
+            RouterRequest::BlockRepairFailed { serial, holders } => {
+                self.coordinator.handle_block_repair_failure(scope, from, serial, holders)
             }
             RouterRequest::Placed { task, request, outcome } => {
                 self.coordinator.handle_outcome(scope, task, request, outcome)

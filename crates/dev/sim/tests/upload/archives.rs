@@ -158,6 +158,37 @@ fn deleted_title_is_listed_only_while_a_node_may_have_it() {
     assert_eq!(count_listed(&mut cluster), 1, "the readmitted archive has the title");
 }
 
+#[test]
+fn deleted_title_is_listed_as_lost_only_if_its_damaged_copies_cannot_be_merged() {
+    for is_deleted_first in [false, true] {
+        for (blocks, expected) in [([0, 0, 0, 0], true), ([0, 1, 0, 1], false)] {
+            let mut cluster = Cluster::start(3);
+            let archive = enroll_archive_with(&mut cluster, ARCHIVE_SEED, 100.0);
+            cluster.world.control(archive, Control::Start);
+            cluster.upload_film(&Film::default());
+            if is_deleted_first {
+                cluster.delete_title();
+            }
+            for (node, block) in cluster.tabs.clone().into_iter().chain([archive]).zip(blocks) {
+                for pack in cluster.world.list_stored_packs(node) {
+                    cluster.world.damage_blocks(node, pack.serial, &[block]);
+                }
+                cluster.world.control(node, Control::Stop { is_silent: false });
+                cluster.world.control(node, Control::Start);
+            }
+            cluster.world.run_for(Duration::from_secs(60));
+            if !is_deleted_first {
+                cluster.delete_title();
+            }
+            let owner = cluster.owner.derive_signing_key();
+            let result = cluster.send_request(&owner, Request::ListDeletedTitles);
+            let Ok(Response::DeletedTitles(titles)) = result else { panic!("{result:?}") };
+            let losses = Vec::from_iter(titles.iter().map(|title| title.is_lost));
+            assert_eq!(losses, [expected], "is_deleted_first {is_deleted_first}");
+        }
+    }
+}
+
 fn undelete_film(
     cluster: &mut Cluster,
     film: &Film,

@@ -188,8 +188,9 @@ fn title_is_reported_as_lost_while_all_tabs_are_on_probation() {
     assert_eq!(cluster.list_title_states(), [Some(TitleState::Lost); 3]);
 }
 
-/// Saves a title on three tabs that cannot write, and damages the block `blocks[n]` of each of tab `n`'s packs.
-fn start_damaged_cluster(blocks: [u32; 3]) -> Cluster {
+/// Saves a title on three tabs that cannot write, and damages the block `blocks[n]` of each of tab `n`'s
+/// packs. The tabs close, and return `interval_s` apart.
+fn start_damaged_cluster(blocks: [u32; 3], interval_s: u64) -> Cluster {
     let mut cluster = Cluster::start(3);
     cluster.upload_film(&Film::default());
     for (tab, block) in cluster.tabs.clone().into_iter().zip(blocks) {
@@ -198,7 +199,10 @@ fn start_damaged_cluster(blocks: [u32; 3]) -> Cluster {
             cluster.world.damage_blocks(tab, pack.serial, &[block]);
         }
         cluster.world.control(tab, Control::Stop { is_silent: false });
+    }
+    for tab in cluster.tabs.clone() {
         cluster.world.control(tab, Control::Start);
+        cluster.world.run_for(Duration::from_secs(interval_s));
     }
     cluster.world.run_for(Duration::from_secs(60));
     cluster
@@ -206,7 +210,7 @@ fn start_damaged_cluster(blocks: [u32; 3]) -> Cluster {
 
 #[test]
 fn title_whose_damaged_replicas_have_every_block_is_not_reported_as_lost() {
-    let mut cluster = start_damaged_cluster([0, 1, 2]);
+    let mut cluster = start_damaged_cluster([0, 1, 2], 0);
     assert_eq!(cluster.list_title_states(), [Some(TitleState::Damaged); 3]);
     cluster.tabs.iter().for_each(|tab| cluster.world.make_writable(*tab));
     cluster.world.run_for(Duration::from_secs(600));
@@ -215,7 +219,7 @@ fn title_whose_damaged_replicas_have_every_block_is_not_reported_as_lost() {
 
 #[test]
 fn title_whose_replicas_all_lack_one_block_is_reported_as_lost() {
-    let mut cluster = start_damaged_cluster([0; 3]);
+    let mut cluster = start_damaged_cluster([0; 3], 0);
     assert_eq!(cluster.list_title_states(), [Some(TitleState::Lost); 3]);
     for router in cluster.world.list_routers() {
         cluster.world.control(router, Control::Stop { is_silent: false });
@@ -223,6 +227,16 @@ fn title_whose_replicas_all_lack_one_block_is_reported_as_lost() {
         cluster.world.control(router, Control::Start);
         cluster.world.run_for(Duration::from_secs(30));
         assert_eq!(cluster.list_title_states(), [Some(TitleState::Lost); 3]);
+    }
+}
+
+#[test]
+fn state_of_a_damaged_title_does_not_depend_on_when_its_tabs_return() {
+    for (blocks, expected) in [([0, 1, 2], TitleState::Damaged), ([0; 3], TitleState::Lost)] {
+        for interval_s in [1, 5, 12, 60] {
+            let states = start_damaged_cluster(blocks, interval_s).list_title_states();
+            assert_eq!(states, [Some(expected); 3], "interval_s {interval_s}");
+        }
     }
 }
 

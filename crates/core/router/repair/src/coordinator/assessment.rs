@@ -122,6 +122,7 @@ pub(super) fn update_task(
                 rejection_count: 0,
                 corrupt_count,
                 skips_block_repair: false,
+                has_failed_block_repair: false,
                 shortage_start: None,
                 fast_shortage_start: None,
                 has_reusable_holder: false,
@@ -132,7 +133,7 @@ pub(super) fn update_task(
     let previous_count = std::mem::replace(&mut task.corrupt_count, corrupt_count);
     if risk == Risk::Lost && corrupt_count != previous_count {
         task.failure_count = task.failure_count.min(1);
-        task.skips_block_repair |= corrupt_count < previous_count;
+        task.skips_block_repair = corrupt_count < previous_count;
     }
     task
 }

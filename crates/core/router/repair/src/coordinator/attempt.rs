@@ -47,11 +47,13 @@ impl Coordinator {
         let Some(pack) = scope.catalog.get_pack(id.serial).to_pack_ref() else {
             return Err(Obstacle::Infeasible);
         };
+        let skips_block_repair = task.skips_block_repair
+            || (task.has_failed_block_repair && !scope.directory.has_untried_replicas(id.serial));
         let choice = self.sources.choose_sources(
             scope,
             id.serial,
             task.failure_count > 0,
-            !task.skips_block_repair,
+            !skips_block_repair,
         );
         match choice {
             SourceChoice::Parity(stripe) => {
@@ -97,10 +99,18 @@ impl Coordinator {
         } else {
             Obstacle::Saturated
         })?;
-        let previous = task.attempt.take().map(|attempt| attempt.transfers).unwrap_or_default();
+        let (previous, corrupt_holders) = match task.attempt.take() {
+            Some(attempt) => (attempt.transfers, attempt.corrupt_holders),
+            None => (Vec::new(), scope.directory.list_corrupt_holders(id.serial).collect()),
+        };
         self.sources.replace_transfers(scope, &previous, &transfers);
-        task.attempt =
-            Some(Attempt { gateway, request, transfers, is_fallback: is_fallback_only(&sources) });
+        task.attempt = Some(Attempt {
+            gateway,
+            request,
+            transfers,
+            is_fallback: is_fallback_only(&sources),
+            corrupt_holders,
+        });
         let (is_urgent, failure_count) = (self.is_urgent(task), task.failure_count);
         // A third partial copy would only be evicted again.
         let allows_missing_blocks = is_fallback_only(&sources)

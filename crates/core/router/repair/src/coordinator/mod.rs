@@ -31,13 +31,10 @@ use self::{
 use crate::{
     capacity::Capacity,
     decoding_queue::DecodingQueue,
-    queue::{Rank, Task, TaskQueue, Wait},
+    queue::{Attempt, Rank, Task, TaskQueue, Wait},
     risk::{DECODED_VALUE, ENDANGERED_VALUE, Risk},
     scheduler::GatewayScheduler,
-    sources::{
-        OFFER_LIFETIME, Sources, count_corrupt_replicas, is_lost, may_repair_blocks,
-        needs_partial_copy,
-    },
+    sources::{OFFER_LIFETIME, Sources, is_lost, may_repair_blocks, needs_partial_copy},
 };
 
 /// Tasks of one class that a tick may examine without starting a copy.
@@ -157,7 +154,6 @@ impl Coordinator {
         outcome: PlacementOutcome,
     ) {
         let attempt = self.queue.get_task(id).and_then(|task| task.attempt.as_ref());
-        let is_fallback = attempt.is_some_and(|attempt| attempt.is_fallback);
         let is_current = attempt.is_some_and(|attempt| attempt.request == request);
         let Some(mut task) = is_current.then(|| self.queue.remove_task(id)).flatten() else {
             return;
@@ -168,19 +164,20 @@ impl Coordinator {
             }
             return self.queue.insert_task(id, task);
         }
-        let transfers = task.attempt.take().map(|attempt| attempt.transfers).unwrap_or_default();
+        let Attempt { transfers, is_fallback, corrupt_holders, .. } =
+            task.attempt.take().expect("the outcome is that of the current attempt");
         self.sources.replace_transfers(scope, &transfers, &[]);
         let delay = match outcome {
             PlacementOutcome::Stored => return self.evaluate_task(scope, id),
             PlacementOutcome::Failed => {
                 self.sources.discard_parts(scope, id.serial);
-                task.skips_block_repair = false;
+                (task.skips_block_repair, task.has_failed_block_repair) = (false, false);
                 if is_fallback
                     && (scope.catalog.get_stripe(id.serial)).is_none_or(|stripe| {
                         !may_repair_blocks(scope.directory, &stripe, id.serial)
                     })
                 {
-                    record_failed_repair(scope, id.serial);
+                    record_failed_repair(scope, id.serial, corrupt_holders);
                 }
                 record_failure(&mut task, is_fallback)
             }
@@ -203,14 +200,18 @@ impl Coordinator {
         scope: &mut Scope,
         from: RouterId,
         serial: PackSerial,
+        holders: Vec<PeerId>,
     ) {
-        record_failed_repair(scope, serial);
+        record_failed_repair(scope, serial, holders);
         self.sources.remove_decoding_offer(from, serial);
         self.decoding_queue.remove_pack(serial);
         let id = TaskId { serial, archive: None };
         let Some(mut task) = self.queue.remove_task(id) else { return };
-        task.skips_block_repair = true;
-        task.wait = if task.attempt.is_some() || needs_partial_copy(scope, serial) {
+        task.has_failed_block_repair = true;
+        task.wait = if task.attempt.is_some()
+            || needs_partial_copy(scope, serial)
+            || scope.directory.has_untried_replicas(serial)
+        {
             Wait::Ready
         } else {
             Wait::Until(scope.now + record_failure(&mut task, true))
@@ -352,9 +353,9 @@ impl Coordinator {
     }
 }
 
-/// Tells every router that the pack's damaged replicas did not restore it.
-fn record_failed_repair(scope: &mut Scope, serial: PackSerial) {
-    if is_lost(scope.directory, serial) && count_corrupt_replicas(scope.directory, serial) > 0 {
-        scope.publish_update(DirectoryUpdate::RepairFailed { serial });
+/// Tells every router that the corrupt replicas of `holders` did not restore the pack.
+fn record_failed_repair(scope: &mut Scope, serial: PackSerial, holders: Vec<PeerId>) {
+    if is_lost(scope.directory, serial) && !holders.is_empty() {
+        scope.publish_update(DirectoryUpdate::RepairFailed { serial, holders });
     }
 }

@@ -69,6 +69,8 @@ struct Reconstruction {
     stripe: Stripe,
     targets: Vec<PackSerial>,
     inputs: Inputs,
+    /// Of the first target at the start.
+    corrupt_holders: Vec<PeerId>,
     shares: Vec<Share>,
     /// Of each row, at the previous tick.
     replica_counts: Vec<usize>,
@@ -150,6 +152,7 @@ impl Reconstructions {
             replacement_count,
             replica_counts: Vec::new(),
             inputs,
+            corrupt_holders: scope.directory.list_corrupt_holders(serial).collect(),
             started: scope.now,
             next_offer: scope.now,
             finished_at: None,
@@ -213,7 +216,11 @@ impl Reconstructions {
                 if active.inputs == Inputs::Damaged
                     && let Some(coordinator) = scope.partitions.get_coordinator(serial)
                 {
-                    scope.send_request(coordinator, RouterRequest::BlockRepairFailed { serial });
+                    let holders = std::mem::take(&mut active.corrupt_holders);
+                    scope.send_request(
+                        coordinator,
+                        RouterRequest::BlockRepairFailed { serial, holders },
+                    );
                 }
             }
             active.release_helpers(scope);

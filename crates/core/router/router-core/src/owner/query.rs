@@ -319,11 +319,11 @@ fn is_erased(context: &Context, title: &TitlePacks) -> bool {
         && context.storage.find_offline_archive(context.catalog).is_none()
 }
 
-/// Returns whether all copies, counted or not, are too few to restore the latest revision, although
+/// Returns whether all restorable copies, counted or not, are too few for the latest revision, although
 /// every enrolled archive is online.
 fn is_lost(context: &Context, title: &TitlePacks) -> bool {
     let get_health = |serial| PackHealth {
-        replica_count: context.storage.has_copy(serial).into(),
+        replica_count: context.storage.has_restorable_copy(serial).into(),
         ..PackHealth::default()
     };
     let states = classify_packs(get_health, title, |pack| title.latest_packs.contains(pack));
