@@ -114,6 +114,12 @@ export function listAlerts(overview: Overview): Alert[] {
       `At the recent rate, the headroom ends in ${formatDuration(capacity.exhaustion_s ?? 0)}.`,
     );
     addAlert(
+      archives.every((archive) => archive.is_retired) &&
+        routers.some(({ status }) => status?.statistics?.is_archive_required),
+      "danger",
+      "No archive node is enrolled, so uploads are refused.",
+    );
+    addAlert(
       tabs.archive_count === 0,
       "warning",
       "No archive node is online, so films are lost if most tabs close at once.",

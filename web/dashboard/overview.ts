@@ -41,7 +41,11 @@ export interface RouterStatus {
   voters: number[];
   connection_count: number;
   catalog: { applied_index: number | null; totals: { title_count: number } };
-  statistics: { tabs: { local_count: number }; delivery: { viewer_count: number } } | null;
+  statistics: {
+    tabs: { local_count: number };
+    delivery: { viewer_count: number };
+    is_archive_required: boolean;
+  } | null;
 }
 
 export interface RouterEntry {

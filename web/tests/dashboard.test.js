@@ -65,6 +65,11 @@ test("the dashboard reports only what its router can know", async (context) => {
   overview.archives[0].stored_index = 0;
   await page.getByText("has not stored the latest commands").waitFor();
 
+  overview.archives[0].is_retired = true;
+  overview.routers[0].status.statistics.is_archive_required = true;
+  await page.getByText("No archive node is enrolled, so uploads are refused.").waitFor();
+  overview.archives[0].is_retired = false;
+
   // A leader whose followers answer heartbeats, but cannot append entries.
   const [leader] = overview.routers;
   leader.status.voters = [0, 1, 2];

@@ -215,3 +215,31 @@ fn revoked_ticket_id_stops_its_link_whichever_title_is_named() {
     assert_eq!(cluster.run_command(&["screeners", &other_id])["screeners"][0]["is_revoked"], true);
     cluster.run_command(&["download", kept["link"].as_str().unwrap(), "-o", "kept.bin"]);
 }
+
+/// A package upgrade replaces the unit, and keeps a configuration file that lacks the key.
+#[test]
+fn packaged_router_refuses_uploads_without_an_archive_unless_its_file_allows_them() {
+    let packaged_config = include_str!("../../../../packaging/router.toml");
+    let unit = include_str!("../../../../packaging/systemd/blindcast-router.service");
+    let packaged_key = packaged_config.lines().find(|line| line.starts_with("requires_archive"));
+    let unit_option = unit.split_whitespace().find(|word| *word == "--require-archive");
+    let cluster = Cluster::start(1, 3);
+    let router = &cluster.routers[0];
+    let config_path = router.command.last().unwrap();
+    let config = fs::read_to_string(config_path).unwrap();
+    fs::write(cluster.get_path("file.bin"), "content").unwrap();
+    let restart_router = |key: &str, option: Option<&str>| {
+        fs::write(config_path, format!("{key}\n{config}")).unwrap();
+        ChildGuard(router.create_restart_command().args(option).spawn().unwrap())
+    };
+    let arguments = ["upload", "--raw", "file.bin"];
+    router.send_signal(Signal::KILL);
+    let address = router.url.as_deref().unwrap().trim_start_matches("ws://");
+    wait_until("the router exits", || std::net::TcpStream::connect(address).is_err());
+    for (key, option) in [(packaged_key.unwrap(), None), ("", unit_option)] {
+        let _process = restart_router(key, option);
+        cluster.assert_failure(&arguments, "must start `blindcast archive`");
+    }
+    let _process = restart_router("requires_archive = false", unit_option);
+    cluster.run_command(&arguments);
+}

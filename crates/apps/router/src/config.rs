@@ -38,6 +38,8 @@ pub struct RouterConfig {
     pub trusted_certificates_file: Option<PathBuf>,
     #[serde(default)]
     pub replication: ReplicationMode,
+    /// Refuses uploads while no archive node is enrolled. `router --require-archive` sets the default.
+    pub requires_archive: Option<bool>,
     pub tls: Option<TlsConfig>,
     #[serde(default)]
     pub limits: Limits,
@@ -133,6 +135,7 @@ impl RouterConfig {
             storefront_url: None,
             trusted_certificates_file: None,
             replication: ReplicationMode::Full,
+            requires_archive: None,
             tls: None,
             limits: Limits::default(),
             raft: RaftConfig::default(),

@@ -11,6 +11,7 @@ pub struct WorldConfig {
     pub router_count: usize,
     pub router_link: AccessLink,
     pub replication: ReplicationMode,
+    pub requires_archive: bool,
     pub internet: Arc<Internet>,
     /// It changes no result.
     pub thread_count: usize,
@@ -30,6 +31,7 @@ impl WorldConfig {
             router_count,
             router_link,
             replication: ReplicationMode::Full,
+            requires_archive: false,
             internet: Arc::default(),
             thread_count: 1,
             min_peer_rtt: Duration::ZERO,

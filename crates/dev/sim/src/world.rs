@@ -95,6 +95,7 @@ impl World {
             let (_, seed) = derive_identity(&derive_seed(config.seed, "router", &[index as u64]));
             let router_config = RouterConfig {
                 replication: config.replication,
+                requires_archive: config.requires_archive,
                 uplink_bytes_per_s: Some(config.router_link.uplink_bytes_per_s as u64),
                 ..RouterConfig::new(RouterId(index as u16), cluster_secret, seed)
             };

@@ -42,7 +42,13 @@ const REOPENING_DELAY: Duration = Duration::from_secs(1);
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a router until SIGTERM, which drains it
-    Router(RouterOptions),
+    Router {
+        #[command(flatten)]
+        options: RouterOptions,
+        /// Refuse uploads while no archive node is enrolled, unless the file sets requires_archive
+        #[arg(long)]
+        require_archive: bool,
+    },
     /// Enroll owners and set their quotas (operator)
     Member {
         #[command(flatten)]
@@ -115,7 +121,9 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
         Command::Archives { .. } | Command::Routers { command: RoutersCommand::Wait { .. }, .. }
     );
     let mut report = match command {
-        Command::Router(options) => return run_router(&options.config_file).await,
+        Command::Router { options, require_archive } => {
+            return run_router(&options.config_file, require_archive).await;
+        }
         Command::Member { operator, command } => command.execute(&connect(operator)?).await,
         Command::Routers { operator, command } => command.execute(&connect(operator)?).await,
         Command::Archives { operator, command } => command.execute(&connect(operator)?).await,
@@ -137,8 +145,9 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
     Ok(report)
 }
 
-async fn run_router(config_path: &Path) -> anyhow::Result<Report> {
-    let config = RouterConfig::load(config_path)?;
+async fn run_router(config_path: &Path, requires_archive: bool) -> anyhow::Result<Report> {
+    let mut config = RouterConfig::load(config_path)?;
+    config.requires_archive.get_or_insert(requires_archive);
     let id = config.id.0;
     let report = Report { text: format!("Router {id} has stopped."), json: json!({ "id": id }) };
     let mut termination = std::pin::pin!(listen_for_termination()?);

@@ -44,6 +44,8 @@ pub struct RouterConfig {
     /// Whether the sessions of one client network share rate limits.
     pub has_address_limits: bool,
     pub replication: ReplicationMode,
+    /// Refuses uploads of new packs while no archive is enrolled.
+    pub requires_archive: bool,
     /// Bytes that the router may send for each byte that its viewers locate. The starts of seeks,
     /// and viewers that reach no peer, are served beyond it.
     pub relay_share: f64,
@@ -62,6 +64,7 @@ impl RouterConfig {
             max_requests_per_s: 2000,
             has_address_limits: true,
             replication: ReplicationMode::Full,
+            requires_archive: false,
             relay_share: DEFAULT_RELAY_SHARE,
         }
     }

@@ -97,6 +97,8 @@ pub(crate) struct Context<'a> {
     pub(crate) storage: &'a mut Storage,
     pub(crate) catalog_requests: &'a mut CatalogRequests,
     pub(crate) component: Component,
+    /// See `RouterConfig::requires_archive`.
+    pub(crate) requires_archive: bool,
 }
 
 impl Context<'_> {

@@ -43,6 +43,8 @@ pub struct RouterStatistics {
     pub capacity: CapacityStatistics,
     pub repair: RepairStatistics,
     pub delivery: DeliveryStatistics,
+    /// See [`RouterConfig::requires_archive`].
+    pub is_archive_required: bool,
 }
 
 /// See [`Node`] for the polling order.
@@ -63,6 +65,7 @@ struct Shared {
     catalog_requests: CatalogRequests,
     /// Until the driver sets it, every ticket that can expire is refused.
     wall_time: WallTime,
+    requires_archive: bool,
 }
 
 impl Shared {
@@ -75,6 +78,7 @@ impl Shared {
             storage: &mut self.storage,
             catalog_requests: &mut self.catalog_requests,
             component,
+            requires_archive: self.requires_archive,
         }
     }
 
@@ -109,6 +113,7 @@ impl Router {
                 catalog,
                 catalog_requests: Default::default(),
                 wall_time: WallTime::MAX,
+                requires_archive: config.requires_archive,
             },
             deferral: Deferral::default(),
             delivery: Delivery::new(&config),
@@ -256,6 +261,7 @@ impl Router {
             capacity: storage.get_capacity(),
             repair: storage.get_repair_statistics(),
             delivery: self.delivery.get_statistics(),
+            is_archive_required: self.shared.requires_archive,
         }
     }
 

@@ -8,7 +8,7 @@ use blindcast_client_core::owner::{
 };
 use blindcast_format::{PublicKey, Revision, TicketId, VerifiedHeader};
 use blindcast_protocol::owner::{Request, RequestError, Response};
-use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification};
+use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification, WorldConfig};
 use blindcast_testkit::{plan::Behavior, workload::derive_identity};
 
 use crate::{Cluster, Film, TIMEOUT, TITLE};
@@ -35,6 +35,31 @@ pub(super) fn enroll_archive_with(cluster: &mut Cluster, seed: [u8; 32], mbit_s:
         behavior: Behavior::Honest,
         packs: Vec::new(),
     })
+}
+
+#[test]
+fn cluster_that_requires_an_archive_stores_new_packs_only_while_one_is_enrolled() {
+    let config = WorldConfig { requires_archive: true, ..WorldConfig::new(1, 3) };
+    let (mut cluster, film) = (Cluster::start_in_world(config, 6, 64 << 20), Film::default());
+    let assert_refused = |cluster: &mut Cluster, film: &Film| {
+        let pack_count = cluster.world.get_catalog().get_totals().pack_count;
+        let outcome = cluster.upload_with(film, |_| {});
+        let error = outcome.result.unwrap_err().to_string();
+        assert!(error.contains("no archive node") && error.contains("requires_archive"), "{error}");
+        assert_eq!(cluster.world.get_catalog().get_totals().pack_count, pack_count);
+        outcome.is_source_required
+    };
+    assert!(!assert_refused(&mut cluster, &film), "a new title is refused before its packaging");
+    let archive = enroll_archive_with(&mut cluster, ARCHIVE_SEED, 100.0);
+    cluster.world.control(archive, Control::Start);
+    cluster.upload_film(&film);
+
+    cluster.world.control(archive, Control::Stop { is_silent: false });
+    cluster.world.commit(Command::RetireArchive { key: get_archive_key() }).unwrap();
+    assert_refused(&mut cluster, &Film::change_segments(&[1]));
+    cluster.lose_all_packs();
+    let repaired = cluster.upload_film(&film);
+    cluster.assert_readable(&repaired.revision, &film);
 }
 
 #[test]

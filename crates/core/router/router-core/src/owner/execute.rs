@@ -79,6 +79,7 @@ pub(super) fn plan_action(
             if planned_bytes == 0 {
                 Command::Reserve { owner, lease, title, duration, packs }
             } else {
+                query::check_required_archive(context)?;
                 let capacity = context.storage.get_capacity();
                 let max_total_bytes =
                     capacity.required_bytes.saturating_add_signed(capacity.headroom_bytes)

@@ -79,6 +79,19 @@ pub(super) fn list_ticket_notes(context: &Context, key: PublicKey, title: TitleI
     })
 }
 
+/// Without an archive, a mass closure of tabs loses packs (journal/required-archive.md).
+pub(super) fn check_required_archive(context: &Context) -> Result<(), RequestError> {
+    if context.requires_archive && !context.catalog.has_archive() {
+        return Err(RequestError::Refused(
+            "the cluster has no archive node, so it would lose films if most tabs closed at once; \
+             its operator must start `blindcast archive`, or set `requires_archive = false` in every \
+             router's configuration file"
+                .into(),
+        ));
+    }
+    Ok(())
+}
+
 pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) -> Plan {
     let member = authorize_member(context, key)?;
     if context.catalog.is_taken_down(title) {
@@ -90,6 +103,10 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         }
         record => record.map(|record| record.revisions).unwrap_or_default(),
     };
+    // The upload of a saved title may be a repair, which needs no new pack.
+    if roots.is_empty() {
+        check_required_archive(context)?;
+    }
     let online_count = count_tabs(context);
     if online_count < REPLICA_COUNT as u64 {
         return Err(RequestError::TooFewTabs { online_count });
