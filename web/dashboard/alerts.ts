@@ -1,11 +1,13 @@
 // The conditions under which the cluster is not healthy.
 
-import { formatCount, formatDuration } from "./format";
+import { formatCount, formatDuration, formatSignedBytes } from "./format";
 import type { Overview } from "./overview";
 
 /** Share of degraded packs above which the page warns. Steady churn keeps 1 to 2% under repair. */
 const DEGRADED_WARNING_RATIO = 0.05;
 const REPLICA_COUNT = 3;
+/** Share of the quota below which the headroom is low, as in the alert rules. */
+const LOW_HEADROOM_RATIO = 0.02;
 /** Seconds to exhaustion below which the page warns. */
 const EXHAUSTION_WARNING_S = 6 * 3600;
 
@@ -53,8 +55,8 @@ export function listAlerts(overview: Overview): Alert[] {
     // An archive node reports its progress to the leader.
     addAlert(
       hasLeader && !archive.is_online,
-      "warning",
-      `Archive node ${archive.name} is offline.`,
+      "danger",
+      `Archive node ${archive.name} is offline, so uploads fail until it returns or is retired.`,
     );
     addAlert(
       archive.is_online && (archive.stored_index ?? 0) < (leader?.catalog.applied_index ?? 0),
@@ -107,6 +109,12 @@ export function listAlerts(overview: Overview): Alert[] {
       capacity.headroom_bytes <= 0,
       "danger",
       "The tabs offer too little space, so uploads are refused.",
+    );
+    addAlert(
+      capacity.headroom_bytes > 0 &&
+        capacity.headroom_bytes < LOW_HEADROOM_RATIO * capacity.quota_bytes,
+      "warning",
+      `Only ${formatSignedBytes(capacity.headroom_bytes / REPLICA_COUNT)} of further packs, parity included, fit on three distinct tabs, so larger uploads are refused.`,
     );
     addAlert(
       capacity.headroom_bytes > 0 && (capacity.exhaustion_s ?? Infinity) < EXHAUSTION_WARNING_S,

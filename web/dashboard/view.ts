@@ -34,7 +34,7 @@ function renderFigures(routers: RouterEntry[], gauges: Gauges | null): void {
     ["Titles", formatCount(Math.max(0, ...titleCounts))],
     ["Saved packs", gauges && formatCount(gauges.health.pack_count)],
     ["Tabs", gauges && formatCount(gauges.tabs.counted_count)],
-    ["Viewer sessions", formatCount(viewerCounts.reduce((sum, count) => sum + count, 0))],
+    ["Viewers", formatCount(viewerCounts.reduce((sum, count) => sum + count, 0))],
     ["Headroom", gauges && formatSignedBytes(gauges.capacity.headroom_bytes)],
     ["Exhausted in", gauges && formatExhaustion(gauges.capacity)],
   ];

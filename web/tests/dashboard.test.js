@@ -65,6 +65,12 @@ test("the dashboard reports only what its router can know", async (context) => {
   overview.archives[0].stored_index = 0;
   await page.getByText("has not stored the latest commands").waitFor();
 
+  overview.gauges.capacity.headroom_bytes = 30e3;
+  await page.getByText(/Only 10.* of further packs/).waitFor();
+
+  overview.archives[0].is_online = false;
+  await page.locator(".danger", { hasText: "is offline, so uploads fail" }).waitFor();
+
   overview.archives[0].is_retired = true;
   overview.routers[0].status.statistics.is_archive_required = true;
   await page.getByText("No archive node is enrolled, so uploads are refused.").waitFor();

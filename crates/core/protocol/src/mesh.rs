@@ -192,6 +192,9 @@ pub struct GatewayLoad {
     /// Like `Space::emptiest_fast_tabs`, of the relay-only tabs that a finished copy has shown to be fast.
     pub proven_relay_only_tabs: [(u32, u64); REPLICA_COUNT],
     pub median_quota_bytes: u64,
+    /// The largest quotas of single tabs, and the most free bytes, each in descending order.
+    pub largest_quotas: [u64; REPLICA_COUNT - 1],
+    pub largest_free_spaces: [u64; REPLICA_COUNT - 1],
     pub direct: Space,
     pub relay_only: Space,
 }

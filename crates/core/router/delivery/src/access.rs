@@ -1,5 +1,7 @@
 //! The titles that each session has opened with a ticket.
 
+use std::time::Duration;
+
 use blindcast_catalog::AccessError;
 use blindcast_format::{MerkleRoot, PackSerial, Ticket, TitleId, VerifiedTicket};
 use blindcast_protocol::{
@@ -20,8 +22,12 @@ const MAX_TITLE_COUNT: usize = 16;
 /// Opens that wait for a read barrier. Further ones are refused.
 const MAX_PENDING_COUNT: usize = 4096;
 
+/// Time for which a request counts its viewer. It exceeds the duration of a segment.
+const VIEWING_DURATION: Duration = Duration::from_secs(30);
+
 pub(crate) struct OpenTitle {
-    title: TitleId,
+    pub(crate) title: TitleId,
+    viewing_until: Timestamp,
     pub(crate) ticket: VerifiedTicket,
     /// The pack of the session's latest request.
     pub(crate) last_pack: Option<PackSerial>,
@@ -33,6 +39,10 @@ pub(crate) struct OpenTitle {
 impl OpenTitle {
     pub(crate) fn get_root(&self) -> MerkleRoot {
         self.ticket.get_claims().root
+    }
+
+    pub(crate) fn record_viewing(&mut self, now: Timestamp) {
+        self.viewing_until = now + VIEWING_DURATION;
     }
 
     fn check(&self, context: &Context) -> Result<(), Denial> {
@@ -63,8 +73,13 @@ pub(crate) struct Access {
 }
 
 impl Access {
-    pub(crate) fn count_viewers(&self) -> u64 {
-        self.sessions.len() as u64
+    /// Returns the title that each viewer has lately requested here. A viewer opens its titles on both of
+    /// its routers, and sends its requests to one.
+    pub(crate) fn list_viewed_titles(&self, now: Timestamp) -> impl Iterator<Item = &OpenTitle> {
+        let sessions = self.sessions.values();
+        let latest =
+            sessions.filter_map(|titles| titles.iter().max_by_key(|title| title.viewing_until));
+        latest.filter(move |title| now < title.viewing_until)
     }
 
     pub(crate) fn list_viewers(&self, root: MerkleRoot) -> Vec<ConnectionId> {
@@ -159,6 +174,7 @@ impl Access {
         titles.push(OpenTitle {
             title: revision.get_header().get_title_id(),
             ticket,
+            viewing_until: Timestamp::default(),
             last_pack: None,
             playhead: Playhead::default(),
             warm_until: Timestamp::default(),

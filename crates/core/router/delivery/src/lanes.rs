@@ -16,7 +16,6 @@ use blindcast_protocol::{
 };
 use blindcast_transfer::{Affinity, CacheModel};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     budget::MAX_IDLE_BACKLOG,
@@ -45,13 +44,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A cache that was dropped is not used again for this long.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HotTitle {
-    pub title_id: TitleId,
-    pub viewer_count: u64,
-    pub cache_count: u64,
-}
 
 struct TitleLanes {
     title_id: TitleId,
@@ -501,13 +493,9 @@ impl Lanes {
         });
     }
 
-    pub(crate) fn list_hot_titles(&self) -> Vec<HotTitle> {
-        let summarize = |title: &TitleLanes| HotTitle {
-            title_id: title.title_id,
-            viewer_count: title.lanes[0].iter().map(|cache| cache.viewers.len() as u64).sum(),
-            cache_count: title.lanes.iter().map(|caches| caches.len() as u64).sum(),
-        };
-        self.titles.values().map(summarize).collect()
+    /// Returns the title and the number of caches of each revision that has lanes.
+    pub(crate) fn count_caches(&self) -> impl Iterator<Item = (TitleId, usize)> {
+        self.titles.values().map(|title| (title.title_id, title.lanes.iter().map(Vec::len).sum()))
     }
 }
 

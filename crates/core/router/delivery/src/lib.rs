@@ -22,9 +22,9 @@ mod relay;
 mod session_warm_up;
 mod signaling;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use blindcast_format::PeerId;
+use blindcast_format::{PeerId, TitleId};
 use blindcast_protocol::{
     ConnectionId, Message, Timestamp,
     locate::{LocateMessage, ReadMode},
@@ -40,10 +40,7 @@ use self::{
     signaling::ProbeTargets,
 };
 
-pub use self::{
-    context::{BarrierId, CatalogClient, Context},
-    lanes::HotTitle,
-};
+pub use self::context::{BarrierId, CatalogClient, Context};
 
 /// Period at which expired demand, lanes and announcements are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -66,13 +63,20 @@ pub struct DeliveryStatistics {
     /// Chunk bytes relayed for repair and uploads.
     pub repair_bytes: u64,
     pub cached_bytes: u64,
-    /// Sessions that have a title open.
+    /// Viewers that have lately requested a segment through this router. Downloads are not counted.
     pub viewer_count: u64,
     pub hot_titles: Vec<HotTitle>,
     /// Seeks by the latency that their viewers reported, for the bounds in `SEEK_LATENCY_BOUNDS_MS`
     /// and then for longer ones. The counts are not cumulative.
     pub seek_latency_counts: [u64; SEEK_LATENCY_BOUNDS_MS.len() + 1],
     pub seek_latency_sum_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotTitle {
+    pub title_id: TitleId,
+    pub viewer_count: u64,
+    pub cache_count: u64,
 }
 
 /// Inclusive upper bounds of the seek latency histogram.
@@ -237,14 +241,31 @@ impl Delivery {
         self.lanes.is_cache(peer)
     }
 
+    /// The viewers are those at the next sweep, which is within `SWEEP_INTERVAL` of the present.
     pub fn get_statistics(&self) -> DeliveryStatistics {
         DeliveryStatistics {
             viewer_bytes: self.relay.viewer_bytes,
             repair_bytes: self.relay.repair_bytes,
             cached_bytes: self.relay.get_cached_bytes(),
-            viewer_count: self.access.count_viewers(),
-            hot_titles: self.lanes.list_hot_titles(),
+            viewer_count: self.access.list_viewed_titles(self.sweep_at).count() as u64,
+            hot_titles: self.list_hot_titles(self.sweep_at),
             ..self.statistics.clone()
         }
+    }
+
+    /// Returns the titles that have caches, or a viewer in a hot pack, each with all of its viewers.
+    fn list_hot_titles(&self, now: Timestamp) -> Vec<HotTitle> {
+        let mut titles = BTreeMap::new();
+        let is_hot = |serial| self.demand.is_hot(now, serial);
+        let viewed = self.access.list_viewed_titles(now);
+        let hot = viewed.filter(|open| open.last_pack.is_some_and(is_hot));
+        for (title_id, count) in self.lanes.count_caches().chain(hot.map(|open| (open.title, 0))) {
+            let empty = HotTitle { title_id, viewer_count: 0, cache_count: 0 };
+            titles.entry(title_id).or_insert(empty).cache_count += count as u64;
+        }
+        for open in self.access.list_viewed_titles(now) {
+            titles.entry(open.title).and_modify(|title| title.viewer_count += 1);
+        }
+        titles.into_values().collect()
     }
 }

@@ -111,6 +111,9 @@ impl Delivery {
             && self.relay.budget.uplink.get_backlog(context.now) > MAX_PUSH_BACKLOG;
         let mode = if is_rebuffering { ReadMode::Playback } else { locate.mode };
         let (priority, buffer) = title.playhead.record_request(context.now, mode, &chunks);
+        if locate.mode != ReadMode::Download {
+            title.record_viewing(context.now);
+        }
         let is_warming = locate.mode == ReadMode::Prepare && context.now < title.warm_until;
         let previous_pack = title.last_pack.replace(chunks[0].pack.serial);
 

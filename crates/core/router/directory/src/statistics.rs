@@ -21,7 +21,7 @@ pub struct TabCounts {
     pub archived_pack_count: u64,
     /// The other saved packs, and the remaining packs of deleted titles that such a node lacks.
     pub unarchived_pack_count: u64,
-    /// Tabs whose gateway is this router.
+    /// Tabs whose gateway is this router, without archive nodes.
     pub local_count: u64,
 }
 
@@ -76,8 +76,8 @@ pub struct CapacityStatistics {
     pub open_tab_count: u32,
     /// Three replicas of every saved or reserved pack.
     pub required_bytes: u64,
-    /// Quota less the replicas that eviction keeps, and less the share that repair needs. Uploads
-    /// stop at 0.
+    /// Quota less the replicas that eviction keeps, and less the share that repair needs. It is at
+    /// most what fits on three distinct tabs. Uploads stop at 0.
     pub headroom_bytes: i64,
     /// Time until the headroom is 0 at the recent decline of its share of the quota, if any.
     pub exhaustion_s: Option<u64>,

@@ -86,7 +86,8 @@ impl Capacity {
         let free_bytes: u64 = spaces.clone().map(|space| space.free_bytes).sum();
         let totals = scope.catalog.get_totals();
         let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
-        let usable_bytes = quota_bytes / 100 * (100 - REPAIR_RESERVE_PERCENT);
+        let subtract_reserve = |byte_count| byte_count / 100 * (100 - REPAIR_RESERVE_PERCENT);
+        let usable_bytes = subtract_reserve(quota_bytes);
         let saved = scope.directory.get_packs().get_totals(PackState::Saved);
         let enrolled = scope.list_enrolled_archives();
         let archives = Vec::from_iter(enrolled.iter().flatten());
@@ -116,10 +117,19 @@ impl Capacity {
             self.lost_packs = None;
             0
         };
-        let kept_bytes = totals.pack_bytes.saturating_sub(archived_bytes + lost_bytes)
-            * REPLICA_COUNT as u64
-            + last_bytes;
-        let headroom_bytes = usable_bytes as i64 - kept_bytes as i64;
+        let replicated_bytes =
+            totals.pack_bytes.saturating_sub(archived_bytes + lost_bytes) * REPLICA_COUNT as u64;
+        let kept_bytes = replicated_bytes + last_bytes;
+        let quotas = scope.list_loads().map(|load| load.largest_quotas);
+        let placeable_quota_bytes = limit_to_distinct_tabs(quota_bytes, quotas);
+        // Earlier placements may have filled the small tabs. Evictions may make space on any tab.
+        let evictable_bytes = quota_bytes.saturating_sub(free_bytes + kept_bytes);
+        let free_spaces = scope.list_loads().map(|load| load.largest_free_spaces);
+        let placeable_free_bytes =
+            limit_to_distinct_tabs(free_bytes + evictable_bytes, free_spaces);
+        let headroom_bytes = (usable_bytes as i64 - kept_bytes as i64)
+            .min(subtract_reserve(placeable_quota_bytes).saturating_sub(replicated_bytes) as i64)
+            .min(placeable_free_bytes as i64);
         self.is_catalog_too_large = required_bytes > usable_bytes;
         let recommended_pack_length =
             recommend_pack_length(scope.list_loads().map(|load| load.median_quota_bytes));
@@ -199,6 +209,33 @@ impl Capacity {
     }
 }
 
+/// The largest sizes of single tabs in bytes, in descending order.
+type LargestSizes = [u64; REPLICA_COUNT - 1];
+
+pub(crate) fn merge_largest(
+    mut largest: LargestSizes,
+    sizes: impl IntoIterator<Item = u64>,
+) -> LargestSizes {
+    for mut size in sizes {
+        for kept in &mut largest {
+            (*kept, size) = (size.max(*kept), size.min(*kept));
+        }
+    }
+    largest
+}
+
+/// Returns the part of `total_bytes` that can hold `REPLICA_COUNT` replicas of each pack on distinct
+/// tabs. The `n` largest tabs take at most `n` replicas of a pack, so the other tabs must hold the rest.
+fn limit_to_distinct_tabs(total_bytes: u64, gateways: impl Iterator<Item = LargestSizes>) -> u64 {
+    let (mut other_bytes, mut placeable_bytes) = (total_bytes, total_bytes);
+    let largest = merge_largest(LargestSizes::default(), gateways.flatten());
+    for (size, other_count) in largest.into_iter().zip((1..REPLICA_COUNT as u64).rev()) {
+        other_bytes = other_bytes.saturating_sub(size);
+        placeable_bytes = placeable_bytes.min(other_bytes * REPLICA_COUNT as u64 / other_count);
+    }
+    placeable_bytes
+}
+
 /// Returns the length of the saved packs that at least `archive_count` archives have, for an
 /// `archive_count` of 1 or 2. Packs of unknown length count at the mean of those packs alone.
 fn estimate_archived_bytes(scope: &Scope, archive_count: usize) -> u64 {
@@ -227,4 +264,25 @@ pub fn recommend_pack_length(quotas: impl IntoIterator<Item = u64>) -> u32 {
     let quota = quotas.get(quotas.len() / 2).copied().unwrap_or(u64::MAX);
     let length = (quota / PACKS_PER_QUOTA).max(SMALL_PACK_LENGTH).min(quota / MIN_PACKS_PER_QUOTA);
     1 << length.clamp(MIN_RECOMMENDED_PACK_LENGTH, MAX_RECOMMENDED_PACK_LENGTH).ilog2()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn placeable_space_is_what_three_distinct_tabs_can_hold() {
+        let cases: [(&[u64], u64); 6] = [
+            (&[], 0),
+            (&[50, 50], 0),
+            (&[1, 50, 50], 3),
+            (&[4, 90, 4, 4], 18),
+            (&[5, 1, 5, 1], 6),
+            (&[4, 5, 6, 3], 18),
+        ];
+        for (sizes, expected) in cases {
+            let gateways = sizes.chunks(3).map(|tabs| merge_largest([0; _], tabs.iter().copied()));
+            assert_eq!(limit_to_distinct_tabs(sizes.iter().sum(), gateways), expected, "{sizes:?}");
+        }
+    }
 }

@@ -155,7 +155,7 @@ impl Storage {
     /// Visits every tab of the directory.
     pub fn get_tab_counts(&self) -> TabCounts {
         TabCounts {
-            local_count: self.gateway.get_tabs().len() as u64,
+            local_count: self.gateway.count_local_tabs(),
             ..self.shared.directory.count_tabs()
         }
     }

@@ -346,6 +346,44 @@ fn packs_that_only_one_directory_archive_has_count_in_the_headroom() {
     assert!(cluster.get_statistics(0).capacity.headroom_bytes < -(3 << 20));
 }
 
+/// Returns a cluster whose empty tabs have quotas of `pack_counts` packs.
+fn start_uneven_cluster(pack_counts: &[u64]) -> Cluster {
+    let mut cluster = Cluster::start(3, 0, 0);
+    pack_counts.iter().for_each(|count| drop(cluster.add_tabs(1, count * PACK_LENGTH)));
+    cluster.world.run_for(seconds(30));
+    cluster
+}
+
+#[test]
+fn headroom_is_what_uploads_can_use_beside_a_small_third_tab() {
+    let mut cluster = start_uneven_cluster(&[1000, 1000, 20]);
+    let headroom_bytes = cluster.get_statistics(0).capacity.headroom_bytes;
+    assert_eq!(headroom_bytes, (3 * 20 * PACK_LENGTH / 100 * 94) as i64);
+    cluster.save_title(1, 12);
+    let uploader = cluster.start_upload(2, 12);
+    assert!(cluster.finish_upload(uploader).unwrap_err().to_string().contains("no space"));
+}
+
+#[test]
+fn headroom_follows_the_free_space_if_small_tabs_hold_the_same_packs() {
+    let mut cluster = Cluster::preload(3, 1, 10, 512 << 10);
+    for free_bytes in [0, 0, 1 << 30] {
+        cluster.start_holder(get_link(), free_bytes, |_| true);
+    }
+    cluster.add_tabs(1, 1 << 30);
+    cluster.world.run_for(seconds(30));
+    assert_eq!(cluster.get_statistics(0).capacity.headroom_bytes, 0);
+}
+
+#[test]
+fn routers_do_not_count_archives_as_their_tabs() {
+    let mut cluster = start_uneven_cluster(&[20; 3]);
+    cluster.start_enrolled_archive(200);
+    cluster.world.run_for(seconds(30));
+    let counts = (0..3).map(|router| cluster.get_statistics(router).tabs.local_count);
+    assert_eq!(counts.sum::<u64>(), 3);
+}
+
 #[test]
 fn upload_of_short_packs_fits_beside_an_archived_catalog_of_long_packs() {
     let mut cluster = Cluster::preload(3, 1, 20, 1 << 20);

@@ -50,3 +50,28 @@ fn playback_of_a_relayed_scene_needs_no_holder() {
         cluster.world.run_for(Duration::from_secs(1));
     }
 }
+
+#[test]
+fn routers_count_each_viewer_once_whether_or_not_it_uses_a_cache() {
+    let mut cluster = Cluster::start();
+    let count_viewers = |cluster: &mut Cluster| {
+        let mut counts = (0, 0);
+        for host in cluster.world.list_routers() {
+            let statistics = cluster.world.call_router(host, |router, _| router.get_statistics());
+            let delivery = statistics.unwrap().delivery;
+            counts.0 += delivery.viewer_count;
+            counts.1 += delivery.hot_titles.iter().map(|title| title.viewer_count).sum::<u64>();
+        }
+        counts
+    };
+    let link = AccessLink::new(100.0, 20.0);
+    let readers = Vec::from_iter((0..24).map(|index| cluster.start_reader(link, index % 2 == 0)));
+    cluster.world.run_for(Duration::from_secs(2));
+    readers.iter().for_each(|reader| cluster.start_seek(*reader));
+    for reader in readers {
+        cluster.finish_seek(reader).unwrap();
+    }
+    assert_eq!(count_viewers(&mut cluster), (24, 24));
+    cluster.world.run_for(Duration::from_secs(60));
+    assert_eq!(count_viewers(&mut cluster), (0, 0));
+}

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::tab::{LocalTab, Tabs};
 use crate::{
+    capacity::merge_largest,
     placement::{Candidate, HolderSet, UplinkProfile},
     pool::{Pool, SAMPLE_COUNT},
     scheduler::has_fast_tab,
@@ -100,6 +101,8 @@ impl Destinations {
                 .min(free_bytes + pack_count as u64 * u64::from(MAX_PACK_LENGTH));
             space.quota_bytes += quota_bytes;
             space.free_bytes += free_bytes;
+            load.largest_quotas = merge_largest(load.largest_quotas, [quota_bytes]);
+            load.largest_free_spaces = merge_largest(load.largest_free_spaces, [free_bytes]);
             record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
             if !tab.is_known_slow(mean_pack_length) {
                 record_free_space(&mut space.emptiest_fast_tabs, tab.record.domain, free_bytes);

@@ -76,6 +76,11 @@ impl Gateway {
         self.placements.len() as u64
     }
 
+    /// Archive nodes are not counted.
+    pub(crate) fn count_local_tabs(&self) -> u64 {
+        self.tabs.values().filter(|tab| !tab.record.is_archive).count() as u64
+    }
+
     /// Returns the tabs that can move to their standby without interrupting any work.
     pub(crate) fn list_idle_tabs(&self) -> impl Iterator<Item = (ConnectionId, PeerAddress)> {
         let tabs = self.tabs.values();
