@@ -84,7 +84,7 @@ fn smoke_scenario_keeps_promises_and_leaves_only_its_report() {
     assert_eq!(report["upload"]["saved_count"], 1);
     // No seek can be faster than the shaped link's two round trips.
     assert!(report["seek"]["p50_ms"].as_f64().unwrap() > 40.0);
-    for field in ["max_cpu_cores", "max_rss_mib", "control_messages_per_s"] {
+    for field in ["max_cpu_cores", "max_core_busy_ratio", "max_rss_mib", "control_messages_per_s"] {
         assert!(report["router"][field].as_f64().unwrap() > 0.0, "{field}");
     }
     assert_eq!(count_processes(directory.path()), 0);
@@ -107,6 +107,22 @@ fn regions_nats_split_and_killed_archive_lose_nothing() {
     // A WebSocket to the other region takes three round trips, and the seek at least one more.
     assert!(report["seek"]["playable_p50_ms"].as_f64().unwrap() > 4.0 * 80.0);
     assert!(report["archive"]["sent_bytes"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn killed_region_and_destroyed_archive_lose_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let overrides = [
+        "regions=[{share=0.5,router_count=2,rtt_ms=[0,9]},{share=0.5,router_count=1,rtt_ms=[9,0]}]",
+        "storage={archive_mbit_s=100,archive_count=2}",
+        "faults=[{kind='kill_router',at_s=2,target='region',region_index=1,duration_s=3},\
+         {kind='destroy_archive',at_s=3}]",
+    ];
+    let report =
+        run_for_report(create_bench_command(directory.path(), &overrides), directory.path());
+    assert_correct(&report);
+    let faults = report["bench"]["router_faults"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(faults.iter().map(|fault| &fault["router"])), [2]);
 }
 
 #[test]

@@ -132,6 +132,11 @@ impl Tab {
         self.endpoint.get_required_upgrade().is_some()
     }
 
+    /// Returns the pack bytes sent to viewers and their caches on data channels.
+    pub fn get_direct_viewer_bytes(&self) -> u64 {
+        self.endpoint.get_totals().direct_viewer_bytes
+    }
+
     pub fn get_statistics(&self) -> TabStatistics {
         let totals = self.endpoint.get_totals();
         TabStatistics {

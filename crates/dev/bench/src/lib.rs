@@ -20,7 +20,7 @@ use blindcast_holder::create_runtime;
 use blindcast_process::{global::print_line, process_group};
 
 use crate::arguments::{BenchArguments, BenchCommand};
-pub use crate::usage::{ProcessUsage, read_process_usage};
+pub use crate::usage::{ProcessUsage, read_core_thread_cpu_s, read_process_usage};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

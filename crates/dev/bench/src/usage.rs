@@ -25,6 +25,14 @@ pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     Some(ProcessUsage { cpu_s, rss_bytes: stat.rss * procfs::page_size() })
 }
 
+/// Returns the user and system time of a router's core thread. On one core it has no such thread.
+pub fn read_core_thread_cpu_s(pid: u32) -> Option<f64> {
+    let threads = Process::new(pid as i32).and_then(|process| process.tasks()).ok()?;
+    let mut stats = threads.filter_map(|thread| thread.ok()?.stat().ok());
+    let stat = stats.find(|stat| stat.comm == "router-core")?;
+    Some((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
+}
+
 /// One machine during one interval.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct UsageSample {

@@ -53,7 +53,7 @@ pub(crate) trait Application: Send + 'static {
     ) {
     }
 
-    fn erase_disk(&mut self) {}
+    fn erase_disk(&mut self, _context: &mut Context<'_>) {}
 
     fn damage_disk(&mut self, _context: &mut Context<'_>) {}
 
@@ -226,7 +226,7 @@ impl<A: Application> Host<A> {
                     process.interface.stop(context, control == Control::Stop { is_silent: true });
                 }
                 if control == Control::Wipe {
-                    self.application.erase_disk();
+                    self.application.erase_disk(context);
                 }
             }
             (Control::DamageDisk, _) => self.application.damage_disk(context),

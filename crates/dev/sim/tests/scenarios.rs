@@ -79,6 +79,26 @@ fn closing_every_tab_loses_the_catalog_unless_an_archive_runs() {
 }
 
 #[test]
+fn catalog_without_tabs_is_lost_only_with_the_last_archive() {
+    let run_destruction = |count| {
+        let faults = format!(
+            "faults=[{{kind='destroy_archive',at_s=1,count={count}}},\
+             {{kind='close_tabs',at_s=1,ratio=1,suppress_arrivals_s=99}}]"
+        );
+        let overrides =
+            ["storage={archive_mbit_s=100,archive_count=2}", "loads.1.title_count=0", &faults];
+        run_on_threads(&parse_scenario(SMOKE, &overrides), 1)
+    };
+    let Report { durability, server, router, .. } = run_destruction(1);
+    assert_eq!(durability.lost_chunk_count, 0);
+    // The remaining archive sends nearly every byte, and the routers relay some of them.
+    assert!((0.85..1.3).contains(&server.viewer_bytes_ratio), "{server:?}");
+    assert!(router.viewer_bytes_ratio < 0.85, "{router:?}");
+    let durability = run_destruction(2).durability;
+    assert_eq!(durability.lost_chunk_count, durability.saved_chunk_count);
+}
+
+#[test]
 fn seeks_are_unreachable_only_while_every_archive_is_killed() {
     let count_unreachable = |killed_count| {
         let faults = format!(

@@ -95,6 +95,10 @@ pub enum EventKind {
     ArchiveStopped {
         archive: usize,
     },
+    /// The store of the archive node, which is stopped, lost all of its packs.
+    ArchiveErased {
+        archive: usize,
+    },
     /// The archive node flushed the whole pack.
     PackArchived {
         archive: usize,
@@ -104,11 +108,16 @@ pub enum EventKind {
         archive: usize,
         pack: PackSerial,
     },
-    /// Bytes of the IP packets that an archive node sent in the last `interval_s`.
+    /// What an archive node sent in the last `interval_s`.
     ArchiveTraffic {
         interval_s: f64,
+        /// Bytes of IP packets.
         sent_bytes: u64,
+        /// Chunk bytes sent on data channels, repair aside. Routers count those that they relay.
+        direct_viewer_bytes: u64,
     },
+    /// Later traffic is that of the final read.
+    FinalReadStarted,
     /// A read of a saved pack failed after the settling period.
     PackUnreadable {
         pack: PackSerial,
@@ -286,6 +295,8 @@ pub struct RouterTraffic {
     /// Received messages other than chunk data.
     pub control_message_count: u64,
     pub cpu_s: Option<f64>,
+    /// The highest use of the core thread over one second.
+    pub max_core_busy_ratio: Option<f64>,
     /// The current value, not an increment.
     pub rss_bytes: Option<u64>,
 }
@@ -314,6 +325,7 @@ impl RouterTraffic {
             repair_bytes: subtract(|router| router.delivery.repair_bytes),
             control_message_count: subtract(|router| router.network.received_control_message_count),
             cpu_s: None,
+            max_core_busy_ratio: None,
             rss_bytes: None,
         }
     }

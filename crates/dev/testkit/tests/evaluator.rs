@@ -6,7 +6,8 @@ use blindcast_testkit::{
     Evaluator, Event, EventKind, Plan, Report, Scenario,
     content::CANARY,
     history::{
-        ConfirmedPack, PlayedQuality, SavedPack, SavedStripe, SeekRecord, TabTraffic, UploadOutcome,
+        ConfirmedPack, PlayedQuality, RouterTraffic, SavedPack, SavedStripe, SeekRecord,
+        TabTraffic, UploadOutcome,
     },
     plan::Behavior,
     report::Promise,
@@ -393,7 +394,11 @@ fn archived_pack_must_use_free_quota_even_if_three_replicas_do_not_fit() {
 #[test]
 fn measures_the_archive_while_a_pack_is_on_no_tab() {
     let request = |byte_count| EventKind::ChunksRequested { pack: PACK, byte_count };
-    let send = |sent_bytes| EventKind::ArchiveTraffic { interval_s: 1.0, sent_bytes };
+    let send = |sent_bytes| EventKind::ArchiveTraffic {
+        interval_s: 1.0,
+        sent_bytes,
+        direct_viewer_bytes: 0,
+    };
     let departures = (0..3).map(|tab| EventKind::TabStopped { tab });
     let events = [request(300), send(100_000)]
         .into_iter()
@@ -404,6 +409,34 @@ fn measures_the_archive_while_a_pack_is_on_no_tab() {
         (report.viewer_bytes_ratio, report.sent_bytes, report.busy_ratio),
         (0.25, 600_000, 0.5)
     );
+}
+
+#[test]
+fn server_bytes_are_those_of_routers_and_archives_without_the_final_read() {
+    let send = |direct_viewer_bytes| EventKind::ArchiveTraffic {
+        interval_s: 1.0,
+        sent_bytes: 900,
+        direct_viewer_bytes,
+    };
+    let relay = |ratio| EventKind::RouterTraffic {
+        router: 0,
+        traffic: RouterTraffic {
+            viewer_bytes: 50,
+            max_core_busy_ratio: Some(ratio),
+            ..Default::default()
+        },
+    };
+    let play = EventKind::PlaybackFinished {
+        viewer: 0,
+        played_s: 1.0,
+        stalled_s: 0.0,
+        received_bytes: 1000,
+    };
+    let events = [send(300), relay(0.5), relay(0.25), play, EventKind::FinalReadStarted, send(500)];
+    let Report { router, server, .. } =
+        evaluate_with_archives(1, 1e6, events.map(|kind| (1, kind)));
+    assert_eq!((router.viewer_bytes_ratio, server.viewer_bytes_ratio), (0.1, 0.4));
+    assert_eq!(router.max_core_busy_ratio, Some(0.5));
 }
 
 #[test]

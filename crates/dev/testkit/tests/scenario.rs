@@ -73,6 +73,11 @@ fn errors_name_the_key() {
         ("catalog.rendition_mbit_s=[0.1,500]", "catalog.rendition_mbit_s[1]"),
         ("catalog.rendition_mbit_s=[0.1,0.1]", "catalog.rendition_mbit_s[1]"),
         ("links.0.queue_ms=0", "links[0].queue_ms"),
+        ("faults=[{kind='destroy_archive',at_s=1}]", "archive_mbit_s"),
+        ("faults=[{kind='destroy_archive',at_s=1,duration_s=1}]", "duration_s"),
+        ("faults=[{kind='kill_router',at_s=1,target='region'}]", "faults[0].region_index"),
+        ("faults=[{kind='kill_router',at_s=1,region_index=0}]", "faults[0].region_index"),
+        ("faults=[{kind='kill_router',at_s=1,target='region',region_index=1}]", "from 0 to 0"),
         ("seed", "KEY=VALUE"),
     ] {
         let error = parse_scenario(FAULTS, &[assignment]).unwrap_err();
@@ -209,6 +214,22 @@ fn queue_ms_sets_the_queue_of_both_directions() {
 }
 
 #[test]
+fn region_fault_selects_every_healthy_router_of_its_region() {
+    let overrides = [
+        "routers.count=5",
+        "regions=[{share=0.5,router_count=2,rtt_ms=[0,9]},{share=0.5,router_count=3,rtt_ms=[9,0]}]",
+        "faults=[{kind='pause_router',at_s=1,target='region',region_index=1}]",
+    ];
+    let plan = Plan::new(&parse_scenario(SMOKE, &overrides).unwrap());
+    for (failed_router, expected) in [(0, &[2, 3, 4][..]), (3, &[2, 4])] {
+        let mut actual =
+            plan.router_faults[0].select_routers(Some(1), |router| router != failed_router);
+        actual.sort_unstable();
+        assert_eq!(actual, expected);
+    }
+}
+
+#[test]
 fn renditions_have_the_times_and_the_size_variation_of_the_main_track() {
     let overrides = ["catalog.video_mbit_s=4", "catalog.rendition_mbit_s=[2,0.5]"];
     let content = &Plan::new(&parse_scenario(SMOKE, &overrides).unwrap()).catalog[0];
@@ -222,4 +243,23 @@ fn renditions_have_the_times_and_the_size_variation_of_the_main_track() {
     // With 128 kbit/s of audio, the renditions fit from 0.9, 3.04 and 5.9 Mbit/s.
     let actual = [0.1, 3.0, 3.1, 5.8, 6.0].map(|mbit_s| content.find_fitting_rendition(mbit_s).0);
     assert_eq!(actual, [3, 3, 2, 2, 0]);
+}
+
+#[test]
+fn destroyed_archive_is_neither_restarted_nor_killed() {
+    let overrides = [
+        "storage={archive_mbit_s=100,archive_count=2}",
+        "faults=[{kind='kill_archive',at_s=1},{kind='destroy_archive',at_s=2},\
+         {kind='kill_archive',at_s=3,count=2,duration_s=1}]",
+    ];
+    let plan = Plan::new(&parse_scenario(SMOKE, &overrides).unwrap());
+    let actions = plan.actions.iter().map(|(_, action)| *action);
+    let expected = [
+        Action::KillArchive { archive: 0 },
+        Action::DestroyArchive { archive: 0 },
+        Action::KillArchive { archive: 1 },
+        Action::StartArchive { archive: 1 },
+    ];
+    let actual = actions.filter(|action| format!("{action:?}").contains("Archive"));
+    assert_eq!(Vec::from_iter(actual), expected);
 }

@@ -151,6 +151,8 @@ pub enum EndpointEvent {
 pub struct TransferTotals {
     /// Queued for other peers and routers, indexed by `Priority`.
     pub served_bytes: [u64; Priority::ALL.len()],
+    /// The part of `served_bytes` that is queued on data channels, repair aside.
+    pub direct_viewer_bytes: u64,
     /// Duplicates included.
     pub received_bytes: u64,
     pub cached_bytes: u64,
@@ -617,9 +619,13 @@ impl Node for Endpoint {
 
     fn poll_output(&mut self) -> Option<Output> {
         let output = self.outbox.pop()?;
-        if let Output::Send { priority, message, .. } = &output {
-            self.totals.served_bytes[*priority as usize] +=
-                message.get_payload_length().unwrap_or(0) as u64;
+        if let Output::Send { connection, priority, message, .. } = &output
+            && let Some(length) = message.get_payload_length()
+        {
+            self.totals.served_bytes[*priority as usize] += length as u64;
+            if !priority.is_repair() && !self.sessions.is_router_connection(*connection) {
+                self.totals.direct_viewer_bytes += length as u64;
+            }
         }
         Some(output)
     }

@@ -368,7 +368,7 @@ impl Sessions {
         is_needed
     }
 
-    fn is_router_connection(&self, connection: ConnectionId) -> bool {
+    pub(crate) fn is_router_connection(&self, connection: ConnectionId) -> bool {
         let mut attempts = self.attempts.iter().chain(&self.proximity.timing_connections);
         self.sessions.iter().any(|session| session.connection == connection)
             || attempts.any(|attempt| attempt.connection == connection)

@@ -58,9 +58,9 @@ impl Coordinator {
             | Action::PauseTab { tab }
             | Action::DamageStore { tab }
             | Action::ResumeTab { tab } => self.topology.tabs.get_machine(tab),
-            Action::KillArchive { archive } | Action::StartArchive { archive } => {
-                self.topology.tabs.get_machine(archive)
-            }
+            Action::KillArchive { archive }
+            | Action::DestroyArchive { archive }
+            | Action::StartArchive { archive } => self.topology.tabs.get_machine(archive),
             Action::StartUpload { device } | Action::AbortUpload { device } => {
                 self.topology.clients.get_machine(device)
             }
@@ -90,6 +90,15 @@ impl Coordinator {
             Action::KillArchive { archive } => {
                 processes.kill(ProcessName::Archive(archive));
                 processes.history.record(EventKind::ArchiveStopped { archive });
+            }
+            Action::DestroyArchive { archive } => {
+                let name = ProcessName::Archive(archive);
+                processes.kill_and_wait(name);
+                processes.history.record(EventKind::ArchiveStopped { archive });
+                processes.history.record(EventKind::ArchiveErased { archive });
+                // Nothing reads the store again, so its objects may stay in a bucket.
+                let directory = self.directory.get_data_directory(name);
+                tokio::task::spawn_blocking(|| fs::remove_dir_all(directory));
             }
             Action::StartArchive { archive } => self.start_archive(archive)?,
             Action::StartUpload { device } => processes.start(Role::Device { device })?,

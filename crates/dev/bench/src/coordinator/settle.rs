@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_native::get_time;
 use blindcast_protocol::Timestamp;
-use blindcast_testkit::plan::SETTLE_DURATION;
+use blindcast_testkit::{EventKind, plan::SETTLE_DURATION};
 
 use super::Coordinator;
 use crate::{
@@ -30,6 +30,7 @@ impl Coordinator {
         }
 
         tracing::info!("reading every saved revision");
+        self.processes.history.record(EventKind::FinalReadStarted);
         let deadline = get_time() + verify_timeout;
         let savers = self.processes.observations.savers.iter().copied().enumerate();
         let roles = savers.map(|(index, saver)| Role::Verifier { index, saver }).collect();

@@ -20,7 +20,7 @@ use super::{ProcessContext, ProcessName};
 use crate::{
     history::EntryKind,
     run_directory::{RunConfig, RunDirectory, sleep_until},
-    usage::read_process_usage,
+    usage::{read_core_thread_cpu_s, read_process_usage},
 };
 
 const BLOCK_INBOUND_SIGNAL: Signal = Signal::USR1;
@@ -96,6 +96,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
         sampled_at: get_time(),
         statistics: RouterStatistics::default(),
         cpu_s: 0.0,
+        core_cpu_s: 0.0,
     };
     let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -151,6 +152,7 @@ struct StatusRecorder {
     sampled_at: Timestamp,
     statistics: RouterStatistics,
     cpu_s: f64,
+    core_cpu_s: f64,
 }
 
 impl StatusRecorder {
@@ -171,7 +173,13 @@ impl StatusRecorder {
         let statistics = status.statistics.unwrap_or_default();
         let usage = read_process_usage(std::process::id()).unwrap_or_default();
         let interval = now - std::mem::replace(&mut self.sampled_at, now);
+        let max_core_busy_ratio = read_core_thread_cpu_s(std::process::id()).map(|cpu_s| {
+            let busy_s = cpu_s - std::mem::replace(&mut self.core_cpu_s, cpu_s);
+            // The kernel counts in ticks, which may add up to more than the interval.
+            (busy_s / interval.max(SAMPLE_INTERVAL).as_secs_f64()).min(1.0)
+        });
         let traffic = RouterTraffic {
+            max_core_busy_ratio,
             cpu_s: Some(usage.cpu_s - std::mem::replace(&mut self.cpu_s, usage.cpu_s)),
             rss_bytes: Some(usage.rss_bytes),
             ..RouterTraffic::between(&self.statistics, &statistics, interval)

@@ -66,7 +66,7 @@ pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> any
         CatalogFollower::new(objects, context.name.to_string(), &config, &DriverConfig::default())?;
     tokio::spawn(follower.follow_catalog());
     let (handle, service) = start_tab(context, store, config, shaper.clone())?;
-    let observe = record_archive_traffic(context, &shaper);
+    let observe = record_archive_traffic(context, &handle, &shaper);
     tokio::try_join!(service, report_readiness(context, &handle), observe).map(drop)
 }
 
@@ -130,14 +130,22 @@ async fn report_readiness(context: &ProcessContext, handle: &Handle<Tab>) -> any
     Ok(())
 }
 
-async fn record_archive_traffic(context: &ProcessContext, shaper: &Shaper) -> anyhow::Result<()> {
+async fn record_archive_traffic(
+    context: &ProcessContext,
+    handle: &Handle<Tab>,
+    shaper: &Shaper,
+) -> anyhow::Result<()> {
     sleep_until(context.directory.wait_for_start_time().await).await;
+    let take_sample =
+        || handle.call(|tab, now| (now, shaper.get_sent_bytes(), tab.get_direct_viewer_bytes()));
+    let mut sample = take_sample();
     loop {
-        let (start, earlier_bytes) = (get_time(), shaper.get_sent_bytes());
         sleep(Duration::from_secs_f64(MIN_SAMPLE_INTERVAL_S)).await;
+        let earlier = std::mem::replace(&mut sample, take_sample());
         context.history.record(EventKind::ArchiveTraffic {
-            interval_s: (get_time() - start).as_secs_f64(),
-            sent_bytes: shaper.get_sent_bytes() - earlier_bytes,
+            interval_s: (sample.0 - earlier.0).as_secs_f64(),
+            sent_bytes: sample.1 - earlier.1,
+            direct_viewer_bytes: sample.2 - earlier.2,
         });
     }
 }

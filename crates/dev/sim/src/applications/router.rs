@@ -14,7 +14,7 @@ use crate::{
     engine::ActorId,
     host::{Application, Environment},
     signal::{
-        Control, Signal,
+        Context, Control, Signal,
         consensus::{ConsensusSignal, Proposal, ProposalId},
     },
 };
@@ -202,7 +202,7 @@ impl Application for RouterApplication {
         }
     }
 
-    fn erase_disk(&mut self) {
+    fn erase_disk(&mut self, _: &mut Context<'_>) {
         (self.catalog, self.applied_count) = (Arc::default(), None);
     }
 }

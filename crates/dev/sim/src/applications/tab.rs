@@ -142,8 +142,8 @@ pub(crate) struct TabApplication {
     pub(crate) is_read_only: bool,
     /// The result of a read of a damaged block.
     pub(crate) damage_error: ReadError,
-    /// The time of that sample, and the bytes that the process had sent.
-    last_egress_sample: (Timestamp, u64),
+    /// The time of that sample, the bytes that the process had sent, and those for viewers.
+    last_egress_sample: (Timestamp, u64, u64),
 }
 
 impl TabApplication {
@@ -305,7 +305,7 @@ impl Application for TabApplication {
         self.writes.clear();
         self.poll_log(environment);
         self.last_sample = TabStatistics::default();
-        self.last_egress_sample = (environment.context.now, 0);
+        self.last_egress_sample = (environment.context.now, 0, 0);
         let archive = ArchiveConfig { token: self.archive_token, ..Default::default() };
         let seed = seed ^ environment.context.now.0;
         let mut config = TabConfig {
@@ -417,11 +417,16 @@ impl Application for TabApplication {
             let traffic = TabTraffic::between(&self.last_sample, &statistics);
             self.record(environment.context, |tab| EventKind::TabTraffic { tab, traffic });
             self.last_sample = statistics;
-            let sample = (environment.context.now, environment.get_sent_bytes());
-            let (time, earlier_bytes) = std::mem::replace(&mut self.last_egress_sample, sample);
+            let sample = (
+                environment.context.now,
+                environment.get_sent_bytes(),
+                tab.get_direct_viewer_bytes(),
+            );
+            let earlier = std::mem::replace(&mut self.last_egress_sample, sample);
             self.record_for_archive(environment.context, |_| EventKind::ArchiveTraffic {
-                interval_s: (sample.0 - time).as_secs_f64(),
-                sent_bytes: sample.1 - earlier_bytes,
+                interval_s: (sample.0 - earlier.0).as_secs_f64(),
+                sent_bytes: sample.1 - earlier.1,
+                direct_viewer_bytes: sample.2 - earlier.2,
             });
         }
         match control {
@@ -453,7 +458,8 @@ impl Application for TabApplication {
         self.poll_log(environment);
     }
 
-    fn erase_disk(&mut self) {
+    fn erase_disk(&mut self, context: &mut Context<'_>) {
+        self.record_for_archive(context, |archive| EventKind::ArchiveErased { archive });
         self.stored_entry_count = 0;
         (self.cluster, self.packs) = Default::default();
     }

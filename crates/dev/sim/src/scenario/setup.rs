@@ -240,6 +240,7 @@ impl<'a> Run<'a> {
                 Action::KillArchive { archive } => {
                     (self.archives[archive], Control::Stop { is_silent: false })
                 }
+                Action::DestroyArchive { archive } => (self.archives[archive], Control::Wipe),
                 Action::StartArchive { archive } => (self.archives[archive], Control::Start),
                 Action::StartUpload { device } => (devices[device], Control::Start),
                 Action::AbortUpload { device } => {

@@ -101,6 +101,7 @@ pub(super) fn add_undeletion(scenario: &mut Scenario, rng: &mut StdRng) {
         at_s: at_s + rng.random_range(0.0..=duration_s),
         count: 1,
         target: RouterTarget::Random,
+        region_index: None,
         direction: Direction::default(),
         duration_s: Some(rng.random_range(3.0..40.0)),
     }));
@@ -125,6 +126,7 @@ pub(super) fn add_cut_link(scenario: &mut Scenario, rng: &mut StdRng) {
         at_s,
         count: 2,
         target: if rng.random_bool(0.75) { RouterTarget::Leader } else { RouterTarget::Random },
+        region_index: None,
         direction: Direction::default(),
         duration_s: Some(rng.random_range(5.0..200.0)),
     }));

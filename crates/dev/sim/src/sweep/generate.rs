@@ -103,6 +103,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
                 at_s: upload.start_s + rng.random_range(-2.0..2.0),
                 count: rng.random_range(1..=(scenario.routers.count - 1) / 2),
                 target: RouterTarget::Random,
+                region_index: None,
                 direction: Direction::default(),
                 duration_s: Some(rng.random_range(3.0..60.0)),
             }));
@@ -258,6 +259,7 @@ fn add_router_faults(
             at_s,
             count,
             target: if rng.random() { RouterTarget::Leader } else { RouterTarget::Random },
+            region_index: None,
             direction: [Direction::Both, Direction::Inbound, Direction::Outbound]
                 [rng.random_range(0..3)],
             duration_s: Some(duration_s),

@@ -34,7 +34,8 @@ use crate::{
     plan::{Action, SETTLE_DURATION},
     report::{
         DurabilityReport, HarnessReport, LoadReport, NetworkReport, Percentiles, Promise,
-        ReadReport, RepairReport, Report, SeekReport, UploadReport, Violations, compute_ratio,
+        ReadReport, RepairReport, Report, SeekReport, ServerReport, UploadReport, Violations,
+        compute_ratio,
     },
     scenario::{Fault, Load, convert_mbit_s_to_bytes_per_s},
 };
@@ -170,15 +171,18 @@ impl<'a> Evaluator<'a> {
             EventKind::ArchiveStopped { archive } => {
                 replicas.set_archive_running(now, archive, false)
             }
+            EventKind::ArchiveErased { archive } => replicas.erase_archive(archive),
             EventKind::PackArchived { archive, pack } => replicas.mark_archived(now, archive, pack),
             EventKind::ArchivedPackDeleted { archive, pack } => {
                 replicas.delete_archived_pack(now, archive, pack, violations)
             }
-            EventKind::ArchiveTraffic { interval_s, sent_bytes } => {
+            EventKind::ArchiveTraffic { interval_s, sent_bytes, direct_viewer_bytes } => {
+                self.archive_load.add_viewer_bytes(direct_viewer_bytes);
                 if is_measured {
                     self.archive_load.add_traffic(interval_s, sent_bytes, replicas.can_refill());
                 }
             }
+            EventKind::FinalReadStarted => self.archive_load.has_final_read_started = true,
             EventKind::ChunksRequested { pack, byte_count } => {
                 self.archive_load.add_request(byte_count, replicas.is_on_tab(pack))
             }
@@ -397,6 +401,13 @@ impl<'a> Evaluator<'a> {
                 .traffic
                 .summarize_tabs(self.late_traffic.as_ref(), start + self.plan.duration),
             router: self.traffic.summarize_routers(self.viewer_received_bytes),
+            server: ServerReport {
+                viewer_bytes_ratio: compute_ratio(
+                    (self.traffic.sum_router_viewer_bytes() + self.archive_load.viewer_bytes)
+                        as f64,
+                    self.viewer_received_bytes as f64,
+                ),
+            },
             harness: HarnessReport {
                 schedule_lag_p99_ms: Percentiles::new(lags.map(|lag| lag.as_secs_f64() * 1e3))
                     .get(0.99),

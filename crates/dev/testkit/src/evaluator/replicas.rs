@@ -68,6 +68,8 @@ struct PackState {
     is_parity: bool,
     /// One bit for each archive node whose store holds the pack.
     archive_mask: u32,
+    /// The same for the stores that held the pack when they were erased.
+    erased_archive_mask: u32,
     is_unreadable: bool,
     /// At the end of the settling period the pack had no replica, and parity could not restore it.
     is_unrecoverable: bool,
@@ -276,20 +278,31 @@ impl Replicas {
     }
 
     pub(super) fn set_archive_running(&mut self, now: Timestamp, archive: usize, is_running: bool) {
-        self.archives[archive] = is_running;
-        self.archive_stop_times.extend((!is_running).then_some((archive, now)));
+        if std::mem::replace(&mut self.archives[archive], is_running) && !is_running {
+            self.archive_stop_times.insert(archive, now);
+        }
         self.update_machine_reachability(now, Machine::Archive(archive));
     }
 
     /// Counts the archives that have `pack` and can have passed a recent challenge.
     fn count_recent_archives(&self, now: Timestamp, pack: &PackState) -> usize {
-        let is_recent = |archive: &usize| {
+        let is_recent_holder = |archive: &usize| {
             let stopped_at = self.archive_stop_times.get(archive);
-            self.archives[*archive] || stopped_at.is_none_or(|time| now - *time <= DETECTION_GRACE)
+            let mask = match stopped_at.is_none_or(|time| now - *time <= DETECTION_GRACE) {
+                true => pack.archive_mask | pack.erased_archive_mask,
+                false if self.archives[*archive] => pack.archive_mask,
+                false => 0,
+            };
+            mask & 1 << archive != 0
         };
-        let holders =
-            (0..self.archives.len()).filter(|archive| pack.archive_mask & 1 << archive != 0);
-        holders.filter(is_recent).count()
+        (0..self.archives.len()).filter(is_recent_holder).count()
+    }
+
+    pub(super) fn erase_archive(&mut self, archive: usize) {
+        for pack in self.packs.values_mut() {
+            pack.erased_archive_mask |= pack.archive_mask & 1 << archive;
+            pack.archive_mask &= !(1 << archive);
+        }
     }
 
     pub(super) fn mark_archived(&mut self, now: Timestamp, archive: usize, serial: PackSerial) {
@@ -369,7 +382,8 @@ impl Replicas {
         let (unknown_pack, mut archive_mask) = (PackState::default(), u32::MAX);
         for ConfirmedPack { serial, acknowledged_at, holders } in packs {
             let pack = self.packs.get(serial).unwrap_or(&unknown_pack);
-            archive_mask &= pack.archive_mask;
+            // The confirmation may have been on its way when the archive was erased.
+            archive_mask &= pack.archive_mask | pack.erased_archive_mask;
             let is_evicted = pack.last_eviction.is_some_and(|(tab, time)| {
                 time >= *acknowledged_at
                     && holders.iter().any(|id| self.tab_indices.get(id) == Some(&tab))

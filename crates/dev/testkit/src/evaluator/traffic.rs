@@ -67,6 +67,8 @@ impl Traffic {
             total.control_message_count += traffic.control_message_count;
             total.cpu_s =
                 [total.cpu_s, traffic.cpu_s].into_iter().flatten().reduce(std::ops::Add::add);
+            let ratios = [total.max_core_busy_ratio, traffic.max_core_busy_ratio];
+            total.max_core_busy_ratio = ratios.into_iter().flatten().reduce(f64::max);
         }
     }
 
@@ -89,17 +91,22 @@ impl Traffic {
         }
     }
 
+    pub(super) fn sum_router_viewer_bytes(&self) -> u64 {
+        self.routers.iter().map(|router| router.viewer_bytes).sum()
+    }
+
     pub(super) fn summarize_routers(&self, viewer_received_bytes: u64) -> RouterReport {
         let find_maximum = |get_value: fn(&RouterTraffic) -> Option<f64>| {
             self.routers.iter().filter_map(get_value).reduce(f64::max)
         };
-        let viewer_bytes: u64 = self.routers.iter().map(|router| router.viewer_bytes).sum();
+        let viewer_bytes = self.sum_router_viewer_bytes();
         RouterReport {
             repair_bytes: self.routers.iter().map(|router| router.repair_bytes).sum(),
             viewer_bytes_ratio: compute_ratio(viewer_bytes as f64, viewer_received_bytes as f64),
             max_cpu_cores: find_maximum(|router| {
                 Some(compute_ratio(router.cpu_s?, router.interval_s))
             }),
+            max_core_busy_ratio: find_maximum(|router| router.max_core_busy_ratio),
             max_rss_mib: find_maximum(|router| Some(router.rss_bytes? as f64 / 1024.0 / 1024.0)),
             control_messages_per_s: find_maximum(|router| {
                 Some(compute_ratio(router.control_message_count as f64, router.interval_s))

@@ -6,6 +6,7 @@ use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
 
 use super::{Action, Machine, Plan, RouterFaultKind, RouterFaultPlan};
 use crate::{
+    network::Internet,
     random::create_rng,
     scenario::{
         DamageFault, Direction, Fault, MachineFault, RouterFault, RouterTarget, Scenario,
@@ -34,6 +35,7 @@ pub(super) fn plan_faults(scenario: &Scenario, plan: &mut Plan) {
                     // No router fails, so all of them remain targets of other faults.
                     count: 0,
                     target: RouterTarget::default(),
+                    region_index: None,
                     direction: Direction::default(),
                     duration_s: fault.duration_s,
                 },
@@ -56,7 +58,10 @@ pub(super) fn plan_faults(scenario: &Scenario, plan: &mut Plan) {
                 plan.add_action(*at_s, Action::Withdraw { title, is_deletion, undeletion_delay });
                 continue;
             }
-            Fault::CloseTabs(_) | Fault::PauseTabs(_) | Fault::KillArchive(_) => continue,
+            Fault::CloseTabs(_)
+            | Fault::PauseTabs(_)
+            | Fault::KillArchive(_)
+            | Fault::DestroyArchive(_) => continue,
         };
         plan.add_router_fault(scenario, kind, fault);
     }
@@ -64,8 +69,28 @@ pub(super) fn plan_faults(scenario: &Scenario, plan: &mut Plan) {
 }
 
 impl Plan {
-    /// Each fault kills the first archive nodes that are running.
+    /// Destroys the archive nodes in order of their indices. Returns the time of each destruction.
+    fn add_archive_destructions(&mut self, scenario: &Scenario) -> Vec<f64> {
+        let mut times_s = Vec::new();
+        for fault in &scenario.faults {
+            if let Fault::DestroyArchive(fault) = fault {
+                times_s.extend(std::iter::repeat_n(fault.at_s, fault.count));
+            }
+        }
+        times_s.sort_by(f64::total_cmp);
+        for (archive, time_s) in times_s.iter().enumerate() {
+            self.add_action(*time_s, Action::DestroyArchive { archive });
+        }
+        times_s
+    }
+
+    /// Each `kill_archive` fault kills the first archive nodes that are running.
     fn add_archive_faults(&mut self, scenario: &Scenario) {
+        let destruction_times_s = self.add_archive_destructions(scenario);
+        let is_intact = |archive: usize, time_s: f64| {
+            let destruction_s = destruction_times_s.get(archive);
+            destruction_s.is_none_or(|limit_s| time_s.min(scenario.duration_s) < *limit_s)
+        };
         let mut faults = Vec::from_iter(scenario.faults.iter().filter_map(|fault| match fault {
             Fault::KillArchive(fault) => Some(fault),
             _ => None,
@@ -74,11 +99,15 @@ impl Plan {
         let mut restart_times_s = vec![0.0; scenario.storage.get_archive_count()];
         for fault in faults {
             let archives = restart_times_s.iter_mut().enumerate();
-            let running = archives.filter(|(_, restart_s)| **restart_s <= fault.at_s);
+            let running = archives.filter(|(archive, restart_s)| {
+                **restart_s <= fault.at_s && is_intact(*archive, fault.at_s)
+            });
             for (archive, restart_s) in running.take(fault.count) {
                 *restart_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
                 self.add_action(fault.at_s, Action::KillArchive { archive });
-                self.add_action(*restart_s, Action::StartArchive { archive });
+                if is_intact(archive, *restart_s) {
+                    self.add_action(*restart_s, Action::StartArchive { archive });
+                }
             }
         }
     }
@@ -92,7 +121,13 @@ impl Plan {
         let index = self.router_faults.len();
         let mut random_order: Vec<usize> = (0..scenario.routers.count).collect();
         random_order.shuffle(&mut create_rng(scenario.seed, "router fault", &[index as u64]));
-        let (count, target) = (fault.count, fault.target);
+        let (mut count, target) = (fault.count, fault.target);
+        if let Some(region) = fault.region_index {
+            let internet = Internet::new(scenario);
+            random_order
+                .retain(|router| usize::from(internet.get_router_region(*router)) == region);
+            count = random_order.len();
+        }
         self.router_faults.push(RouterFaultPlan { kind, count, target, random_order });
         self.add_action(fault.at_s, Action::StartRouterFault { fault: index });
         let end_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);

@@ -71,6 +71,10 @@ pub enum Action {
     KillArchive {
         archive: usize,
     },
+    /// Kills an archive node, if it is running, and erases its store.
+    DestroyArchive {
+        archive: usize,
+    },
     /// Restarts an archive node on its store.
     StartArchive {
         archive: usize,

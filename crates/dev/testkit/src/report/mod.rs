@@ -33,6 +33,7 @@ pub struct Report {
     pub repair: RepairReport,
     pub tab: TabReport,
     pub router: RouterReport,
+    pub server: ServerReport,
     pub harness: HarnessReport,
     pub violations: Violations,
     /// Top-level fields that only one runner knows.
@@ -249,8 +250,15 @@ pub struct RouterReport {
     pub repair_bytes: u64,
     pub viewer_bytes_ratio: f64,
     pub max_cpu_cores: Option<f64>,
+    pub max_core_busy_ratio: Option<f64>,
     pub max_rss_mib: Option<f64>,
     pub control_messages_per_s: f64,
+}
+
+/// Routers and archive nodes together.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ServerReport {
+    pub viewer_bytes_ratio: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

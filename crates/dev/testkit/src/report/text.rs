@@ -117,11 +117,15 @@ impl Display for Report {
                 router.repair_bytes as f64 / 1e6,
             ),
         )?;
+        let core_use = router.max_core_busy_ratio.map_or(String::new(), |ratio| {
+            format!(", core threads at most {:.0}% busy", ratio * 100.0)
+        });
         write_row(
             "routers",
             format!(
-                "{:.1}% of viewers' bytes, {:.0} control messages/s on the busiest",
+                "{:.1}% of viewers' bytes ({:.1}% with archives), {:.0} control messages/s on the busiest{core_use}",
                 router.viewer_bytes_ratio * 100.0,
+                self.server.viewer_bytes_ratio * 100.0,
                 router.control_messages_per_s,
             ),
         )?;

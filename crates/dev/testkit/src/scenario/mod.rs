@@ -266,6 +266,7 @@ pub enum Fault {
     DamageStores(DamageFault),
     SplitRouters(GroupFault),
     KillArchive(GroupFault),
+    DestroyArchive(Destruction),
     FailReads(MachineFault),
     StepClocks(MachineFault),
     RevokeLink(Withdrawal),
@@ -312,6 +313,15 @@ pub struct GroupFault {
     pub duration_s: Option<f64>,
 }
 
+/// The permanent loss of `count` archive nodes and their stores.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Destruction {
+    pub at_s: f64,
+    #[serde(default = "get_default_node_count")]
+    pub count: usize,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RouterFault {
@@ -320,6 +330,8 @@ pub struct RouterFault {
     pub count: usize,
     #[serde(default)]
     pub target: RouterTarget,
+    /// Set if and only if `target` is `Region`.
+    pub region_index: Option<usize>,
     /// The traffic that a partition drops.
     #[serde(default)]
     pub direction: Direction,
@@ -338,6 +350,8 @@ pub enum RouterTarget {
     Random,
     /// The Raft leader, then random routers.
     Leader,
+    /// Every router of the region `region_index`, whatever `count` is.
+    Region,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

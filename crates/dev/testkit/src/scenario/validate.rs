@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Distribution, Fault, Load, Scenario, ScenarioError};
+use super::{Distribution, Fault, Load, RouterFault, RouterTarget, Scenario, ScenarioError};
 
 type Bounds = RangeInclusive<f64>;
 
@@ -255,7 +255,25 @@ impl Scenario {
         Ok(())
     }
 
+    fn validate_target(&self, section: &Section, fault: &RouterFault) -> Result<(), ScenarioError> {
+        let reason = match (fault.target, fault.region_index) {
+            (RouterTarget::Region, Some(index)) => {
+                let max_index = self.regions.len().saturating_sub(1);
+                section.check("region_index", index as f64, 0.0..=max_index as f64)?;
+                if self.regions.get(index).is_none_or(|region| region.router_count > 0) {
+                    return Ok(());
+                }
+                format!("regions[{index}] has no router")
+            }
+            (RouterTarget::Region, None) => "required when target is \"region\"".into(),
+            (_, Some(_)) => "allowed only when target is \"region\"".into(),
+            (_, None) => return Ok(()),
+        };
+        section.reject("region_index", reason)
+    }
+
     fn validate_faults(&self) -> Result<(), ScenarioError> {
+        let mut intact_archive_count = self.storage.get_archive_count();
         for (index, fault) in self.faults.iter().enumerate() {
             let section = Section(format!("faults[{index}]."));
             match fault {
@@ -269,6 +287,18 @@ impl Scenario {
                         at_s: 0.0..=self.duration_s, duration_s: TIME,
                         count: 1.0..=self.routers.count as f64,
                     });
+                    self.validate_target(&section, fault)?;
+                }
+                Fault::DestroyArchive(fault) => {
+                    if intact_archive_count == 0 {
+                        let reason = "this fault needs storage.archive_mbit_s, and an archive \
+                                      that no other fault destroys";
+                        return section.reject("kind", reason.to_owned());
+                    }
+                    check_fields!(section, fault, {
+                        at_s: 0.0..=self.duration_s, count: 1.0..=intact_archive_count as f64,
+                    });
+                    intact_archive_count -= fault.count;
                 }
                 Fault::SplitRouters(group) | Fault::KillArchive(group) => {
                     let (max_count, requirement) = match fault {
