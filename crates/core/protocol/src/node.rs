@@ -80,6 +80,17 @@ pub enum Input {
     },
 }
 
+impl Input {
+    pub fn get_connection(&self) -> ConnectionId {
+        let (Self::Accepted { connection, .. }
+        | Self::Described { connection, .. }
+        | Self::Opened { connection }
+        | Self::Received { connection, .. }
+        | Self::Closed { connection, .. }) = self;
+        *connection
+    }
+}
+
 /// An instruction to the driver. Drivers ignore instructions for closed connections.
 #[derive(Debug)]
 pub enum Output {

@@ -1,6 +1,7 @@
 //! The parts of a driver that need no I/O: the native and browser drivers share them.
 
 mod description;
+mod fair_queue;
 mod frame;
 mod limits;
 mod multiplexer;
@@ -15,6 +16,7 @@ mod traffic;
 pub use description::{
     Candidate, CandidateAddress, CandidateKind, Description, DescriptionError, DtlsRole,
 };
+pub use fair_queue::{FairQueue, MAX_INPUTS_PER_TURN};
 pub use frame::{Frame, FrameError, MAX_FRAME_LENGTH};
 pub use limits::{ConnectionError, Limits};
 pub use multiplexer::{ConnectionKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit};

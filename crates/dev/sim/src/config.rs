@@ -10,6 +10,8 @@ pub struct WorldConfig {
     pub seed: u64,
     pub router_count: usize,
     pub router_link: AccessLink,
+    /// Multiplies the CPU time of the routers' core threads. With 0 it is free.
+    pub router_cpu_factor: f64,
     pub replication: ReplicationMode,
     pub requires_archive: bool,
     pub internet: Arc<Internet>,
@@ -23,13 +25,14 @@ pub struct WorldConfig {
 }
 
 impl WorldConfig {
-    /// Returns the configuration of a single-threaded world with fast routers.
+    /// Returns the configuration of a single-threaded world with fast routers, whose CPU is free.
     pub fn new(seed: u64, router_count: usize) -> Self {
         let router_link = AccessLink::for_router(1000.0, 0.0);
         Self {
             seed,
             router_count,
             router_link,
+            router_cpu_factor: 0.0,
             replication: ReplicationMode::Full,
             requires_archive: false,
             internet: Arc::default(),

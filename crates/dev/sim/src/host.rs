@@ -10,6 +10,7 @@ use blindcast_protocol::{ConnectionId, Input, Node, Output, Timestamp, time::Wal
 use blindcast_testkit::{network::Internet, scenario::Direction};
 
 use crate::{
+    core_thread::CoreThread,
     engine::{Actor, ActorId},
     network::{AccessLink, Interface, refuse_packet},
     signal::{Context, Control, Interceptor, Signal, Timer, consensus::ConsensusSignal},
@@ -26,6 +27,11 @@ pub(crate) trait Application: Send + 'static {
     type Node: Node + Send;
 
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Self::Node;
+
+    /// Returns the thread behind which the node's inputs wait. Without one, CPU time is free.
+    fn get_core_thread(&mut self) -> Option<&mut CoreThread> {
+        None
+    }
 
     fn handle_event(
         &mut self,
@@ -166,6 +172,9 @@ impl<A: Application> Host<A> {
         let Process { node, interface, timer, .. } = &mut **process;
         loop {
             while let Some(mut output) = node.poll_output() {
+                if let Some(thread) = self.application.get_core_thread() {
+                    thread.handle_output(context.now, &output);
+                }
                 if let (Some(intercept), Output::Send { message, .. }) =
                     (&mut self.send_interceptor, &mut output)
                     && !intercept(context.now, message)
@@ -183,6 +192,14 @@ impl<A: Application> Host<A> {
                 interface.flush(context);
                 interface.poll_input()
             });
+            let input = match (self.application.get_core_thread(), input) {
+                (Some(thread), Some(input)) => {
+                    thread.push_input(context.now, input);
+                    continue;
+                }
+                (Some(thread), None) => thread.pop_input(context.now),
+                (None, input) => input,
+            };
             let Some(mut input) = input else { break };
             let mut accepted_connection = None;
             if let Input::Received { connection, message } = &mut input {
@@ -204,7 +221,13 @@ impl<A: Application> Host<A> {
                 accepted_connection.filter(|connection| node.is_connection_trusted(*connection))
             {
                 interface.trust_connection(connection);
+                if let Some(thread) = self.application.get_core_thread() {
+                    thread.trust_connection(connection);
+                }
             }
+        }
+        if let Some(thread) = self.application.get_core_thread() {
+            thread.arm_timer(context);
         }
         if let Some(time) = node.poll_timeout() {
             timer.arm(context, time, || Signal::NodeTimer);
@@ -322,9 +345,15 @@ impl<A: Application> Host<A> {
                 process.interface.handle_deferred(context, incarnation, connection, action)
             }
             Signal::PacerTimer => {}
+            Signal::CoreThreadTimer => {
+                if self.application.get_core_thread().is_some_and(|thread| thread.timer.fire(now)) {
+                    self.drive_node(context);
+                }
+                return;
+            }
             Signal::NodeTimer => {
                 if process.timer.fire(now) {
-                    process.handle_timeout(now);
+                    process.handle_timeout(now, self.application.get_core_thread());
                     self.drive_node(context);
                 }
                 return;
@@ -358,7 +387,7 @@ impl<A: Application> Host<A> {
 }
 
 impl<N: Node> Process<N> {
-    fn handle_timeout(&mut self, now: Timestamp) {
+    fn handle_timeout(&mut self, now: Timestamp, core_thread: Option<&mut CoreThread>) {
         if self.node.poll_timeout().is_none_or(|time| time > now) {
             return;
         }
@@ -369,6 +398,12 @@ impl<N: Node> Process<N> {
             count < MAX_REPEATED_TIMEOUT_COUNT,
             "poll_timeout of {name} stays at or before {now:?}"
         );
+        if let Some(thread) = core_thread {
+            if thread.is_overloaded(now) {
+                self.node.handle_overload(now);
+            }
+            thread.charge_timeout(now);
+        }
         self.node.handle_timeout(now);
     }
 }

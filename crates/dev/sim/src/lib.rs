@@ -8,6 +8,7 @@ mod archived_log;
 mod command;
 mod config;
 mod consensus;
+mod core_thread;
 mod engine;
 mod host;
 mod network;

@@ -99,8 +99,13 @@ impl World {
                 uplink_bytes_per_s: Some(config.router_link.uplink_bytes_per_s as u64),
                 ..RouterConfig::new(RouterId(index as u16), cluster_secret, seed)
             };
-            let application =
-                RouterApplication::new(router_config, catalog.clone(), consensus, router_latency);
+            let application = RouterApplication::new(
+                router_config,
+                catalog.clone(),
+                consensus,
+                router_latency,
+                config.router_cpu_factor,
+            );
             engine.add_actor(
                 index % router_shard_count,
                 Host::new(

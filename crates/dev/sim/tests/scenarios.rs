@@ -62,6 +62,25 @@ fn report_depends_on_the_seed_and_not_on_the_thread_count() {
 }
 
 #[test]
+fn seeks_wait_for_the_routers_cpu_time() {
+    let run_with_factor = |cpu_factor: f64| {
+        let factor = format!("routers.cpu_factor={cpu_factor}");
+        let overrides = ["faults=[]", "loads.1.title_count=0", "loads.0.cold_start=true", &factor];
+        let report = run_on_threads(&parse_scenario(SMOKE, &overrides), 1);
+        (report.router.max_core_busy_ratio.unwrap(), report.seek.figures.p50_ms)
+    };
+    let [free, measured, slow] = [0.0, 1.0, 100.0].map(run_with_factor);
+    assert!(
+        free.0 == 0.0 && measured.0 > 0.0 && slow.0 > 10.0 * measured.0,
+        "{measured:?}, {slow:?}"
+    );
+    assert!(
+        measured.1 < free.1 + 20.0 && slow.1 > free.1 + 20.0,
+        "{free:?}, {measured:?}, {slow:?}"
+    );
+}
+
+#[test]
 fn closing_every_tab_loses_the_catalog_unless_an_archive_runs() {
     let overrides = [
         "duration_s=60",

@@ -12,6 +12,7 @@ pub mod network;
 pub mod plan;
 pub mod random;
 pub mod report;
+pub mod router_costs;
 pub mod scenario;
 pub mod secrets;
 pub mod shaping;

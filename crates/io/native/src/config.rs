@@ -9,7 +9,21 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
+use blindcast_protocol::{Input, Output};
 use blindcast_transport::{Limits, Tap, shaping::LinkShaper};
+
+/// What the driver's task does from now until its next activity.
+pub enum Activity<'a> {
+    /// Waits for the sockets, reads them and decodes messages.
+    Receive,
+    Input(&'a Input),
+    Output(&'a Output),
+    Timeout,
+    /// Writes frames to the sockets.
+    Transmit,
+}
+
+pub type ActivityObserver = Arc<dyn Fn(Activity<'_>) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct DriverConfig {
@@ -25,6 +39,8 @@ pub struct DriverConfig {
     pub trusted_certificates_pem: Option<Vec<u8>>,
     /// Without a tap, a file in `BLINDCAST_CAPTURE_DIRECTORY`, if that is set, gets each message.
     pub tap: Option<Tap>,
+    /// Called on the driver's task at the start of each activity, for benchmarks.
+    pub observer: Option<ActivityObserver>,
     /// Bytes. A longer received message closes its connection.
     pub max_websocket_message_length: usize,
 }
@@ -56,6 +72,7 @@ impl Default for DriverConfig {
             udp_port: 0,
             trusted_certificates_pem: None,
             tap: None,
+            observer: None,
             max_websocket_message_length: Limits::default().max_websocket_message_length,
         }
     }

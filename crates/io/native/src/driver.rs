@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     clock::{find_earliest, get_time, get_wall_time},
-    config::DriverConfig,
+    config::{Activity, ActivityObserver, DriverConfig},
     handle::{Handle, Shared},
     network::Network,
 };
@@ -47,6 +47,7 @@ where
 /// Performs the network I/O and the timeouts of a node.
 pub struct Driver<N> {
     shared: Arc<Shared<N>>,
+    observer: Option<ActivityObserver>,
     network: Box<Network>,
     /// The deadline of the tokio timer, if it is pending.
     sleep_deadline: Option<Timestamp>,
@@ -67,6 +68,7 @@ impl<N: Node> Driver<N> {
         let (sender, receiver) = watch::channel(());
         let driver = Self {
             shared: shared.clone(),
+            observer: config.observer.clone(),
             network: Box::new(Network::new(config)?),
             sleep_deadline: None,
             shutdown_deadline: None,
@@ -111,7 +113,9 @@ impl<N: Node> Driver<N> {
             let now = self.network.context.now;
             self.shutdown_deadline.get_or_insert(now + SHUTDOWN_TIMEOUT);
         }
+        self.report_activity(Activity::Transmit);
         is_busy |= self.network.transmit(task);
+        self.report_activity(Activity::Receive);
         self.shared.lock_control().traffic = self.network.context.multiplexer.get_traffic();
         if self.shutdown_deadline.is_some_and(|deadline| {
             deadline <= self.network.context.now || self.network.is_finished()
@@ -123,6 +127,12 @@ impl<N: Node> Driver<N> {
             return Poll::Ready(Step::Busy);
         }
         Poll::Pending
+    }
+
+    fn report_activity(&self, activity: Activity<'_>) {
+        if let Some(observe) = &self.observer {
+            observe(activity);
+        }
     }
 
     /// Applies the requests of handles and returns whether one of them asked for a shutdown.
@@ -154,13 +164,16 @@ impl<N: Node> Driver<N> {
         let mut last_turn = None;
         loop {
             while let Some(output) = node.poll_output() {
+                self.report_activity(Activity::Output(&output));
                 self.network.apply_output(output);
             }
             if let Some(event) = node.poll_event() {
                 handle_event(&mut node, now, event);
             } else if let Some(input) = self.network.pop_input() {
+                self.report_activity(Activity::Input(&input));
                 node.handle_input(now, input);
             } else if let Some(connection) = last_turn.take() {
+                self.report_activity(Activity::Receive);
                 let Network { websockets, context, .. } = &mut *self.network;
                 websockets.finish_turn(context, connection, node.is_connection_trusted(connection));
             } else if let Some(connection) = self.network.take_turn() {
@@ -171,6 +184,7 @@ impl<N: Node> Driver<N> {
                     return deadline;
                 }
                 has_handled_timeout = true;
+                self.report_activity(Activity::Timeout);
                 if self.network.websockets.is_overloaded() {
                     node.handle_overload(now);
                 }

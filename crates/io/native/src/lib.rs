@@ -20,7 +20,7 @@ mod websocket;
 
 pub use blindcast_transport::{Tap, Traffic, TrafficCounters, shaping::LinkShaper};
 pub use clock::{get_time, get_wall_time};
-pub use config::DriverConfig;
+pub use config::{Activity, ActivityObserver, DriverConfig};
 pub use driver::{Driver, spawn};
 pub use handle::{Handle, has_several_cores};
 pub use pacing_limit::PacingLimit;

@@ -91,10 +91,7 @@ impl Network {
             let input = self.context.inputs.pop_front()?;
             let is_known = match &input {
                 Input::Closed { connection, .. } => self.known_connections.remove(connection),
-                Input::Accepted { connection, .. }
-                | Input::Described { connection, .. }
-                | Input::Opened { connection }
-                | Input::Received { connection, .. } => self.known_connections.contains(connection),
+                input => self.known_connections.contains(&input.get_connection()),
             };
             if is_known {
                 return Some(input);

@@ -7,7 +7,7 @@ use blindcast_process::ports::find_free_ports;
 use blindcast_protocol::RouterId;
 use blindcast_router::{RouterConfig, Secret};
 
-use crate::catalog::DATA_PACK_COUNT;
+use crate::{burst::Burst, catalog::DATA_PACK_COUNT};
 
 #[derive(clap::Parser)]
 pub(crate) struct Arguments {
@@ -29,6 +29,13 @@ pub(crate) struct Arguments {
     /// Viewers of a premiere that follows the first churn factor's period
     #[arg(long, default_value_t = 0)]
     pub(crate) viewer_count: usize,
+    /// Bursts of new viewers that replace the first churn factor's period and all that follows it,
+    /// each as VIEWERS_PER_S:PLAYBACK_REQUESTS[:push|:relay]
+    #[arg(long, value_delimiter = ',', requires = "tab_count", conflicts_with = "machines")]
+    pub(crate) bursts: Vec<Burst>,
+    /// Runs the routers in this program, and writes their CPU costs during the bursts to this file
+    #[arg(long, requires = "bursts")]
+    pub(crate) cost_table: Option<PathBuf>,
     /// Multiples of the departure rate of tabs that live 40 minutes, measured in this order
     #[arg(long, value_delimiter = ',', default_value = "1")]
     pub(crate) churn_factors: Vec<f64>,

@@ -4,7 +4,9 @@
 //! data is deleted afterwards. Several machines coordinate only through the routers' status.
 
 mod arguments;
+mod burst;
 mod catalog;
+mod costs;
 mod period;
 mod population;
 mod process;
@@ -33,6 +35,7 @@ use tokio::time::sleep;
 
 use crate::{
     arguments::Arguments,
+    burst::{BURST_DURATION, VIEWER_LIFETIME},
     period::{Sample, summarize_period},
     population::{Load, PREMIERE_DURATION, Population},
     process::Process,
@@ -43,6 +46,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLE_COUNT: u32 = 200;
 /// Each peer has two sockets, and many systems limit a process to about 20,000.
 const PEERS_PER_PROCESS: usize = 2500;
+/// A process must start its share of a burst's viewers on time.
+const BURST_VIEWERS_PER_PROCESS: usize = 1000;
+/// Time for the routers to recover from a burst.
+const BURST_GAP: Duration = Duration::from_secs(3);
 const POPULATION_VARIABLE: &str = "FULL_INDEX_POPULATION";
 /// Time from a change of the churn until the repair rate is steady.
 const WARM_UP_DURATION: Duration = Duration::from_secs(20);
@@ -66,6 +73,27 @@ fn measure_mean_us<T>(items: &[T], operation: impl Fn(&T)) -> f64 {
     let started = Instant::now();
     items.iter().for_each(operation);
     started.elapsed().as_secs_f64() * 1e6 / items.len() as f64
+}
+
+/// Waits for the viewers of `processes`.
+fn print_locate_latencies(processes: Vec<Process>) -> anyhow::Result<()> {
+    let mut latencies_ms = Vec::new();
+    for mut process in processes {
+        let output = process.0.stdout.take().context("no output pipe")?;
+        latencies_ms.extend(serde_json::from_reader::<_, Vec<Option<f64>>>(output)?);
+    }
+    let (count, mut answered) =
+        (latencies_ms.len(), Vec::from_iter(latencies_ms.into_iter().flatten()));
+    answered.sort_by(f64::total_cmp);
+    if count > 0 {
+        let percentiles = [50, 99, 100]
+            .map(|percent| answered.get(answered.len().saturating_sub(1) * percent / 100));
+        println!(
+            "{}",
+            json!({ "locate_p50_p99_max_ms": percentiles, "unanswered_count": count - answered.len() })
+        );
+    }
+    Ok(())
 }
 
 impl Benchmark {
@@ -110,7 +138,7 @@ impl Benchmark {
         self.routers.retain(|router, _| !routers.contains(router));
         let started = Instant::now();
         for &router in routers {
-            let process = Process::start_router(&self.arguments.binary, &self.configs[router])?;
+            let process = Process::start_router(&self.arguments, &self.configs[router])?;
             self.routers.insert(router, process);
         }
         for &router in routers {
@@ -127,17 +155,18 @@ impl Benchmark {
     fn start_peers(
         &self,
         count: usize,
+        peers_per_process: usize,
         create_load: impl Fn(Range<usize>) -> Load,
     ) -> anyhow::Result<Vec<Process>> {
         let own_peers = self.arguments.get_own_peers(count);
         let start_process = |start: usize| {
-            let load = create_load(start..own_peers.end.min(start + PEERS_PER_PROCESS));
+            let load = create_load(start..own_peers.end.min(start + peers_per_process));
             let population = Population { router_urls: self.urls.clone(), load };
             let mut command = Command::new(std::env::current_exe()?);
             command.env(POPULATION_VARIABLE, serde_json::to_string(&population)?);
             Ok(Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?))
         };
-        own_peers.clone().step_by(PEERS_PER_PROCESS).map(start_process).collect()
+        own_peers.clone().step_by(peers_per_process).map(start_process).collect()
     }
 
     /// Prints the load of this machine's routers over the next `duration`.
@@ -166,26 +195,29 @@ impl Benchmark {
 
     async fn measure_premiere(&self) -> anyhow::Result<()> {
         let Arguments { viewer_count, segment_count, .. } = self.arguments;
-        let processes = self
-            .start_peers(viewer_count, |own| Load::Viewers { count: own.len(), segment_count })?;
+        let processes = self.start_peers(viewer_count, PEERS_PER_PROCESS, |own| Load::Viewers {
+            count: own.len(),
+            segment_count,
+        })?;
         self.measure_period("premiere", PREMIERE_DURATION).await?;
-        let mut latencies_ms = Vec::new();
-        for mut process in processes {
-            let output = process.0.stdout.take().context("no output pipe")?;
-            latencies_ms.extend(serde_json::from_reader::<_, Vec<Option<f64>>>(output)?);
+        print_locate_latencies(processes)
+    }
+
+    async fn measure_bursts(&self) -> anyhow::Result<()> {
+        let (start, segment_count) = (blindcast_native::get_time(), self.arguments.segment_count);
+        self.measure_period("idle", BURST_GAP).await?;
+        for &burst in &self.arguments.bursts {
+            println!("{}", json!({ "burst": burst }));
+            let create_load =
+                |own: Range<usize>| Load::Burst { count: own.len(), segment_count, burst };
+            let processes =
+                self.start_peers(burst.get_viewer_count(), BURST_VIEWERS_PER_PROCESS, create_load)?;
+            self.measure_period("burst", BURST_DURATION + VIEWER_LIFETIME).await?;
+            print_locate_latencies(processes)?;
+            sleep(BURST_GAP).await;
         }
-        let (count, mut answered) =
-            (latencies_ms.len(), Vec::from_iter(latencies_ms.into_iter().flatten()));
-        answered.sort_by(f64::total_cmp);
-        if count > 0 {
-            let percentiles = [50, 99, 100]
-                .map(|percent| answered.get(answered.len().saturating_sub(1) * percent / 100));
-            println!(
-                "{}",
-                json!({ "locate_p50_p99_max_ms": percentiles, "unanswered_count": count - answered.len() })
-            );
-        }
-        Ok(())
+        let path = self.arguments.cost_table.as_ref();
+        path.map_or(Ok(()), |path| costs::write_cost_table(&self.configs, start, path))
     }
 
     /// Waits until router 0 counts nearly all tabs and replicas and coordinates repair. Prints those
@@ -216,8 +248,11 @@ impl Benchmark {
     async fn measure_churn(&mut self) -> anyhow::Result<Vec<Process>> {
         let (started, tab_count, pack_count) =
             (Instant::now(), self.arguments.tab_count, self.pack_count);
-        let mut tabs =
-            self.start_peers(tab_count, |own_tabs| Load::Tabs { pack_count, tab_count, own_tabs })?;
+        let mut tabs = self.start_peers(tab_count, PEERS_PER_PROCESS, |own_tabs| Load::Tabs {
+            pack_count,
+            tab_count,
+            own_tabs,
+        })?;
         // Routers that have been running would repair the packs of the tabs that are yet to arrive.
         let own_routers: Vec<_> = self.routers.keys().copied().collect();
         self.start_routers(&own_routers, "restart_of_all_s").await?;
@@ -228,6 +263,9 @@ impl Benchmark {
                 writeln!(process.0.stdin.as_mut().context("no input pipe")?, "{factor}")?;
             }
             sleep(WARM_UP_DURATION).await;
+            if !self.arguments.bursts.is_empty() {
+                return self.measure_bursts().await.map(|()| tabs);
+            }
             self.measure_period(
                 &format!("churn {factor}"),
                 Duration::from_secs(self.arguments.duration_s),
@@ -299,8 +337,15 @@ impl Benchmark {
     }
 }
 
+fn main() -> anyhow::Result<()> {
+    match std::env::var_os(costs::ROUTER_VARIABLE) {
+        Some(config_path) => costs::run_metered_router(config_path.as_ref()),
+        None => run_benchmark(),
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
-async fn main() -> anyhow::Result<()> {
+async fn run_benchmark() -> anyhow::Result<()> {
     if let Ok(population) = std::env::var(POPULATION_VARIABLE) {
         return serde_json::from_str::<Population>(&population)?.run().await;
     }

@@ -16,8 +16,7 @@ pub(crate) struct Sample {
 
 impl Sample {
     pub(crate) fn take(router: &Process, statistics: RouterStatistics) -> anyhow::Result<Self> {
-        let (cpu_s, core_thread_cpu_s) =
-            (router.read_cpu_s()?, router.read_thread_cpu_s("router-core")?);
+        let (cpu_s, core_thread_cpu_s) = (router.read_cpu_s()?, router.read_core_thread_cpu_s());
         Ok(Self { time: Instant::now(), cpu_s, core_thread_cpu_s, statistics })
     }
 }

@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use crate::{
+    burst::{BURST_DURATION, Burst, VIEWER_LIFETIME},
     catalog::{Contents, PACK_LENGTH, issue_ticket},
     tab::LoadTab,
     viewer::LoadViewer,
@@ -39,6 +40,8 @@ pub(crate) enum Load {
     Tabs { pack_count: u64, tab_count: usize, own_tabs: Range<usize> },
     /// Prints each viewer's latency in milliseconds, or null, as a JSON array.
     Viewers { count: usize, segment_count: u32 },
+    /// The same for `count` of the viewers of `burst`.
+    Burst { count: usize, segment_count: u32, burst: Burst },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,6 +101,9 @@ impl Population {
             Load::Tabs { pack_count, tab_count, own_tabs } => {
                 run_tabs(self.router_urls, list_inventories(pack_count, tab_count, own_tabs)).await
             }
+            Load::Burst { count, segment_count, burst } => {
+                run_burst(self.router_urls, count, segment_count, burst).await
+            }
             Load::Viewers { count, segment_count } => {
                 run_viewers(self.router_urls, count, segment_count).await
             }
@@ -115,6 +121,7 @@ async fn run_viewers(
         LoadViewer::new(
             router_urls.clone(),
             ticket.clone(),
+            None,
             get_time() + ARRIVAL_WINDOW,
             get_time(),
         )
@@ -122,6 +129,30 @@ async fn run_viewers(
     let viewers = start_nodes((0..count).map(create_viewer)).await?;
     sleep_until(end).await;
     let latencies = viewers.iter().map(|viewer| viewer.call(|viewer, _| viewer.locate_latency));
+    print_latencies(latencies)
+}
+
+async fn run_burst(
+    router_urls: Vec<String>,
+    count: usize,
+    segment_count: u32,
+    burst: Burst,
+) -> anyhow::Result<()> {
+    let (ticket, start, mut tasks) = (issue_ticket(segment_count), Instant::now(), Vec::new());
+    for index in 0..count {
+        sleep_until(start + BURST_DURATION.mul_f64(index as f64 / count as f64)).await;
+        let now = get_time();
+        let viewer = LoadViewer::new(router_urls.clone(), ticket.clone(), Some(burst), now, now);
+        let handle = start_node(viewer)?;
+        tasks.push(tokio::spawn(async move {
+            sleep(VIEWER_LIFETIME).await;
+            handle.call(|viewer, _| viewer.locate_latency)
+        }));
+    }
+    print_latencies(futures_util::future::try_join_all(tasks).await?.into_iter())
+}
+
+fn print_latencies(latencies: impl Iterator<Item = Option<Duration>>) -> anyhow::Result<()> {
     let latencies_ms: Vec<_> =
         latencies.map(|latency| Some(latency?.as_secs_f64() * 1e3)).collect();
     println!("{}", serde_json::to_string(&latencies_ms)?);

@@ -2,21 +2,31 @@
 
 use std::{
     fs,
-    path::Path,
     process::{Child, Command, Stdio},
 };
 
 use anyhow::Context;
-use blindcast_bench::read_process_usage;
+use blindcast_bench::{read_core_thread_cpu_s, read_process_usage};
 use blindcast_router::RouterConfig;
+
+use crate::{arguments::Arguments, costs};
 
 /// Killed with SIGKILL when dropped.
 pub(crate) struct Process(pub(crate) Child);
 
 impl Process {
-    pub(crate) fn start_router(binary: &Path, config: &RouterConfig) -> anyhow::Result<Self> {
+    pub(crate) fn start_router(
+        arguments: &Arguments,
+        config: &RouterConfig,
+    ) -> anyhow::Result<Self> {
         let path = config.data_directory.with_extension("toml");
         fs::write(&path, toml::to_string(config)?)?;
+        if arguments.cost_table.is_some() {
+            let mut command = Command::new(std::env::current_exe()?);
+            let samples = fs::File::create(costs::get_sample_path(config))?;
+            return Ok(Self(command.env(costs::ROUTER_VARIABLE, path).stdout(samples).spawn()?));
+        }
+        let binary = &arguments.binary;
         let mut command = Command::new(binary);
         command.args(["router", "--config-file"]).arg(path).stdout(Stdio::null());
         Ok(Self(command.spawn().with_context(|| format!("cannot run {}", binary.display()))?))
@@ -34,11 +44,8 @@ impl Process {
         Ok(read_process_usage(self.0.id()).context("the router has ended")?.cpu_s)
     }
 
-    pub(crate) fn read_thread_cpu_s(&self, name: &str) -> anyhow::Result<f64> {
-        let stats = self.open_procfs()?.tasks()?.filter_map(|thread| thread.ok()?.stat().ok());
-        let tick_count: u64 =
-            stats.filter(|stat| stat.comm == name).map(|stat| stat.utime + stat.stime).sum();
-        Ok(tick_count as f64 / procfs::ticks_per_second() as f64)
+    pub(crate) fn read_core_thread_cpu_s(&self) -> f64 {
+        read_core_thread_cpu_s(self.0.id()).unwrap_or(0.0)
     }
 }
 

@@ -1,27 +1,33 @@
-//! A viewer that sends a real viewer's requests to its routers, but reads no block.
+//! A viewer that sends a real viewer's requests to its routers, and discards any block.
 
 use std::time::Duration;
 
-use blindcast_format::{SegmentIndex, SigningKey, Ticket, TrackIndex};
+use blindcast_format::{BlockRange, SegmentIndex, SigningKey, Ticket, TrackIndex};
 use blindcast_protocol::{
     Input, Message, Node, Output, PeerAddress, Priority, RequestId, Timestamp,
-    locate::{LANE_COUNT, Locate, LocateMessage, ReadMode},
+    locate::{LANE_COUNT, Locate, LocateMessage, Located, ReadMode, list_block_ranges},
     session::Role,
     signal::{OfferId, PreparedOffer, SessionDescription},
+    transfer::{Read, ReadOrigin, TransferMessage},
 };
 use blindcast_transfer::{Endpoint, EndpointConfig, EndpointEvent};
 
 use crate::{
+    burst::{Burst, Delivery, VIEWER_LIFETIME},
     catalog::{DATA_PACK_COUNT, TRACK_COUNT},
     population::poll_output_without_udp,
 };
 
 const PLAYBACK_INTERVAL: Duration = Duration::from_secs(2);
 const DESCRIPTION_LENGTH: usize = 100;
+const BLOCKS_PER_READ: u32 = 4;
 
 pub(crate) struct LoadViewer {
     endpoint: Endpoint,
     ticket: Ticket,
+    /// `None` for a viewer that is connected before its seek, and plays without end.
+    burst: Option<Burst>,
+    first_segment: u32,
     address: Option<PeerAddress>,
     lanes: Vec<Option<blindcast_format::PeerId>>,
     seek_time: Timestamp,
@@ -35,14 +41,18 @@ impl LoadViewer {
     pub(crate) fn new(
         router_urls: Vec<String>,
         ticket: Ticket,
+        burst: Option<Burst>,
         seek_time: Timestamp,
         now: Timestamp,
     ) -> Self {
         let identity = SigningKey::from_seed(&rand::random());
         let config = EndpointConfig::new(router_urls, identity, Role::Client, rand::random());
+        let is_relayed = burst.is_some_and(|burst| burst.delivery == Delivery::Relay);
         Self {
             endpoint: Endpoint::new(EndpointConfig { is_relay_only: true, ..config }, now),
             ticket,
+            burst,
+            first_segment: if is_relayed { rand::random_range(0..DATA_PACK_COUNT) } else { 0 },
             address: None,
             lanes: vec![None; LANE_COUNT],
             seek_time,
@@ -51,16 +61,26 @@ impl LoadViewer {
         }
     }
 
-    fn get_request_time(&self) -> Timestamp {
-        self.seek_time + PLAYBACK_INTERVAL * self.request_count
+    fn get_delivery(&self) -> Delivery {
+        self.burst.map_or(Delivery::Lanes, |burst| burst.delivery)
+    }
+
+    fn get_request_time(&self) -> Option<Timestamp> {
+        let Some(Burst { playback_count, .. }) = self.burst else {
+            return Some(self.seek_time + PLAYBACK_INTERVAL * self.request_count);
+        };
+        (self.address.is_some() && self.request_count <= playback_count)
+            .then(|| self.seek_time + VIEWER_LIFETIME * self.request_count / (playback_count + 1))
     }
 
     fn send_locate(&mut self) {
         let (index, is_seek) = (self.request_count, self.request_count == 0);
         self.request_count += 1;
         let Some(address) = self.address else { return };
-        // A pack lasts 30 s.
-        let segment = SegmentIndex(index / 15 % DATA_PACK_COUNT);
+        // Outside a burst, a viewer stays at each position for the 30 s of a pack.
+        let offset = if self.burst.is_some() { index } else { index / 15 };
+        let segment = SegmentIndex((self.first_segment + offset) % DATA_PACK_COUNT);
+        let has_lanes = self.get_delivery() == Delivery::Lanes;
         let create_offer = |id| PreparedOffer {
             id: OfferId(id),
             description: SessionDescription(vec![0; DESCRIPTION_LENGTH].into()),
@@ -70,20 +90,45 @@ impl LoadViewer {
             root: self.ticket.get_root(),
             chunks: (0..TRACK_COUNT as u16).map(|track| (TrackIndex(track), segment)).collect(),
             mode: if is_seek { ReadMode::Seek } else { ReadMode::Playback },
-            offers: (0..LANE_COUNT as u64).filter(|_| is_seek).map(create_offer).collect(),
-            urgent_percent: None,
+            offers: (0..LANE_COUNT as u64)
+                .filter(|_| is_seek && has_lanes)
+                .map(create_offer)
+                .collect(),
+            urgent_percent: (is_seek && self.get_delivery() == Delivery::Push).then_some(0),
             layout: None,
             other_router: None,
             elapsed: Default::default(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),
-            lanes: self.lanes.clone(),
+            lanes: if has_lanes { self.lanes.clone() } else { Vec::new() },
         };
         self.endpoint.send_to_router(
             address.gateway,
             Priority::Control,
             LocateMessage::Locate(Box::new(locate)),
         );
+    }
+
+    fn send_reads(&mut self, located: &Located) {
+        let Some(address) = self.address else { return };
+        for (pack, blocks) in list_block_ranges(&located.chunks) {
+            for start in blocks.iter().step_by(BLOCKS_PER_READ as usize) {
+                let read = Read {
+                    request: located.request,
+                    pack,
+                    slices: vec![BlockRange {
+                        start,
+                        end: blocks.end.min(start + BLOCKS_PER_READ),
+                    }],
+                    priority: Priority::Playback,
+                    deadline: Some(PLAYBACK_INTERVAL),
+                    origin: ReadOrigin::Upstream,
+                    capability: Some(located.capability.clone()),
+                };
+                let message = TransferMessage::Read(Box::new(read));
+                self.endpoint.send_to_router(address.gateway, Priority::Control, message);
+            }
+        }
     }
 
     /// Opens the title on each router that `address` adds.
@@ -100,7 +145,7 @@ impl LoadViewer {
                 };
                 self.endpoint.send_to_router(router, Priority::Control, open);
             }
-            if previous.is_none() {
+            if previous.is_none() && self.get_delivery() == Delivery::Lanes {
                 self.endpoint.send_to_router(
                     router,
                     Priority::Control,
@@ -119,6 +164,9 @@ impl LoadViewer {
                     ..
                 } => {
                     self.locate_latency.get_or_insert(now - self.seek_time);
+                    if self.get_delivery() == Delivery::Relay {
+                        self.send_reads(&located);
+                    }
                     for (lane, cache) in self.lanes.iter_mut().zip(located.lanes) {
                         *lane = cache.map(|cache| cache.get_id()).or(*lane);
                     }
@@ -133,12 +181,17 @@ impl Node for LoadViewer {
     type Event = std::convert::Infallible;
 
     fn handle_input(&mut self, now: Timestamp, input: Input) {
+        // The endpoint has no fetch for these blocks, so it would cancel them.
+        if matches!(&input, Input::Received { message, .. } if message.get_payload_length().is_some())
+        {
+            return;
+        }
         self.endpoint.handle_input(now, input);
         self.process_events(now);
     }
 
     fn handle_timeout(&mut self, now: Timestamp) {
-        if now >= self.get_request_time() {
+        if self.get_request_time().is_some_and(|time| time <= now) {
             self.send_locate();
         }
         self.endpoint.handle_timeout(now);
@@ -154,6 +207,6 @@ impl Node for LoadViewer {
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
-        self.endpoint.poll_timeout().into_iter().chain([self.get_request_time()]).min()
+        self.endpoint.poll_timeout().into_iter().chain(self.get_request_time()).min()
     }
 }

@@ -11,6 +11,7 @@ use blindcast_testkit::{EventKind, history::RouterTraffic};
 
 use crate::{
     consensus::PROPOSAL_TIMEOUT,
+    core_thread::CoreThread,
     engine::ActorId,
     host::{Application, Environment},
     signal::{
@@ -33,6 +34,9 @@ pub(crate) struct RouterApplication {
     proposals: VecDeque<(Timestamp, ProposalId, CatalogToken)>,
     proposal_count: u64,
     last_sample: (Timestamp, RouterStatistics),
+    cpu_factor: f64,
+    /// Of the current process, unless CPU time is free.
+    core_thread: Option<CoreThread>,
 }
 
 impl RouterApplication {
@@ -41,6 +45,7 @@ impl RouterApplication {
         catalog: MemoryCatalog,
         consensus: ActorId,
         consensus_latency: Duration,
+        cpu_factor: f64,
     ) -> Self {
         Self {
             config,
@@ -52,6 +57,8 @@ impl RouterApplication {
             proposals: VecDeque::new(),
             proposal_count: 0,
             last_sample: Default::default(),
+            cpu_factor,
+            core_thread: None,
         }
     }
 
@@ -79,6 +86,7 @@ impl Application for RouterApplication {
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Router {
         let now = environment.context.now;
         self.proposals.clear();
+        self.core_thread = (self.cpu_factor > 0.0).then(|| CoreThread::new(self.cpu_factor));
         self.last_sample = (now, RouterStatistics::default());
         self.send(
             environment,
@@ -88,6 +96,10 @@ impl Application for RouterApplication {
         let mut router = Router::new(self.config.clone(), self.catalog.clone(), now);
         router.set_catalog_progress(self.get_progress());
         router
+    }
+
+    fn get_core_thread(&mut self) -> Option<&mut CoreThread> {
+        self.core_thread.as_mut()
     }
 
     fn handle_event(
@@ -191,10 +203,17 @@ impl Application for RouterApplication {
         environment: &mut Environment<'_, '_>,
         control: Control,
     ) {
+        if let (Control::Pause, Some(thread)) = (control, &mut self.core_thread) {
+            thread.handle_pause();
+        }
         if matches!(control, Control::Sample | Control::Stop { .. } | Control::Wipe) {
             let (now, statistics) = (environment.context.now, router.get_statistics());
             let (time, earlier) = &self.last_sample;
-            let traffic = RouterTraffic::between(earlier, &statistics, now - *time);
+            let ratio = self.core_thread.as_mut().map_or(0.0, CoreThread::take_max_busy_ratio);
+            let traffic = RouterTraffic {
+                max_core_busy_ratio: Some(ratio),
+                ..RouterTraffic::between(earlier, &statistics, now - *time)
+            };
             environment
                 .context
                 .record(EventKind::RouterTraffic { router: self.get_index(), traffic });

@@ -79,6 +79,7 @@ impl<'a> Run<'a> {
                 scenario.routers.uplink_mbit_s,
                 scenario.routers.rtt_ms,
             ),
+            router_cpu_factor: scenario.routers.cpu_factor,
             internet: Arc::new(Internet::new(scenario)),
             // One core is left to the evaluator.
             thread_count: options

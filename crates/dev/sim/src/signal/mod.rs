@@ -24,6 +24,7 @@ pub(crate) type Interceptor = Box<dyn FnMut(Timestamp, &mut Message) -> bool + S
 pub(crate) enum Signal {
     NodeTimer,
     PacerTimer,
+    CoreThreadTimer,
     /// A timer of the application around a node.
     ApplicationTimer,
     Packet(Packet),

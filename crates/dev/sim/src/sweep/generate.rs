@@ -186,6 +186,7 @@ fn generate_base(seed: u64, profile: FaultProfile, rng: &mut StdRng) -> Scenario
         seed,
         duration_s: DURATION_S,
         routers: Routers {
+            cpu_factor: 1.0,
             count: rng.random_range(3..=6),
             uplink_mbit_s: 100.0,
             rtt_ms: rng.random_range(0.0..20.0),

@@ -45,6 +45,13 @@ pub struct Routers {
     /// Share of the answers to viewers that carry another segment's valid proof and location.
     #[serde(default)]
     pub wrong_proof_ratio: f64,
+    /// Multiplies the CPU time that `sim` charges each router thread. With 0 it is free.
+    #[serde(default = "get_default_cpu_factor")]
+    pub cpu_factor: f64,
+}
+
+fn get_default_cpu_factor() -> f64 {
+    1.0
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -83,7 +83,7 @@ impl Scenario {
         check_fields!(Section(String::new()), self, { duration_s: POSITIVE_TIME });
         check_fields!(Section("routers.".into()), self.routers, {
             count: 1.0..=64.0, uplink_mbit_s: RATE_MBIT_S, rtt_ms: DELAY_MS,
-            wrong_proof_ratio: RATIO,
+            wrong_proof_ratio: RATIO, cpu_factor: 0.0..=1e3,
         });
         check_fields!(Section("catalog.".into()), self.catalog, {
             owner_count: POPULATION_SIZE, title_count: 0.0..=1e7, title_duration_s: 0.1..=1e5,

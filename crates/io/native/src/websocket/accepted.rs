@@ -3,7 +3,7 @@
 use std::{net::IpAddr, time::Instant};
 
 use blindcast_protocol::{ConnectionId, Input, session::get_client_network};
-use blindcast_transport::ConnectionKind;
+use blindcast_transport::{ConnectionKind, MAX_INPUTS_PER_TURN};
 
 use super::{
     client::Client,
@@ -11,14 +11,14 @@ use super::{
     stream::FrameStream,
     table::{State, WebSockets},
 };
-use crate::context::ConnectionContext;
+use crate::{
+    clock::{get_time, to_timestamp},
+    context::ConnectionContext,
+};
 
 /// With two, the turn that reads a connection's only frame also finds its socket empty, while the connection's
 /// state is still in the processor's cache.
 const MAX_FRAMES_PER_TURN: usize = 2;
-
-/// The offers of one seek stay together, and so their answers often share a write.
-const MAX_INPUTS_PER_TURN: usize = 12;
 
 pub(crate) struct AcceptedSocket {
     pub(crate) socket: BoxedSocket,
@@ -56,7 +56,7 @@ impl WebSockets {
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.has_waiting_connection() && self.fair_queue.is_overloaded(Instant::now())
+        self.fair_queue.is_overloaded(get_time())
     }
 
     /// Adds a few inputs of the next untrusted connection to `context.inputs`, which is empty, or all that
@@ -66,7 +66,7 @@ impl WebSockets {
         context: &mut ConnectionContext,
         now: Instant,
     ) -> Option<ConnectionId> {
-        let connection = self.fair_queue.pop(now)?;
+        let connection = self.fair_queue.pop(to_timestamp(now))?;
         let Some(client) =
             self.connections.get_mut(&connection).and_then(|entry| entry.client.as_mut())
         else {

@@ -1,10 +1,11 @@
 //! The state of an accepted connection that the node does not trust.
 
-use std::{collections::VecDeque, net::IpAddr, time::Instant};
+use std::{collections::VecDeque, net::IpAddr};
 
 use blindcast_protocol::{ConnectionId, Input};
+use blindcast_transport::FairQueue;
 
-use super::fair_queue::FairQueue;
+use crate::clock::get_time;
 
 pub(super) struct Client {
     pub(super) network: IpAddr,
@@ -19,7 +20,7 @@ pub(super) struct Client {
 impl Client {
     pub(super) fn request_turn(&mut self, fair_queue: &mut FairQueue, connection: ConnectionId) {
         if !std::mem::replace(&mut self.is_waiting, true) {
-            fair_queue.push(self.network, connection, Instant::now());
+            fair_queue.push(self.network, connection, get_time());
         }
     }
 

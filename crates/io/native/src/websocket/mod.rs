@@ -2,7 +2,6 @@
 
 mod accepted;
 mod client;
-mod fair_queue;
 mod offload;
 mod socket;
 mod stream;

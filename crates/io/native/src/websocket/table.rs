@@ -12,12 +12,12 @@ use std::{
 };
 
 use blindcast_protocol::{ConnectionId, Input, Timestamp};
+use blindcast_transport::FairQueue;
 use futures_util::{future::BoxFuture, task::AtomicWaker};
 use rustc_hash::FxHashMap;
 
 use super::{
     client::Client,
-    fair_queue::FairQueue,
     socket::{BoxedSocket, Dialer},
     stream::FrameStream,
 };

@@ -4,17 +4,16 @@
 //! every few messages. No client is slowed while the node has spare time, and one that floods the
 //! node delays a message of another network by one turn (journal/abusive-clients.md).
 
-use std::{
-    collections::VecDeque,
-    net::IpAddr,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, net::IpAddr, time::Duration};
 
-use blindcast_protocol::ConnectionId;
+use blindcast_protocol::{ConnectionId, Timestamp};
 use rustc_hash::FxHashMap;
 
 /// A turn ends with the first connection after this time. It spans dozens of ordinary messages.
 const TURN_DURATION: Duration = Duration::from_micros(250);
+
+/// The offers of one seek stay together, and so their answers often share a write.
+pub const MAX_INPUTS_PER_TURN: usize = 12;
 
 /// The node is overloaded if no connection waited less than this during a whole window. A flood delays
 /// only its own network, so it cannot cause that while any other client is active.
@@ -22,27 +21,27 @@ const OVERLOAD_WAIT: Duration = Duration::from_millis(50);
 const OVERLOAD_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct FairQueue {
+pub struct FairQueue {
     /// The waiting connections of each network in `order`, and since when each waits.
-    connections: FxHashMap<IpAddr, VecDeque<(ConnectionId, Instant)>>,
+    connections: FxHashMap<IpAddr, VecDeque<(ConnectionId, Timestamp)>>,
     order: VecDeque<IpAddr>,
     /// Start of the first network's turn.
-    turn_start: Option<Instant>,
+    turn_start: Option<Timestamp>,
     /// Since when every connection has waited too long.
-    late_since: Option<Instant>,
+    late_since: Option<Timestamp>,
 }
 
 impl FairQueue {
-    pub(super) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.order.is_empty()
     }
 
-    pub(super) fn is_overloaded(&self, now: Instant) -> bool {
-        self.late_since.is_some_and(|since| now - since >= OVERLOAD_WINDOW)
+    pub fn is_overloaded(&self, now: Timestamp) -> bool {
+        !self.is_empty() && self.late_since.is_some_and(|since| now - since >= OVERLOAD_WINDOW)
     }
 
     /// Adds a connection that is not waiting yet.
-    pub(super) fn push(&mut self, network: IpAddr, connection: ConnectionId, now: Instant) {
+    pub fn push(&mut self, network: IpAddr, connection: ConnectionId, now: Timestamp) {
         let connections = self.connections.entry(network).or_insert_with(|| {
             self.order.push_back(network);
             VecDeque::new()
@@ -51,7 +50,7 @@ impl FairQueue {
     }
 
     /// Removes and returns the connection whose messages are next.
-    pub(super) fn pop(&mut self, now: Instant) -> Option<ConnectionId> {
+    pub fn pop(&mut self, now: Timestamp) -> Option<ConnectionId> {
         if self.turn_start.take_if(|start| now - *start >= TURN_DURATION).is_some() {
             self.order.rotate_left(1);
         }
@@ -82,7 +81,7 @@ mod tests {
     #[test]
     fn network_with_many_busy_connections_delays_another_by_one_turn() {
         let (busy, quiet) = ([192, 0, 2, 1].into(), [192, 0, 2, 2].into());
-        let (mut fair_queue, start) = (FairQueue::default(), Instant::now());
+        let (mut fair_queue, start) = (FairQueue::default(), Timestamp(0));
         (0..1000).for_each(|connection| fair_queue.push(busy, ConnectionId(connection), start));
         fair_queue.push(quiet, ConnectionId(1000), start);
         let served: Vec<_> =
@@ -95,7 +94,7 @@ mod tests {
     #[test]
     fn is_overloaded_only_while_every_network_waits() {
         let (busy, quiet) = ([192, 0, 2, 1].into(), [192, 0, 2, 2].into());
-        let (mut fair_queue, start) = (FairQueue::default(), Instant::now());
+        let (mut fair_queue, start) = (FairQueue::default(), Timestamp(0));
         (0..1000).for_each(|connection| fair_queue.push(busy, ConnectionId(connection), start));
         let later = start + OVERLOAD_WAIT + OVERLOAD_WINDOW;
         fair_queue.pop(start + OVERLOAD_WAIT);

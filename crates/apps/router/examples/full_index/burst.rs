@@ -1,0 +1,52 @@
+//! Bursts of new viewers, which seek as soon as they have a session.
+
+use std::{str::FromStr, time::Duration};
+
+use anyhow::bail;
+use serde::{Deserialize, Serialize};
+
+/// Time in which the viewers of a burst arrive.
+pub(crate) const BURST_DURATION: Duration = Duration::from_secs(5);
+
+/// Time for which each of them stays, and over which its playback requests are spread.
+pub(crate) const VIEWER_LIFETIME: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Delivery {
+    /// The viewers ask for lanes and send offers, but read nothing.
+    Lanes,
+    /// The viewers have no data channels, so the routers push the segment that all of them seek.
+    Push,
+    /// The viewers have no data channels, and each reads from its own position through its router.
+    Relay,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Burst {
+    /// Of all routers together.
+    pub(crate) viewers_per_s: usize,
+    /// Requests of each viewer after its seek.
+    pub(crate) playback_count: u32,
+    pub(crate) delivery: Delivery,
+}
+
+impl Burst {
+    pub(crate) fn get_viewer_count(self) -> usize {
+        self.viewers_per_s * BURST_DURATION.as_secs() as usize
+    }
+}
+
+impl FromStr for Burst {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (rate, count, delivery) = match Vec::from_iter(text.split(':'))[..] {
+            [rate, count] => (rate, count, Delivery::Lanes),
+            [rate, count, "push"] => (rate, count, Delivery::Push),
+            [rate, count, "relay"] => (rate, count, Delivery::Relay),
+            _ => bail!("expected VIEWERS_PER_S:PLAYBACK_REQUESTS[:push|:relay]"),
+        };
+        Ok(Self { viewers_per_s: rate.parse()?, playback_count: count.parse()?, delivery })
+    }
+}

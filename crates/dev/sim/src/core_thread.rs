@@ -1,0 +1,218 @@
+//! A router's core thread as one server, behind which its inputs wait.
+//!
+//! Inputs are served in the native driver's order: those of trusted connections first, and then
+//! the others in turns. Timeouts do not wait. Work takes effect when it starts, and then keeps
+//! the thread busy for its cost.
+
+use std::{collections::VecDeque, net::IpAddr, sync::LazyLock};
+
+use blindcast_protocol::{ConnectionId, Input, Output, Timestamp, session::get_client_network};
+use blindcast_testkit::router_costs::{CostTable, Work};
+use blindcast_transport::{FairQueue, MAX_INPUTS_PER_TURN};
+use rustc_hash::FxHashMap;
+
+use crate::signal::{Context, Signal, Timer};
+
+static COSTS: LazyLock<CostTable> = LazyLock::new(|| {
+    CostTable::parse(include_str!("../router-costs.toml")).expect("router-costs.toml is valid")
+});
+
+const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+
+/// An accepted connection that the router does not trust. It waits for a turn while it has inputs.
+struct Client {
+    network: IpAddr,
+    inputs: VecDeque<Input>,
+}
+
+#[derive(Default)]
+pub(crate) struct CoreThread {
+    cpu_factor: f64,
+    /// The rest of the current turn, and the inputs of trusted connections.
+    ready_inputs: VecDeque<Input>,
+    clients: FxHashMap<ConnectionId, Client>,
+    fair_queue: FairQueue,
+    /// In nanoseconds, because many costs are near the resolution of a `Timestamp`.
+    busy_until_ns: u64,
+    last_timeout: Option<Timestamp>,
+    pub(crate) timer: Timer,
+    /// The second in which the latest work started, and the cost of all work that started in it.
+    current_second: u64,
+    current_busy_ns: u64,
+    max_busy_ns: u64,
+}
+
+impl CoreThread {
+    /// Multiplies every cost by `cpu_factor`.
+    pub(crate) fn new(cpu_factor: f64) -> Self {
+        Self { cpu_factor, ..Self::default() }
+    }
+
+    pub(crate) fn push_input(&mut self, now: Timestamp, input: Input) {
+        let connection = input.get_connection();
+        if let Input::Accepted { remote_ip, .. } = input {
+            let client = Client { network: get_client_network(remote_ip), inputs: VecDeque::new() };
+            self.clients.insert(connection, client);
+        }
+        let Some(client) = self.clients.get_mut(&connection) else {
+            return self.ready_inputs.push_back(input);
+        };
+        if client.inputs.is_empty() {
+            self.fair_queue.push(client.network, connection, now);
+        }
+        client.inputs.push_back(input);
+    }
+
+    /// Returns the next input and charges for it, unless the thread is busy at `now`.
+    pub(crate) fn pop_input(&mut self, now: Timestamp) -> Option<Input> {
+        if self.get_idle_time() > now {
+            return None;
+        }
+        while self.ready_inputs.is_empty() {
+            let connection = self.fair_queue.pop(now)?;
+            let Some(Client { network, inputs }) = self.clients.get_mut(&connection) else {
+                continue;
+            };
+            self.ready_inputs.extend(inputs.drain(..inputs.len().min(MAX_INPUTS_PER_TURN)));
+            if !inputs.is_empty() {
+                self.fair_queue.push(*network, connection, now);
+            }
+        }
+        let input = self.ready_inputs.pop_front()?;
+        if let Input::Closed { connection, .. } = input {
+            self.clients.remove(&connection);
+        }
+        self.charge_work(now, Work::for_reception(&input));
+        self.charge_work(now, Work::for_input(&input));
+        Some(input)
+    }
+
+    pub(crate) fn trust_connection(&mut self, connection: ConnectionId) {
+        if let Some(client) = self.clients.remove(&connection) {
+            self.ready_inputs.extend(client.inputs);
+        }
+    }
+
+    /// Charges for `output`, and drops the waiting inputs of a connection that it closes.
+    pub(crate) fn handle_output(&mut self, now: Timestamp, output: &Output) {
+        if let Some(work) = Work::for_output(output) {
+            self.charge_work(now, work);
+        } else if let Output::Close { connection } = output {
+            self.clients.remove(connection);
+            self.ready_inputs.retain(|input| input.get_connection() != *connection);
+        }
+    }
+
+    pub(crate) fn charge_timeout(&mut self, now: Timestamp) {
+        let previous = self.last_timeout.replace(now).unwrap_or(now);
+        self.charge_work(now, Work::for_timeout(now - previous));
+    }
+
+    /// A process that was paused does not catch up on its periodic tasks.
+    pub(crate) fn handle_pause(&mut self) {
+        self.last_timeout = None;
+    }
+
+    /// See `Node::handle_overload`.
+    pub(crate) fn is_overloaded(&self, now: Timestamp) -> bool {
+        self.fair_queue.is_overloaded(now)
+    }
+
+    /// Schedules a `Signal::CoreThreadTimer` for the next waiting input.
+    pub(crate) fn arm_timer(&mut self, context: &mut Context<'_>) {
+        if !self.ready_inputs.is_empty() || !self.fair_queue.is_empty() {
+            let time = self.get_idle_time();
+            self.timer.arm(context, time, || Signal::CoreThreadTimer);
+        }
+    }
+
+    /// Returns the highest use over one second since the previous call.
+    pub(crate) fn take_max_busy_ratio(&mut self) -> f64 {
+        (std::mem::take(&mut self.max_busy_ns) as f64 / NANOSECONDS_PER_SECOND as f64).min(1.0)
+    }
+
+    fn get_idle_time(&self) -> Timestamp {
+        Timestamp(self.busy_until_ns / 1000)
+    }
+
+    fn charge_work(&mut self, now: Timestamp, work: Work) {
+        let cost_ns = (self.cpu_factor * COSTS.get_cpu_us(work) * 1e3) as u64;
+        let start_ns = self.busy_until_ns.max(now.0 * 1000);
+        self.busy_until_ns = start_ns + cost_ns;
+        let second = start_ns / NANOSECONDS_PER_SECOND;
+        if std::mem::replace(&mut self.current_second, second) != second {
+            self.current_busy_ns = 0;
+        }
+        self.current_busy_ns += cost_ns;
+        self.max_busy_ns = self.max_busy_ns.max(self.current_busy_ns);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_protocol::locate::LocateMessage;
+
+    use super::*;
+    use crate::START_TIME;
+
+    fn create_request(connection: u64) -> Input {
+        let message = LocateMessage::FindProbeTargets.into();
+        Input::Received { connection: ConnectionId(connection), message }
+    }
+
+    /// Returns a thread at which connections 1 to `count` each have one request after their acceptance.
+    fn create_busy_thread(cpu_factor: f64, count: u32) -> CoreThread {
+        let mut thread = CoreThread::new(cpu_factor);
+        for index in 1..=count {
+            let (connection, remote_ip) = (ConnectionId(index.into()), index.to_be_bytes().into());
+            thread.push_input(START_TIME, Input::Accepted { connection, remote_ip });
+            thread.push_input(START_TIME, create_request(connection.0));
+        }
+        thread
+    }
+
+    /// Returns the connection of the next input, which it serves as early as possible.
+    fn serve_input(thread: &mut CoreThread) -> Option<u64> {
+        let now = thread.get_idle_time().max(START_TIME);
+        thread.pop_input(now).map(|input| input.get_connection().0)
+    }
+
+    #[test]
+    fn inputs_wait_for_the_scaled_cost_of_earlier_ones() {
+        let measure_duration_s = |cpu_factor| {
+            let mut thread = create_busy_thread(cpu_factor, 100);
+            assert!(thread.pop_input(START_TIME).is_some());
+            assert!(thread.pop_input(START_TIME).is_none());
+            assert_eq!(std::iter::from_fn(|| serve_input(&mut thread)).count(), 199);
+            let duration_s = (thread.get_idle_time() - START_TIME).as_secs_f64();
+            assert!((thread.take_max_busy_ratio() - duration_s).abs() < 2e-6);
+            duration_s
+        };
+        assert!((measure_duration_s(3.0) / measure_duration_s(1.0) - 3.0).abs() < 0.01);
+    }
+
+    #[test]
+    fn trusted_connection_goes_first_and_closed_one_is_not_served() {
+        let mut thread = create_busy_thread(1.0, 3);
+        thread.trust_connection(ConnectionId(3));
+        thread.push_input(START_TIME, create_request(3));
+        let actual = [(); 4].map(|()| serve_input(&mut thread));
+        assert_eq!(actual, [3, 3, 3, 1].map(Some));
+        for connection in [1, 2].map(ConnectionId) {
+            thread.handle_output(START_TIME, &Output::Close { connection });
+        }
+        assert_eq!(serve_input(&mut thread), None);
+    }
+
+    #[test]
+    fn is_overloaded_only_during_a_lasting_backlog() {
+        let mut thread = create_busy_thread(100.0, 10_000);
+        serve_input(&mut thread);
+        assert!(!thread.is_overloaded(thread.get_idle_time()));
+        assert_eq!(std::iter::from_fn(|| serve_input(&mut thread)).take(19_000).count(), 19_000);
+        assert!(thread.is_overloaded(thread.get_idle_time()));
+        assert!(thread.take_max_busy_ratio() > 0.99);
+        while serve_input(&mut thread).is_some() {}
+        assert!(!thread.is_overloaded(thread.get_idle_time()));
+    }
+}
