@@ -33,6 +33,8 @@ pub(crate) trait Application: Send + 'static {
         None
     }
 
+    fn observe_output(&mut self, _now: Timestamp, _output: &Output) {}
+
     fn handle_event(
         &mut self,
         node: &mut Self::Node,
@@ -172,9 +174,7 @@ impl<A: Application> Host<A> {
         let Process { node, interface, timer, .. } = &mut **process;
         loop {
             while let Some(mut output) = node.poll_output() {
-                if let Some(thread) = self.application.get_core_thread() {
-                    thread.handle_output(context.now, &output);
-                }
+                self.application.observe_output(context.now, &output);
                 if let (Some(intercept), Output::Send { message, .. }) =
                     (&mut self.send_interceptor, &mut output)
                     && !intercept(context.now, message)

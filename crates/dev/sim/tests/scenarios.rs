@@ -98,6 +98,25 @@ fn closing_every_tab_loses_the_catalog_unless_an_archive_runs() {
 }
 
 #[test]
+fn server_bytes_include_an_archives_channels_and_count_relayed_bytes_once() {
+    let measure_ratios = |overrides: &[&str]| {
+        let overrides = [&["loads.1.title_count=0"], overrides].concat();
+        let Report { router, server, .. } = run_on_threads(&parse_scenario(SMOKE, &overrides), 1);
+        (router.viewer_bytes_ratio, server.viewer_bytes_ratio)
+    };
+    let (router_ratio, server_ratio) = measure_ratios(&[
+        "routers.uplink_mbit_s=5",
+        "storage={archive_mbit_s=100}",
+        "faults=[{kind='close_tabs',at_s=0,ratio=1,suppress_arrivals_s=99}]",
+    ]);
+    assert!(router_ratio < 0.9 && server_ratio > 0.95, "{router_ratio}, {server_ratio}");
+    // No two peers connect, and a holder often has other routers than its reader.
+    let (router_ratio, server_ratio) =
+        measure_ratios(&["routers.count=6", "network={nat={symmetric=1}}", "faults=[]"]);
+    assert!((0.95..router_ratio - 0.05).contains(&server_ratio), "{router_ratio}, {server_ratio}");
+}
+
+#[test]
 fn catalog_without_tabs_is_lost_only_with_the_last_archive() {
     let run_destruction = |count| {
         let faults = format!(
@@ -108,11 +127,7 @@ fn catalog_without_tabs_is_lost_only_with_the_last_archive() {
             ["storage={archive_mbit_s=100,archive_count=2}", "loads.1.title_count=0", &faults];
         run_on_threads(&parse_scenario(SMOKE, &overrides), 1)
     };
-    let Report { durability, server, router, .. } = run_destruction(1);
-    assert_eq!(durability.lost_chunk_count, 0);
-    // The remaining archive sends nearly every byte, and the routers relay some of them.
-    assert!((0.85..1.3).contains(&server.viewer_bytes_ratio), "{server:?}");
-    assert!(router.viewer_bytes_ratio < 0.85, "{router:?}");
+    assert_eq!(run_destruction(1).durability.lost_chunk_count, 0);
     let durability = run_destruction(2).durability;
     assert_eq!(durability.lost_chunk_count, durability.saved_chunk_count);
 }

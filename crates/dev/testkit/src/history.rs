@@ -291,6 +291,8 @@ pub struct RouterTraffic {
     pub interval_s: f64,
     /// Chunk bytes sent to anyone, repair aside.
     pub viewer_bytes: u64,
+    /// The part of `viewer_bytes` that went to other routers.
+    pub forwarded_bytes: u64,
     pub repair_bytes: u64,
     /// Received messages other than chunk data.
     pub control_message_count: u64,
@@ -311,7 +313,7 @@ impl TabTraffic {
 }
 
 impl RouterTraffic {
-    /// Leaves the figures of the process to the caller.
+    /// Leaves `forwarded_bytes` and the figures of the process to the caller.
     pub fn between(
         earlier: &RouterStatistics,
         later: &RouterStatistics,
@@ -324,9 +326,7 @@ impl RouterTraffic {
             viewer_bytes: subtract(|router| router.delivery.viewer_bytes),
             repair_bytes: subtract(|router| router.delivery.repair_bytes),
             control_message_count: subtract(|router| router.network.received_control_message_count),
-            cpu_s: None,
-            max_core_busy_ratio: None,
-            rss_bytes: None,
+            ..Self::default()
         }
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod content;
 pub mod evaluator;
+pub mod forwarding;
 pub mod history;
 pub mod misbehavior;
 pub mod modeled;

@@ -422,6 +422,7 @@ fn server_bytes_are_those_of_routers_and_archives_without_the_final_read() {
         router: 0,
         traffic: RouterTraffic {
             viewer_bytes: 50,
+            forwarded_bytes: 10,
             max_core_busy_ratio: Some(ratio),
             ..Default::default()
         },
@@ -431,11 +432,12 @@ fn server_bytes_are_those_of_routers_and_archives_without_the_final_read() {
         played_s: 1.0,
         stalled_s: 0.0,
         received_bytes: 1000,
+        quality: PlayedQuality::default(),
     };
     let events = [send(300), relay(0.5), relay(0.25), play, EventKind::FinalReadStarted, send(500)];
     let Report { router, server, .. } =
         evaluate_with_archives(1, 1e6, events.map(|kind| (1, kind)));
-    assert_eq!((router.viewer_bytes_ratio, server.viewer_bytes_ratio), (0.1, 0.4));
+    assert_eq!((router.viewer_bytes_ratio, server.viewer_bytes_ratio), (0.1, 0.38));
     assert_eq!(router.max_core_busy_ratio, Some(0.5));
 }
 

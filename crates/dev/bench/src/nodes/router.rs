@@ -1,14 +1,18 @@
 //! A router with a shaped uplink. Unix signals start and end its partitions, and it follows
 //! the splits of the scenario by itself.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
 
-use blindcast_native::{DriverConfig, get_time};
+use blindcast_native::{Activity, DriverConfig, get_time};
 use blindcast_protocol::{RouterId, Timestamp};
 use blindcast_router::{Limits, RouterConfig, RouterHandle, Secret, start_router_with};
 use blindcast_router_core::RouterStatistics;
 use blindcast_testkit::{
     EventKind,
+    forwarding::ForwardingCounter,
     history::RouterTraffic,
     scenario::{Direction, Fault},
     shaping::Shaper,
@@ -83,7 +87,15 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
     let mut splits = std::pin::pin!(apply_splits(context, router, &shaper));
     // A router that restarts during a split must not reach the other side.
     let _ = futures_util::FutureExt::now_or_never(splits.as_mut());
+    let forwarding = SharedCounter::default();
+    let counter = forwarding.clone();
+    let observe = move |activity: Activity<'_>| {
+        if let Activity::Output(output) = activity {
+            counter.lock().observe_output(output);
+        }
+    };
     let driver_config = DriverConfig {
+        observer: Some(Arc::new(observe)),
         shaper: Some(shaper.clone()),
         tap: context.create_tap(),
         ..DriverConfig::default()
@@ -97,6 +109,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
         statistics: RouterStatistics::default(),
         cpu_s: 0.0,
         core_cpu_s: 0.0,
+        forwarding,
     };
     let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -145,6 +158,15 @@ async fn apply_splits(context: &ProcessContext, router: usize, shaper: &Shaper) 
     std::future::pending().await
 }
 
+#[derive(Clone, Default)]
+struct SharedCounter(Arc<Mutex<ForwardingCounter>>);
+
+impl SharedCounter {
+    fn lock(&self) -> MutexGuard<'_, ForwardingCounter> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
 struct StatusRecorder {
     router: usize,
     is_leader: bool,
@@ -153,6 +175,7 @@ struct StatusRecorder {
     statistics: RouterStatistics,
     cpu_s: f64,
     core_cpu_s: f64,
+    forwarding: SharedCounter,
 }
 
 impl StatusRecorder {
@@ -180,6 +203,7 @@ impl StatusRecorder {
         });
         let traffic = RouterTraffic {
             max_core_busy_ratio,
+            forwarded_bytes: self.forwarding.lock().take_byte_count(),
             cpu_s: Some(usage.cpu_s - std::mem::replace(&mut self.cpu_s, usage.cpu_s)),
             rss_bytes: Some(usage.rss_bytes),
             ..RouterTraffic::between(&self.statistics, &statistics, interval)

@@ -3,11 +3,11 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use blindcast_catalog::{CatalogView, Change, MemoryCatalog, Rejection};
-use blindcast_protocol::{Timestamp, mesh::CatalogProgress};
+use blindcast_protocol::{Output, Timestamp, mesh::CatalogProgress};
 use blindcast_router_core::{
     CatalogFreshness, CatalogToken, Router, RouterConfig, RouterEvent, RouterStatistics,
 };
-use blindcast_testkit::{EventKind, history::RouterTraffic};
+use blindcast_testkit::{EventKind, forwarding::ForwardingCounter, history::RouterTraffic};
 
 use crate::{
     consensus::PROPOSAL_TIMEOUT,
@@ -37,6 +37,7 @@ pub(crate) struct RouterApplication {
     cpu_factor: f64,
     /// Of the current process, unless CPU time is free.
     core_thread: Option<CoreThread>,
+    forwarding: ForwardingCounter,
 }
 
 impl RouterApplication {
@@ -59,6 +60,7 @@ impl RouterApplication {
             last_sample: Default::default(),
             cpu_factor,
             core_thread: None,
+            forwarding: ForwardingCounter::default(),
         }
     }
 
@@ -86,6 +88,7 @@ impl Application for RouterApplication {
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Router {
         let now = environment.context.now;
         self.proposals.clear();
+        self.forwarding = ForwardingCounter::default();
         self.core_thread = (self.cpu_factor > 0.0).then(|| CoreThread::new(self.cpu_factor));
         self.last_sample = (now, RouterStatistics::default());
         self.send(
@@ -100,6 +103,13 @@ impl Application for RouterApplication {
 
     fn get_core_thread(&mut self) -> Option<&mut CoreThread> {
         self.core_thread.as_mut()
+    }
+
+    fn observe_output(&mut self, now: Timestamp, output: &Output) {
+        self.forwarding.observe_output(output);
+        if let Some(thread) = &mut self.core_thread {
+            thread.handle_output(now, output);
+        }
     }
 
     fn handle_event(
@@ -212,6 +222,7 @@ impl Application for RouterApplication {
             let ratio = self.core_thread.as_mut().map_or(0.0, CoreThread::take_max_busy_ratio);
             let traffic = RouterTraffic {
                 max_core_busy_ratio: Some(ratio),
+                forwarded_bytes: self.forwarding.take_byte_count(),
                 ..RouterTraffic::between(earlier, &statistics, now - *time)
             };
             environment

@@ -403,7 +403,7 @@ impl<'a> Evaluator<'a> {
             router: self.traffic.summarize_routers(self.viewer_received_bytes),
             server: ServerReport {
                 viewer_bytes_ratio: compute_ratio(
-                    (self.traffic.sum_router_viewer_bytes() + self.archive_load.viewer_bytes)
+                    (self.traffic.sum_distinct_viewer_bytes() + self.archive_load.viewer_bytes)
                         as f64,
                     self.viewer_received_bytes as f64,
                 ),

@@ -61,6 +61,7 @@ impl Traffic {
         let total = &mut self.routers[router];
         total.repair_bytes += traffic.repair_bytes;
         total.viewer_bytes += traffic.viewer_bytes;
+        total.forwarded_bytes += traffic.forwarded_bytes;
         total.rss_bytes = total.rss_bytes.max(traffic.rss_bytes);
         if is_measured {
             total.interval_s += traffic.interval_s;
@@ -91,15 +92,19 @@ impl Traffic {
         }
     }
 
-    pub(super) fn sum_router_viewer_bytes(&self) -> u64 {
-        self.routers.iter().map(|router| router.viewer_bytes).sum()
+    /// Counts a byte that passed several routers once.
+    pub(super) fn sum_distinct_viewer_bytes(&self) -> u64 {
+        self.routers
+            .iter()
+            .map(|router| router.viewer_bytes.saturating_sub(router.forwarded_bytes))
+            .sum()
     }
 
     pub(super) fn summarize_routers(&self, viewer_received_bytes: u64) -> RouterReport {
         let find_maximum = |get_value: fn(&RouterTraffic) -> Option<f64>| {
             self.routers.iter().filter_map(get_value).reduce(f64::max)
         };
-        let viewer_bytes = self.sum_router_viewer_bytes();
+        let viewer_bytes: u64 = self.routers.iter().map(|router| router.viewer_bytes).sum();
         RouterReport {
             repair_bytes: self.routers.iter().map(|router| router.repair_bytes).sum(),
             viewer_bytes_ratio: compute_ratio(viewer_bytes as f64, viewer_received_bytes as f64),

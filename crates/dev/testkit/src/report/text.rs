@@ -123,7 +123,7 @@ impl Display for Report {
         write_row(
             "routers",
             format!(
-                "{:.1}% of viewers' bytes ({:.1}% with archives), {:.0} control messages/s on the busiest{core_use}",
+                "{:.1}% of viewers' bytes (all servers {:.1}%), {:.0} control messages/s on the busiest{core_use}",
                 router.viewer_bytes_ratio * 100.0,
                 self.server.viewer_bytes_ratio * 100.0,
                 router.control_messages_per_s,
