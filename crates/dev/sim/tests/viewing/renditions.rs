@@ -72,7 +72,7 @@ fn viewers_on_fast_links_reach_the_largest_rendition_with_modeled_and_real_bytes
 fn viewers_on_slow_links_play_a_smaller_rendition() {
     let links = "links=[{share=0,uplink_mbit_s=40,downlink_mbit_s=200,rtt_ms=20},\
                  {share=1,uplink_mbit_s=1,downlink_mbit_s=2.5,rtt_ms=20}]";
-    let overrides = [links, "tabs.link_index=0", "loads.0.buffer_s=30"];
+    let overrides = [links, "tabs.link_index=0", "loads.0.buffer_s=30", "routers.cpu_factor=0"];
     let adaptive = run_scenario(&overrides, Options::default());
     assert!(adaptive.playback.stall_ratio < 0.05, "{adaptive}");
     assert!(adaptive.playback.quality_ratio > 0.5, "{adaptive}");
