@@ -1,15 +1,18 @@
-// The volunteer page opens the browser stores in fixtures, which earlier releases wrote.
+// The volunteer page and Studio open the browser stores in fixtures, which earlier releases wrote.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { existsSync } from "node:fs";
+import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test } from "node:test";
 
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
-import { runProgram } from "./support/fixture.js";
+import { runProgram, stopProcess } from "./support/fixture.js";
+import { openTab, unlockStudio } from "./support/studio.js";
 import { getFigure, waitForState } from "./support/volunteer.js";
 import { waitUntil } from "./support/wait.js";
 
@@ -19,6 +22,24 @@ async function findFreePort() {
   const { port } = server.address();
   await once(server.close(), "close");
   return port;
+}
+
+/** Writes the IndexedDB stores of the file at `path` to the origin of `page`. */
+async function importDatabases(page, path) {
+  const decodeAndStore = async (text) => {
+    const decode = (_, value) =>
+      value?.blob_type ? new Blob([new Uint8Array(value.bytes)], { type: value.blob_type }) : value;
+    for (const { name, store, entries } of JSON.parse(text, decode)) {
+      const opening = indexedDB.open(name);
+      opening.onupgradeneeded = () => {
+        const objectStore = opening.result.createObjectStore(store);
+        entries.forEach(([key, value]) => objectStore.put(value, key));
+      };
+      await new Promise((resolve) => (opening.onsuccess = resolve));
+      opening.result.close();
+    }
+  };
+  await page.evaluate(decodeAndStore, await readFile(path, "utf8"));
 }
 
 async function defineTests(version) {
@@ -49,6 +70,33 @@ async function defineTests(version) {
     cluster.spawnCommand("router", configOption);
     await cluster.runCommand("routers", "wait", "--timeout=2m");
     return `http://${address}/`;
+  }
+
+  /** Starts the fixture's storefront and a server of Studio, and returns Studio's URL. */
+  async function startStudio(routerAddress) {
+    const [routerUrl, address] = [`ws://${routerAddress}`, `127.0.0.1:${await findFreePort()}`];
+    const options = [`--data-dir=${getPath("storefront")}`, `--listen=${address}`];
+    cluster.spawnCommand("storefront", ...options, `--router=${routerUrl}`);
+    await waitUntil("the storefront answers", () =>
+      fetch(`http://${address}/healthz`).catch(() => false),
+    );
+    const directory = getPath("studio-pages");
+    await cp(join(import.meta.dirname, "../dist/studio"), directory, { recursive: true });
+    const config = { router_urls: [routerUrl], storefront_url: `http://${address}/` };
+    await writeFile(join(directory, "config.json"), JSON.stringify(config));
+    const port = await findFreePort();
+    const serverOptions = [
+      "-m",
+      "http.server",
+      "--bind=127.0.0.1",
+      `--directory=${directory}`,
+      port,
+    ];
+    const server = spawn("python3", serverOptions, { stdio: "ignore" });
+    cluster.addCleanup(() => stopProcess(server));
+    const url = `http://127.0.0.1:${port}/`;
+    await waitUntil("Studio's server answers", () => fetch(url).catch(() => false));
+    return url;
   }
 
   /** Writes the fixture's OPFS files and localStorage items to the origin of `page`. */
@@ -83,6 +131,9 @@ async function defineTests(version) {
     // This document has the volunteer page's origin and runs no script.
     page = await openPage(context, `${volunteerUrl}config.json`);
     await importStorage();
+    if (existsSync(getPath("browser/indexed-db.json"))) {
+      await importDatabases(page, getPath("browser/indexed-db.json"));
+    }
     await page.goto(volunteerUrl);
     await waitForState(page, "Volunteering");
   });
@@ -109,8 +160,24 @@ async function defineTests(version) {
     await cluster.runCommand("download", link, "--output", getPath("download.bin"));
     assert.deepEqual(await readFile(getPath("download.bin")), await readFile(getPath("raw.bin")));
   });
+
+  if (expected.studio) {
+    test("Studio unlocks its stored key and shows its draft", async () => {
+      const studioUrl = await startStudio(new URL(page.url()).host);
+      const studio = await openPage(context, `${studioUrl}config.json`);
+      await importDatabases(studio, getPath("studio/indexed-db.json"));
+      await studio.goto(studioUrl);
+      await unlockStudio(studio, expected.passphrase);
+      await studio.getByRole("heading", { name: expected.studio.name, level: 3 }).click();
+      await openTab(studio, "Storefront");
+      for (const [label, value] of Object.entries(expected.studio.draft)) {
+        assert.equal(await studio.getByLabel(label, { exact: true }).inputValue(), value, label);
+      }
+      await studio.locator(".poster img").evaluate((image) => image.decode());
+    });
+  }
 }
 
-for (const version of ["v1", "v2"]) {
+for (const version of ["v1", "v2", "v3"]) {
   describe(version, () => defineTests(version));
 }

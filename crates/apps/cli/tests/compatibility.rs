@@ -47,8 +47,11 @@ impl Fixture {
         assert!(command.status().unwrap().success(), "{command:?} failed");
 
         let ports = blindcast_process::ports::find_free_ports(RECORDED_PORTS.len()).unwrap();
-        for name in ["client", "operator", "router-0", "router-1", "router-2"] {
+        for name in ["client", "protected", "operator", "router-0", "router-1", "router-2"] {
             let path = directory.path().join(format!("{name}.toml"));
+            if !path.exists() {
+                continue;
+            }
             let mut text = fs::read_to_string(&path).unwrap();
             for (recorded_port, port) in RECORDED_PORTS.iter().zip(&ports) {
                 text = text.replace(&format!(":{recorded_port}"), &format!(":{port}"));
@@ -194,6 +197,21 @@ impl Fixture {
         }
     }
 
+    /// Returns the storefront's reply about the rentals of `viewer`.
+    fn fetch_access(&self, title_id: &str, viewer: &Value) -> Value {
+        let request = self.create_request(Method::GET, &format!("api/titles/{title_id}/access"));
+        request
+            .header(header::COOKIE, get_string(&viewer["cookie"]))
+            .send()
+            .unwrap()
+            .json()
+            .unwrap()
+    }
+
+    fn get_link_case(&self, name: &str) -> &Value {
+        get_array(&self.expected["links"]).iter().find(|case| case["name"] == name).unwrap()
+    }
+
     /// Checks the members, the owner's titles and every link.
     fn assert_catalog(&self) {
         for (command, field) in [("member list", "members"), ("list", "titles")] {
@@ -223,11 +241,19 @@ fn get_string(value: &Value) -> &str {
 }
 
 /// Requires that `actual` equals `expected`, except that its objects may have additional fields.
+/// An expected field `min_NAME` is a lower bound of `NAME`.
 fn assert_fields(actual: &Value, expected: &Value, path: &str) {
     match expected {
         Value::Object(fields) => {
             for (name, field) in fields {
-                assert_fields(&actual[name], field, &format!("{path}.{name}"));
+                match name.strip_prefix("min_") {
+                    Some(name) => assert!(
+                        actual[name].as_u64() >= field.as_u64(),
+                        "{path}.{name}: expected at least {field}, actual {}",
+                        actual[name]
+                    ),
+                    None => assert_fields(&actual[name], field, &format!("{path}.{name}")),
+                }
             }
         }
         Value::Array(elements) => {
@@ -278,6 +304,18 @@ define_fixture_tests!(
     chapter_rental_follows_an_edit_and_a_remux,
     storefront_backup_has_the_rentals_and_earnings,
     upgrade_steps_compensate_the_outage_of_the_routers
+);
+define_fixture_tests!(
+    v3,
+    archive_restores_the_catalog,
+    deleted_title_is_restored_from_the_archive,
+    flagged_streams_are_repaired_from_their_source,
+    chapter_rental_follows_an_edit_and_a_remux,
+    storefront_backup_has_the_rentals_and_earnings,
+    pending_restore_ends_beside_a_retired_archive,
+    rental_survives_a_revoked_interval,
+    flagged_streams_keep_their_tracks,
+    protected_secret_opens_with_its_passphrase
 );
 
 fn data_directories_serve_every_link(mut fixture: Fixture) {
@@ -334,8 +372,7 @@ fn client_configuration_manages_its_titles(mut fixture: Fixture) {
 
     let film_id = get_string(&fixture.expected["storefront"]["title_id"]);
     let grant = fixture.run_command(&format!("grant {film_id}"));
-    let mut cases = get_array(&fixture.expected["links"]).iter();
-    let whole_film = cases.find(|case| case["name"] == "whole film").unwrap();
+    let whole_film = fixture.get_link_case("whole film");
     fixture.assert_reads(get_string(&grant["link"]), whole_film);
 
     let upload = fixture.run_command("upload --raw unfinished.bin");
@@ -366,11 +403,7 @@ fn storefront_honors_rentals_and_vouchers(mut fixture: Fixture) {
     let reply = fixture.run_command(&format!("rentals {title_id}"));
     assert_fields(&reply["rentals"], &expected["rentals"], "rentals");
 
-    let fetch_access = |viewer: &Value| -> Value {
-        let request = fixture.create_request(Method::GET, &format!("api/titles/{title_id}/access"));
-        let request = request.header(header::COOKIE, get_string(&viewer["cookie"]));
-        request.send().unwrap().json().unwrap()
-    };
+    let fetch_access = |viewer| fixture.fetch_access(title_id, viewer);
     let [free, voucher, paid, refunded] = get_array(&expected["viewers"]) else {
         panic!("expected 4 viewers, actual {}", expected["viewers"]);
     };
@@ -471,8 +504,7 @@ fn film_is_repaired_from_its_source(mut fixture: Fixture) {
     ));
     assert_eq!(upload["title_id"], film_id);
     assert_fields(&fixture.run_command("list")["titles"], &fixture.expected["titles"], "titles");
-    let mut cases = get_array(&fixture.expected["links"]).iter();
-    let whole_film = cases.find(|case| case["name"] == "whole film").unwrap();
+    let whole_film = fixture.get_link_case("whole film");
     fixture.assert_reads(get_string(&whole_film["link"]), whole_film);
 }
 
@@ -495,9 +527,7 @@ fn chapter_rental_follows_an_edit_and_a_remux(mut fixture: Fixture) {
     ] {
         fixture.run_command(&command);
         fixture.run_command(&format!("publish {title_id} --latest"));
-        let request = fixture.create_request(Method::GET, &format!("api/titles/{title_id}/access"));
-        let request = request.header(header::COOKIE, get_string(&viewer["cookie"]));
-        let access: Value = request.send().unwrap().json().unwrap();
+        let access = fixture.fetch_access(title_id, viewer);
         assert_fields(&access["entitlements"], &viewer["entitlements"], &command);
     }
 }
@@ -515,4 +545,66 @@ fn storefront_backup_has_the_rentals_and_earnings(mut fixture: Fixture) {
     assert_fields(&reply["due_refunds"], &due_refund, "due_refunds");
     let statement = fixture.run_command("statement 2027-01 --data-dir=storefront");
     assert_fields(&statement, &expected["statement"], "statement");
+}
+
+fn pending_restore_ends_beside_a_retired_archive(mut fixture: Fixture) {
+    fs::remove_dir_all(fixture.get_path("routers")).unwrap();
+    fs::rename(fixture.get_path("restoring-routers"), fixture.get_path("routers")).unwrap();
+    fixture.run_command("catalog confirm-directory --config-file=router-0.toml");
+    fixture.start_peer("archive --store=retired-archive --token-file=archive.token");
+    fixture.start_archive();
+    fixture.start_routers();
+    fixture.start_tabs();
+    fixture.assert_catalog();
+    let archives = fixture.run_command("archives list");
+    assert_fields(&archives["archives"], &fixture.expected["archives"], "archives");
+}
+
+fn rental_survives_a_revoked_interval(mut fixture: Fixture) {
+    fixture.resume_routers();
+    fixture.start_tabs();
+    fixture.start_storefront();
+    let rental = &fixture.expected["storefront"]["restored_rental"];
+    let access = fixture.fetch_access(get_string(&rental["title_id"]), rental);
+    fixture.assert_reads(get_string(&access["link"]), rental);
+    fixture.assert_catalog();
+}
+
+fn flagged_streams_keep_their_tracks(mut fixture: Fixture) {
+    fixture.resume_routers();
+    fixture.start_tabs();
+    fixture.start_archive();
+    let title_id = get_string(&fixture.expected["streams_title_id"]);
+    let paths = ["streams.mkv", "copy.mkv"].map(|name| fixture.get_path(name));
+    let options = "-i {} -map 0 -c copy -metadata comment=copy {}";
+    support::run_program("ffmpeg", options, &[&paths[0], &paths[1]]);
+    let list_tracks = |titles: &Value| {
+        get_array(titles).iter().find(|title| title["title_id"] == title_id).unwrap()["tracks"]
+            .clone()
+    };
+    for name in ["streams.mkv", "copy.mkv"] {
+        let upload = fixture.run_command(&format!("upload {name} --revision-of={title_id}"));
+        let titles = &fixture.run_command("list")["titles"];
+        assert_eq!(list_tracks(titles), list_tracks(&fixture.expected["titles"]), "{name}");
+        fixture.assert_reads(get_string(&upload["link"]), fixture.get_link_case("flagged streams"));
+    }
+}
+
+fn flagged_streams_are_repaired_from_their_source(mut fixture: Fixture) {
+    fs::remove_dir_all(fixture.get_path("tabs")).unwrap();
+    fixture.restore_routers("catalog.backup");
+    fixture.start_tabs();
+    let upload = fixture.run_command("upload streams.mkv");
+    assert_eq!(upload["title_id"], fixture.expected["streams_title_id"]);
+    assert_fields(&fixture.run_command("list")["titles"], &fixture.expected["titles"], "titles");
+    let case = fixture.get_link_case("flagged streams");
+    fixture.assert_reads(get_string(&case["link"]), case);
+}
+
+fn protected_secret_opens_with_its_passphrase(mut fixture: Fixture) {
+    fixture.resume_routers();
+    let mut command = fixture.create_command("--config=protected.toml list");
+    command.env("BLINDCAST_PASSPHRASE", get_string(&fixture.expected["passphrase"]));
+    let reply: Value = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+    assert_fields(&reply["titles"], &fixture.expected["titles"], "titles");
 }
