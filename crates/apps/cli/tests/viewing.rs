@@ -338,6 +338,26 @@ fn failures_name_their_cause_and_leave_no_file() {
 }
 
 #[test]
+fn playback_skips_no_segment_in_an_outage_of_the_routers() {
+    let cluster = Cluster::start(1, 3);
+    let (film, upload) = cluster.upload_film();
+    let mut command = cluster.create_command(&["play", &upload.link]);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(child.stdout.take().unwrap()).lines().next();
+    let mut messages = BufReader::new(child.stderr.take().unwrap()).lines();
+    let _playback = ChildGuard(child);
+    let reply: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
+    let url = PathBuf::from(reply["url"].as_str().unwrap());
+
+    cluster.routers[0].send_signal(Signal::STOP);
+    let player = std::thread::spawn(move || hash_frames("", &url));
+    let has_failed = messages.any(|line| line.unwrap().contains("cannot read"));
+    cluster.routers[0].send_signal(Signal::CONT);
+    assert!(has_failed, "no read has failed");
+    assert_eq!(player.join().unwrap(), film.frames);
+}
+
+#[test]
 fn demo_runs_to_its_end_and_removes_its_data() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command();

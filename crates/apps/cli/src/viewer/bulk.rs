@@ -8,6 +8,7 @@ use std::{
 };
 
 use blindcast_client_core::reader::ChunkPosition;
+use blindcast_client_core::reader::ReadMode;
 use blindcast_protocol::locate::MAX_LOCATE_CHUNK_COUNT;
 use blindcast_title::{OpenTitle, TrackKind};
 use tokio::task::JoinHandle;
@@ -99,7 +100,8 @@ pub(super) async fn stream_chunks(
                 take_batch(&session.title, &positions[requested_count..], limits.batch_length)
                     .to_vec();
             (requested_count, batch_count) = (requested_count + batch.len(), batch_count + 1);
-            let read = async move { session.download_chunks(&batch).await };
+            let read =
+                async move { session.read_chunks_with_retries(&batch, ReadMode::Download).await };
             pending.push_back(PendingBatch(tokio::spawn(read)));
         }
         let mut next = pending.pop_front().expect("the current batch has been started");

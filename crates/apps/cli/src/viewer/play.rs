@@ -371,7 +371,8 @@ impl Server {
         let is_sequential = self.is_sequential(track, segment);
         self.lock_last_segments().insert(track, segment);
         let mode = if is_sequential { ReadMode::Playback } else { ReadMode::Seek };
-        let (chunks, _) = self.session.read_chunks(&[(track, segment)], mode).await?;
+        // ffmpeg skips a segment whose request fails, so the request waits for the end of an outage.
+        let chunks = self.session.read_chunks_with_retries(&[(track, segment)], mode).await?;
         chunks.into_iter().next().context("the read returned no chunk")
     }
 }

@@ -28,7 +28,7 @@ use blindcast_protocol::{
 use blindcast_title::{OpenTitle, Track};
 use tokio::sync::oneshot;
 
-/// How long a download repeats a read that fails for a reason that may pass.
+/// How long a download or playback repeats a read that fails for a reason that may pass.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -213,11 +213,12 @@ impl Session {
     }
 
     /// Like `read_chunks`, but waits for unreachable routers and holders to return.
-    pub(super) async fn download_chunks(
+    pub(super) async fn read_chunks_with_retries(
         &self,
         positions: &[ChunkPosition],
+        mode: ReadMode,
     ) -> anyhow::Result<Vec<Vec<u8>>> {
-        let read_chunks = || self.read_chunks(positions, ReadMode::Download);
+        let read_chunks = || self.read_chunks(positions, mode);
         let (chunks, report) = retry_transient_failures(is_transient, read_chunks).await?;
         tracing::debug!(?report, "read a batch");
         Ok(chunks)
@@ -234,7 +235,7 @@ impl Session {
         let mut shifted = Vec::new();
         for segments in self.title.list_excerpt_segments(track).chunks(MAX_LOCATE_CHUNK_COUNT) {
             let positions: Vec<_> = segments.iter().map(|segment| (track, segment.index)).collect();
-            let chunks = self.download_chunks(&positions).await?;
+            let chunks = self.read_chunks_with_retries(&positions, ReadMode::Download).await?;
             for (segment, chunk) in segments.iter().zip(chunks) {
                 shifted.push(shift_subtitle_segment(&chunk, segment.skipped_ms)?);
             }
@@ -266,7 +267,7 @@ pub(crate) fn download_subtitles(client: &ClientConfig, link: Link) -> anyhow::R
         let positions: Vec<_> = segments.map(|segment| (track, segment)).collect();
         let mut chunks = Vec::new();
         for batch in positions.chunks(MAX_LOCATE_CHUNK_COUNT) {
-            chunks.extend(session.download_chunks(batch).await?);
+            chunks.extend(session.read_chunks_with_retries(batch, ReadMode::Download).await?);
         }
         Ok(join_subtitle_segments(&chunks)?)
     };
