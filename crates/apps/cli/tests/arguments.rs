@@ -47,3 +47,12 @@ fn storefront_url_may_have_an_internationalized_host() {
     let config = blindcast_client::ClientConfig::load(Some(&path)).unwrap();
     assert_eq!(config.storefront_url.unwrap(), "https://xn--bcher-kva.example:8443/");
 }
+
+#[test]
+fn empty_store_location_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = support::create_command();
+    command.current_dir(&directory).args(["archive", "--store=", "--router=ws://127.0.0.1:1"]);
+    let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(error.contains("a value is required for '--store"), "{error}");
+}

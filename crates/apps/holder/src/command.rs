@@ -58,7 +58,7 @@ pub struct TabArguments {
 #[derive(clap::Args)]
 pub struct ArchiveArguments {
     /// A directory, or s3://BUCKET/PREFIX with the endpoint and credentials in AWS_* variables
-    #[arg(long, value_name = "LOCATION")]
+    #[arg(long, value_name = "LOCATION", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     store: String,
     /// File with the cluster's archive token in hexadecimal
     #[arg(long, value_name = "FILE")]

@@ -146,15 +146,26 @@ impl RouterConfig {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = load_toml(path)?;
         let directory = path.parent().unwrap_or(Path::new(""));
-        let tls_files = config
-            .tls
-            .iter_mut()
-            .flat_map(|tls| [&mut tls.certificate_file, &mut tls.private_key_file]);
-        let paths = tls_files
-            .chain([&mut config.data_directory])
-            .chain(&mut config.web_directory)
-            .chain(&mut config.trusted_certificates_file);
-        paths.for_each(|path| *path = directory.join(&path));
+        let tls_files = config.tls.iter_mut().flat_map(|tls| {
+            [
+                ("tls.certificate_file", Some(&mut tls.certificate_file)),
+                ("tls.private_key_file", Some(&mut tls.private_key_file)),
+            ]
+        });
+        for (key, value) in tls_files.chain([
+            ("data_directory", Some(&mut config.data_directory)),
+            ("web_directory", config.web_directory.as_mut()),
+            ("trusted_certificates_file", config.trusted_certificates_file.as_mut()),
+        ]) {
+            let Some(value) = value else { continue };
+            // An empty path would name the directory of this file, which has the cluster's secret.
+            ensure!(
+                !value.as_os_str().is_empty(),
+                "invalid configuration {}: {key} is empty; expected a path",
+                path.display()
+            );
+            *value = directory.join(&value);
+        }
         config.validate().with_context(|| format!("invalid configuration {}", path.display()))?;
         Ok(config)
     }
@@ -222,4 +233,31 @@ pub(crate) fn load_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
         let line = 1 + bytes.iter().take(offset).filter(|byte| **byte == b'\n').count();
         anyhow!("invalid configuration {}, line {line}: {}", path.display(), error.message())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_empty_paths() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("router.toml");
+        let load_config = |paths: &str| {
+            let secret = "01".repeat(32);
+            let keys =
+                format!("id = 0\nlisten_address = '127.0.0.1:1'\ncluster_secret = '{secret}'");
+            fs::write(&path, format!("{keys}\n{paths}")).unwrap();
+            RouterConfig::load(&path)
+        };
+        let config = load_config("data_directory = 'data'").unwrap();
+        assert_eq!(config.data_directory, directory.path().join("data"));
+        for (paths, expected) in [
+            ("data_directory = ''", "data_directory is empty"),
+            ("data_directory = 'data'\nweb_directory = ''", "web_directory is empty"),
+        ] {
+            let error = load_config(paths).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
 }
