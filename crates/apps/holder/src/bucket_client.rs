@@ -2,16 +2,17 @@
 //!
 //! `object_store` limits a whole request to 30 s by default, and repeats it from its first byte.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use object_store::{
     ClientOptions, Extensions,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-        HttpService, ReqwestConnector,
+        DnsFuture, DnsResolver, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
+        HttpResponse, HttpService, ReqwestConnector,
     },
 };
+use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
 /// Packs that are written at once. Each of more would take longer, and none would end sooner.
@@ -56,9 +57,25 @@ struct Clients {
     write_client: HttpClient,
 }
 
+#[derive(Debug)]
+struct HostResolver;
+
+impl DnsResolver for HostResolver {
+    /// Shuffles the addresses as `object_store` does, to spread connections over a bucket's servers.
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let host = host.to_owned();
+        Box::pin(async move {
+            let mut addresses = blindcast_native::resolve_host(&host, 0).await?;
+            addresses.shuffle(&mut rand::rng());
+            Ok(addresses.iter().map(|address| address.ip()).collect())
+        })
+    }
+}
+
 impl HttpConnector for BucketConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let options = options.clone().with_timeout_disabled();
+        let options =
+            options.clone().with_timeout_disabled().with_dns_resolver(Arc::new(HostResolver));
         let connect = |options| ReqwestConnector::default().connect(&options);
         let create_clients = |options: ClientOptions| {
             object_store::Result::<_>::Ok(Clients {

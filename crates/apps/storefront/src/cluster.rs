@@ -6,7 +6,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindcast_client::send_request;
 use blindcast_client_core::reader::{Denial, EndpointConfig, ReadError, Reader, ReaderEvent};
 use blindcast_format::{RentalId, SegmentIndex, SigningKey, TitleId, TrackIndex};
 use blindcast_keys::TrackSelection;
@@ -150,9 +149,8 @@ impl Storefront {
     /// Returns an answer that has passed a read barrier.
     pub(crate) async fn fetch_title_status(&self, revision: &Revision) -> ApiResult<TitleStatus> {
         let ticket = Box::new(revision.issue_probe_ticket(&[])?);
-        let (key, request) =
-            (revision.issuer.signing_key.clone(), Request::GetTicketStatus { ticket });
-        match send_request(&self.client_config, key, request).await {
+        let (key, request) = (&revision.issuer.signing_key, Request::GetTicketStatus { ticket });
+        match self.router_session.send_request(&self.client_config, key, request).await {
             Ok(Response::TicketStatus { unreadable_ranges, revoked_rentals }) => Ok(TitleStatus {
                 denial: (!unreadable_ranges.is_empty()).then(|| TitleDenial {
                     reason: DATA_LOSS_REASON.into(),
@@ -310,8 +308,8 @@ impl Storefront {
 
     /// A refusal is [`ApiError::Withdrawn`].
     async fn send_delegate_request(&self, revision: &Revision, request: Request) -> ApiResult<()> {
-        match send_request(&self.client_config, revision.issuer.signing_key.clone(), request).await
-        {
+        let key = &revision.issuer.signing_key;
+        match self.router_session.send_request(&self.client_config, key, request).await {
             Err(error) if error.downcast_ref().is_none_or(RequestError::is_transient) => {
                 Err(ApiError::ClusterUnreachable(format!("{error:#}")))
             }

@@ -108,6 +108,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
     let storefront = Arc::new(Storefront {
         database: Database::open(&options.data_dir)?,
         client_config,
+        router_session: Default::default(),
         is_https: options.public_url.is_some_and(|url| url.scheme() == "https"),
         grace: options.grace,
         checkout_url: options.checkout_url,

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindcast_client::ClientConfig;
+use blindcast_client::{ClientConfig, SharedSession};
 use blindcast_format::TitleId;
 use reqwest::Url;
 
@@ -19,6 +19,7 @@ use crate::{
 pub(crate) struct Storefront {
     pub(crate) database: Database,
     pub(crate) client_config: ClientConfig,
+    pub(crate) router_session: SharedSession,
     pub(crate) is_https: bool,
     pub(crate) grace: Option<Duration>,
     pub(crate) checkout_url: Option<Url>,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_format::PublicKey;
 use blindcast_listing::Amount;
-use reqwest::{Client, RequestBuilder, Url, redirect::Policy};
+use reqwest::{Client, RequestBuilder, Url};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 use tokio::sync::Mutex;
@@ -188,7 +188,7 @@ impl Stripe {
         webhook_secret: &str,
         public_url: Url,
     ) -> anyhow::Result<Self> {
-        let builder = Client::builder().timeout(REQUEST_TIMEOUT).redirect(Policy::none());
+        let builder = blindcast_process::http::create_client_builder().timeout(REQUEST_TIMEOUT);
         let builder = if api_url.scheme() == "https" { builder } else { builder.no_proxy() };
         Ok(Self {
             webhook_secret: WebhookSecret::from_stripe_text(webhook_secret)?,

@@ -13,10 +13,7 @@ use blindcast_format::TitleId;
 use blindcast_protocol::owner::{Request, RequestError};
 use blindcast_title::Metadata;
 
-use crate::{
-    ClientConfig,
-    request::{Timeouts, execute_request_with_timeout},
-};
+use crate::{ClientConfig, request::execute_request_with_timeout, request_session::Timeouts};
 
 #[derive(Clone, Default, clap::Args)]
 pub(crate) struct TrackRemovals {

@@ -10,6 +10,7 @@ mod latest;
 mod passphrase;
 mod progress;
 mod request;
+mod request_session;
 mod runner;
 mod save;
 mod source;
@@ -27,7 +28,8 @@ pub use crate::{
     deletion::RentalCounter,
     keygen::generate_root_secret,
     passphrase::LockedSecret,
-    request::{fetch_title, send_request},
+    request::fetch_title,
+    request_session::SharedSession,
     runner::{RunnerConfig, run_upload},
     spool::FileSpool,
     state::DeviceState,

@@ -2,90 +2,28 @@
 
 use std::time::Duration;
 
-use anyhow::anyhow;
 use blindcast_authoring::{
     outcome::describe_gaps,
-    summary::{
-        REQUEST_TIMEOUT, create_mismatch_error, create_timeout_error, extract_summary,
-        open_deliverable_title,
-    },
+    summary::{REQUEST_TIMEOUT, create_mismatch_error, extract_summary, open_deliverable_title},
 };
-use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
-use blindcast_format::{ClusterId, SigningKey, TitleId};
+use blindcast_format::TitleId;
 use blindcast_keys::{Link, LinkIssuer};
 use blindcast_protocol::{
     RouterId,
     owner::{Request, RequestError, Response, TitleSummary},
 };
 use serde_json::json;
-use tokio::time::Instant;
 
-use crate::{ClientConfig, Report};
+use crate::{
+    ClientConfig, Report,
+    request_session::{RequestSession, Timeouts},
+};
 
 /// Covers a new session, and the 4 s for which a router waits for an archive.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Each waits for an offline archive, so they would take long in sequence.
 const MAX_CONCURRENT_WITHDRAWAL_COUNT: usize = 8;
-
-/// Times without progress after which a request fails.
-#[derive(Clone, Copy)]
-pub(crate) struct Timeouts {
-    /// Until a router first answers, even with a transient error.
-    pub(crate) unanswered: Duration,
-    pub(crate) answered: Duration,
-}
-
-impl From<Duration> for Timeouts {
-    fn from(timeout: Duration) -> Self {
-        Self { unanswered: timeout, answered: timeout }
-    }
-}
-
-/// Sends `request` as `signing_key`, and repeats it across router failures until a timeout.
-///
-/// A refusal is a [`blindcast_protocol::owner::RequestError`].
-pub async fn send_request(
-    config: &ClientConfig,
-    signing_key: SigningKey,
-    request: Request,
-) -> anyhow::Result<Response> {
-    send_to_cluster(config, &mut None, signing_key, request, REQUEST_TIMEOUT.into()).await
-}
-
-/// Signs only for `cluster`. If that is `None`, sets it to the cluster that answered.
-async fn send_to_cluster(
-    config: &ClientConfig,
-    cluster: &mut Option<ClusterId>,
-    signing_key: SigningKey,
-    request: Request,
-    timeouts: Timeouts,
-) -> anyhow::Result<Response> {
-    let client_config =
-        OwnerClientConfig { is_relay_only: true, ..config.create_owner_client_config() };
-    let mut client = OwnerClient::new(&client_config, signing_key, blindcast_native::get_time());
-    client.set_cluster_id(*cluster);
-    let (handle, mut events) = blindcast_native::spawn(client, config.create_driver_config()?)?;
-    handle.call(|client, now| client.send_request(now, request));
-    let start = Instant::now();
-    let mut deadline = start + timeouts.unanswered;
-    let result = loop {
-        match tokio::time::timeout_at(deadline, events.recv()).await {
-            Ok(Some(ClientEvent::Response { result, .. })) => break result.map_err(Into::into),
-            Ok(Some(ClientEvent::Receiving)) => deadline = Instant::now() + timeouts.answered,
-            Ok(Some(_)) => deadline = deadline.max(start + timeouts.answered),
-            Ok(None) => break Err(anyhow!("the network driver stopped")),
-            Err(_) => {
-                let cause = handle.call(|client, _| client.describe_delay());
-                break Err(create_timeout_error(deadline - start, cause));
-            }
-        }
-    };
-    *cluster = handle.call(|client, _| client.get_cluster_id());
-    config.remember_cluster_urls(handle.call(|client, _| client.get_cluster_urls().to_vec()));
-    handle.shutdown().await;
-    result
-}
 
 /// Sends `request` as the configured owner, and blocks until it has a result.
 pub(crate) fn execute_request(config: &ClientConfig, request: Request) -> anyhow::Result<Response> {
@@ -100,9 +38,14 @@ pub(crate) fn execute_request_with_timeout(
     let signing_key = config.get_owner()?.derive_signing_key();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut known = config.state.open_cluster_id(&config.router_urls)?;
-    let mut cluster = known.value;
-    let result =
-        runtime.block_on(send_to_cluster(config, &mut cluster, signing_key, request, timeouts));
+    let (result, cluster) = runtime.block_on(async {
+        let session = RequestSession::open(config, known.value, signing_key)?;
+        let result = session.send_request(request, timeouts).await;
+        let cluster = session.get_cluster_id();
+        config.remember_cluster_urls(session.list_cluster_urls());
+        session.close().await;
+        anyhow::Ok((result, cluster))
+    })?;
     runtime.shutdown_background();
     known.update_value(|value| *value = cluster);
     result.map_err(|error| match (error.downcast_ref(), known.path) {

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use blindcast_client::ClientConfig;
 use blindcast_format::{PublicKey, SigningKey, TitleId};
 use blindcast_listing::{Action, OwnerRequest, encode_request};
-use reqwest::{Certificate, Client, RequestBuilder, StatusCode, Url, redirect::Policy};
+use reqwest::{Certificate, Client, RequestBuilder, StatusCode, Url};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -48,10 +48,9 @@ impl StorefrontClient {
             "{url} is not HTTPS, and would expose title keys"
         );
         let pem = config.create_driver_config()?.trusted_certificates_pem.unwrap_or_default();
-        let mut builder = Client::builder()
+        let mut builder = blindcast_process::http::create_client_builder()
             .timeout(REQUEST_TIMEOUT)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .redirect(Policy::none());
+            .connect_timeout(CONNECT_TIMEOUT);
         if url.scheme() == "https" {
             builder = builder.tls_certs_merge(Certificate::from_pem_bundle(&pem)?);
         } else {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use blindcast_client::{ClientConfig, send_request};
+use blindcast_client::{ClientConfig, SharedSession};
 use blindcast_keys::RootSecret;
 use blindcast_native::get_time;
 use blindcast_process::files::{read_json, write_json};
@@ -159,8 +159,8 @@ impl Coordinator {
         let fetch_title = async |title: usize| {
             let (saver, content) = (ProcessName::Uploader(title), &self.plan.catalog[title]);
             let request = Request::PrepareUpload { title: content.get_title_id() };
-            let response =
-                send_request(&client, content.get_owner().derive_signing_key(), request).await;
+            let key = content.get_owner().derive_signing_key();
+            let response = SharedSession::default().send_request(&client, &key, request).await;
             let Response::UploadContext(mut context) =
                 response.context("cannot fetch a saved title")?
             else {

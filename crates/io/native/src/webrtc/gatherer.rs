@@ -143,8 +143,9 @@ impl Gatherer {
 async fn resolve_servers(names: Vec<String>) -> Vec<SocketAddr> {
     const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(2);
     let lookups = names.iter().map(|name| async move {
-        let lookup = tokio::time::timeout(RESOLUTION_TIMEOUT, tokio::net::lookup_host(name));
-        lookup.await.ok()?.ok()
+        let (host, port) = name.rsplit_once(':')?;
+        let lookup = crate::resolve_host(host, port.parse().ok()?);
+        tokio::time::timeout(RESOLUTION_TIMEOUT, lookup).await.ok()?.ok()
     });
     join_all(lookups).await.into_iter().flatten().flatten().collect()
 }

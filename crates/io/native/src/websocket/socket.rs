@@ -166,12 +166,8 @@ impl Dialer {
             Some("wss") => (Connector::Rustls(self.get_tls_config()), 443),
             _ => return Err(io::Error::other("the URL must start with ws:// or wss://")),
         };
-        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
         let port = uri.port_u16().unwrap_or(default_port);
-        let addresses: Vec<_> = tokio::net::lookup_host((host, port)).await?.collect();
-        if addresses.is_empty() {
-            return Err(io::Error::other(format!("host {host:?} has no address")));
-        }
+        let addresses = crate::resolve_host(uri.host().unwrap_or_default(), port).await?;
         let stream = connect_to_any(&addresses, is_shaped).await?;
         let local_ip = stream.local_addr()?.ip();
         let config = tungstenite::protocol::WebSocketConfig::default()

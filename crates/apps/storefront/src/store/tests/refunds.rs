@@ -164,6 +164,7 @@ async fn every_reconciliation_finds_the_failure_of_an_old_refund() {
     let storefront = crate::state::Storefront {
         database: fixture.database.clone(),
         client_config: Default::default(),
+        router_session: Default::default(),
         is_https: false,
         grace: None,
         checkout_url: None,
