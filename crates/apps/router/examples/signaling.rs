@@ -104,6 +104,7 @@ impl Generator {
                 let hello = self.keys[connection.0 as usize - 1].sign(hello);
                 self.outbox.send_control(connection, SessionMessage::Hello(Box::new(hello)));
             }
+            Message::Clocks(_) => {}
             Message::Session(SessionMessage::Welcome(_)) => self.welcomed_count += 1,
             Message::Session(SessionMessage::Ping { sequence }) => {
                 self.outbox.send_control(connection, SessionMessage::Pong { sequence });

@@ -1,0 +1,122 @@
+# Journal
+
+Each entry records one design decision: the problem, every option with its numbers, and what failed. An entry describes
+the code of its time; the [manual](../README.md#manual) describes the present. [`bugs`](bugs) has one entry for each bug,
+under the name that the [known issues](../docs/known-issues.md) use.
+
+## Start here
+
+- [The starting design: what was kept and what changed](starting-design.md)
+- [Check of the promises under faults](promise-check.md)
+- [Values that the product assumed and the harness satisfied](harness-assumptions.md)
+- [What the fixes of 0.3.0 cost a seek](cost-of-fixes.md)
+
+## Formats and encryption
+
+- [Chunk encryption](chunk-encryption.md)
+- [Manifest and revision header](manifest-layout.md)
+- [Pack length](pack-length.md)
+- [The parity code](parity-code.md)
+- [Stripe geometry](stripe-geometry.md)
+- [Read capabilities](read-capabilities.md)
+- [Containing a removed member's key](credential-registration.md)
+
+## Media and uploads
+
+- [Deciding what to copy, and normalizing the rest](ingest.md)
+- [Segmenting and encoding](segmenting.md)
+- [The layout of a video segment](segment-layout.md)
+- [Packaging version 3](packaging-version-3.md)
+- [The segment format of `play`](hls-segment-format.md)
+- [The upload protocol](upload-protocol.md)
+- [Deletion, retention and fresh keys](title-lifecycle.md)
+- [Studio](studio.md)
+
+## Seeks and playback
+
+- [Cold seeks](cold-seek.md)
+- [Relaying the start of a seek](relayed-start.md)
+- [Racing the relay](relay-deadline.md)
+- [Planning a fetch](fetch-planner.md)
+- [Measuring paths](path-estimator.md)
+- [Limiting a viewer's bytes in flight](downlink-limit.md)
+- [Playback on a 1.5 Mbit/s downlink](slow-downlink.md)
+- [Popular scenes in routers](scene-cache.md)
+- [The timeline of a seek in Chromium](browser-seek.md)
+- [The player on hls.js](browser-player.md)
+- [The player's Media Source pipeline](media-source.md)
+- [Seeking from the command line](command-seek.md)
+- [The download pipeline](download-pipeline.md)
+
+## Premieres
+
+- [Hot content](hot-content.md)
+- [A premiere without an announcement](warm-audience.md)
+- [A premiere beyond the routers' uplinks](premiere-overload.md)
+- [What routers send, and in which order](egress-scheduling.md)
+- [Routers under the full control load](router-load.md)
+
+## Connections
+
+- [The native WebRTC stack](webrtc-stack.md)
+- [The native driver and its link shaper](native-driver.md)
+- [Peer connections in a browser](browser-connections.md)
+- [Measuring NATs](nat-pairing.md)
+- [Parallel channels for copies](parallel-channels.md)
+- [Congestion control on routers' sockets](router-sockets.md)
+- [Router failover for peers](router-failover.md)
+- [Near gateways](near-gateways.md)
+- [Rebalancing sessions](session-rebalancing.md)
+- [Heartbeats and denials through tabs](relayed-heartbeats.md)
+- [Seeks when no partition has a majority](partitions-without-a-majority.md)
+- [Resolving names, and the storefront's router session](name-resolution.md)
+- [Clients that misbehave](abusive-clients.md)
+
+## Storage and repair
+
+- [The store of tabs and archive nodes](volunteer-store.md)
+- [Who decides what in repair](repair-coordination.md)
+- [One repair queue with bounded sources](repair-queue.md)
+- [Repair storms](repair-storms.md)
+- [Repair under six times the churn](repair-overload.md)
+- [Concurrent copies per tab](copy-slots.md)
+- [Sharing a reconstruction among tabs](distributed-reconstruction.md)
+- [Damaged replicas](damaged-replicas.md)
+- [Repair after a mass closure](mass-closure.md)
+- [Archives as a storage tier](archive-tier.md)
+- [Measuring a tab's uplink](uplink-measurement.md)
+- [Pacing a tab's uplink](uplink-pacing.md)
+- [Yielding to the household](household-yield.md)
+- [Real browsers on a home link](home-link.md)
+
+## The catalog
+
+- [The catalog on disk](catalog-storage.md)
+- [Detecting a damaged catalog, and surviving a full disk](catalog-checksums.md)
+- [Routers that return with an empty or old disk](router-recovery.md)
+- [The catalog on archive nodes](archived-catalog.md)
+- [When a revocation returns](revocation-propagation.md)
+
+## The storefront
+
+- [Rentals](rentals.md)
+- [The storefront with 15,000 titles](storefront-scale.md)
+
+## Runners, tests and code
+
+- [The simulator's engine](simulator-engine.md)
+- [The simulator's network model](simulator-network-model.md)
+- [The simulator's speed](simulator-speed.md)
+- [Running scenarios on real processes](bench-processes.md)
+- [Calibrating the harness against the kernel and Chromium](calibration.md)
+- [Randomized fault simulations](fault-sweep.md)
+- [Coverage-guided fuzzing](fuzzing.md)
+- [Testing the packages, and a first checkout](packaging.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [The baseline on the Internet's network](internet-baseline.md)
+- [Figures of wire version 1](first-release-figures.md)
+- [Four scenarios before and after the fixes](scenarios-after-fixes.md)
+- [The population on real machines](real-machines.md)
