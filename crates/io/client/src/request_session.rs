@@ -108,7 +108,9 @@ impl RequestSession {
 fn dispatch_event(pending: &mut PendingRequests, event: ClientEvent) {
     match event {
         ClientEvent::Response { id, result } => {
-            pending.remove(&id).map(|sender| sender.send(Progress::Completed(result)));
+            if let Some(sender) = pending.remove(&id) {
+                sender.send(Progress::Completed(result)).ok();
+            }
         }
         ClientEvent::Receiving => pending.retain(|_, to| to.send(Progress::Receiving).is_ok()),
         _ => pending.retain(|_, to| to.send(Progress::Retrying).is_ok()),
