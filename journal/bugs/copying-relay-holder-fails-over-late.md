@@ -1,4 +1,4 @@
-# A relay-only holder that copies leaves two silent routers late (open)
+# A relay-only holder that copies leaves two silent routers late
 
 **Found by** an independent model-run test of recent changes.
 
@@ -7,6 +7,6 @@
 
 **Cause.** A regression of [the longer wait for pongs](relayed-copies-stall-with-three-routers.md).
 
-**Not attempted.** That change was kept, because it prevents the loss of a title.
+**Fix.** The wait [follows the measured queue](../relay-window.md), so a copy that causes none does not lengthen it.
 
-**Test.** `tests/known-bugs/history/copying-relay-holder-fails-over-late.py`, which is expected to fail.
+**Test** (simulated). `relay_only_tab_leaves_silent_routers_as_soon_during_a_copy`.

@@ -17,7 +17,7 @@ its copies when one was last found slow. Omitting all tabs with a slow copy woul
 
 **Limit.** A tab counts as fast again 60 s after its last slow copy, and may then take copies once more. In a simulated sweep of 64 such
 clusters, the time until *every* pack had a second replica was unchanged in most, and changed in both directions in the others.
-With three routers, [another bug](relayed-copies-stall-with-three-routers.md) adds to the delay.
+With three routers, [another bug](relayed-copies-stall-with-three-routers.md) added to the delay.
 
 **Test** (simulated). `last_replicas_stay_on_a_relay_only_tab_beside_tabs_that_are_slower_than_their_limit` in `durability/slow_destinations.rs`.
 The two packs that restore the title arrive after 76 to 93 s, against 139 to 158 s without the fix.

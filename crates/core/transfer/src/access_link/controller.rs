@@ -36,7 +36,7 @@ const DECREASE_RANGE: (f64, f64) = (0.08, 0.35);
 const MIN_SHARE: f64 = 0.15;
 
 /// The lowest estimate of a capacity, in bytes per second. Copies still make progress at it.
-const MIN_CAPACITY: f64 = 100_000.0;
+pub(super) const MIN_CAPACITY: f64 = 100_000.0;
 
 /// Use of the rate from which the rate is the limit.
 pub(super) const SATURATION_RATIO: f64 = 0.85;

@@ -39,12 +39,20 @@ pub(super) struct DelayEstimator {
     min_one_way_s: [f64; 2],
     min_rtt_s: f64,
     updated_at: Timestamp,
+    /// Until when slices that this node sends on the session may delay its echoes.
+    pub(super) loaded_until: Timestamp,
 }
 
 impl DelayEstimator {
     pub(super) fn new(now: Timestamp) -> Self {
         let (min_one_way_s, min_rtt_s) = ([f64::INFINITY; 2], f64::INFINITY);
-        Self { queues: Default::default(), min_one_way_s, min_rtt_s, updated_at: now }
+        Self {
+            queues: Default::default(),
+            min_one_way_s,
+            min_rtt_s,
+            updated_at: now,
+            loaded_until: now,
+        }
     }
 
     /// Returns the queues of the uplink and of the downlink.

@@ -1,11 +1,12 @@
 //! Keeps a tab's repair traffic from filling the queues of its household's access link.
 //!
 //! While the tab transfers data, it sends echoes to its routers in turn. Their delays drive one
-//! [`RateController`] for each direction (journal/household-yield.md). A client only measures
-//! the queue of its downlink.
+//! [`RateController`] for each direction (journal/household-yield.md), and the
+//! [`RelayWindow`]. A client only measures the queue of its downlink.
 
 mod controller;
 mod delay;
+mod relay_window;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use blindcast_protocol::{ConnectionId, EgressRate, Priority, Timestamp, transfer
 use self::{
     controller::{RateController, SATURATION_RATIO},
     delay::DelayEstimator,
+    relay_window::RelayWindow,
 };
 use crate::fetch::RequestLimits;
 
@@ -81,6 +83,8 @@ pub(crate) struct Counters {
     pub(crate) received_bytes: u64,
     /// The integral of repair's outstanding bytes over time, in byte-seconds.
     pub(crate) window_occupancy: f64,
+    /// Whether a relayed request waits for its window now.
+    pub(crate) is_relay_window_full: bool,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +92,7 @@ pub(crate) struct AccessLink {
     pub(crate) limits: RateLimits,
     /// Of the uplink and of the downlink. `None` in a client, and until a tab's first measurement.
     controllers: Option<[RateController; 2]>,
+    relay_window: RelayWindow,
     /// By session, the one with the latest reply first.
     delays: Vec<(ConnectionId, DelayEstimator)>,
     /// The start of the current interval, or `None` while the node is idle.
@@ -133,9 +138,15 @@ impl AccessLink {
             .unwrap_or(0.0)
     }
 
+    /// Returns the longest queueing delay of a session's downlink while the tab transfers data.
+    pub(crate) fn get_session_queue_delay(&self) -> Duration {
+        let delays = self.delays.iter().filter(|_| self.interval_start.is_some());
+        let delays_s = delays.map(|(_, delay)| delay.get_queues()[1].delay_s);
+        Duration::from_secs_f64(delays_s.fold(0.0, f64::max))
+    }
+
     pub(crate) fn get_download_status(&self) -> DownloadStatus {
-        let Some([_, downlink]) =
-            self.controllers.as_ref().filter(|_| self.interval_start.is_some())
+        let (Some([_, downlink]), Some((sampled_at, _))) = (&self.controllers, self.interval_start)
         else {
             let is_saturated =
                 self.controllers.is_none() && self.get_downlink_queue_s() >= CONGESTED_QUEUE_S;
@@ -145,7 +156,10 @@ impl AccessLink {
         let mut rates = [limits.total_bytes_per_s, limits.repair_bytes_per_s].into_iter().flatten();
         let is_limited =
             rates.any(|limit| self.received_bytes_per_s >= SATURATION_RATIO * limit as f64);
-        let is_saturated = is_limited || downlink.full_duration >= MIN_SATURATION_DURATION;
+        let congested_at = self.relay_window.congested_at;
+        let is_saturated = is_limited
+            || downlink.full_duration >= MIN_SATURATION_DURATION
+            || congested_at.is_some_and(|time| sampled_at - time < MIN_SATURATION_DURATION);
         DownloadStatus { bytes_per_s: self.received_bytes_per_s as u64, is_saturated }
     }
 
@@ -184,6 +198,7 @@ impl AccessLink {
         RequestLimits {
             repair_bytes_per_s: uplink_rates.map(compute_download_rate).min(),
             repair_window_bytes: Some((downlink.limit * WINDOW_DURATION_S) as u64),
+            relay_window_bytes: Some(self.relay_window.get_byte_count()),
             ..limits
         }
     }
@@ -204,6 +219,12 @@ impl AccessLink {
         if priority <= Priority::Seek {
             uplink.seek_bytes += byte_count;
         }
+    }
+
+    /// Records that the node answers a read on `connection`, which may be a session.
+    pub(crate) fn record_reader(&mut self, now: Timestamp, connection: ConnectionId) {
+        let sessions = self.delays.iter_mut().filter(|(session, _)| *session == connection);
+        sessions.for_each(|(_, delay)| delay.loaded_until = now + ECHO_TIMEOUT);
     }
 
     /// Returns the new ones of `sessions`. An echo on each measures its delay before any transfer.
@@ -227,7 +248,8 @@ impl AccessLink {
             .min_by_key(|connection| self.last_echo.is_some_and(|(last, _)| last == *connection));
         let is_active = std::mem::take(&mut self.has_transfer) || self.is_uplink_saturated();
         let Some(connection) = connection.filter(|_| is_active) else {
-            self.interval_start = None;
+            // The link may change while no transfer observes it.
+            (self.interval_start, self.relay_window) = (None, RelayWindow::default());
             self.controllers.iter_mut().for_each(|[uplink, _]| uplink.reset_probes());
             return None;
         };
@@ -266,6 +288,10 @@ impl AccessLink {
             self.plateau_bytes_per_s = self.received_bytes_per_s;
             controllers[1].full_duration = Duration::ZERO;
         }
+        // An echo behind a slice may wait for the session's congestion window, and not for the link. Only
+        // an idle session can show that the uplink is slower than its estimate.
+        controllers[0].has_repair_read &=
+            self.delays.iter().any(|(_, delay)| delay.loaded_until <= now);
         let byte_counts = [
             counters.sent_bytes.saturating_sub(start.sent_bytes),
             ((counters.window_occupancy - start.window_occupancy) / WINDOW_DURATION_S) as u64,
@@ -275,7 +301,11 @@ impl AccessLink {
                 self.delays.iter().map(|(_, delay)| delay.get_queues()[index]).collect();
             controller.update(byte_counts[index], now - started_at, now - reply.sent_at, &queues)
         });
-        self.echo_at = intervals.min().map(|interval| now.max(reply.sent_at + interval));
+        let is_full = counters.is_relay_window_full;
+        let interval = intervals.chain(is_full.then_some(RelayWindow::SAMPLE_INTERVAL)).min();
+        self.echo_at = interval.map(|interval| now.max(reply.sent_at + interval));
+        let (rtt, queue_delay) = (now - reply.sent_at, self.get_session_queue_delay());
+        self.relay_window.update(now, rtt, queue_delay, self.received_bytes_per_s, is_full);
         true
     }
 

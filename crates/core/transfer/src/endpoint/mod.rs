@@ -442,6 +442,7 @@ impl Endpoint {
                         if let TransferMessage::Data { slice, .. } = &reply {
                             self.totals.received_bytes += slice.payload.len() as u64;
                             self.record_transfer(now);
+                            self.sessions.record_slice(now, connection);
                         }
                         self.fetcher.handle_reply(now, connection, reply, &mut self.outbox);
                     }
@@ -512,8 +513,7 @@ impl Endpoint {
 
     /// Propagates the effects of an input or call between the parts, and reports them.
     fn process_changes(&mut self, now: Timestamp) {
-        let is_relayed = self.get_reachability() != Some(true);
-        self.sessions.set_relayed_fetch(is_relayed && self.fetcher.has_jobs());
+        self.sessions.set_queue_delay(self.access_link.get_session_queue_delay());
         while let Some(connection) = self.sessions.poll_closed_connection() {
             self.remove_connection(now, connection);
         }
@@ -606,9 +606,7 @@ impl Node for Endpoint {
         {
             self.send_to_gateway(Priority::Control, LocateMessage::FindProbeTargets);
         }
-        if let Some(connection) = self.access_link.handle_timeout(now) {
-            self.outbox.send_control(connection, TransferMessage::Echo { sent_at: now });
-        }
+        self.send_due_echo(now);
         self.fetcher.handle_timeout(now, &mut self.outbox);
         self.process_changes(now);
     }

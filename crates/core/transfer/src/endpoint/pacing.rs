@@ -54,6 +54,17 @@ impl Endpoint {
         self.access_link.record_transfer(now, self.get_counters(now));
     }
 
+    pub(super) fn send_due_echo(&mut self, now: Timestamp) {
+        // Requests to a slow source fill the window too, and only echoes let it grow for the others.
+        if self.fetcher.has_relayed_requests() {
+            self.record_transfer(now);
+        }
+        if let Some(connection) = self.access_link.handle_timeout(now) {
+            self.outbox.send_control(connection, TransferMessage::Echo { sent_at: now });
+        }
+        self.fetcher.set_request_limits(self.access_link.get_request_limits());
+    }
+
     pub(super) fn measure_new_sessions(&mut self, now: Timestamp) {
         let connections = self.sessions.list().iter().map(|session| session.connection).collect();
         for connection in self.access_link.update_sessions(now, connections) {
@@ -118,6 +129,7 @@ impl Endpoint {
             sent_bytes: self.sent_wire_bytes,
             received_bytes: self.totals.received_bytes,
             window_occupancy: self.fetcher.get_window_occupancy(now),
+            is_relay_window_full: self.fetcher.is_relay_window_full(),
         }
     }
 

@@ -18,7 +18,7 @@ use super::{
     config::FetchConfig,
     create_request_id,
     estimator::PathEstimator,
-    pacer::RequestPacer,
+    pacer::{OutstandingBytes, RequestClass, RequestPacer},
     path::{Path, PathRole, PathState},
     schedule::{PlanInput, PlannedRequest, plan_requests},
     units::Units,
@@ -27,7 +27,7 @@ use super::{
 
 #[derive(Debug)]
 pub(super) struct Job {
-    id: FetchId,
+    pub(super) id: FetchId,
     pack: PackRef,
     pub(super) priority: Priority,
     capability: Option<SignedCapability>,
@@ -40,9 +40,9 @@ pub(super) struct Job {
     starved_at: Timestamp,
     /// This fetch's part of the receive window.
     pub(super) window_bytes: u64,
-    /// This fetch's part of the pacer's window.
-    pub(super) repair_bytes: u64,
-    /// Since when a request has waited for the pacer.
+    /// This fetch's part of the pacer's windows.
+    pub(super) repair_bytes: OutstandingBytes,
+    /// The position in the pacer's queue, while a request waits there.
     paced_since: Option<Timestamp>,
     is_pathless: bool,
     is_late: bool,
@@ -66,7 +66,7 @@ impl Job {
             progress_at: now,
             starved_at: now,
             window_bytes: 0,
-            repair_bytes: 0,
+            repair_bytes: OutstandingBytes::default(),
             paced_since: None,
             is_pathless: false,
             is_late: false,
@@ -95,6 +95,17 @@ impl Job {
             let (serial, elapsed_ms) = (self.pack.serial.0, (now - self.started_at).as_millis());
             let (start, priority) = (self.started_at.0, self.priority);
             tracing::trace!("pack {serial} start {start} {priority:?} +{elapsed_ms} ms: {step}");
+        }
+    }
+
+    pub(super) fn get_request_class(&self) -> RequestClass {
+        let is_direct = |state: &PathState| !state.is_failed && state.path.role == PathRole::Direct;
+        if !self.priority.is_repair() {
+            RequestClass::Viewer
+        } else if self.paths.iter().any(is_direct) {
+            RequestClass::DirectRepair
+        } else {
+            RequestClass::RelayedRepair
         }
     }
 
@@ -464,6 +475,11 @@ impl Job {
         self.paths.iter().map(|state| state.queued_bytes).sum()
     }
 
+    pub(super) fn update_outstanding(&mut self, pacer: &mut RequestPacer) {
+        let current = OutstandingBytes::new(self.get_request_class(), self.count_queued_bytes());
+        pacer.replace_outstanding(&mut self.repair_bytes, current);
+    }
+
     fn update_window(&mut self, now: Timestamp, window: Option<&mut ReceiveWindow>) -> Downlink {
         window.map_or(Downlink::UNLIMITED, |window| {
             let queued_bytes = self.count_queued_bytes();
@@ -489,14 +505,23 @@ impl Job {
         pacer: &mut RequestPacer,
         has_turn: bool,
     ) -> Vec<PlannedRequest> {
-        let repair_bytes = if self.priority.is_repair() { self.count_queued_bytes() } else { 0 };
-        pacer.replace_outstanding(&mut self.repair_bytes, repair_bytes);
-        if !has_turn || pacer.get_ready_time(self.priority).is_none_or(|ready_at| ready_at > now) {
-            self.paced_since.get_or_insert(now);
+        let class = self.get_request_class();
+        self.update_outstanding(pacer);
+        // Direct fetches take turns. Relayed ones share one bottleneck, so the oldest goes first: a
+        // partial copy protects nothing.
+        let queued_at = if class == RequestClass::RelayedRepair { self.started_at } else { now };
+        if !has_turn || pacer.get_ready_time(class).is_none_or(|ready_at| ready_at > now) {
+            self.paced_since.get_or_insert(queued_at);
             if self.paths.iter().all(|state| state.queue.is_empty()) {
                 self.progress_at = now;
             }
             return Vec::new();
+        }
+        let max_bytes = pacer.get_window_room(class);
+        if class == RequestClass::RelayedRepair
+            && let Some(unit_length) = pacer.get_relayed_unit_length()
+        {
+            self.units.split_unrequested(unit_length, max_bytes);
         }
         let is_viewer = downlink.bytes_per_s.is_finite();
         let mut requests = plan_requests(PlanInput {
@@ -510,13 +535,13 @@ impl Job {
                 && self.starved_at > self.started_at + self.report.first_slice_delay,
             late_at: (is_viewer && self.is_seek() && self.deadline <= Some(now))
                 .then(|| self.get_late_time()),
-            max_bytes: pacer.get_window_room(self.priority),
+            max_bytes,
         });
         let first_paced_index = requests.iter().position(|request| {
             let byte_count = self.units[request.unit_index].get_byte_count();
-            !pacer.admit_request(now, self.priority, byte_count, &mut self.repair_bytes)
+            !pacer.admit_request(now, class, byte_count, &mut self.repair_bytes)
         });
-        self.paced_since = first_paced_index.map(|_| now);
+        self.paced_since = first_paced_index.map(|_| queued_at);
         requests.truncate(first_paced_index.unwrap_or(requests.len()));
         requests
     }

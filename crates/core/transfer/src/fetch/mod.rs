@@ -26,7 +26,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::pacer::RequestLimits;
 pub use self::path::{Affinity, Path, PathRole};
-use self::{estimator::PathEstimator, job::Job, pacer::RequestPacer, window::ReceiveWindow};
+use self::{
+    estimator::PathEstimator,
+    job::Job,
+    pacer::{OutstandingBytes, RequestClass, RequestPacer},
+    window::ReceiveWindow,
+};
 pub use blindcast_protocol::transfer::SourceFault;
 
 /// Blocks per unit of a seek and of an [`Affinity`]. Small units show a path's progress early.
@@ -234,6 +239,14 @@ impl Fetcher {
         self.pacer.get_repair_ready_time() > now
     }
 
+    pub(crate) fn has_relayed_requests(&self) -> bool {
+        self.pacer.has_relayed_requests()
+    }
+
+    pub(crate) fn is_relay_window_full(&self) -> bool {
+        self.pacer.get_relay_room() == 0
+    }
+
     pub(crate) fn record_rtt(&mut self, connection: ConnectionId, rtt: Duration) {
         self.jobs.values_mut().for_each(|job| job.record_rtt(connection, rtt));
     }
@@ -245,7 +258,7 @@ impl Fetcher {
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
         if let Some(mut job) = self.jobs.remove(&fetch) {
             self.window.iter_mut().for_each(|window| window.remove_outstanding(job.window_bytes));
-            self.pacer.replace_outstanding(&mut job.repair_bytes, 0);
+            self.pacer.replace_outstanding(&mut job.repair_bytes, OutstandingBytes::default());
             job.get_pacer_entry().map(|entry| self.paced.remove(&entry));
             for (path, estimator) in job.list_estimators() {
                 let estimators = self.estimators.entry(path.connection).or_default();
@@ -262,10 +275,6 @@ impl Fetcher {
     /// Returns whether `fetch` is active and has a path that has not failed.
     pub fn has_path(&self, fetch: FetchId) -> bool {
         self.jobs.get(&fetch).is_some_and(Job::has_path)
-    }
-
-    pub(crate) fn has_jobs(&self) -> bool {
-        !self.jobs.is_empty()
     }
 
     pub fn is_connection_used(&self, connection: ConnectionId) -> bool {
@@ -357,8 +366,16 @@ impl Fetcher {
     }
 
     fn get_next_turn(&self) -> Option<(Timestamp, FetchId)> {
-        let &(priority, _, fetch) = self.paced.first()?;
-        Some((self.pacer.get_ready_time(priority)?, fetch))
+        let job = &self.jobs[&self.find_first_paced()?.2];
+        Some((self.pacer.get_ready_time(job.get_request_class())?, job.id))
+    }
+
+    /// A fetch that waits for the relay window does not delay the direct ones behind it.
+    fn find_first_paced(&self) -> Option<(Priority, Timestamp, FetchId)> {
+        self.paced.iter().copied().find(|(_, _, fetch)| {
+            !self.is_relay_window_full()
+                || self.jobs[fetch].get_request_class() != RequestClass::RelayedRepair
+        })
     }
 
     pub fn poll_event(&mut self) -> Option<FetchEvent> {
@@ -392,12 +409,15 @@ impl Fetcher {
 
     fn advance(&mut self, now: Timestamp, fetch: FetchId, outbox: &mut Outbox) {
         self.pacer.update_occupancy(now);
-        let first_paced = self.paced.first().copied();
         let job = self.jobs.get_mut(&fetch).expect("timers and callers name only active fetches");
         if job.is_complete() {
             job.report_completion(now, &mut self.events);
             return self.cancel(fetch, outbox);
         }
+        // The room that this fetch has freed goes to the fetch whose turn it is.
+        job.update_outstanding(&mut self.pacer);
+        let first_paced = self.find_first_paced();
+        let job = self.jobs.get_mut(&fetch).expect("the fetch is incomplete");
         let has_turn = first_paced
             .is_none_or(|(priority, _, first)| first == fetch || job.priority < priority);
         let (previous_tick_at, previous_entry) = (job.tick_at, job.get_pacer_entry());

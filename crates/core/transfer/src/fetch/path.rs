@@ -186,7 +186,7 @@ impl PathState {
 
     pub(super) fn record_request(&mut self, now: Timestamp, units: &mut Units, unit_index: usize) {
         let byte_count = units[unit_index].get_byte_count();
-        units.add_request(unit_index);
+        units.add_request(unit_index, self.path.role != PathRole::Direct);
         self.queued_bytes += u64::from(byte_count);
         self.queue.push_back(UnitRequest { unit_index, byte_count, sent_at: now });
         if self.queue.len() == 1 {

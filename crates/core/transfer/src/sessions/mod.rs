@@ -124,9 +124,14 @@ impl Sessions {
         Some(session.router)
     }
 
-    /// Ignored for a client, whose seeks need a fast failover.
-    pub(crate) fn set_relayed_fetch(&mut self, has_relayed_fetch: bool) {
-        self.ping_policy.has_relayed_fetch = has_relayed_fetch && self.role == Role::Tab;
+    /// Records that `connection` has delivered requested blocks.
+    pub(crate) fn record_slice(&mut self, now: Timestamp, connection: ConnectionId) {
+        let sessions = self.sessions.iter_mut().filter(|session| session.connection == connection);
+        sessions.for_each(|session| session.record_slice(now));
+    }
+
+    pub(crate) fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.ping_policy.queue_delay = queue_delay;
     }
 
     /// Tries another router at once if the standby is degraded, because the holders that a read

@@ -17,14 +17,14 @@ const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
 /// other routers are tried at once, and the first that answers replaces the sessions.
 const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
 
-/// Limit of `SessionMessage::ReplyMargin`, which leaves a seek time to replace both routers.
+/// Limit of `SessionMessage::ReplyMargin` and of the margin for a queue. It leaves a seek time to replace both routers.
 const MAX_REPLY_MARGIN: Duration = Duration::from_secs(1);
 
 /// Silence after a ping that ends the session.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Longest time by which other messages postpone a ping's deadlines. Its pong may be queued behind
-/// them, but they do not show that the router receives.
+/// them, but unlike slices they do not show that the router receives.
 const MAX_PONG_QUEUE_DELAY: Duration = Duration::from_secs(3);
 
 /// An overloaded router loses a new session sooner than this.
@@ -40,9 +40,8 @@ pub(super) struct PingPolicy {
     pub(super) router_interval: Option<Duration>,
     /// The latest `SessionMessage::ReplyMargin`.
     pub(super) reply_margin: Duration,
-    /// Whether this peer is a tab with a fetch and no working data channel. Slices fill its downlink's
-    /// queue, which delays and drops the packets of both sessions.
-    pub(super) has_relayed_fetch: bool,
+    /// The measured queue of the downlink, which lengthens both round trips that a pong may take.
+    pub(super) queue_delay: Duration,
 }
 
 impl PingPolicy {
@@ -60,11 +59,10 @@ impl PingPolicy {
 
     pub(super) fn get_overdue_margin(self) -> Duration {
         let interval = self.router_interval.unwrap_or_default();
-        let min_margin =
-            if self.has_relayed_fetch { MAX_REPLY_MARGIN } else { PING_OVERDUE_MARGIN };
-        min_margin
+        (PING_OVERDUE_MARGIN + 2 * self.queue_delay)
+            .max(self.reply_margin)
+            .min(MAX_REPLY_MARGIN)
             .max(interval.saturating_sub(IDLE_ROUTER_INTERVAL))
-            .max(self.reply_margin.min(MAX_REPLY_MARGIN))
     }
 }
 
@@ -76,9 +74,11 @@ pub(crate) struct Session {
     pub(crate) url: String,
     started_at: Timestamp,
     received_at: Timestamp,
+    /// When the latest slice arrived.
+    delivered_at: Timestamp,
     /// Send time of the unanswered ping.
     pinged_at: Option<Timestamp>,
-    /// Only a pong clears it.
+    /// Only a pong or a slice clears it.
     pub(super) is_overdue: bool,
     /// When a degraded session is next considered for replacement.
     pub(super) degraded_check_at: Option<Timestamp>,
@@ -101,6 +101,7 @@ impl Session {
             url,
             started_at: now,
             received_at: now,
+            delivered_at: now,
             pinged_at: None,
             is_overdue: false,
             degraded_check_at: None,
@@ -125,18 +126,28 @@ impl Session {
         self.pinged_at.is_some()
     }
 
+    /// Returns since when the session has owed a pong and delivered no slice.
+    fn get_wait_start(&self) -> Option<Timestamp> {
+        Some(self.pinged_at?.max(self.delivered_at))
+    }
+
     /// Returns whether a ping has been unanswered for a round trip.
     pub(super) fn is_pong_due(&self, now: Timestamp) -> bool {
-        self.pinged_at.is_some_and(|pinged_at| now - pinged_at >= self.rtt)
+        self.get_wait_start().is_some_and(|start| now - start >= self.rtt)
     }
 
     /// Has no margin for the peer's access link, so it applies only after another router has answered.
     pub(super) fn is_pong_late(&self, now: Timestamp) -> bool {
-        self.pinged_at.is_some_and(|pinged_at| now - pinged_at > 2 * self.rtt)
+        self.get_wait_start().is_some_and(|start| now - start > 2 * self.rtt)
     }
 
     pub(super) fn record_traffic(&mut self, now: Timestamp) {
         self.received_at = now;
+    }
+
+    /// A router sends slices only on request, so one that stops receiving soon has none to send.
+    pub(super) fn record_slice(&mut self, now: Timestamp) {
+        (self.delivered_at, self.is_overdue) = (now, false);
     }
 
     pub(super) fn handle_pong(&mut self, now: Timestamp) {
@@ -177,7 +188,7 @@ impl Session {
         // An isolated router may be isolated because it receives nothing.
         let queue_delay = if self.is_isolated() { Duration::ZERO } else { MAX_PONG_QUEUE_DELAY };
         let wait_start =
-            self.pinged_at.map(|time| self.received_at.clamp(time, time + queue_delay));
+            self.get_wait_start().map(|time| self.received_at.clamp(time, time + queue_delay));
         match (wait_start, policy.router_interval.filter(|_| index == 0)) {
             (Some(start), _) if self.is_overdue => start + PING_TIMEOUT + 2 * self.rtt,
             (Some(start), _) => start + policy.get_overdue_margin() + 2 * self.rtt,

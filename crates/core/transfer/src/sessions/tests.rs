@@ -268,6 +268,25 @@ fn keeps_a_router_whose_pong_is_queued_behind_data() {
 }
 
 #[test]
+fn keeps_a_router_while_it_delivers_slices_instead_of_a_pong() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    let [connection, standby] = [0, 1].map(|index| sessions.sessions[index].connection);
+    sessions.sessions[0].send_ping(START, outbox);
+    for elapsed_ms in (500..=15_000).step_by(500) {
+        run_until(&mut sessions, elapsed_ms, outbox);
+        let now = START + Duration::from_millis(elapsed_ms);
+        sessions.handle_message(now, standby, SessionMessage::Pong { sequence: 0 }, outbox);
+        if elapsed_ms <= 10_000 {
+            sessions.record_traffic(now, connection);
+            sessions.record_slice(now, connection);
+            assert!(sessions.list_router_ids() == [0, 1] && sessions.sessions[0].is_healthy());
+        }
+    }
+    assert_eq!(sessions.list_router_ids(), [1]);
+}
+
+#[test]
 fn overdue_ping_confirms_the_report_of_a_degraded_router() {
     for (is_answered, expected) in [(true, vec![1, 0]), (false, vec![0])] {
         let outbox = &mut Outbox::default();

@@ -7,6 +7,7 @@ use blindcast_protocol::{
     Message,
     session::SessionMessage,
     storage::{StorageMessage, TabMessage},
+    transfer::TransferMessage,
 };
 use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification};
 use blindcast_testkit::plan::Behavior;
@@ -350,10 +351,40 @@ fn last_replicas_stay_on_a_relay_only_tab_beside_tabs_that_are_slower_than_their
     }
 }
 
-/// Dropped messages stand for a full downlink queue. The download limit keeps the copies running.
+/// The tab's uplink is far faster than its downlink, which carries two of the four packs in 75 s.
 #[test]
-fn relay_only_tab_waits_a_second_for_its_pongs_during_a_copy() {
-    for (is_copying, expected_ms) in [(false, 100..700), (true, 1000..1600)] {
+fn relayed_copies_delay_the_sessions_of_a_slow_downlink_by_under_a_second() {
+    let mut cluster = Cluster::preload(3, 1, 6, 16 << 20);
+    let holders = [(); 3].map(|()| cluster.start_holder(get_fast_link(), 0, |_| true));
+    cluster.world.run_for(seconds(30));
+    let link = AccessLink { downlink_bytes_per_s: 87_500.0, ..get_relayed_link() };
+    let tab = cluster.world.start_tabs(1, link, QUOTA_BYTES)[0];
+    cluster.world.run_for(seconds(30));
+    let (sender, receiver) = mpsc::channel();
+    cluster.world.intercept_sent(tab, |_, message| {
+        assert!(!matches!(message, Message::Session(SessionMessage::Hello(_))), "a new session");
+        true
+    });
+    cluster.world.intercept_received(tab, move |now, message| {
+        if let Message::Transfer(TransferMessage::EchoReply(reply)) = message {
+            sender.send(now - reply.sent_at).unwrap();
+        }
+        true
+    });
+    cluster.close_tabs(&holders[..2]);
+    cluster.world.run_for(seconds(130));
+    let max_rtt = receiver.try_iter().max().unwrap();
+    assert!(max_rtt < seconds(1), "max_rtt {max_rtt:?}");
+    let serials = cluster.serials.clone().into_iter();
+    let counts = serials.map(|serial| cluster.get_pack_health(serial).replica_count);
+    let copied_count = counts.filter(|count| *count >= 2).count();
+    assert!(copied_count >= 2, "copied_count {copied_count}");
+}
+
+/// The download limit keeps the copies running, and leaves the downlink without a queue.
+#[test]
+fn relay_only_tab_leaves_silent_routers_as_soon_during_a_copy() {
+    for is_copying in [false, true] {
         let mut cluster = Cluster::preload(3, 1, 6, 16 << 20);
         let holders = [(); 3].map(|()| cluster.start_holder(get_fast_link(), 0, |_| true));
         cluster.world.run_for(seconds(30));
@@ -384,6 +415,6 @@ fn relay_only_tab_waits_a_second_for_its_pongs_during_a_copy() {
             }
         }
         let delay_ms = hello_ms.unwrap() - ping_ms.unwrap();
-        assert!(expected_ms.contains(&delay_ms), "delay_ms {delay_ms}, is_copying {is_copying}");
+        assert!((100..700).contains(&delay_ms), "delay_ms {delay_ms}, is_copying {is_copying}");
     }
 }

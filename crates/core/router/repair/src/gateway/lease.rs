@@ -100,6 +100,10 @@ impl Lease {
             .map_or(f64::INFINITY, |reports| self.extrapolate_reports(reports))
     }
 
+    pub(super) fn get_remaining_bytes(&self) -> u64 {
+        self.total_bytes - self.reports.map_or(self.reported_bytes, |[_, (_, bytes)]| bytes)
+    }
+
     /// Returns the measured rate in bytes per second: 0 if `estimate_remaining_s` is infinite.
     pub(super) fn estimate_rate(&self) -> f64 {
         self.get_advancing_reports().map_or(0.0, |[(start, start_bytes), (end, end_bytes)]| {

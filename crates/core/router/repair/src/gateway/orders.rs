@@ -119,7 +119,8 @@ impl Order {
     }
 
     /// Returns whether this slow copy, on a tab of `kind`, is worth starting again on another tab.
-    fn has_faster_tab(&self, scope: &Scope, kind: TabKind) -> bool {
+    /// The tab needs `backlog_s` for all of its copies.
+    fn has_faster_tab(&self, scope: &Scope, kind: TabKind, backlog_s: f64) -> bool {
         let remaining_s = self.lease.estimate_remaining_s();
         // A coordinator prefers relay-only tabs to a limited one, so they have had the chance to
         // prove their rate. A move to a slow one loses the progress, and a wait for its slots.
@@ -128,7 +129,8 @@ impl Order {
             && remaining_s <= (max_loss * MAX_SLOWDOWN_FACTOR).as_secs_f64();
         scope.list_loads().any(|load| has_fast_tab(scope, load, self.pack))
             || is_relay_faster(scope, self.pack, requires_proof)
-            || (kind == TabKind::RelayOnly && has_limited_tab(scope, self.pack, remaining_s))
+            || (kind == TabKind::RelayOnly
+                && has_limited_tab(scope, self.pack, remaining_s.min(backlog_s)))
     }
 
     fn send_to_tab(&self, scope: &mut Scope, session: TabSession) {
@@ -342,13 +344,18 @@ impl Orders {
     fn end_slow_orders(&mut self, scope: &mut Scope, kind: TabKind) {
         let now = scope.now;
         self.slow_period.take_if(|period| period.end <= now);
+        let leases = self.orders.iter().map(|order| &order.lease);
+        let bytes_per_s: f64 = leases.clone().map(Lease::estimate_rate).sum();
+        // A relay-only tab makes one copy after another, so a waiting one has no rate of its own.
+        let backlog_s = leases.map(Lease::get_remaining_bytes).sum::<u64>() as f64 / bytes_per_s;
         let slow_packs = self.orders.iter_mut().filter_map(|order| {
-            order.check_slowdown(scope).then(|| (order.pack, order.has_faster_tab(scope, kind)))
+            order
+                .check_slowdown(scope)
+                .then(|| (order.pack, order.has_faster_tab(scope, kind, backlog_s)))
         });
         let slow_packs = Vec::from_iter(slow_packs);
         if !slow_packs.is_empty() {
-            self.slow_bytes_per_s =
-                self.orders.iter().map(|order| order.lease.estimate_rate()).sum();
+            self.slow_bytes_per_s = bytes_per_s;
         }
         for (pack, has_faster_tab) in slow_packs {
             self.proven_bytes_per_s = 0.0;
@@ -389,6 +396,11 @@ impl Orders {
             }
             (order.stage, self.consecutive_failure_count) = (Stage::Written, 0);
             order.lease = Lease::new(scope.now, LEASE_STEP_TIMEOUT, 0, 1);
+        }
+        let tab = scope.directory.get_tab(self.session.peer);
+        if is_new && tab.is_some_and(|tab| !tab.record.is_direct) {
+            // The tab's other copies have waited for this one.
+            self.orders.iter_mut().for_each(|order| order.lease.restart_measurement());
         }
         is_new
     }
