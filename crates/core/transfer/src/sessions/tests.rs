@@ -276,6 +276,7 @@ fn keeps_a_router_while_it_delivers_slices_instead_of_a_pong() {
     for elapsed_ms in (500..=15_000).step_by(500) {
         run_until(&mut sessions, elapsed_ms, outbox);
         let now = START + Duration::from_millis(elapsed_ms);
+        sessions.record_traffic(now, standby);
         sessions.handle_message(now, standby, SessionMessage::Pong { sequence: 0 }, outbox);
         if elapsed_ms <= 10_000 {
             sessions.record_traffic(now, connection);
