@@ -71,7 +71,7 @@ export class Player {
       ),
     isSubtitleOffered: ({ name }) =>
       this.#state?.listing.offers.some(
-        ({ scope }) => scope.kind === "subtitle" && scope.track === name,
+        ({ scope, price }) => scope.kind === "subtitle" && scope.track === name && price !== null,
       ) ?? false,
     handleChapter: (startS) => this.#seek(startS),
   });

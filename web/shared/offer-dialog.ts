@@ -8,6 +8,7 @@ import {
   claimOffer,
   findExpiry,
   findPendingOffer,
+  isFreeSubtitle,
   type Offer,
   type TitleState,
 } from "./rentals";
@@ -68,7 +69,10 @@ export class OfferDialog {
       return;
     }
     this.#offerIds = state.listing.offers
-      .filter((offer) => isRelevant(offer) && findExpiry(state, offer) === undefined)
+      .filter(
+        (offer) =>
+          isRelevant(offer) && !isFreeSubtitle(offer) && findExpiry(state, offer) === undefined,
+      )
       .map(({ id }) => id);
     this.#heading.textContent = heading;
     this.#renderedKey = "";

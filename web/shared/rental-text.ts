@@ -1,7 +1,7 @@
 // What viewers are told about offers and rentals.
 
 import { formatTime } from "./format";
-import type { Listing, Offer, Rental } from "./rentals";
+import { isFreeSubtitle, type Listing, type Offer, type Rental } from "./rentals";
 
 export function formatDate(unixSeconds: number): string {
   const format = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
@@ -21,13 +21,21 @@ export function formatPeriod(seconds: number): string {
 }
 
 /** Returns the length of an offer and what it includes. */
-export function describeOffer(listing: Listing, { scope }: Offer): string {
+export function describeOffer(listing: Listing, offer: Offer): string {
+  const { scope } = offer;
+  if (isFreeSubtitle(offer)) {
+    return "Free with any rental of the film or of a chapter";
+  }
   if (scope.kind === "subtitle") {
     return "Subtitles only, for any part of the film that you rent";
   }
   const duration = formatTime(scope.kind === "film" ? listing.duration_s : scope.duration_s);
-  const subtitles = listing.subtitle_labels.length > 0 ? "; subtitles are separate" : "";
-  return `${duration} · Video and audio${subtitles}`;
+  const offers = listing.offers.filter((other) => other.scope.kind === "subtitle");
+  if (offers.some(isFreeSubtitle)) {
+    const suffix = offers.every(isFreeSubtitle) ? "" : "; other subtitles are separate";
+    return `${duration} · Video, audio and free subtitles${suffix}`;
+  }
+  return `${duration} · Video and audio${offers.length > 0 ? "; subtitles are separate" : ""}`;
 }
 
 export function describeRentalState({ state, expires_at: expiresAt }: Rental): string {

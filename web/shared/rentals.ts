@@ -50,6 +50,8 @@ export interface Access {
   ticket: string | null;
   /** The active rentals that apply to the revision on sale. */
   entitlements: { offer: string; expires_at: number }[];
+  /** The subtitle offers that those rentals include, because they are or were free. */
+  included_offers: string[];
   /** The cuts of the film that the viewer can play. */
   versions: { revision: number; is_on_sale: boolean; rentals: Rental[] }[];
   ended_rentals: Rental[];
@@ -99,6 +101,11 @@ export function watchTitleState(
 /** Returns the IDs of the offers that unlock all of `offer`, its own included. */
 function listCoveringOffers({ listing }: TitleState, offer: Offer): string[] {
   return offer.scope.kind === "chapter" ? [offer.id, `${listing.id}:film`] : [offer.id];
+}
+
+/** Free subtitles come with every rental, so they are not rented by themselves. */
+export function isFreeSubtitle({ scope, price }: Offer): boolean {
+  return scope.kind === "subtitle" && price === null;
 }
 
 /** Returns when the viewer's access to `offer` ends, if the viewer has it. */

@@ -15,6 +15,7 @@ import {
   fetchTitleState,
   findExpiry,
   findPendingOffer,
+  isFreeSubtitle,
   type Listing,
   type Offer,
   type Rental,
@@ -101,6 +102,10 @@ export class TitlePage {
     const expiry = findExpiry(state, offer);
     if (expiry !== undefined) {
       row.append(createElement("span", { className: "badge ok" }, `Until ${formatDate(expiry)}`));
+      return row;
+    }
+    if (isFreeSubtitle(offer) || state.access.included_offers.includes(offer.id)) {
+      row.append(createElement("span", { className: "badge ok" }, "Included"));
       return row;
     }
     const verb = offer.scope.kind === "subtitle" ? "Unlock" : "Rent";

@@ -58,6 +58,7 @@ before(async () => {
     "--offer=film=4",
     "--offer=chapters=1",
     "--offer=subtitle:fr=free",
+    "--offer=subtitle:de=none",
   );
 });
 
@@ -151,10 +152,13 @@ test("the pages show the film's own expiry, and only subtitles that are on offer
     .getByText(/^Until/)
     .first()
     .textContent();
-  await cluster.runCommand("publish", titleId, "--rental-period=30d");
+  await cluster.runCommand("publish", titleId, "--rental-period=30d", "--offer=subtitle:de=1");
   await page.reload();
-  await page.getByRole("button", { name: "Unlock French" }).click();
-  await page.getByRole("button", { name: "Unlock French" }).waitFor({ state: "detached" });
+  await page.getByRole("listitem").filter({ hasText: "French" }).getByText("Included").waitFor();
+  await page.getByRole("button", { name: "Unlock German" }).click();
+  await page.getByLabel("Voucher code for German").fill(await createVoucher("subtitle:de"));
+  await page.keyboard.press("Enter");
+  await page.getByRole("button", { name: "Unlock German" }).waitFor({ state: "detached" });
   await page.getByRole("link", { name: "All films" }).click();
   assert.equal(
     await page
@@ -165,8 +169,8 @@ test("the pages show the film's own expiry, and only subtitles that are on offer
   );
 });
 
-test("the grace period survives a free subtitle, and a retry during a storefront outage", async () => {
-  await cluster.runCommand("publish", titleId, "--rental-period=15s");
+test("the grace period survives a rented subtitle, and a retry during a storefront outage", async () => {
+  await cluster.runCommand("publish", titleId, "--rental-period=15s", "--offer=subtitle:de=1");
   context = await launchProfile(cluster, ++profileCount);
   const page = await openPage(context, `${cluster.urls.storefront}player/?title=${titleId}`);
   await page.getByRole("button", { name: "See offers" }).click();
@@ -181,8 +185,9 @@ test("the grace period survives a free subtitle, and a retry during a storefront
       `/api/titles/${titleId}/access`,
     ),
   );
-  await page.locator("#subtitles").selectOption("subtitle:fr");
-  await page.getByRole("dialog").getByRole("button", { name: "Unlock" }).click();
+  await page.locator("#subtitles").selectOption("subtitle:de");
+  await page.getByLabel("Voucher code for German").fill(await createVoucher("subtitle:de"));
+  await page.keyboard.press("Enter");
   await page.waitForFunction(
     () => document.querySelector("video").textTracks[0]?.activeCues?.length,
   );

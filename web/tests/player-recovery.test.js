@@ -138,10 +138,10 @@ test("a seek of the element itself to an unbuffered time plays", async (t) => {
 
 test("no subtitle stays displayed after a visit to a locked chapter", async (t) => {
   const context = await launchViewer(t);
-  // A rented track also has the cues of the locked chapter.
+  // An included track also has the cues of the locked chapter.
   await cluster.runCommand("publish", titleId, "--offer=chapters=free", "--offer=subtitles=free");
   const store = await openPage(context, new URL(`?title=${titleId}`, cluster.urls.storefront).href);
-  for (const scope of ["chapter:1", "chapter:3", "subtitle:fr"]) {
+  for (const scope of ["chapter:1", "chapter:3"]) {
     const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: "{}" };
     const claim = async ([url, options]) => (await fetch(url, options)).ok;
     assert.ok(await store.evaluate(claim, [`/api/offers/${titleId}:${scope}/claim`, options]));

@@ -70,7 +70,7 @@ function hasReceivedAny(keys) {
 }
 
 function publishOffers(rentalPeriod) {
-  const offers = ["film=4", "chapters=1", "chapter:2=free", "subtitles=free"];
+  const offers = ["film=4", "chapters=1", "chapter:2=free", "subtitles=1"];
   const options = [...offers.flatMap((offer) => ["--offer", offer]), "--description", MARKUP];
   return cluster.runCommand("publish", titleId, "--rental-period", rentalPeriod, ...options);
 }
@@ -145,7 +145,9 @@ test("one subtitle track unlocks in place, and the other stays locked", async ()
   await page.getByRole("button", { name: "Pause" }).click();
   const menu = page.getByRole("combobox", { name: "Subtitles", includeHidden: true });
   await menu.selectOption("subtitle:fr");
-  await page.getByRole("dialog").getByRole("button", { name: "Unlock" }).click();
+  const { codes } = await cluster.runCommand("voucher", titleId, "--offer", "subtitle:fr");
+  await page.getByRole("dialog").getByRole("textbox").fill(codes[0]);
+  await page.getByRole("dialog").getByRole("button", { name: "Redeem" }).click();
   const listCues = () =>
     [...document.querySelector("video").textTracks]
       .filter((track) => track.mode === "showing")

@@ -138,7 +138,8 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
         "--offer=film=3.50",
         "--offer=chapter:2=free",
         "--offer=chapters=1",
-        "--offer=subtitles=free",
+        "--offer=subtitle:en=1",
+        "--offer=subtitle:fr=free",
     ];
     let listing =
         cluster.run_command(&[&["publish", title_id, "--name=Été"], &offers[..]].concat());
@@ -149,8 +150,8 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
     assert!(policy.to_str().unwrap().starts_with("default-src 'none'"));
 
     assert_eq!(free.fetch_link(), None);
-    let scopes = ["film", "chapter:1", "chapter:9", "chapter:2", "subtitle:fr"];
-    assert_eq!(scopes.map(|scope| free.claim_offer(scope, None)), [402, 402, 404, 200, 200]);
+    let scopes = ["film", "chapter:1", "chapter:9", "chapter:2"];
+    assert_eq!(scopes.map(|scope| free.claim_offer(scope, None)), [402, 402, 404, 200]);
     let vouchers = cluster.run_command(&["voucher", title_id]);
     let code = vouchers["codes"][0].as_str();
     assert_eq!([&gifted, &paying].map(|viewer| viewer.claim_offer("film", code)), [200, 403]);
@@ -176,7 +177,7 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
     assert_eq!(cluster.run_command(&["rentals", title_id])["due_refunds"], expected);
     assert_eq!(paying.fetch_link(), None);
     assert_eq!([(); 2].map(|()| paying.send_event(&WEBHOOK_KEY, now_s, &payment)), [204; 2]);
-    assert_eq!(cluster.run_command(&["rentals", title_id])["rentals"].as_array().unwrap().len(), 4);
+    assert_eq!(cluster.run_command(&["rentals", title_id])["rentals"].as_array().unwrap().len(), 3);
     let paid_link = paying.fetch_link().unwrap();
     cluster.run_command(&["seek", &paid_link, "--time", "20", "-o", "clip.mp4"]);
 
@@ -251,10 +252,11 @@ fn named_offers_replace_those_of_an_unpublished_title() {
         cluster.run_command(&["unpublish", title_id]);
         listing["offers"].as_array().unwrap().len()
     };
-    assert_eq!(count_offers(&["--offer=film=free", "--offer=chapter:1=free"]), 2);
-    assert_eq!(count_offers(&[]), 2);
-    assert_eq!(count_offers(&["--offer=chapters=2"]), 3);
-    assert_eq!(count_offers(&["--offer=film=2"]), 1);
+    let subtitle_count = 2;
+    assert_eq!(count_offers(&["--offer=film=free", "--offer=chapter:1=free"]), 2 + subtitle_count);
+    assert_eq!(count_offers(&[]), 2 + subtitle_count);
+    assert_eq!(count_offers(&["--offer=chapters=2"]), 3 + subtitle_count);
+    assert_eq!(count_offers(&["--offer=film=2", "--offer=subtitles=none"]), 1);
 }
 
 #[test]
@@ -400,9 +402,20 @@ fn lost_subtitle_pack_blocks_only_the_subtitles() {
     let film_packs = list_packs();
     std::fs::write(cluster.get_path("it.vtt"), create_subtitles("it", &[1])).unwrap();
     cluster.run_command(&["edit", title_id, "--subtitle=it=it.vtt"]);
-    cluster.run_command(&["publish", title_id, "--offer=film=free", "--offer=subtitle:it=free"]);
+    cluster.run_command(&[
+        "publish",
+        title_id,
+        "--offer=film=free",
+        "--offer=subtitles=none",
+        "--offer=subtitle:it=1",
+    ]);
+    let vouchers = cluster.run_command(&["voucher", title_id, "--offer=subtitle:it", "--count=2"]);
+    let claim_offers = |viewer: &Viewer, index: usize| {
+        ["film", "subtitle:it"]
+            .map(|scope| viewer.claim_offer(scope, vouchers["codes"][index].as_str()))
+    };
     let viewer = Viewer::new(&cluster, title_id);
-    assert_eq!(["film", "subtitle:it"].map(|scope| viewer.claim_offer(scope, None)), [200; 2]);
+    assert_eq!(claim_offers(&viewer, 0), [200; 2]);
     cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
     wait_until("the title is withdrawn", || viewer.claim_offer("film", None) == 410);
     list_packs().difference(&film_packs).for_each(|path| std::fs::remove_file(path).unwrap());
@@ -413,7 +426,7 @@ fn lost_subtitle_pack_blocks_only_the_subtitles() {
     cluster.download_link(&viewer.fetch_link().unwrap(), "rented.mp4");
     assert_eq!(viewer.fetch_access()["ended_rentals"][0]["state"], "unavailable");
     let other = Viewer::new(&cluster, title_id);
-    assert_eq!(["film", "subtitle:it"].map(|scope| other.claim_offer(scope, None)), [200, 410]);
+    assert_eq!(claim_offers(&other, 1), [200, 410]);
     let title: Value = other.fetch_path(&format!("api/titles/{title_id}")).json().unwrap();
     assert_eq!((title["offers"].as_array().unwrap().len(), other.count_titles("")), (1, 1));
 }

@@ -6,7 +6,7 @@ use blindcast_title::Metadata;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    listing::{Listing, Offer, Scope},
+    listing::{Listing, Offer, Scope, SubtitleDefault},
     money::Amount,
 };
 
@@ -86,10 +86,7 @@ fn expand_offers(
             ScopePattern::EveryChapter => {
                 (1..=metadata.chapters.len()).map(Scope::Chapter).collect()
             }
-            ScopePattern::EverySubtitle => (metadata.tracks.iter())
-                .filter(|track| track.is_subtitle())
-                .map(|track| Scope::Subtitle(track.name.clone()))
-                .collect(),
+            ScopePattern::EverySubtitle => Scope::list_subtitles(metadata).collect(),
             ScopePattern::One(scope) => vec![scope],
         };
         prices.extend(scopes.into_iter().map(|scope| (scope, price)));
@@ -97,15 +94,23 @@ fn expand_offers(
     prices
 }
 
+fn list_offers(prices: &BTreeMap<Scope, Option<Amount>>) -> Vec<Offer> {
+    let offers = prices.iter().filter_map(|(scope, price)| {
+        Some(Offer { scope: scope.clone(), price: Some((*price)?).filter(|amount| amount.0 > 0) })
+    });
+    offers.collect()
+}
+
 impl ListingChanges {
-    /// Returns the valid listing of the revision with `metadata`. `is_recut` says that its chapters
-    /// differ from those that `current` was written for.
+    /// Returns the valid listing of the revision with `metadata`. `current` comes with the metadata
+    /// that it was written for, and `is_recut` says that the chapters differ from those.
     pub fn apply_to_listing(
         self,
-        current: Option<Listing>,
+        current: Option<(Listing, &Metadata)>,
         metadata: &Metadata,
         is_recut: bool,
     ) -> Result<Listing, String> {
+        let (current, previous) = current.unzip();
         let current = current.unwrap_or_else(|| Listing {
             name: metadata.name.clone(),
             filmmaker: String::new(),
@@ -114,8 +119,16 @@ impl ListingChanges {
             currency: DEFAULT_CURRENCY.into(),
             rental_period_s: DEFAULT_RENTAL_PERIOD_S,
             offers: Vec::new(),
+            subtitle_default: None,
         });
         let currency = self.currency.as_ref().unwrap_or(&current.currency).to_ascii_uppercase();
+        let is_meaningful = |default: &SubtitleDefault| {
+            currency == current.currency || default.price.is_none_or(|price| price.0 == 0)
+        };
+        let subtitle_default = (self.offers.iter())
+            .rfind(|change| matches!(change.pattern, ScopePattern::EverySubtitle))
+            .map(|change| SubtitleDefault { price: change.price })
+            .or(current.subtitle_default.filter(is_meaningful));
         let mut prices = expand_offers(self.offers, metadata);
         // The withdrawal of a mistyped scope would leave the intended one on sale.
         for (scope, _) in prices.iter().filter(|(_, price)| price.is_none()) {
@@ -141,10 +154,7 @@ impl ListingChanges {
             }
             prices.insert(scope, price.or(Some(Amount(0))));
         }
-        let offers = prices.into_iter().filter_map(|(scope, price)| {
-            Some(Offer { scope, price: Some(price?).filter(|amount| amount.0 > 0) })
-        });
-        let listing = Listing {
+        let mut listing = Listing {
             name: self.name.unwrap_or(current.name),
             filmmaker: self.filmmaker.unwrap_or(current.filmmaker),
             description: self.description.unwrap_or(current.description),
@@ -153,8 +163,15 @@ impl ListingChanges {
             rental_period_s: self
                 .rental_period
                 .map_or(current.rental_period_s, |period| period.as_secs()),
-            offers: offers.collect(),
+            offers: list_offers(&prices),
+            subtitle_default,
         };
+        // A track that `current` could have offered is withdrawn on purpose.
+        let known = Vec::from_iter(previous.into_iter().flat_map(Scope::list_subtitles));
+        for scope in Scope::list_subtitles(metadata).filter(|scope| !known.contains(scope)) {
+            prices.entry(scope).or_insert(listing.get_new_subtitle_price());
+        }
+        listing.offers = list_offers(&prices);
         listing.validate(metadata).map(|()| listing)
     }
 }

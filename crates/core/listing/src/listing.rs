@@ -54,6 +54,11 @@ impl FromStr for Scope {
 }
 
 impl Scope {
+    pub fn list_subtitles(metadata: &Metadata) -> impl Iterator<Item = Self> {
+        let tracks = metadata.tracks.iter().filter(|track| track.is_subtitle());
+        tracks.map(|track| Self::Subtitle(track.name.clone()))
+    }
+
     pub fn is_playable(&self) -> bool {
         !matches!(self, Self::Subtitle(_))
     }
@@ -113,6 +118,12 @@ pub struct Offer {
     pub price: Option<Amount>,
 }
 
+impl Offer {
+    pub fn is_free_subtitle(&self) -> bool {
+        self.price.is_none() && !self.scope.is_playable()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub name: String,
@@ -126,6 +137,15 @@ pub struct Listing {
     pub rental_period_s: u64,
     /// Ordered by scope, one for each.
     pub offers: Vec<Offer>,
+    /// What the owner last chose for all subtitles, which applies to later tracks too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subtitle_default: Option<SubtitleDefault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubtitleDefault {
+    /// `None` offers no track, and 0 makes each free.
+    pub price: Option<Amount>,
 }
 
 impl Listing {
@@ -171,6 +191,20 @@ impl Listing {
             }
         }
         Ok(())
+    }
+
+    /// Returns the subtitle tracks that every rental of the film or of a chapter includes.
+    pub fn list_free_subtitles(&self) -> impl Iterator<Item = &Scope> {
+        let offers = self.offers.iter().filter(|offer| offer.is_free_subtitle());
+        offers.map(|offer| &offer.scope)
+    }
+
+    /// Returns the price of a subtitle track that a new revision adds, as in [`SubtitleDefault`].
+    /// Unless the owner has chosen one, it is the highest price of the other tracks, or 0.
+    pub fn get_new_subtitle_price(&self) -> Option<Amount> {
+        let subtitles = self.offers.iter().filter(|offer| !offer.scope.is_playable());
+        let highest = subtitles.filter_map(|offer| offer.price).max().unwrap_or(Amount(0));
+        self.subtitle_default.map_or(Some(highest), |default| default.price)
     }
 
     pub fn find_offer(&self, scope: &Scope) -> Option<&Offer> {

@@ -3,7 +3,7 @@
 use axum::{Json, body::Bytes, extract::State};
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_listing::{
-    Action, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, decode_request,
+    Action, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, Scope, decode_request,
     detect_poster_type,
 };
 use serde_json::{Value, json};
@@ -139,7 +139,13 @@ fn apply_action(
             }
             store.publish_title(title_id, delegated.as_ref(), changes, is_restoration)?;
             poster.map(|image| store.set_poster(title_id, &image)).transpose()?;
-            describe_title(storefront, store, &store.get_title(title_id)?)?
+            let title = store.get_title(title_id)?;
+            let mut reply = describe_title(storefront, store, &title)?;
+            let revision = store.get_revision(title.revision_id)?;
+            let scopes = Scope::list_subtitles(&revision.metadata);
+            let unoffered = scopes.filter(|scope| title.listing.find_offer(scope).is_none());
+            reply["unoffered_subtitles"] = unoffered.map(|scope| scope.to_string()).collect();
+            reply
         }
         Action::Unpublish => {
             store.unlist_title(title_id)?;
@@ -166,7 +172,7 @@ fn apply_action(
                 "merkle_root": root,
                 "paid_rental_count": store.count_paid_rentals(title_id)?,
                 "is_listed": title.as_ref().is_some_and(|title| title.is_listed),
-                "listing": title.as_ref().map(describe_listing),
+                "listing": title.as_ref().map(|title| describe_listing(store, title)).transpose()?,
                 "listing_version": store.find_listing_version(title_id)?,
             })
         }
@@ -191,7 +197,7 @@ fn apply_action(
 }
 
 /// Returns the listing in the form in which its owner edits it.
-fn describe_listing(title: &StoredTitle) -> Value {
+fn describe_listing(store: &Store, title: &StoredTitle) -> ApiResult<Value> {
     let offers = title.listing.offers.iter().map(|offer| {
         let amount = offer.price.map(|price| price.format_number(&title.listing.currency));
         json!({ "scope": offer.scope.to_string(), "amount": amount })
@@ -199,7 +205,13 @@ fn describe_listing(title: &StoredTitle) -> Value {
     let mut listing = json!(title.listing);
     listing["offers"] = offers.collect();
     listing["poster_url"] = json!(TitleSummary::from(title).poster_url);
-    listing
+    let revision = store.get_revision(title.revision_id)?;
+    listing["subtitle_scopes"] =
+        Scope::list_subtitles(&revision.metadata).map(|scope| scope.to_string()).collect();
+    let price = title.listing.get_new_subtitle_price();
+    listing["new_subtitle_amount"] =
+        json!(price.map(|price| price.format_number(&title.listing.currency)));
+    Ok(listing)
 }
 
 fn describe_earnings(Earnings { month, currency, totals, .. }: Earnings) -> Value {

@@ -140,6 +140,7 @@ fn describe_access(
             "rentals": playable().map(|rental| describe_rental(store, rental)).collect::<ApiResult<Vec<_>>>()?,
         }));
     }
+    let included = store.list_included_subtitles(&current_rentals, current_id)?.into_iter();
     let ended = access.ended_rentals.iter().map(|rental| describe_rental(store, rental));
     let pending = store.list_pending_orders(viewer, title_id)?;
     let refunds = store.list_due_refunds(Some(title_id))?;
@@ -153,6 +154,7 @@ fn describe_access(
             !rental.is_revoked && (access.link.is_none() || !rental.is_active(store.now_s))
         }),
         "entitlements": describe_entitlements(&current_rentals),
+        "included_offers": Vec::from_iter(included.map(|scope| OfferId { title_id, scope }.to_string())),
         "versions": versions,
         "ended_rentals": ended.collect::<ApiResult<Vec<_>>>()?,
         "pending_offers": pending.iter().map(|order| order.offer.to_string()).collect::<Vec<_>>(),

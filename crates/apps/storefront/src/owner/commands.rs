@@ -120,9 +120,9 @@ fn attempt_publication(
     let client = StorefrontClient::connect(&config, storefront)?;
     let mut summary = client.send_action(title_id, Action::GetSummary)?;
     let (published_root, mut changes) = (summary["merkle_root"].take(), options.changes);
-    // An owner who names offers after `unpublish` does not expect the withdrawn ones back.
+    // An owner who names offers after `unpublish` does not expect the withdrawn film or chapters back.
     if summary["is_listed"] == false && !changes.offers.is_empty() {
-        let withdrawals = ["film=none", "chapters=none", "subtitles=none"];
+        let withdrawals = ["film=none", "chapters=none"];
         changes
             .offers
             .splice(..0, withdrawals.map(|text| text.parse().expect("the text is valid")));
@@ -144,6 +144,13 @@ fn attempt_publication(
         "Published at {url}\nOffers: {offer_count}\nDelegate key: {}",
         client.public_key.to_checked_text()
     );
+    for offer in list_items(&json, "offers").filter(|offer| offer["scope"]["kind"] == "subtitle") {
+        let price = offer["price"].as_str().unwrap_or("free with every rental");
+        text += &format!("\n{}: {price}", offer["scope"]["track"].as_str().unwrap_or_default());
+    }
+    for scope in list_items(&json, "unoffered_subtitles").filter_map(Value::as_str) {
+        text += &format!("\n{scope}: not offered; --offer {scope}=free adds it to every rental");
+    }
     if !is_latest_published && !is_released {
         text += "\nThe title has a later revision, which stays private. --latest puts it on sale.";
     }

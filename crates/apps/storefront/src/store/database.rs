@@ -29,12 +29,13 @@ pub(crate) const FILE_NAME: &str = "storefront.sqlite";
 const MARKER_FILE_NAME: &str = "database-created";
 
 /// Element `n` converts schema version `n` to `n + 1`.
-const MIGRATIONS: [&str; 5] = [
+const MIGRATIONS: [&str; 6] = [
     include_str!("migrations/1.sql"),
     include_str!("migrations/2.sql"),
     include_str!("migrations/3.sql"),
     include_str!("migrations/4.sql"),
     include_str!("migrations/5.sql"),
+    include_str!("migrations/6.sql"),
 ];
 
 /// The first schema version whose storefront records heartbeats, and whose backups have their time.

@@ -12,6 +12,7 @@ mod rentals;
 mod restoration;
 mod revocations;
 mod search;
+mod subtitles;
 #[cfg(test)]
 mod tests;
 mod titles;

@@ -107,9 +107,20 @@ impl Store<'_> {
         offer: &OfferId,
         revision_id: RevisionId,
     ) -> ApiResult<Vec<Rental>> {
-        let mut rentals = self.list_active_rentals(viewer, offer.title_id)?;
-        rentals.retain(|rental| rental.scope.includes(&offer.scope));
-        self.filter_complete_rentals(&rentals, revision_id)
+        let mut covering = Vec::new();
+        for rental in self.list_active_rentals(viewer, offer.title_id)? {
+            if rental.scope.includes(&offer.scope)
+                || (!offer.scope.is_playable()
+                    && (self.list_included_subtitles(
+                        std::slice::from_ref(&rental),
+                        rental.revision_id,
+                    )?)
+                    .contains(&offer.scope))
+            {
+                covering.push(rental);
+            }
+        }
+        self.filter_complete_rentals(&covering, revision_id)
     }
 
     /// Returns the viewer's active rental of exactly `offer` that expires last.

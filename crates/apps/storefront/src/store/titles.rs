@@ -112,7 +112,10 @@ impl Store<'_> {
         for (rented_id, scope) in groups {
             // Subtitles stay with the film of their cut, so that both end together.
             let rented = self.get_revision(rented_id)?;
-            if revision.has_same_times(&rented) && revision.preserves_rental(&rented, &scope) {
+            if revision.has_same_times(&rented)
+                && revision.preserves_rental(&rented, &scope)
+                && !self.would_lose_subtitles(title_id, &scope, rented_id, id)?
+            {
                 self.move_rentals(title_id, &scope, rented_id, id)?;
             }
         }
@@ -187,9 +190,11 @@ impl Store<'_> {
         let added_id = delegated.map(|delegated| self.add_revision(id, delegated)).transpose()?;
         let revision_id = added_id.or(current_id).ok_or(ApiError::NotFound("title"))?;
         let revision = self.get_revision(revision_id)?;
-        let is_recut =
-            !revision.has_same_cut(&*self.get_revision(current_id.unwrap_or(revision_id))?);
-        let listing = changes.apply_to_listing(listing, &revision.metadata, is_recut);
+        let current = self.get_revision(current_id.unwrap_or(revision_id))?;
+        listing.iter().try_for_each(|listing| self.record_free_subtitles(id, listing))?;
+        let listing = listing.map(|listing| (listing, &current.metadata));
+        let listing =
+            changes.apply_to_listing(listing, &revision.metadata, !revision.has_same_cut(&current));
         if is_restoration {
             self.revoke_retired_rentals(id, revision_id)?;
         }

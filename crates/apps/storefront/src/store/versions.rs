@@ -7,7 +7,7 @@ use blindcast_format::{
     MAX_TICKET_RANGE_COUNT, MAX_TICKET_RENTAL_COUNT, RentalId, Ticket, TicketClaims, TicketId,
 };
 use blindcast_keys::{Grant, Link, LinkIssuer, TrackSelection};
-use blindcast_listing::OfferId;
+use blindcast_listing::{OfferId, Scope};
 
 use super::{
     availability::DATA_LOSS_REASON, rentals::Rental, transaction::Store, viewers::ViewerId,
@@ -22,12 +22,14 @@ pub(crate) struct Version {
     pub(crate) revision: Arc<Revision>,
     /// The rentals that apply to the revision; at least one.
     pub(crate) rentals: Vec<Rental>,
+    /// The free subtitles that they include.
+    subtitles: BTreeSet<Scope>,
 }
 
 impl Version {
     fn list_selections(&self) -> Vec<TrackSelection> {
-        let select_grant = |rental: &Rental| rental.scope.select_grant(&self.revision.metadata);
-        self.rentals.iter().flat_map(select_grant).flatten().collect()
+        let scopes = self.rentals.iter().map(|rental| &rental.scope).chain(&self.subtitles);
+        scopes.flat_map(|scope| scope.select_grant(&self.revision.metadata)).flatten().collect()
     }
 
     /// A revision with more tracks, or a merge of viewers, can exceed a ticket's ranges. The ticket
@@ -134,7 +136,8 @@ impl Store<'_> {
                     preserved.push((rental.scope.is_playable(), rental.id));
                 }
             }
-            versions.push((Version { revision_id, revision, rentals }, preserved));
+            let subtitles = self.list_included_subtitles(&rentals, revision_id)?;
+            versions.push((Version { revision_id, revision, rentals, subtitles }, preserved));
         }
         versions.sort_by_key(|(version, preserved)| {
             let newest = preserved.iter().max().filter(|(is_playable, _)| *is_playable);

@@ -20,6 +20,7 @@ fn hash_voucher_code(code: &str) -> [u8; 32] {
 
 impl Store<'_> {
     /// Rents a free offer, or any offer with a voucher. Repeating a claim has no further effect.
+    /// Nor has a claim of free subtitles, which every rental includes.
     pub(crate) fn claim_offer(
         &self,
         viewer: ViewerId,
@@ -29,6 +30,7 @@ impl Store<'_> {
         let title = self.get_title(offer.title_id)?;
         let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
         match (title.get_offer(&offer.scope)?.price, voucher) {
+            (None, _) if !offer.scope.is_playable() => Ok(()),
             (None, _) if self.find_active_rental(viewer, offer, revision_id)?.is_some() => Ok(()),
             (None, _) => {
                 self.check_playability(viewer, offer, revision_id)?;

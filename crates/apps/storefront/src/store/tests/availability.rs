@@ -566,7 +566,7 @@ fn denial_that_is_found_after_a_restart_counts_from_the_last_successful_check() 
 
 impl Fixture {
     /// Each element of `lost_segments` is the index of a track and of an unreadable segment.
-    fn record_lost_segments(&self, now_s: u64, lost_segments: &[(u16, u32)]) {
+    pub(super) fn record_lost_segments(&self, now_s: u64, lost_segments: &[(u16, u32)]) {
         let ranges = Vec::from_iter(lost_segments.iter().map(|&(track, start)| {
             blindcast_format::SegmentRange { track: TrackIndex(track), start, end: start + 1 }
         }));
@@ -588,16 +588,19 @@ fn lost_segment_blocks_and_compensates_only_the_rentals_that_need_it() {
         ((0, 1), [false; 3], [30; 3]),
     ] {
         let fixture = Fixture::new();
-        for scope in ["chapter:2", "subtitle:fr"] {
-            fixture.claim_offer(0, VIEWER, scope, None).unwrap();
-        }
+        fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+        fixture.rent_subtitles(0);
         fixture.pay_offer("film");
         fixture.record_check(10, None);
         fixture.record_lost_segments(20, &[lost_segment]);
         assert_eq!(fixture.list_unlocked(20), unlocked);
         assert_eq!(fixture.list_refund_reasons().len(), usize::from(lost_s[2] > 0));
         let claim = |scope| fixture.claim_offer(20, OTHER_VIEWER, scope, None);
-        assert_eq!(claim("subtitle:fr"), Err(ApiError::Withdrawn(DATA_LOSS_REASON.into())));
+        let order = |store: &Store| store.create_order(OTHER_VIEWER, &parse_offer("subtitle:fr"));
+        assert_eq!(
+            fixture.database.transact_at(20, order),
+            Err(ApiError::Withdrawn(DATA_LOSS_REASON.into()))
+        );
         assert_eq!(claim("chapter:2").is_ok(), unlocked[1]);
         let is_hidden = || fixture.transact(|store| store.get_title(TITLE_ID)).denial.is_some();
         assert_eq!(is_hidden(), !unlocked[1]);

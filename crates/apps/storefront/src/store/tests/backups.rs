@@ -107,7 +107,7 @@ fn documented_restore_can_be_repeated_and_keeps_the_ids_of_running_rentals() {
     for count in 1..=2 {
         fixture.save_backup();
         let rental_ids = fixture.list_link_rentals(0);
-        fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
+        fixture.rent_subtitles(0);
         fixture = fixture.restore_backup();
         assert_eq!(fixture.list_unlocked(0), [true, true, false]);
         assert_eq!(fixture.list_link_rentals(0), rental_ids);

@@ -42,10 +42,7 @@ fn issues_links_while_writes_fail_and_reports_the_cause_until_one_succeeds() {
     };
     fixture.pay_offer("film");
     set_read_only(true);
-    assert!(matches!(
-        fixture.claim_offer(0, VIEWER, "subtitle:fr", None),
-        Err(ApiError::Storage(_))
-    ));
+    assert!(matches!(fixture.claim_offer(0, VIEWER, "chapter:2", None), Err(ApiError::Storage(_))));
     assert_eq!(fixture.list_unlocked(0), [true, true, false]);
     assert!(check_health().unwrap_err().to_string().contains("readonly"));
     set_read_only(false);

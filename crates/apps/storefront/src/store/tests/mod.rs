@@ -10,6 +10,7 @@ mod publishing;
 mod refunds;
 mod rentals;
 mod revocations;
+mod subtitles;
 
 use std::time::Duration;
 
@@ -130,7 +131,7 @@ impl Fixture {
             Self { database: Database::open(&directory.path().join("data")).unwrap(), directory };
         let changes = ListingChanges {
             rental_period: Some(Duration::from_secs(PERIOD_S)),
-            ..change_offers("film=3.50 chapter:2=free subtitle:fr=free")
+            ..change_offers("film=3.50 chapter:2=free subtitle:fr=1")
         };
         fixture.publish_revision(0, ["Act 1", "Act 2"], "subtitle:fr", changes).unwrap();
         fixture
@@ -189,6 +190,12 @@ impl Fixture {
     ) -> ApiResult<()> {
         self.database
             .transact_at(now_s, |store| store.claim_offer(viewer, &parse_offer(scope), code))
+    }
+
+    /// Rents the subtitles, which have a price, with a voucher.
+    fn rent_subtitles(&self, now_s: u64) {
+        let code = self.transact(|store| store.create_voucher(&parse_offer("subtitle:fr")));
+        self.claim_offer(now_s, VIEWER, "subtitle:fr", Some(&code)).unwrap();
     }
 
     fn get_access(&self, now_s: u64) -> Access {

@@ -17,6 +17,7 @@ fn list_version_labels(fixture: &Fixture) -> Vec<String> {
 #[test]
 fn changes_only_the_named_parts_of_a_listing() {
     let fixture = Fixture::new();
+    fixture.change_listing(change_offers("subtitles=free")).unwrap();
     let get_listing = || fixture.transact(|store| store.get_title(TITLE_ID)).listing;
     let change_to_yen = |offers| {
         let (currency, description) = (Some("jpy".into()), Some("Winter".into()));
@@ -28,12 +29,12 @@ fn changes_only_the_named_parts_of_a_listing() {
     change_to_yen("film=500").unwrap();
     let previous = get_listing();
     fixture.change_listing(change_offers("film=600 subtitles=none")).unwrap();
-    let Listing { offers, .. } = get_listing();
+    let Listing { offers, subtitle_default, .. } = get_listing();
     assert_eq!(
         offers.iter().map(|offer| offer.price).collect::<Vec<_>>(),
         [Some(Amount(600_000)), None]
     );
-    assert_eq!(get_listing(), Listing { offers, ..previous });
+    assert_eq!(get_listing(), Listing { offers, subtitle_default, ..previous });
 }
 
 #[test]
@@ -62,7 +63,7 @@ fn rentals_and_open_orders_keep_their_chapter_after_a_recut() {
 fn rentals_follow_an_edit_unless_it_removes_their_track() {
     let fixture = Fixture::new();
     fixture.pay_offer("film");
-    fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
+    fixture.rent_subtitles(0);
     for subtitle in ["subtitle:fr", "subtitle:de"] {
         fixture.publish_revision(0, ["Act 1", "Act II"], subtitle, change_offers("")).unwrap();
         assert_eq!(fixture.get_access(0).link.unwrap().1, 2);

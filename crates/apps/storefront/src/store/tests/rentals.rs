@@ -7,7 +7,7 @@ fn expires_each_rental_separately_and_grants_grace_only_to_issued_links() {
     assert_eq!(fixture.claim_offer(0, VIEWER, "chapter:1", None), Err(ApiError::NotFound("offer")));
     fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
     fixture.claim_offer(50, VIEWER, "chapter:2", None).unwrap();
-    fixture.claim_offer(50, VIEWER, "subtitle:fr", None).unwrap();
+    fixture.rent_subtitles(50);
     assert_eq!(fixture.list_unlocked(PERIOD_S), [false, true, true]);
     assert_eq!(fixture.get_claims(PERIOD_S).expiry_s, Some(PERIOD_S + 1 + GRACE_S));
     assert_eq!(fixture.list_unlocked(PERIOD_S + 1), [false, false, true]);
@@ -70,10 +70,10 @@ fn rental_of_the_film_renews_an_expired_chapter() {
 #[test]
 fn revokes_every_ticket_that_covered_a_rental() {
     let fixture = Fixture::new();
-    let links = ["chapter:2", "subtitle:fr"].map(|scope| {
-        fixture.claim_offer(0, VIEWER, scope, None).unwrap();
-        fixture.list_link_rentals(0)
-    });
+    fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+    let first_link = fixture.list_link_rentals(0);
+    fixture.rent_subtitles(0);
+    let links = [first_link, fixture.list_link_rentals(0)];
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
     assert!(links.iter().all(|link| fixture.is_link_revoked(link)));
     assert!(!fixture.is_link_revoked(&fixture.list_link_rentals(0)));
@@ -97,7 +97,7 @@ fn link_in_its_grace_period_gains_a_subtitle_and_keeps_its_expiry() {
     fixture.pay_offer("film");
     let claims = fixture.get_claims(0);
     let options = AccessOptions { proof: fixture.get_access(0).proof, ..Default::default() };
-    fixture.claim_offer(PERIOD_S + 5, VIEWER, "subtitle:fr", None).unwrap();
+    fixture.rent_subtitles(PERIOD_S + 5);
     let get_link = |now_s| fixture.get_access_with(now_s, options).link.unwrap().0;
     let link = get_link(PERIOD_S + 5);
     assert!(link.grant.has_track(TrackIndex(0)) && link.grant.has_track(TrackIndex(1)));
@@ -114,7 +114,7 @@ fn merged_viewers_share_rentals_whose_earlier_links_stay_revocable() {
     fixture.claim_offer(0, OTHER_VIEWER, "chapter:2", None).unwrap();
     let public_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].public_id;
     assert!(merge_viewers(OTHER_VIEWER, VIEWER).is_err());
-    fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
+    fixture.rent_subtitles(0);
     merge_viewers(OTHER_VIEWER, VIEWER).unwrap();
     merge_viewers(VIEWER, OTHER_VIEWER).unwrap();
     assert_eq!(fixture.transact(|store| store.resolve_viewer(OTHER_VIEWER)), VIEWER);
@@ -140,7 +140,7 @@ fn refund_leaves_the_period_of_a_rental_from_a_merged_viewer_unchanged() {
 #[test]
 fn new_rental_gets_a_ticket_that_no_earlier_link_had() {
     let fixture = Fixture::new();
-    fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
+    fixture.rent_subtitles(0);
     let earlier_id = fixture.get_claims(0).id;
     fixture.pay_offer("film");
     assert_ne!(fixture.get_claims(0).id, earlier_id);
@@ -150,7 +150,7 @@ fn new_rental_gets_a_ticket_that_no_earlier_link_had() {
 fn purchase_under_an_alias_belongs_to_the_joined_viewer() {
     let fixture = Fixture::new();
     fixture.change_listing(change_offers("chapters=1")).unwrap();
-    fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
+    fixture.rent_subtitles(0);
     fixture.transact(|store| store.merge_viewers(OTHER_VIEWER, VIEWER));
     let code = fixture.transact(|store| store.create_voucher(&parse_offer("chapter:1")));
     for _ in 0..2 {
@@ -168,7 +168,7 @@ fn grace_period_needs_a_link_from_before_the_expiry_and_survives_a_revocation() 
     let fixture = Fixture::new();
     fixture.pay_offer("film");
     let (earlier, now_s) = (fixture.get_access(0).proof, PERIOD_S + 5);
-    fixture.claim_offer(now_s, VIEWER, "subtitle:fr", None).unwrap();
+    fixture.rent_subtitles(now_s);
     let has_film = |proof| {
         let access = fixture.get_access_with(now_s, AccessOptions { proof, ..Default::default() });
         access.link.is_some_and(|(link, _)| link.grant.has_track(TrackIndex(0)))
