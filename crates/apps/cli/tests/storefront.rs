@@ -492,6 +492,29 @@ fn rental_is_extended_for_a_leaderless_outage_of_a_film_that_the_router_has_cach
 }
 
 #[test]
+fn leaderless_outage_that_is_shorter_than_one_round_of_all_titles_extends_a_rental() {
+    let cluster = Cluster::start(3, 3);
+    // Without a leader, a round takes 3 s for each title.
+    let title_ids: [_; 12] = std::array::from_fn(|index| {
+        let path = cluster.get_path(&format!("{index}.mp4"));
+        let options =
+            format!("-f lavfi -i testsrc2=s={}x90 -t 1 -c:v libx264 {{}}", 160 + 2 * index);
+        run_program("ffmpeg", &options, &[&path]);
+        let title_id = cluster.upload_file(&path, &[]).title_id;
+        cluster.run_command(&["publish", &title_id, "--offer=film=free"]);
+        title_id
+    });
+    assert_eq!(Viewer::new(&cluster, &title_ids[0]).claim_offer("film", None), 200);
+    let expiry_s = fetch_expiry_s(&cluster, &title_ids[0]);
+    let nodes = || cluster.routers[1..].iter().chain(&cluster.tabs);
+    nodes().for_each(|node| node.send_signal(Signal::STOP));
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    nodes().for_each(|node| node.send_signal(Signal::CONT));
+    let is_extended = || fetch_expiry_s(&cluster, &title_ids[0]) >= expiry_s + 15;
+    wait_until("the rental is extended", is_extended);
+}
+
+#[test]
 fn records_how_long_an_outage_has_lasted_for_a_return_to_the_earlier_release() {
     let cluster = Cluster::start(1, 3);
     publish_free_film(&cluster);

@@ -34,7 +34,7 @@ impl Fixture {
 
 /// Runs the manual's commands in `directory` as the current user. `systemctl` prints its verb.
 fn run_restore_commands(directory: &Path, backup_path: &str) -> Output {
-    let manual = include_str!("../../../../../../docs/operator/recovery.md");
+    let manual = include_str!("../../../../../../docs/operator/storefront-recovery.md");
     let blocks = manual.split("```sh\n").map(|text| text.split("```").next().unwrap());
     let mut blocks = blocks.filter(|block| block.contains("systemctl stop blindcast-storefront"));
     let commands = (blocks.next().unwrap())
