@@ -13,6 +13,10 @@ export interface Listing {
   rental_period_s: number;
   poster_url: string | null;
   offers: { scope: string; amount: string | null }[];
+  /** The subtitle tracks of the revision on sale. */
+  subtitle_scopes: string[];
+  /** The initial price of any other subtitle track, or null if it is not offered. */
+  new_subtitle_amount: string | null;
 }
 
 export interface Summary {

@@ -5,7 +5,7 @@ import { after, before, beforeEach, test } from "node:test";
 
 import { openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
-import { generateFilm } from "./support/film.js";
+import { generateFilm, generateSubtitles } from "./support/film.js";
 import {
   clickButton,
   fillFields,
@@ -153,4 +153,23 @@ test("concurrent publications on the command line all take effect", async () => 
   const options = ["--offer=film=6", "--description=Second.", "--credits=Crew", "--name=Name"];
   await Promise.all(options.map((option) => cluster.runCommand("publish", titleId, option)));
   await assertListing("6.00 EUR", "Second.");
+});
+
+test("a new subtitle track is free, unless its price is cleared", async () => {
+  for (const language of ["fr", "de"]) {
+    const options = await generateSubtitles(cluster.directory, language, "Text");
+    await cluster.runCommand("edit", titleId, ...options);
+  }
+  await first.reload();
+  await unlockStudio(first);
+  await reopenListing(first);
+  await waitForValue(first, "French subtitles", "0");
+  await first.getByLabel("German subtitles").fill("");
+  await first.getByLabel("Also put my latest edits").check();
+  await publishChanges(first);
+  const { offers } = await (await fetchListing()).json();
+  assert.deepEqual(
+    offers.slice(1).map(({ label, price }) => [label, price]),
+    [["French subtitles", null]],
+  );
 });

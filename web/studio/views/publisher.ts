@@ -107,11 +107,13 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
     draft
       .prepareRemoval()()
       .then(() => refreshView());
+  const isNewSubtitle = (name: string) =>
+    name.startsWith("subtitle:") && !listing?.subtitle_scopes.includes(name);
+  const newSubtitleAmount = listing ? (listing.new_subtitle_amount ?? "") : "0";
   const renderDraft = () => {
     const values = { ...published, ...draft.getValues() };
     for (const control of controls) {
-      const value =
-        values[control.name] ?? (!listing && control.name.startsWith("subtitle:") ? "0" : "");
+      const value = values[control.name] ?? (isNewSubtitle(control.name) ? newSubtitleAmount : "");
       // An assignment would move the caret.
       if (control.value !== value) {
         control.value = value;
@@ -168,10 +170,13 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
     const isRepeated = (name: string) =>
       fields.currency.value !== published.currency &&
       scopes.includes(name) &&
-      !(isOtherRevision && isChapterScope(name));
+      !(isOtherRevision && isChapterScope(name)) &&
+      !isNewSubtitle(name);
+    // The storefront would give such a track a price even if its field is empty.
+    const isReleased = (name: string) => releasesLatest.checked && isNewSubtitle(name);
     const changes = Object.fromEntries(
       controls
-        .filter(({ name }) => !listing || name in values || isRepeated(name))
+        .filter(({ name }) => !listing || name in values || isRepeated(name) || isReleased(name))
         .map(({ name, value }) => [name, value]),
     );
     try {
@@ -188,7 +193,10 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
           ? Math.round(parseDecimal(changes.hours) * HOUR_S)
           : undefined,
         offers: scopes
-          .filter((scope) => scope in changes && (changes[scope] || scope in published))
+          .filter(
+            (scope) =>
+              scope in changes && (changes[scope] || scope in published || isReleased(scope)),
+          )
           .map((scope) => `${scope}=${changes[scope] ? parseDecimal(changes[scope]) : "none"}`),
         poster: poster && new Uint8Array(await poster.arrayBuffer()),
       });
@@ -225,7 +233,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         createField("Rental period in hours", fields.hours),
       ),
       createText(
-        "Enter 0 for free. What has no price is not offered separately; subtitles need a price to be available.",
+        "Enter 0 for free. What has no price is not offered separately. Free subtitles come with every rental, and subtitles without a price are hidden.",
         "muted small",
       ),
       createBlock(

@@ -3,7 +3,7 @@
 use axum::{Json, body::Bytes, extract::State};
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_listing::{
-    Action, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, Scope, decode_request,
+    Action, Amount, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, Scope, decode_request,
     detect_poster_type,
 };
 use serde_json::{Value, json};
@@ -208,9 +208,10 @@ fn describe_listing(store: &Store, title: &StoredTitle) -> ApiResult<Value> {
     let revision = store.get_revision(title.revision_id)?;
     listing["subtitle_scopes"] =
         Scope::list_subtitles(&revision.metadata).map(|scope| scope.to_string()).collect();
-    let price = title.listing.get_new_subtitle_price();
-    listing["new_subtitle_amount"] =
-        json!(price.map(|price| price.format_number(&title.listing.currency)));
+    listing["new_subtitle_amount"] = match title.listing.get_new_subtitle_price() {
+        Some(Amount(0)) => json!("0"),
+        price => json!(price.map(|price| price.format_number(&title.listing.currency))),
+    };
     Ok(listing)
 }
 
