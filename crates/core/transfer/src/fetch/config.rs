@@ -9,19 +9,12 @@ pub(super) struct FetchConfig {
     /// Delay that is not worth a duplicate request or a reserved path. It is also the interval
     /// between plans when no slice arrives, and the margin of the probe timeout.
     pub(super) tolerance: Duration,
-    /// Share of a unit's remaining time that a duplicate or a reserved path must also save.
-    pub(super) min_gain_ratio: f64,
     /// Growth per round trip that a path's outstanding requests allow.
     pub(super) pipeline_gain: f64,
     /// Units that a path may always have outstanding.
     pub(super) min_queue_length: usize,
     /// Bytes that a path may always have outstanding if there is no other path, or no peer.
     pub(super) single_path_bytes: f64,
-    /// The most that a server is assumed to have passed to its socket. It discards the later bytes of
-    /// a canceled read.
-    pub(super) max_committed_bytes: f64,
-    /// Delay before the next request to a server whose refusal may be temporary.
-    pub(super) retry_delay: Duration,
     /// Least interval between `FetchEvent::Starved` events.
     pub(super) starvation_interval: Duration,
     /// A holder that sent nothing for this long while other paths completed the fetch is reported.
@@ -34,12 +27,9 @@ pub(super) struct FetchConfig {
 
 const SEEK: FetchConfig = FetchConfig {
     tolerance: Duration::from_millis(25),
-    min_gain_ratio: 0.25,
     pipeline_gain: 2.0,
     min_queue_length: 2,
     single_path_bytes: 4.0 * 1024.0 * 1024.0,
-    max_committed_bytes: 256.0 * 1024.0,
-    retry_delay: Duration::from_millis(150),
     starvation_interval: Duration::from_millis(500),
     max_holder_silence: Duration::from_millis(300),
     max_cache_silence: Duration::from_millis(900),
@@ -65,7 +55,6 @@ const BULK: FetchConfig = FetchConfig {
     max_holder_silence: Duration::MAX,
     max_cache_silence: Duration::MAX,
     stall_timeout: Duration::from_secs(25),
-    ..SEEK
 };
 
 impl FetchConfig {

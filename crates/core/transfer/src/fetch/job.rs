@@ -25,6 +25,9 @@ use super::{
     window::{Downlink, ReceiveWindow},
 };
 
+/// Delay before the next request to a server whose refusal may be temporary.
+const RETRY_DELAY: Duration = Duration::from_millis(150);
+
 #[derive(Debug)]
 pub(super) struct Job {
     pub(super) id: FetchId,
@@ -326,7 +329,6 @@ impl Job {
         {
             events.push_back(FetchEvent::CapabilityExpired { fetch: self.id });
         }
-        let retry_delay = self.get_config().retry_delay;
         let state = &mut self.paths[path_index];
         state.busy_count += u32::from(reason == RefusalReason::Busy);
         let Path { role, origin, .. } = state.path;
@@ -334,7 +336,7 @@ impl Job {
         let is_relay_retried =
             self.is_interactive && role != PathRole::Direct && origin != ReadOrigin::Upstream;
         if is_relay_retried || matches!(reason, RefusalReason::Busy | RefusalReason::Expired) {
-            state.paused_until = now + retry_delay;
+            state.paused_until = now + RETRY_DELAY;
             // A near router without a route must not keep the units from a distant one that has one.
             state.is_suspect = role != PathRole::Direct && reason != RefusalReason::Busy;
             return state.clear_queue(&mut self.units);

@@ -28,6 +28,14 @@ const MAX_BUSY_COUNT: u32 = 2;
 /// all wait for one silent holder or router.
 const MAX_LATE_LIVE_COUNT: usize = 3;
 
+/// The most that a server is assumed to have passed to its socket. It discards the later bytes of a
+/// canceled read.
+const MAX_COMMITTED_BYTES: f64 = 256.0 * 1024.0;
+
+/// Share of a unit's remaining time that a duplicate or a reserved path must save, besides
+/// `FetchConfig::tolerance`.
+const MIN_GAIN_RATIO: f64 = 0.25;
+
 pub(super) struct PlanInput<'a> {
     pub(super) now: Timestamp,
     pub(super) config: &'a FetchConfig,
@@ -194,7 +202,7 @@ impl<'a> Planner<'a> {
                         unit_index: request.unit_index,
                         earliest: Arrival { time_s, candidate_index },
                         live_count: usize::from(state.is_live()),
-                        is_committed: byte_count <= self.input.config.max_committed_bytes,
+                        is_committed: byte_count <= MAX_COMMITTED_BYTES,
                     });
                 }
             }
@@ -477,7 +485,7 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let min_gain_s = if found.is_none() || is_costlier {
-                config.tolerance.as_secs_f64().max(config.min_gain_ratio * best.time_s)
+                config.tolerance.as_secs_f64().max(MIN_GAIN_RATIO * best.time_s)
             } else {
                 0.0
             };
