@@ -12,14 +12,16 @@ mod failures;
 mod fetch;
 mod paths;
 mod proxy;
+mod retained_blocks;
 mod sessions;
+mod store_reads;
 
 pub use access_link::{DownloadStatus, RateLimits};
 pub use authorization::{Issuers, ReadAuthorizer};
 pub use cache::CacheModel;
 pub use endpoint::{
-    Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, ReadToken, SeekRequest,
-    TransferTotals, list_seek_units,
+    Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, SeekRequest, TransferTotals,
+    list_seek_units,
 };
 pub use fetch::{
     Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, PathRole, SourceFault,
@@ -27,3 +29,4 @@ pub use fetch::{
 };
 pub use paths::SourceSet;
 pub use proxy::{Proxy, SendOrder, UpstreamRead};
+pub use store_reads::ReadToken;

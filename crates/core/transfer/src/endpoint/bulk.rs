@@ -1,19 +1,14 @@
 //! Fetches without a deadline: copies and downloads.
 //!
-//! They resume from the verified blocks of an earlier attempt, and open parallel channels to a
-//! source when packet loss or a long round trip limits each one (journal/parallel-channels.md).
+//! They open parallel channels to a source when packet loss or a long round trip limits each one
+//! (journal/parallel-channels.md).
 
 use std::time::Duration;
 
-use blindcast_format::{BlockRange, PackRef, VerifiedSlice};
 use blindcast_protocol::{Priority, Timestamp, transfer::TransferMessage};
 
 use super::Endpoint;
-use crate::{FetchId, cache::SliceCache};
-
-/// Bytes of failed and canceled fetches that are kept, and for how long after the latest one.
-const RETAINED_CAPACITY: usize = 128 << 20;
-const RETENTION_DURATION: Duration = Duration::from_secs(120);
+use crate::FetchId;
 
 const MAX_SOURCE_CHANNEL_COUNT: usize = 6;
 
@@ -22,45 +17,6 @@ const MEASUREMENT_DURATION: Duration = Duration::from_millis(1500);
 
 /// A fetch that ends sooner than this would not repay a handshake and a slow start.
 const MIN_REMAINING_DURATION: Duration = Duration::from_secs(6);
-
-/// The verified blocks of fetches that did not complete.
-#[derive(Debug)]
-pub(super) struct RetainedBlocks {
-    cache: SliceCache,
-    pub(super) expires_at: Option<Timestamp>,
-}
-
-impl Default for RetainedBlocks {
-    fn default() -> Self {
-        Self { cache: SliceCache::new(RETAINED_CAPACITY), expires_at: None }
-    }
-}
-
-impl RetainedBlocks {
-    pub(super) fn insert(&mut self, pack: PackRef, slices: &[VerifiedSlice]) {
-        slices.iter().for_each(|slice| self.cache.insert(pack, slice));
-        self.expires_at.take_if(|_| !slices.is_empty());
-    }
-
-    /// Returns the retained parts of `blocks`, and the missing ranges.
-    pub(super) fn read(
-        &mut self,
-        pack: PackRef,
-        blocks: BlockRange,
-    ) -> (Vec<VerifiedSlice>, Vec<BlockRange>) {
-        let mut slices = Vec::new();
-        let gaps = self.cache.read(pack, blocks, |slice| slices.push(slice));
-        (slices, gaps)
-    }
-
-    pub(super) fn remove_expired(&mut self, now: Timestamp) {
-        if self.cache.get_byte_count() > 0
-            && *self.expires_at.get_or_insert(now + RETENTION_DURATION) <= now
-        {
-            *self = Self::default();
-        }
-    }
-}
 
 /// The verified bytes of a fetch at the start of a measurement.
 #[derive(Clone, Copy, Debug)]

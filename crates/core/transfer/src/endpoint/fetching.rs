@@ -25,9 +25,6 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 /// routers, if it is predicted to take longer.
 const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 
-/// One for each track that a viewer plays.
-const MAX_LAST_BLOCK_COUNT: usize = 3;
-
 /// Units per fetch other than a seek: enough to balance the sources, few enough to be cheap.
 const TARGET_UNIT_COUNT: u32 = 12;
 const UNIT_BLOCK_COUNT_RANGE: (u32, u32) = (4, 64);
@@ -95,10 +92,9 @@ impl Endpoint {
 
     /// Like [`Self::start_fetch`], but reuses no block, so that its result proves what the sources have.
     pub fn start_uncached_fetch(&mut self, now: Timestamp, request: FetchRequest) -> FetchId {
-        let caches =
-            (std::mem::take(&mut self.retained_blocks), std::mem::take(&mut self.last_blocks));
+        let retained_blocks = std::mem::take(&mut self.retained_blocks);
         let fetch = self.start_fetch(now, request);
-        (self.retained_blocks, self.last_blocks) = caches;
+        self.retained_blocks = retained_blocks;
         fetch
     }
 
@@ -117,12 +113,7 @@ impl Endpoint {
         } else {
             self.choose_unit_length(blocks, &sources.holders)
         };
-        let first_block = self.last_blocks.iter().find(|(last_pack, slice)| {
-            *last_pack == pack && slice.get_blocks().start == blocks.start && blocks.len() > 1
-        });
-        let start = blocks.start + u32::from(first_block.is_some());
-        let (mut slices, gaps) = self.retained_blocks.read(pack, BlockRange { start, ..blocks });
-        slices.extend(first_block.map(|(_, slice)| slice.clone()));
+        let (slices, gaps) = self.retained_blocks.read(pack, blocks);
         // Aligned units are the same for every reader, so caches never split them.
         let units = gaps.iter().flat_map(|gap| gap.split_aligned(unit_length)).collect();
         let capability = self.capabilities.find(pack.serial, blocks);
@@ -326,7 +317,9 @@ impl Endpoint {
                 }
                 FetchEvent::Completed { fetch, report } => {
                     if let Some(active) = self.fetches.remove(&fetch) {
-                        self.keep_last_block(&active);
+                        if active.deadline.is_some() {
+                            self.retained_blocks.insert_last_block(active.pack, &active.slices);
+                        }
                         let mut slices = active.slices;
                         let payload = join_slices(&mut slices);
                         self.events.push_back(EndpointEvent::FetchCompleted {
@@ -362,16 +355,6 @@ impl Endpoint {
                     self.events.push_back(EndpointEvent::SourceFailed { peer, pack, fault });
                 }
             }
-        }
-    }
-
-    fn keep_last_block(&mut self, active: &ActiveFetch) {
-        let last = active.slices.iter().max_by_key(|slice| slice.get_blocks().end);
-        if let Some(slice) = last.filter(|_| active.deadline.is_some()) {
-            let end = slice.get_blocks().end;
-            self.last_blocks.truncate(MAX_LAST_BLOCK_COUNT - 1);
-            self.last_blocks
-                .push_front((active.pack, slice.narrow(BlockRange { start: end - 1, end })));
         }
     }
 

@@ -3,8 +3,6 @@
 mod bulk;
 mod fetching;
 mod pacing;
-mod recent_reads;
-mod reply_order;
 mod seeking;
 mod serving;
 
@@ -14,7 +12,7 @@ use std::{
 };
 
 use blindcast_format::{
-    BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey, Slice, VerifiedSlice,
+    BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey, VerifiedSlice,
 };
 use blindcast_protocol::{
     ConnectionId, EgressRate, Input, Message, Node, Outbox, Output, PeerAddress, Priority,
@@ -29,14 +27,7 @@ use blindcast_protocol::{
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
-use self::{
-    bulk::RetainedBlocks, fetching::ActiveFetch, recent_reads::RecentReads, reply_order::ReplyOrder,
-};
-pub use self::{
-    fetching::{FetchError, FetchRequest},
-    seeking::{SeekRequest, list_seek_units},
-    serving::ReadToken,
-};
+use self::fetching::ActiveFetch;
 use crate::{
     FetchId, FetchReport, Fetcher, Proxy, ReadAuthorizer,
     access_link::AccessLink,
@@ -44,7 +35,14 @@ use crate::{
     cache::PEER_CACHE_CAPACITY,
     dialer::Dialer,
     failures::RecentFailures,
+    retained_blocks::RetainedBlocks,
     sessions::Sessions,
+    store_reads::{ReadToken, StoreReads},
+};
+
+pub use self::{
+    fetching::{FetchError, FetchRequest},
+    seeking::{SeekRequest, list_seek_units},
 };
 
 #[derive(Clone, Debug)]
@@ -175,18 +173,12 @@ pub struct Endpoint {
     sent_wire_bytes: u64,
     next_queue_sample: Timestamp,
     retained_blocks: RetainedBlocks,
-    /// The last block of each of the latest fetches, in which the next segment usually starts.
-    last_blocks: VecDeque<(PackRef, VerifiedSlice)>,
     fetcher: Fetcher,
     proxy: Proxy,
     authorizer: ReadAuthorizer,
     clocks: ReportedClocks,
     capabilities: CapabilityStore,
-    /// Blocks of the `ReadRequested` events that have not been answered.
-    pending_block_count: u64,
-    reply_order: ReplyOrder<(ReadToken, Option<Slice>)>,
-    uncancelled_reads: serving::StoreReads,
-    recent_reads: RecentReads,
+    store_reads: StoreReads,
     /// The cache from which this one is filled, if not from a router.
     parent: Option<CacheParent>,
     fetches: BTreeMap<FetchId, ActiveFetch>,
@@ -219,16 +211,12 @@ impl Endpoint {
             sent_wire_bytes: 0,
             next_queue_sample: now,
             retained_blocks: RetainedBlocks::default(),
-            last_blocks: VecDeque::new(),
             fetcher: Fetcher::new(config.role == Role::Client),
             proxy: Proxy::new(PEER_CACHE_CAPACITY),
             authorizer: ReadAuthorizer::default(),
             clocks: ReportedClocks::default(),
             capabilities: CapabilityStore::default(),
-            pending_block_count: 0,
-            reply_order: ReplyOrder::new(),
-            uncancelled_reads: Default::default(),
-            recent_reads: RecentReads::default(),
+            store_reads: StoreReads::new(),
             parent: None,
             fetches: BTreeMap::new(),
             faulty_peers: RecentFailures::default(),

@@ -1,88 +1,37 @@
 //! Answers reads from the owner's store or from the memory cache.
 
-use std::collections::BTreeMap;
-
-use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkTree, MAX_CHUNK_LENGTH, Slice};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, MAX_CHUNK_LENGTH, Slice};
 use blindcast_protocol::{
-    ConnectionId, Output, Priority, RequestId, Timestamp,
-    locate::{LocateMessage, TreeRequest},
+    ConnectionId, RequestId, Timestamp,
+    locate::TreeRequest,
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
-use super::{Endpoint, EndpointEvent, reply_order::ReplyKey};
+use super::{Endpoint, EndpointEvent};
+use crate::store_reads::ReadToken;
 
 /// Concurrent cache fills above which a caching peer replies `Busy`.
 const MAX_FILL_COUNT: usize = 256;
 
-/// Blocks that wait for the store, above which reads on data channels are refused as `Busy`. Routers
-/// limit their own reads, which wait behind these blocks, and are the fallback of a refused reader.
-const MAX_PENDING_BLOCK_COUNT: u64 = (32 << 20) / BLOCK_LENGTH as u64;
-
-/// The blocks of each read that waits for the store.
-pub(super) type StoreReads = BTreeMap<ReplyKey, BlockRange>;
-
-/// Identifies the reader of one [`EndpointEvent::ReadRequested`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReadToken {
-    key: ReplyKey,
-    priority: Priority,
-    /// See `Output::Send`.
-    deadline: Option<Timestamp>,
-    block_count: u32,
-    /// The offset in the slice, and the length, of a chunk whose tree is sent instead of the slice.
-    chunk: Option<(u32, u32)>,
-    is_aborted: bool,
-}
-
-impl ReadToken {
-    pub fn get_priority(&self) -> Priority {
-        self.priority
-    }
-}
-
 impl Endpoint {
     /// Sends `slice`, or reports the pack as missing if it is `None`.
     pub fn complete_read(&mut self, token: ReadToken, slice: Option<Slice>) {
-        for (token, slice) in self.reply_order.complete_reply(token.key, (token, slice)) {
-            self.send_reply(token, slice);
-        }
+        self.store_reads.complete_read(token, slice, &mut self.outbox);
     }
 
     /// Returns whether the reader has cancelled the pending read or has disconnected.
     pub fn is_read_cancelled(&self, token: ReadToken) -> bool {
-        token.chunk.is_none() && !self.uncancelled_reads.contains_key(&token.key)
+        self.store_reads.is_cancelled(token)
     }
 
     /// Ends a cancelled read without a reply.
     pub fn abort_read(&mut self, token: ReadToken) {
-        self.complete_read(ReadToken { is_aborted: true, ..token }, None);
-    }
-
-    fn send_reply(&mut self, token: ReadToken, slice: Option<Slice>) {
-        self.uncancelled_reads.remove(&token.key);
-        let ReadToken {
-            key: (connection, request, _), priority, deadline, block_count, chunk, ..
-        } = token;
-        self.pending_block_count -= u64::from(block_count);
-        match (slice, chunk) {
-            (Some(slice), Some((offset, length))) => {
-                let end = slice.payload.len().min((offset + length) as usize);
-                let tree = ChunkTree::build(&slice.payload.slice(end.min(offset as usize)..end));
-                self.outbox.send_control(connection, LocateMessage::ChunkTree(tree.into()));
-            }
-            (None, Some(_)) => {}
-            (Some(slice), None) => {
-                let message = TransferMessage::Data { request, slice }.into();
-                self.outbox.push(Output::Send { connection, priority, deadline, message });
-            }
-            (None, None) if token.is_aborted => {}
-            (None, None) => self.refuse_read(connection, request, RefusalReason::Missing),
-        }
+        self.store_reads.abort_read(token, &mut self.outbox);
     }
 
     /// Returns the stored bytes that seeks may still be waiting for.
     pub fn count_recent_seek_bytes(&self, now: Timestamp) -> u64 {
-        self.recent_reads.count_bytes(now)
+        self.store_reads.count_recent_seek_bytes(now)
     }
 
     /// Replaces the limit on other peers' channels, whose default suits a browser.
@@ -113,29 +62,19 @@ impl Endpoint {
         self.access_link.record_reader(now, connection);
         match read.origin {
             ReadOrigin::Store
-                if self.pending_block_count >= MAX_PENDING_BLOCK_COUNT
-                    && self.dialer.channels.contains(connection) =>
+                if self.store_reads.is_full() && self.dialer.channels.contains(connection) =>
             {
                 self.refuse_read(connection, read.request, RefusalReason::Busy);
             }
             ReadOrigin::Store => {
-                self.pending_block_count += u64::from(read.get_block_count());
-                let Read { request, pack, priority, .. } = read;
-                let create_event = |blocks: BlockRange| {
-                    let deadline = (priority <= Priority::Seek)
-                        .then(|| self.recent_reads.assign_deadline(now, pack.serial, blocks));
-                    let token = ReadToken {
-                        deadline,
-                        key: self.reply_order.reserve_reply(connection, request),
-                        priority,
-                        block_count: blocks.len(),
-                        chunk: None,
-                        is_aborted: false,
-                    };
-                    self.uncancelled_reads.insert(token.key, blocks);
-                    EndpointEvent::ReadRequested { token, pack, blocks }
-                };
-                self.events.extend(read.slices.into_iter().map(create_event));
+                for &blocks in &read.slices {
+                    let token = self.store_reads.start_slice_read(now, connection, &read, blocks);
+                    self.events.push_back(EndpointEvent::ReadRequested {
+                        token,
+                        pack: read.pack,
+                        blocks,
+                    });
+                }
             }
             ReadOrigin::Upstream
                 if self.is_caching
@@ -183,15 +122,7 @@ impl Endpoint {
         let TreeRequest { pack, offset, length, .. } = *request;
         let blocks = BlockRange::cover(offset..offset.saturating_add(length));
         if self.is_serving && length <= MAX_CHUNK_LENGTH && pack.get_all_blocks().contains(blocks) {
-            self.pending_block_count += u64::from(blocks.len());
-            let token = ReadToken {
-                key: self.reply_order.reserve_reply(connection, RequestId(0)),
-                priority: Priority::Seek,
-                deadline: None,
-                block_count: blocks.len(),
-                chunk: Some((offset % BLOCK_LENGTH, length)),
-                is_aborted: false,
-            };
+            let token = self.store_reads.start_tree_read(connection, request, blocks);
             self.events.push_back(EndpointEvent::ReadRequested { token, pack, blocks });
         }
     }
@@ -207,9 +138,7 @@ impl Endpoint {
     }
 
     pub(super) fn cancel_reads(&mut self, connection: ConnectionId, request: Option<RequestId>) {
-        let (first, last) = (request.unwrap_or(RequestId(0)), request.unwrap_or(RequestId(!0)));
-        let keys = (connection, first, 0)..(connection, last, u64::MAX);
-        self.uncancelled_reads.extract_if(keys, |_, _| true).for_each(drop);
+        self.store_reads.cancel_reads(connection, request);
         let fills = self.proxy.cancel_reads(connection, request, &mut self.outbox);
         fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
     }
@@ -220,8 +149,7 @@ impl Endpoint {
         request: RequestId,
         blocks: BlockRange,
     ) {
-        let keys = (connection, request, 0)..(connection, request, u64::MAX);
-        self.uncancelled_reads.extract_if(keys, |_, read| blocks.contains(*read)).for_each(drop);
+        self.store_reads.cancel_blocks(connection, request, blocks);
         let fills = self.proxy.cancel_blocks(
             connection,
             request,
@@ -240,6 +168,7 @@ impl Endpoint {
 #[cfg(test)]
 mod tests {
     use blindcast_format::{PackId, PackRef, PackSerial, SigningKey};
+    use blindcast_protocol::Priority;
 
     use super::{
         super::{EndpointConfig, Role},

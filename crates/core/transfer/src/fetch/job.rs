@@ -10,17 +10,18 @@ use blindcast_protocol::{
     ConnectionId, Outbox, Priority, Timestamp,
     capability::SignedCapability,
     locate::Push,
-    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, RefusalReason, TransferMessage},
+    transfer::{
+        MAX_READ_BLOCK_COUNT, Read, ReadOrigin, RefusalReason, SourceFault, TransferMessage,
+    },
 };
 
 use super::{
-    FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, SourceFault,
     config::FetchConfig,
-    create_request_id,
     estimator::PathEstimator,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
     path::{Path, PathRole, PathState},
     schedule::{PlanInput, PlannedRequest, plan_requests},
+    spec::{FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, create_request_id},
     units::Units,
     window::{Downlink, ReceiveWindow},
 };

@@ -6,6 +6,7 @@ mod job;
 mod pacer;
 mod path;
 mod schedule;
+mod spec;
 mod units;
 mod window;
 
@@ -14,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, VerifiedSlice};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, PeerId};
 use blindcast_protocol::{
     ConnectionId, Outbox, Priority, RequestId, Timestamp,
     capability::SignedCapability,
@@ -22,97 +23,27 @@ use blindcast_protocol::{
     transfer::{ReadOrigin, TransferMessage},
 };
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-pub(crate) use self::pacer::RequestLimits;
-pub use self::path::{Affinity, Path, PathRole};
 use self::{
     estimator::PathEstimator,
     job::Job,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
+    spec::PATH_INDEX_BIT_COUNT,
     window::ReceiveWindow,
 };
-pub use blindcast_protocol::transfer::SourceFault;
 
-/// Blocks per unit of a seek and of an [`Affinity`]. Small units show a path's progress early.
-pub const UNIT_BLOCK_COUNT: u32 = 2;
+pub(crate) use self::pacer::RequestLimits;
+pub use self::{
+    path::{Affinity, Path, PathRole},
+    spec::{FetchEvent, FetchId, FetchReport, FetchSpec, UNIT_BLOCK_COUNT},
+};
+pub use blindcast_protocol::transfer::SourceFault;
 
 /// Estimators that are kept for the paths of one connection: those to the holders of a few packs.
 const MAX_CONNECTION_PATH_COUNT: usize = 8;
 
 /// A push from one router may overtake the message of the other router that announces it.
 const MAX_EARLY_REPLY_COUNT: usize = 32;
-
-/// A request ID holds the fetch ID above these bits and the path index in them.
-const PATH_INDEX_BIT_COUNT: u32 = 12;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FetchId(pub u64);
-
-#[derive(Debug)]
-pub struct FetchSpec {
-    pub pack: PackRef,
-    /// Disjoint ranges in the order of need. Each is requested as one slice.
-    pub units: Vec<BlockRange>,
-    pub priority: Priority,
-    /// Whether a viewer waits, which justifies duplicate requests for small gains.
-    pub is_interactive: bool,
-    /// When the blocks are needed. Reads name it to their servers.
-    pub deadline: Option<Timestamp>,
-    /// `None` in a router.
-    pub capability: Option<SignedCapability>,
-}
-
-/// How a completed fetch went. Durations count from its start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FetchReport {
-    /// Until the first data channel was open, or `None` if none opened.
-    pub first_channel_delay: Option<Duration>,
-    pub first_slice_delay: Duration,
-    /// Bytes received over data channels, duplicates included.
-    pub direct_bytes: u64,
-    /// Bytes received from routers, duplicates included.
-    pub relayed_bytes: u64,
-    /// Paths that delivered a slice.
-    pub path_count: u32,
-}
-
-#[derive(Debug)]
-pub enum FetchEvent {
-    /// Has at least one block that no earlier slice of this fetch had.
-    Slice {
-        fetch: FetchId,
-        slice: VerifiedSlice,
-    },
-    Completed {
-        fetch: FetchId,
-        report: FetchReport,
-    },
-    /// No slice has arrived for `idle_duration`, or no path is left. Repeats until the owner adds a
-    /// working path or cancels the fetch. Time in which servers may hold the reads does not count.
-    Starved {
-        fetch: FetchId,
-        idle_duration: Duration,
-    },
-    /// A seek is incomplete well after its deadline, although slices may arrive. Occurs once.
-    Late {
-        fetch: FetchId,
-    },
-    /// A server has refused a seek's capability as expired. Occurs once.
-    CapabilityExpired {
-        fetch: FetchId,
-    },
-    /// A router has found no holder of a seek's hot pack.
-    UpstreamMissing {
-        fetch: FetchId,
-    },
-    SourceFailed {
-        fetch: FetchId,
-        peer: PeerId,
-        pack: PackRef,
-        fault: SourceFault,
-    },
-}
 
 /// After any other call, the owner drains [`Self::poll_event`] and reads [`Self::poll_timeout`].
 #[derive(Debug, Default)]
@@ -434,13 +365,9 @@ impl Fetcher {
     }
 }
 
-fn create_request_id(fetch: FetchId, path_index: usize) -> RequestId {
-    RequestId(fetch.0 << PATH_INDEX_BIT_COUNT | path_index as u64)
-}
-
 #[cfg(test)]
 mod tests {
-    use blindcast_format::{PackId, PackSerial};
+    use blindcast_format::{PackId, PackRef, PackSerial};
     use blindcast_protocol::{Output, RouterId};
 
     use super::*;

@@ -6,8 +6,8 @@ use blindcast_format::{BlockRange, PeerId};
 use blindcast_protocol::{ConnectionId, RequestId, Timestamp, transfer::ReadOrigin};
 
 use super::{
-    UNIT_BLOCK_COUNT,
     estimator::{Forecast, PathEstimator},
+    spec::UNIT_BLOCK_COUNT,
     units::Units,
     window::Downlink,
 };
