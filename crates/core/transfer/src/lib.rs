@@ -24,8 +24,8 @@ pub use endpoint::{
     list_seek_units,
 };
 pub use fetch::{
-    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, PathRole, SourceFault,
-    UNIT_BLOCK_COUNT,
+    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, INITIAL_WINDOW, Path, PathRole,
+    SourceFault, UNIT_BLOCK_COUNT,
 };
 pub use paths::SourceSet;
 pub use proxy::{Proxy, SendOrder, UpstreamRead};

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use blindcast_protocol::signal::Source;
+use blindcast_transfer::INITIAL_WINDOW;
 
 /// Round trips until a new channel delivers: signaling, ICE, two for DTLS, SCTP and the read.
 const SETUP_RTT_COUNT: u32 = 6;
 
 /// Round trips in which a new cache reads a unit from its parent.
 const FILL_RTT_COUNT: u32 = 2;
-
-/// Bytes that a sender may send in its first round trip (RFC 6928).
-const INITIAL_WINDOW: f64 = 14_600.0;
 
 /// Channels that a seek opens to one holder.
 pub(crate) const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;

@@ -32,6 +32,7 @@ use self::{
     window::ReceiveWindow,
 };
 
+pub use self::estimator::INITIAL_WINDOW;
 pub(crate) use self::pacer::RequestLimits;
 pub use self::{
     path::{Affinity, Path, PathRole},
