@@ -111,6 +111,7 @@ under the name that the [known issues](../docs/known-issues.md) use.
 - [Calibrating the harness against the kernel and Chromium](calibration.md)
 - [Randomized fault simulations](fault-sweep.md)
 - [Coverage-guided fuzzing](fuzzing.md)
+- [The router's crates](router-crates.md)
 - [Testing the packages, and a first checkout](packaging.md)
 
 ## Measurements
