@@ -1,6 +1,6 @@
 //! The catalog: members, routers, archives, titles, revisions, packs and upload leases.
 //!
-//! [`apply`] is a deterministic function of the tables, a time and a [`Command`], so replicas that
+//! [`apply()`] is a deterministic function of the tables, a time and a [`Command`], so replicas that
 //! apply the same log agree. It is written over [`table`]; routers store the tables on disk and
 //! simulations use [`MemoryCatalog`]. The router core reads through [`CatalogView`].
 //!

@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// The first byte of every message in every version, so that any two programs detect a mismatch.
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 
 /// Send priority, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// The number is the wire version, so routers that would apply a log differently never share one.
-pub(crate) const RPC_PATH: &str = "/replication/v3";
+pub(crate) const RPC_PATH: &str = "/replication/v4";
 
 /// Bytes of a request: a batch limit plus the largest revision.
 pub(crate) const MAX_REQUEST_LENGTH: usize = 128 << 20;
