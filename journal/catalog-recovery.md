@@ -61,6 +61,13 @@ These were compared on paper, and only the chosen ones were built.
 - Diverged bookkeeping entries are found by the hashes from the last applied entry on. Earlier ones are left to the row digests.
 - The rules of schema version 4 stay in `former_retirements.rs`, because replicas must replay its logs to equal rows.
 
+## A mistake in the first version
+
+A replaced follower first reopened as an empty disk. If a returning router covered two wrongly confirmed voters and won the
+election, it replaced both at once. Most voters then had empty directories, which blocks every election until a restore.
+Nothing was lost. `router_that_covers_a_wrongly_confirmed_majority_replaces_their_catalogs` showed it. A replaced router now records the end of the
+leader's log, and counts as emptied only if no router that answers has reached it.
+
 ## Evidence
 
 `crates/core/catalog/tests/recovery` runs 1,500 seeds of 200 steps on real catalogs, and checks each decision against the plain sets

@@ -85,13 +85,10 @@ fn wrong_confirmation_overwrites_nothing_and_a_restore_brings_the_commands_back(
     fixture.assert_link_fails(&revoked_link, "revoked");
 }
 
-#[test]
-fn router_that_returns_with_further_commands_keeps_them_until_they_are_discarded() {
-    let mut fixture = Fixture::start(3);
-    let disks = fixture.snapshot_routers();
-    fixture.extend_log(200);
+/// Leaves router 2 stopped.
+fn roll_back_and_confirm_majority(fixture: &mut Fixture, disks: &[Disk]) {
     fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
-    for (router, disk) in fixture.routers[..2].iter_mut().zip(&disks) {
+    for (router, disk) in fixture.routers[..2].iter_mut().zip(disks) {
         router.clear_shared_memory();
         router.roll_back_volume(disk);
         router.start();
@@ -102,6 +99,42 @@ fn router_that_returns_with_further_commands_keeps_them_until_they_are_discarded
         }
         fixture.list_statuses().first().is_some_and(|status| status["is_ready"] == true)
     });
+}
+
+#[test]
+fn router_that_covers_a_wrongly_confirmed_majority_replaces_their_catalogs() {
+    let mut fixture = Fixture::start(3);
+    let disks = fixture.snapshot_routers();
+    let get_term = |fixture: &Fixture| fixture.list_statuses()[0]["catalog"]["term"].as_u64();
+    // A higher term than the rolled-back routers reach makes router 2 win the last election.
+    let min_term = get_term(&fixture).map(|term| term + 6);
+    while get_term(&fixture) < min_term {
+        let [leader, ..] = fixture.list_roles();
+        fixture.routers[leader].stop(Signal::TERM);
+        fixture.routers[leader].start();
+        fixture.wait_for_routers();
+    }
+    let revoked_link = fixture.revoke_new_link();
+    roll_back_and_confirm_majority(&mut fixture, &disks);
+    wait_until("both routers have passed a read barrier", || {
+        fixture.routers.iter().all(|router| router.find_stamp_path().is_some())
+    });
+    for router in &mut fixture.routers[..2] {
+        router.stop(Signal::KILL);
+        router.clear_shared_memory();
+    }
+    fixture.routers.iter_mut().for_each(Router::start);
+    fixture.assert_recovery(3);
+    fixture.assert_link_fails(&revoked_link, "revoked");
+    assert!(fixture.routers[..2].iter().all(has_moved_files));
+}
+
+#[test]
+fn router_that_returns_with_further_commands_keeps_them_until_they_are_discarded() {
+    let mut fixture = Fixture::start(3);
+    let disks = fixture.snapshot_routers();
+    fixture.extend_log(200);
+    roll_back_and_confirm_majority(&mut fixture, &disks);
     // Otherwise router 2 could become the leader, because it would cover the others.
     fixture.enroll_member();
     fixture.routers[2].start();

@@ -114,16 +114,18 @@ impl Router {
         self.write_disk(disk);
     }
 
-    /// Removes the router's file in shared memory, as a reboot does.
-    pub(crate) fn clear_shared_memory(&self) {
+    /// Returns the path of the router's rollback stamp.
+    pub(crate) fn find_stamp_path(&self) -> Option<PathBuf> {
         let directory = self.config.data_directory.canonicalize().unwrap();
         let paths = fs::read_dir("/dev/shm").unwrap().map(|entry| entry.unwrap().path());
-        let path = paths.filter(|path| path.to_string_lossy().contains("blindcast-witness-")).find(
-            |path| {
-                fs::read(path).is_ok_and(|bytes| bytes.ends_with(directory.as_os_str().as_bytes()))
-            },
-        );
-        fs::remove_file(path.expect("the router has a rollback stamp")).unwrap();
+        paths.filter(|path| path.to_string_lossy().contains("blindcast-witness-")).find(|path| {
+            fs::read(path).is_ok_and(|bytes| bytes.ends_with(directory.as_os_str().as_bytes()))
+        })
+    }
+
+    /// Removes the router's file in shared memory, as a reboot does.
+    pub(crate) fn clear_shared_memory(&self) {
+        fs::remove_file(self.find_stamp_path().expect("the router has a rollback stamp")).unwrap();
     }
 
     /// Writes the files back, over those that exist.

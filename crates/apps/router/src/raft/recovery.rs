@@ -91,11 +91,14 @@ fn compute_bound(own: &Probe, answers: &ProbeAnswers) -> Result<Bound, String> {
             "there is no leader, and routers {silent_urls:?} in router_urls do not answer{remedy}"
         ));
     }
-    let unverified: BTreeSet<_> = probes()
-        .filter(|probe| probe.disk == DiskState::Unverified)
-        .map(|probe| probe.id)
-        .collect();
-    let mut is_vote_required = is_original;
+    // A leader can replace most voters at once, and then needs their votes.
+    let is_unverified = |probe: &&Probe| match probe.disk {
+        DiskState::Original => false,
+        DiskState::Unverified => true,
+        DiskState::Replaced(leader_end) => newest.last_log_id < Some(leader_end),
+    };
+    let unverified: BTreeSet<_> = probes().filter(is_unverified).map(|probe| probe.id).collect();
+    let mut is_vote_required = !is_unverified(&own);
     for voters in newest.membership.get_joint_config() {
         let unverified_count = voters.intersection(&unverified).count();
         if 2 * unverified_count > voters.len() {
@@ -371,5 +374,22 @@ mod tests {
         assert!(reason.contains("ws://silent") && reason.contains("routers confirm 0"), "{reason}");
         compute_bound(&Probe { is_log_proven: true, ..own.clone() }, &answers).unwrap();
         compute_bound(&Probe { removed_urls: silent_urls, ..own }, &answers).unwrap();
+    }
+
+    #[test]
+    fn replaced_majority_has_a_bound_only_beside_the_log_that_replaced_it() {
+        let TestCluster { routers, runtime, .. } = &TestCluster::<3>::start();
+        let probe = runtime.block_on(routers[0].server.replica.create_probe()).unwrap();
+        let own = Probe { is_confirmed_leader: false, ..probe };
+        let end = own.last_log_id.unwrap();
+        let compute_bound_beside = |disk| {
+            let probes =
+                [1, 2].map(|id| (id, Probe { id, disk, last_log_id: None, ..own.clone() }));
+            compute_bound(&own, &ProbeAnswers { probes: probes.into(), ..Default::default() })
+        };
+        compute_bound_beside(DiskState::Replaced(end)).unwrap();
+        compute_bound_beside(DiskState::Replaced(LogId { index: end.index + 1, ..end }))
+            .unwrap_err();
+        compute_bound_beside(DiskState::Unverified).unwrap_err();
     }
 }

@@ -36,7 +36,8 @@ pub(crate) enum Verdict {
     /// Raft can bring the follower's log up to date.
     Continue,
     /// The leader covers the follower's commands, but Raft would not replace its diverged entries.
-    Replace,
+    /// It holds the end of the leader's log.
+    Replace(LogId),
     /// The follower has commands that the leader neither has nor discards.
     Keep,
 }
@@ -114,7 +115,7 @@ pub(super) async fn compute_verdict(
     ensure!(stored_vote.is_some_and(|own| own.leader_id == vote.leader_id), "{vote} has ended");
     Ok(match summary.compare(CatalogNode::Router(RouterId(follower)), report.head) {
         Comparison::Included if !is_diverged => Verdict::Continue,
-        Comparison::Included | Comparison::Discarded => Verdict::Replace,
+        Comparison::Included | Comparison::Discarded => Verdict::Replace(last),
         Comparison::Excluded | Comparison::Conflicting => Verdict::Keep,
     })
 }
@@ -187,8 +188,8 @@ impl Replica {
                     LeaderCheck::Accepted { vote: *vote, process_id: envelope.process_id };
                 Ok(None)
             }
-            Verdict::Replace => {
-                self.replacement_signal.notify_one();
+            Verdict::Replace(leader_end) => {
+                self.replacing_log_end.send_replace(Some(leader_end));
                 bail!("router {id} is replacing its diverged log")
             }
             Verdict::Keep => {
@@ -204,14 +205,16 @@ impl Replica {
     /// Returns after [`Verdict::Replace`], with the files moved aside, so that the router reopens an
     /// empty directory and copies the leader's catalog.
     pub(crate) async fn wait_for_replacement(&self) -> anyhow::Error {
-        self.replacement_signal.notified().await;
-        let error = match self.store.move_replaced_files() {
+        let mut receiver = self.replacing_log_end.subscribe();
+        let leader_end = receiver.wait_for(Option::is_some).await.ok().and_then(|end| *end);
+        let leader_end = leader_end.expect("the replica holds the sender");
+        let error = match self.store.move_replaced_files(leader_end) {
             Ok(path) => anyhow!(
                 "a leader that has or discards all of its commands replaces the diverged catalog, \
                  which was moved to {}",
                 path.display()
             ),
-            Err(error) => anyhow!(error).context("cannot move the diverged catalog aside"),
+            Err(error) => error.context("cannot move the diverged catalog aside"),
         };
         error.context(StoreFailure)
     }
@@ -240,15 +243,15 @@ mod tests {
         let later_id = LogId { index: id.index + 100, ..id };
         assert_eq!(compute(own.clone()), Verdict::Continue);
         for entries in [vec![(id, !hash)], vec![(id, hash), (later_id, 0)]] {
-            assert_eq!(compute(LogReport { entries, ..own.clone() }), Verdict::Replace);
+            assert!(matches!(compute(LogReport { entries, ..own.clone() }), Verdict::Replace(_)));
         }
         let longer = LogReport { last_applied: later_id, entries: Vec::new(), ..own.clone() };
-        assert_eq!(compute(longer), Verdict::Replace);
+        assert!(matches!(compute(longer), Verdict::Replace(_)));
 
         let forked = LogReport { head: own.head.to_diverged(), ..own };
         assert_eq!(compute(forked.clone()), Verdict::Keep);
         let discard = Command::DiscardHistory { position: forked.head.position };
         runtime.block_on(client.execute(&discard)).unwrap();
-        assert_eq!(compute(forked), Verdict::Replace);
+        assert!(matches!(compute(forked), Verdict::Replace(_)));
     }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use openraft::{Instant, Raft, SnapshotPolicy, async_runtime::WatchReceiver};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 use super::{
     network::NetworkFactory,
@@ -61,8 +61,8 @@ pub(crate) struct Replica {
     pub(super) raft: Raft<TypeConfig, StateMachine>,
     pub(super) admission: watch::Sender<Admission>,
     pub(super) leader_check: Mutex<LeaderCheck>,
-    /// Notified if a leader's catalog is to replace this router's diverged one.
-    pub(super) replacement_signal: Notify,
+    /// The end of a leader's log that is to replace this router's diverged one.
+    pub(super) replacing_log_end: watch::Sender<Option<LogId>>,
     /// A stamp file or a read barrier has established that the log is not rolled back.
     pub(super) is_log_current: AtomicBool,
     /// The operator has declared that, and may be mistaken.
@@ -145,7 +145,7 @@ impl Replica {
             raft,
             admission: watch::Sender::new(Admission::Closed { reason: "starting".to_owned() }),
             leader_check: Mutex::new(LeaderCheck::Pending),
-            replacement_signal: Notify::new(),
+            replacing_log_end: watch::Sender::new(None),
             stamp: tokio::sync::OnceCell::new(),
             begun_vote: tokio::sync::Mutex::default(),
             removal_lock: tokio::sync::Mutex::default(),

@@ -23,6 +23,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use blindcast_process::files::{read_json, write_json};
 use blindcast_protocol::RouterId;
 use serde::{Deserialize, Serialize};
 
@@ -35,9 +36,11 @@ use self::{
     revoked_tokens::RevokedTokenFiles,
     rollback_stamp::{Evidence, StampLocation},
 };
-use crate::{RouterConfig, faults::Faults, raft::state_machine::apply_entries};
+use crate::{RouterConfig, faults::Faults, raft::state_machine::apply_entries, raft_types::LogId};
 
 const LOG_FILE_NAME: &str = "raft.redb";
+/// Holds the ID in [`DiskState::Replaced`] until the router has caught up.
+const REPLACEMENT_FILE_NAME: &str = "replacement-v1.json";
 const QUARANTINE_PREFIX: &str = "damaged-";
 const REPLACEMENT_PREFIX: &str = "replaced-";
 
@@ -53,6 +56,8 @@ pub(crate) enum DiskState {
     Original,
     /// The directory is empty, a copy or rolled back, or has not caught up since it was.
     Unverified,
+    /// Like `Unverified`, but it lost only commands that a leader's log with this end has or discards.
+    Replaced(LogId),
 }
 
 pub(crate) struct Store {
@@ -97,10 +102,11 @@ impl Store {
         move_files_aside(self.catalog.get_directory(), QUARANTINE_PREFIX, &names)
     }
 
-    /// Like [`Self::quarantine`], for intact files that a leader's catalog replaces.
-    pub(crate) fn move_replaced_files(&self) -> io::Result<PathBuf> {
-        let names = [LOG_FILE_NAME, CATALOG_FILE_NAME];
-        move_files_aside(self.catalog.get_directory(), REPLACEMENT_PREFIX, &names)
+    /// Like [`Self::quarantine`], for intact files that a leader's log up to `leader_end` replaces.
+    pub(crate) fn move_replaced_files(&self, leader_end: LogId) -> anyhow::Result<PathBuf> {
+        let (directory, names) = (self.catalog.get_directory(), [LOG_FILE_NAME, CATALOG_FILE_NAME]);
+        let path = move_files_aside(directory, REPLACEMENT_PREFIX, &names)?;
+        write_json(&directory.join(REPLACEMENT_FILE_NAME), &leader_end).map(|()| path)
     }
 
     /// Names the directory to which files were last moved, if there is one.
@@ -157,7 +163,10 @@ impl Store {
                 (DiskState::Original, true)
             }
             Evidence::Absent if is_original => (DiskState::Original, false),
-            _ => (DiskState::Unverified, false),
+            _ => {
+                let leader_end = read_json(&directory.join(REPLACEMENT_FILE_NAME));
+                (leader_end.map_or(DiskState::Unverified, DiskState::Replaced), false)
+            }
         };
         let catalog = Arc::new(catalog);
         let (router, directory_id) = (config.id, read_directory_id(directory)?);
@@ -215,7 +224,8 @@ impl Store {
         let marker = Marker::create(directory, self.router)?;
         self.log.write_marker(&marker)?;
         Ok(remove_files(directory, |name| {
-            name.starts_with(MARKER_PREFIX) && name != marker.file_name
+            (name.starts_with(MARKER_PREFIX) && name != marker.file_name)
+                || name == REPLACEMENT_FILE_NAME
         })?)
     }
 }

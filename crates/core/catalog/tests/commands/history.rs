@@ -1,8 +1,8 @@
 //! Terms, the positions of commands, and the order of withdrawals.
 
 use blindcast_catalog::{
-    CatalogNode, CommandPosition, Comparison, Conflict, Head, Summary, apply_entry,
-    schema::Conflicts, table::ReadTables,
+    ArchiveAnswer, CatalogNode, CommandPosition, Comparison, Conflict, Head, Refusal, RestorePlan,
+    RestoreSource, SavedSummary, Summary, apply_entry, schema::Conflicts, table::ReadTables,
 };
 
 use super::*;
@@ -176,4 +176,22 @@ fn removal_that_trusts_the_key_is_both_superseded_and_superseding() {
     fixture.apply_at(12, 11, Command::RemoveMember { key }).unwrap();
     let enrollment = Command::SetMember { key, name: String::new(), quota_bytes: 1 };
     assert_eq!(fixture.apply_at(13, 11, enrollment), Err(Rejection::Superseded));
+}
+
+#[test]
+fn retirements_of_0_3_0_bind_a_restore_until_a_migrated_catalog_supersedes_them() {
+    let fixture = Fixture::new();
+    fixture.begin_term(1, false);
+    fixture.apply_at(10, 9, Command::EnrollArchive { key: ARCHIVE, name: String::new() }).unwrap();
+    let saved_summary = Some(SavedSummary::from_retired_archives([ARCHIVE].into()));
+    let plan = RestorePlan { saved_summary, ..Default::default() };
+    let check_adoption = || {
+        let candidate = fixture.read_summary();
+        let answer =
+            ArchiveAnswer { head: Some(candidate.head), was_retired: false, refusal: None };
+        plan.check_adoption(&RestoreSource::default(), ARCHIVE, answer, &candidate)
+    };
+    assert_eq!(check_adoption(), Err(Refusal::Retired));
+    fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
+    assert_eq!(check_adoption(), Ok(()));
 }
