@@ -53,7 +53,9 @@ These were compared on paper, and only the chosen ones were built.
 ## Costs and limits
 
 - A command is confirmed only after most voters have applied it, because a follower's head omits its unapplied entries. That adds a
-  round trip and a follower's flush to each command with several voters. It was not measured.
+  round trip and a follower's flush to each command with several voters. With three routers on loopback, the median `member add` took
+  45, 34 and 42 ms with 0.3.0's release build, and 39, 42 and 48 ms with this change's development build, in alternating runs on a
+  busy machine. The next command after a leader's death took 1.3 to 1.9 s, and 1.3 to 1.5 s. Distant routers were not measured.
 - A rebooted cluster with under five voters waits for a URL in `router_urls` at which no router runs.
 - One returning router with unknown commands stops delivery until the operator chooses. 0.3.0 moved its files aside.
 - The revocations on an unlisted or skipped archive are not enforced if its position is from 0.2.0 or from an unknown secret.

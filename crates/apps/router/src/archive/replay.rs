@@ -111,9 +111,11 @@ impl State {
                     skip(key)
                 ),
             },
-            RestoreWait::UnlistedArchive(key) => {
-                format!("{}; {without_archives}", self.describe_wait(RestoreWait::Archive(key)))
-            }
+            RestoreWait::UnlistedArchive(key) => format!(
+                "the restore waits for archive node {key}, which only the operator's saved summary \
+                 lists; start that node or, if it is lost, {}; {without_archives}",
+                skip(key)
+            ),
             RestoreWait::EnrolledArchive => format!(
                 "the restore waits for the catalog of an enrolled archive node; start those nodes \
                  or, {without_archives}; to end on a retired node's catalog, {KEEP_RETIRED_REMEDY}"
