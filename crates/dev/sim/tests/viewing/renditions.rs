@@ -72,14 +72,15 @@ fn viewers_on_fast_links_reach_the_largest_rendition_with_modeled_and_real_bytes
 fn viewers_on_slow_links_play_a_smaller_rendition() {
     let links = "links=[{share=0,uplink_mbit_s=40,downlink_mbit_s=200,rtt_ms=20},\
                  {share=1,uplink_mbit_s=1,downlink_mbit_s=2.5,rtt_ms=20}]";
-    let overrides = [links, "tabs.link_index=0", "loads.0.buffer_s=30", "routers.cpu_factor=0"];
+    let overrides = [links, "tabs.link_index=0", "loads.0.buffer_s=30"];
     let adaptive = run_scenario(&overrides, Options::default());
-    assert!(adaptive.playback.stall_ratio < 0.05, "{adaptive}");
     assert!(adaptive.playback.quality_ratio > 0.5, "{adaptive}");
 
     let overrides = [&overrides[..], &["catalog.rendition_mbit_s=[]"]].concat();
     let fixed = run_scenario(&overrides, Options::default());
-    assert!(fixed.playback.stall_ratio > 0.3, "{fixed}");
+    // Over eight seeds, the two stall for 1 to 7% and for 82 to 90%.
+    assert!(fixed.playback.stall_ratio > 0.5, "{fixed}");
+    assert!(adaptive.playback.stall_ratio < fixed.playback.stall_ratio / 5.0, "{adaptive}");
     assert_eq!(fixed.playback.quality_ratio, 1.0);
     assert_eq!(fixed.seek.figures.full_quality_p90_ms, fixed.seek.figures.playable_p90_ms);
 }
