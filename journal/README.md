@@ -109,6 +109,7 @@ under the name that the [known issues](../docs/known-issues.md) use.
 - [The simulator's speed](simulator-speed.md)
 - [Running scenarios on real processes](bench-processes.md)
 - [Calibrating the harness against the kernel and Chromium](calibration.md)
+- [Running the player's code in the runners](player-in-the-runners.md)
 - [Randomized fault simulations](fault-sweep.md)
 - [Coverage-guided fuzzing](fuzzing.md)
 - [The router's crates](router-crates.md)

@@ -67,6 +67,9 @@ Retiring a cache that two restricted viewers name among at most two failed peers
 instead of 5. With up to five failed peers it left 16 and 7. It was not adopted: the bug remains, and handshakes that time out under load would
 retire healthy caches, which was not measured.
 
+**With the player's own code**, the simulated viewers stall more than in all figures above, and one seed can collapse
+([figures](../player-in-the-runners.md)).
+
 **Tests.** `viewer_with_many_failed_peers_gets_only_open_caches_from_a_sole_router` covers that. The earlier changes have
 `seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` (simulated; 11 late seeks without the fix), and a unit test in `budget.rs`.
 `viewers_behind_symmetric_nats_use_channels_with_one_router` covers the reachability test.
