@@ -224,3 +224,31 @@ test("a limit may have a decimal comma, and other text leaves it unchanged", asy
   }
   await context.close();
 });
+
+test("a store without its cluster file keeps its packs from another cluster", async (t) => {
+  const { cluster, page, link, names } = await startOnlyHolder(t);
+  const other = await Cluster.start({ routerCount: 1, tabCount: 3 });
+  t.after(() => other.stop());
+  // The other catalog removes the serials that the store's packs have in their own cluster.
+  const { title_id: titleId } = await other.runCommand("upload", "--raw", import.meta.filename);
+  await other.runCommand("delete", titleId, "--force");
+  await other.runCommand("catalog", "collect-unknown");
+
+  await page.goto(new URL("config.json", cluster.urls.volunteer).href);
+  await damageFile(page, "cluster", { isDeleted: true });
+  const json = { router_urls: other.routerUrls };
+  await page.context().route("**/config.json", (route) => route.fulfill({ json }));
+  await page.goto(cluster.urls.volunteer);
+  const isRefused = async () => /cluster file/.test(await page.locator("#error").textContent());
+  await waitUntil(
+    "the tab is refused, or has deleted a pack",
+    async () => (await isRefused()) || (await listRecordNames(page)).length < names.length,
+  );
+  assert.deepEqual(await listRecordNames(page), names);
+  assert.equal((await other.runCommand("status")).tab_count, 3);
+
+  await page.context().unrouteAll();
+  await page.reload();
+  await waitForState(page, "Volunteering");
+  await cluster.runCommand("download", link, "--output", join(cluster.directory, "output"));
+});

@@ -15,6 +15,8 @@ pub struct TabConfig {
     pub seed: u64,
     /// The cluster of an earlier `TabEvent::BindCluster`. The tab refuses any other cluster.
     pub cluster: Option<ClusterId>,
+    /// The store has lost its `cluster`, so its packs are offered only to a cluster that knows them.
+    pub is_cluster_lost: bool,
     /// Packs in the store that are not known to be damaged.
     pub inventory: Vec<PackRef>,
     /// Packs with bytes that fail verification.
@@ -51,6 +53,7 @@ impl TabConfig {
             identity,
             seed,
             cluster: None,
+            is_cluster_lost: false,
             inventory: Vec::new(),
             damaged_packs: Vec::new(),
             unavailable_packs: Vec::new(),

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    RouterId, Timestamp,
+    Priority, RouterId, Timestamp,
     signal::BYTES_PER_KBIT,
-    storage::{Capacity, Connectivity, MAX_INVENTORY_LENGTH, Registration, TabMessage, TabStatus},
+    storage::{
+        Capacity, Connectivity, MAX_IDENTIFIED_PACK_COUNT, MAX_INVENTORY_LENGTH, Registration,
+        TabMessage, TabStatus,
+    },
 };
 
 use crate::{Tab, TabEvent};
@@ -14,8 +17,12 @@ use crate::{Tab, TabEvent};
 /// one identity alternate slowly.
 const CONFLICT_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
+/// A router whose catalog is behind, or that got a sample of deleted packs, may know the next one.
+const IDENTIFICATION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(crate) struct RegistrationState {
+    identification_count: usize,
     counter: u64,
     last_conflict: Option<Timestamp>,
     pub(crate) retry_at: Option<Timestamp>,
@@ -55,6 +62,7 @@ impl Tab {
             return;
         };
         match self.cluster {
+            None if self.is_cluster_lost => return self.request_identification(gateway),
             None => self.events.push_back(TabEvent::BindCluster { cluster: actual }),
             Some(expected) if expected != actual => {
                 let reason =
@@ -65,6 +73,30 @@ impl Tab {
         }
         (self.cluster, self.gateway) = (Some(actual), Some(gateway));
         self.send_registration();
+    }
+
+    /// Each request has another sample of the packs.
+    fn request_identification(&mut self, gateway: RouterId) {
+        let step = self.inventory.get_pack_count().div_ceil(MAX_IDENTIFIED_PACK_COUNT).max(1);
+        let offset = self.registration.identification_count % step;
+        self.registration.identification_count += 1;
+        let packs = self.inventory.iterate_packs().skip(offset).step_by(step).collect();
+        self.endpoint.send_to_router(gateway, Priority::Control, TabMessage::IdentifyPacks(packs));
+    }
+
+    pub(crate) fn handle_identification(&mut self, now: Timestamp, router: RouterId, is_own: bool) {
+        let gateway = self.endpoint.get_address().map(|address| address.gateway);
+        if !self.is_cluster_lost || gateway != Some(router) {
+            return;
+        }
+        if is_own {
+            self.is_cluster_lost = false;
+            return self.update_gateway(gateway);
+        }
+        self.registration.retry_at = Some(now + IDENTIFICATION_RETRY_INTERVAL);
+        let reason = "the store has lost its cluster file, and this cluster does not know its \
+                      packs, which are kept until you erase them";
+        self.events.push_back(TabEvent::Refused { reason: reason.into() });
     }
 
     fn send_registration(&mut self) {

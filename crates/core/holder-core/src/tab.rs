@@ -43,6 +43,7 @@ pub struct Tab {
     pub(crate) endpoint: Endpoint,
     pub(crate) identity: SigningKey,
     pub(crate) cluster: Option<ClusterId>,
+    pub(crate) is_cluster_lost: bool,
     pub(crate) inventory: Inventory,
     pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
     pub(crate) verifications: Verifications,
@@ -92,6 +93,7 @@ impl Tab {
             endpoint: Endpoint::new(endpoint_config, now),
             identity: config.identity,
             cluster: config.cluster,
+            is_cluster_lost: config.is_cluster_lost && inventory.get_pack_count() > 0,
             scrub: Scrub::new(now, &inventory, config.seed, config.scrub_sample_interval),
             inventory,
             copies: BTreeMap::new(),
@@ -335,6 +337,13 @@ impl Tab {
                 EndpointEvent::ReachabilityChanged { .. } => self.report_status(),
                 EndpointEvent::Message {
                     router,
+                    message:
+                        Message::Storage(StorageMessage::FromGateway(GatewayMessage::PacksIdentified {
+                            is_own,
+                        })),
+                } => self.handle_identification(now, router, is_own),
+                EndpointEvent::Message {
+                    router,
                     message: Message::Storage(StorageMessage::FromGateway(message)),
                 } if Some(router) == self.gateway => {
                     self.handle_gateway_message(now, message);
@@ -401,6 +410,7 @@ impl Tab {
                 self.last_replicas_counted_at = Some(now);
             }
             GatewayMessage::EvictDamaged(order) => self.handle_eviction_order(now, *order),
+            GatewayMessage::PacksIdentified { .. } => {}
             GatewayMessage::Discard { serial } => self.delete_pack(serial),
         }
     }

@@ -21,6 +21,9 @@ pub const REPLICA_COUNT: usize = 3;
 /// Serials per message, and therefore packs per tab. An archive node sends several messages.
 pub const MAX_INVENTORY_LENGTH: usize = 131_072;
 
+/// Packs per `IdentifyPacks`.
+pub const MAX_IDENTIFIED_PACK_COUNT: usize = 256;
+
 /// Concurrent copies to one tab. Each needs memory for its pack and a data channel per source.
 pub const MAX_SLOT_COUNT: u8 = 32;
 
@@ -110,6 +113,9 @@ pub enum TabMessage {
     DeletionRefused {
         serial: PackSerial,
     },
+    /// Precedes the registration of a store that has lost its cluster ID. Serials mean other packs
+    /// in another cluster, which could have the tab delete them.
+    IdentifyPacks(Vec<PackRef>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +164,10 @@ pub enum GatewayMessage {
         count: u32,
     },
     EvictDamaged(Box<EvictionOrder>),
+    /// `is_own` if the catalog has one of the packs, and none of their serials names another pack.
+    PacksIdentified {
+        is_own: bool,
+    },
 }
 
 /// Has a tab delete its damaged replica, if `sources` serve every block of it.

@@ -104,6 +104,7 @@ impl Volunteer {
         let seed = u64::from_le_bytes(generate_random_bytes());
         let config = TabConfig {
             cluster: inventory.cluster,
+            is_cluster_lost: inventory.cluster.is_none(),
             inventory: inventory.packs.clone(),
             damaged_packs: inventory.damaged_packs,
             unavailable_packs: inventory.unavailable_packs,

@@ -75,7 +75,7 @@ impl Store {
     /// Opens or initializes the store, and checks the lengths of its records.
     ///
     /// The packs do not depend on the identity and cluster files. Without an intact one, they
-    /// continue under a new identity, or in the cluster of the origin that owns the storage.
+    /// continue under a new identity, or in the first cluster that knows them.
     pub(crate) async fn open(
         directory: Directory,
         writer: RecordWriter,

@@ -9,7 +9,7 @@ mod reconstruction;
 mod tab;
 
 use blindcast_catalog::Change;
-use blindcast_format::{PackSerial, PeerId};
+use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     ConnectionId, PeerAddress, Priority, RouterId,
     mesh::{
@@ -17,7 +17,10 @@ use blindcast_protocol::{
         PlacementOutcome, TabRecord, TaskId,
     },
     session::Role,
-    storage::{EvictionOrder, GatewayMessage, MAX_INVENTORY_LENGTH, Registration, TabMessage},
+    storage::{
+        EvictionOrder, GatewayMessage, MAX_IDENTIFIED_PACK_COUNT, MAX_INVENTORY_LENGTH,
+        Registration, TabMessage,
+    },
 };
 use blindcast_router_audit::{CLAIM_BYTES, ClaimBudget, send_evidence};
 use blindcast_router_directory::{PackState, Scope};
@@ -132,6 +135,10 @@ impl Gateway {
         match message {
             TabMessage::Register(registration) => {
                 self.register_tab(scope, connection, peer, *registration);
+            }
+            TabMessage::IdentifyPacks(packs) => {
+                let is_own = are_packs_own(scope, &packs);
+                scope.network.send_control(connection, GatewayMessage::PacksIdentified { is_own });
             }
             _ if !self.is_registered(connection, peer) => {}
             TabMessage::Unregister => self.remove_tab(scope, connection, peer, true),
@@ -410,4 +417,13 @@ fn refuse_retired_archive(scope: &mut Scope, connection: ConnectionId, peer: Pee
         scope.network.refuse_connection(connection, "the operator has retired this archive");
     }
     is_retired
+}
+
+/// See [`GatewayMessage::PacksIdentified`].
+fn are_packs_own(scope: &Scope, packs: &[PackRef]) -> bool {
+    let packs = packs.iter().take(MAX_IDENTIFIED_PACK_COUNT);
+    let mut matches = packs
+        .filter_map(|pack| Some(scope.catalog.get_pack(pack.serial).to_pack_ref()? == *pack))
+        .peekable();
+    matches.peek().is_some() && matches.all(|is_match| is_match)
 }

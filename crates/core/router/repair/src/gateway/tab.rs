@@ -360,6 +360,7 @@ impl LocalTab {
                 self.evidence.handle_deletion_nonce(scope, request, nonce);
             }
             TabMessage::ArchiveInventory { .. }
+            | TabMessage::IdentifyPacks(_)
             | TabMessage::Register(_)
             | TabMessage::Unregister
             | TabMessage::Decoding { .. }
