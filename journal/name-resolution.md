@@ -29,7 +29,9 @@ The library's defaults, read in its source at 0.26.4, were not enough:
   private one's names. We wait for the others.
 - It consults `/etc/hosts` per address family, and would ask the servers for the family that the file lacks. We read the
   file first, as glibc does.
-- It reads `resolv.conf` once. We compare the files' modification times at each lookup.
+- It reads `resolv.conf` once. We compare the files' modification times at each lookup, and keep the last answers.
+- Its default conversion of a name refuses `router_1`, which glibc resolves. An independent model-run test found that
+  regression, and we use `Name::from_str_relaxed`.
 - It drops a record at the end of its TTL. We keep the last answer, and use it if the renewal fails or takes over 200 ms.
   A lookup runs on the resolver's thread, so an answer that comes after its caller's timeout still serves the next attempt.
 

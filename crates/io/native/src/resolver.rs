@@ -17,7 +17,7 @@ use hickory_resolver::{
     net::{NetError, runtime::TokioRuntimeProvider},
     proto::{
         op::Query,
-        rr::{IntoName, RecordType},
+        rr::{Name, RecordType},
     },
     system_conf::read_system_conf,
 };
@@ -59,15 +59,20 @@ fn get_system_resolver() -> io::Result<Arc<Resolver>> {
         tracing::warn!("no name server is configured: {error}");
         (ResolverConfig::from_parts(None, Vec::new(), Vec::new()), ResolverOpts::default())
     });
-    let resolver = Resolver::new(config, options, Hosts::from_system().unwrap_or_default())?;
+    let previous = current.as_ref().map(|(_, resolver)| &**resolver);
+    let hosts = Hosts::from_system().unwrap_or_default();
+    let resolver = Resolver::new(config, options, hosts, previous)?;
     Ok(current.insert((times, Arc::new(resolver))).1.clone())
 }
+
+/// The latest answer for each name, without expiry. A process resolves only its servers' names.
+type KnownAddresses = HashMap<Name, Vec<IpAddr>>;
 
 struct Resolver {
     hosts: Hosts,
     client: TokioResolver,
-    /// The latest answer for each name, without expiry. A process resolves only its servers' names.
-    known_addresses: Mutex<HashMap<String, Vec<IpAddr>>>,
+    /// Outlasts a change of the configuration, which may happen while no server answers.
+    known_addresses: Arc<Mutex<KnownAddresses>>,
 }
 
 impl Resolver {
@@ -75,6 +80,7 @@ impl Resolver {
         mut config: ResolverConfig,
         mut options: ResolverOpts,
         hosts: Hosts,
+        previous: Option<&Self>,
     ) -> io::Result<Self> {
         // All servers are asked at once, so a public one must not deny a private one's names.
         options.num_concurrent_reqs = config.name_servers.len();
@@ -86,17 +92,20 @@ impl Resolver {
         options.use_hosts_file = ResolveHosts::Never;
         let builder = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
         let client = builder.with_options(options).build().map_err(io::Error::other)?;
-        Ok(Self { hosts, client, known_addresses: Mutex::default() })
+        let known_addresses = previous.map_or_else(Arc::default, |old| old.known_addresses.clone());
+        Ok(Self { hosts, client, known_addresses })
     }
 
     async fn resolve_name(self: Arc<Self>, name: &str) -> io::Result<Vec<IpAddr>> {
-        let static_addresses = self.list_static_addresses(name)?;
+        // The library's default conversion refuses underscores, which containers' names have.
+        let name = Name::from_str_relaxed(name).map_err(io::Error::other)?;
+        let static_addresses = self.list_static_addresses(&name);
         if !static_addresses.is_empty() {
             return Ok(static_addresses);
         }
-        let known = self.lock_known_addresses().get(name).cloned();
+        let known = self.lock_known_addresses().get(&name).cloned();
         let runtime = RUNTIME.as_ref().map_err(io::Error::other)?;
-        let lookup = runtime.spawn(self.query_servers(name.to_owned()));
+        let lookup = runtime.spawn(self.query_servers(name));
         match known {
             None => lookup.await?.map_err(io::Error::other),
             Some(known) => match timeout(RENEWAL_TIMEOUT, lookup).await {
@@ -106,21 +115,20 @@ impl Resolver {
         }
     }
 
-    fn list_static_addresses(&self, name: &str) -> io::Result<Vec<IpAddr>> {
-        let name = name.into_name().map_err(io::Error::other)?;
+    fn list_static_addresses(&self, name: &Name) -> Vec<IpAddr> {
         let lookups = [RecordType::AAAA, RecordType::A]
             .map(|kind| self.hosts.lookup_static_host(&Query::query(name.clone(), kind)));
         let records = lookups.iter().flatten().flat_map(|lookup| lookup.answers());
-        Ok(records.filter_map(|record| record.data.ip_addr()).collect())
+        records.filter_map(|record| record.data.ip_addr()).collect()
     }
 
-    async fn query_servers(self: Arc<Self>, name: String) -> Result<Vec<IpAddr>, NetError> {
-        let addresses: Vec<_> = self.client.lookup_ip(&name).await?.iter().collect();
+    async fn query_servers(self: Arc<Self>, name: Name) -> Result<Vec<IpAddr>, NetError> {
+        let addresses: Vec<_> = self.client.lookup_ip(name.clone()).await?.iter().collect();
         self.lock_known_addresses().insert(name, addresses.clone());
         Ok(addresses)
     }
 
-    fn lock_known_addresses(&self) -> MutexGuard<'_, HashMap<String, Vec<IpAddr>>> {
+    fn lock_known_addresses(&self) -> MutexGuard<'_, KnownAddresses> {
         self.known_addresses.lock().expect("no code panics while it holds the lock")
     }
 }
@@ -189,7 +197,7 @@ mod tests {
         options.timeout = Duration::from_secs(600);
         hosts.read_hosts_conf(hosts_text.as_bytes()).unwrap();
         let config = ResolverConfig::from_parts(None, Vec::new(), servers);
-        Arc::new(Resolver::new(config, options, hosts).unwrap())
+        Arc::new(Resolver::new(config, options, hosts, None).unwrap())
     }
 
     async fn resolve_test_name(resolver: &Arc<Resolver>) -> io::Result<Vec<IpAddr>> {
@@ -219,6 +227,10 @@ mod tests {
         timeout(Duration::from_secs(20), renewal).await.unwrap();
         behavior.send_replace(Behavior::Silent);
         assert_eq!(resolve_test_name(&resolver).await.unwrap(), [SECOND]);
+
+        let config = ResolverConfig::from_parts(None, Vec::new(), Vec::new());
+        let reloaded = Resolver::new(config, Default::default(), Hosts::default(), Some(&resolver));
+        assert_eq!(resolve_test_name(&Arc::new(reloaded.unwrap())).await.unwrap(), [SECOND]);
     }
 
     #[tokio::test]
@@ -226,6 +238,14 @@ mod tests {
         let servers = vec![start_server(Behavior::Silent).await.0];
         let resolver = create_resolver(servers, &format!("{FIRST} {NAME}"));
         assert_eq!(resolve_test_name(&resolver).await.unwrap(), [FIRST]);
+    }
+
+    #[tokio::test]
+    async fn name_may_have_an_underscore() {
+        let (server, _behavior) = start_server(Behavior::Answer(FIRST, Duration::ZERO)).await;
+        let resolver = create_resolver(vec![server], &format!("{SECOND} static_router"));
+        assert_eq!(resolver.clone().resolve_name("router_1.example.org").await.unwrap(), [FIRST]);
+        assert_eq!(resolver.resolve_name("static_router").await.unwrap(), [SECOND]);
     }
 
     #[tokio::test]
