@@ -4,7 +4,7 @@ Found by independent model-run tests of the pages.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| The dashboard said "Healthy" with the storefront down | No router knew of the storefront | Each overview requests `/healthz` at the router's `storefront_url`. Without that key the dashboard warns |
+| The dashboard said "Healthy" with the storefront down | No router knew of the storefront | Each overview requests `/healthz` at the router's `storefront_url`. Without that key the dashboard notes it beside the state: a warning would never end in a cluster without a storefront. A 503 with the storefront's own text is a fault and not an absence, because viewers still play |
 | Published and Not on sale never updated | One request for each view | They are polled like the safety badge, at most twice a second for a whole library. An open listing says when it has changed |
 | A repeated upload of a public film said "It stays private" | One text for every upload | Only a film that the member did not have is called private |
 | "The upload is not saved" when only the original did not fit | The original's error stood for both | The original becomes an upload of its own once the film is saved |

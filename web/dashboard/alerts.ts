@@ -37,19 +37,14 @@ export function listAlerts(overview: Overview): Alert[] {
     "No majority of the voters is ready, so uploads and deletions may fail.",
   );
   addAlert(
-    storefront.state === "down",
+    storefront.state === "unreachable",
     "danger",
-    `The storefront is down, so nobody can rent a film or open the player. ${storefront.cause}`,
+    `This router cannot reach the storefront. While it is down, nobody can rent a film or open the player. ${storefront.cause}`,
   );
   addAlert(
-    storefront.state === "faulty",
-    "warning",
+    storefront.state === "faulty" || storefront.state === "failing",
+    storefront.state === "failing" ? "danger" : "warning",
     `The storefront reports a fault: ${storefront.cause}`,
-  );
-  addAlert(
-    storefront.state === "unmonitored",
-    "warning",
-    "The storefront's state is unknown, because this router's configuration has no storefront_url.",
   );
   for (const archive of archives.filter((archive) => !archive.is_retired)) {
     // An archive node reports its progress to the leader.

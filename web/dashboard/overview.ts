@@ -84,7 +84,10 @@ export interface Overview {
   /** The worst titles. */
   titles: TitleHealth[];
   archives: ArchiveStatus[];
-  storefront: { state: "unmonitored" | "healthy" | "faulty" | "down"; cause?: string };
+  storefront: {
+    state: "unmonitored" | "healthy" | "faulty" | "failing" | "unreachable";
+    cause?: string;
+  };
   routers: RouterEntry[];
   hot_titles: HotTitle[];
   points: Point[];

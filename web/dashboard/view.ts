@@ -131,6 +131,7 @@ function createTitleHealthTable(titles: TitleHealth[]): HTMLElement {
 export function renderOverview(overview: Overview): void {
   const { routers, gauges, titles, hot_titles: hotTitles } = overview;
   renderAlerts(listAlerts(overview));
+  getElement("storefront-note", HTMLElement).hidden = overview.storefront.state !== "unmonitored";
   renderFigures(routers, gauges);
   const headings = ["ID", "State", "Role", "Address", "Version", "Tabs", "Connections", "Uptime"];
   getElement("routers", HTMLElement).replaceChildren(

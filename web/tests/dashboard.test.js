@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { launchProfile, openPage } from "./support/browser.js";
@@ -107,7 +109,50 @@ test("the dashboard is not healthy while the storefront is down", async (context
   await waitForSummary("Healthy");
   await stopStorefront(cluster);
   await waitForSummary("Needs action");
-  await page.getByText("The storefront is down").waitFor();
+  await page.getByText("This router cannot reach the storefront").waitFor();
   await restartStorefront(cluster);
   await waitForSummary("Healthy");
+});
+
+test("the dashboard tells a storefront's faults from its absence", async (context) => {
+  const options = { routerCount: 1, tabCount: 3, extraArguments: ["--archive"] };
+  const cluster = await Cluster.start(options);
+  context.after(() => cluster.stop());
+  const page = await openPage(await launchProfile(cluster, "operator"), cluster.urls.dashboard);
+  await stopStorefront(cluster);
+  let reply;
+  const server = createServer((_, response) =>
+    response.writeHead(reply.status, { "content-type": reply.type }).end(reply.body),
+  ).listen(new URL(cluster.urls.storefront).port, "127.0.0.1");
+  cluster.addCleanup(() => server.close().closeAllConnections());
+  for (const [status, type, body, expected] of [
+    [503, "text/plain", "its disk is full", "The storefront reports a fault: its disk is full"],
+    [200, "text/plain", "no refund was sent", "reports a fault: no refund was sent"],
+    [200, "text/html", "<h1>Another site</h1>", /cannot reach the storefront.*status 200/],
+    [502, "text/html", "<h1>Bad Gateway</h1>", /cannot reach the storefront.*status 502/],
+  ]) {
+    reply = { status, type, body };
+    await page.locator("#alerts").getByText(expected).waitFor();
+    assert.equal(
+      await page.locator("#summary").innerText(),
+      status === 200 && type === "text/plain" ? "Warning" : "Needs action",
+    );
+  }
+});
+
+test("a router without storefront_url is healthy, and says what it does not check", async (context) => {
+  const options = { routerCount: 1, tabCount: 3, extraArguments: ["--archive"] };
+  const cluster = await Cluster.start(options);
+  context.after(() => cluster.stop());
+  const [{ pid, command }] = cluster.routers;
+  const path = command.find((argument) => argument.endsWith(".toml"));
+  await writeFile(path, (await readFile(path, "utf8")).replace(/^storefront_url.*/m, ""));
+  process.kill(pid, "SIGKILL");
+  const isRunning = () => fetch(cluster.urls.dashboard).catch(() => false);
+  await waitUntil("the router has stopped", async () => !(await isRunning()));
+  cluster.spawnCommand(...command.slice(1));
+  await waitUntil("the router has started", isRunning);
+  const page = await openPage(await launchProfile(cluster, "operator"), cluster.urls.dashboard);
+  await page.locator("#summary", { hasText: "Healthy" }).waitFor();
+  await page.getByText("No storefront is checked").waitFor();
 });

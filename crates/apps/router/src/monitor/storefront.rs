@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reqwest::{Client, Url};
+use reqwest::{Client, StatusCode, Url, header::CONTENT_TYPE};
 use serde::Serialize;
 
 /// Shorter than the dashboard's timeout for the whole overview.
@@ -16,25 +16,35 @@ pub(crate) enum StorefrontHealth {
     Healthy,
     /// It serves viewers, and reports these faults.
     Faulty(String),
-    Down(String),
+    /// Like `Faulty`, but its database cannot record purchases.
+    Failing(String),
+    /// No storefront has answered this router. Viewers may still reach it.
+    Unreachable(String),
 }
 
 impl StorefrontHealth {
     /// Requests `/healthz` of the storefront at `url`.
     pub(crate) async fn fetch(client: &Client, url: Option<&str>) -> Self {
         let Some(url) = url else { return Self::Unmonitored };
-        match request_health(client, url).await {
-            Ok(text) if text == "ok" => Self::Healthy,
-            Ok(text) => Self::Faulty(text),
-            Err(error) => Self::Down(format!("{url}: {}", error.root_cause())),
-        }
+        (request_health(client, url).await)
+            .unwrap_or_else(|error| Self::Unreachable(format!("{url}: {}", error.root_cause())))
     }
 }
 
-async fn request_health(client: &Client, url: &str) -> anyhow::Result<String> {
+async fn request_health(client: &Client, url: &str) -> anyhow::Result<StorefrontHealth> {
     let request = client.get(Url::parse(url)?.join("/healthz")?).timeout(REQUEST_TIMEOUT);
     let response = request.send().await?;
     let status = response.status();
-    anyhow::ensure!(status.is_success(), "/healthz answered with status {status}");
-    Ok(response.text().await?)
+    // A reverse proxy's error pages, and other sites, are HTML.
+    let content_type = response.headers().get(CONTENT_TYPE);
+    let is_text = content_type.is_some_and(|value| value.as_bytes().starts_with(b"text/plain"));
+    anyhow::ensure!(
+        is_text && matches!(status, StatusCode::OK | StatusCode::SERVICE_UNAVAILABLE),
+        "/healthz answered with status {status}, and not as a storefront does"
+    );
+    Ok(match response.text().await? {
+        text if status != StatusCode::OK => StorefrontHealth::Failing(text),
+        text if text == "ok" => StorefrontHealth::Healthy,
+        text => StorefrontHealth::Faulty(text),
+    })
 }
