@@ -24,3 +24,7 @@ film between a look and a click.
 **Cost.** After another device's publication, Publish must be pressed twice.
 
 **Test.** `web/tests/studio-drafts.test.js`.
+
+**Found later** by an independent model-run test. A draft of 5 EUR over 800 JPY, and then a publication of 900 JPY
+elsewhere, outdated the price but not the currency: the form published 900 EUR. All prices and the currency now share one
+base. Also, "2.000" CLP was published as 2 CLP, and is now refused like "2,000". `studio-drafts.test.js` has both cases.

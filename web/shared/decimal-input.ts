@@ -8,11 +8,22 @@ export function parseDecimal(text: string): number {
   return isValid ? Number(number.replace(",", ".")) : NaN;
 }
 
+export const DECIMAL_ERROR_TEXT = "Enter a number such as 2.5, without a separator of thousands.";
+
+/** Returns whether the point of a price such as "2.000" may separate thousands. */
+export function isAmbiguousPrice(text: string, currency: string): boolean {
+  const format = new Intl.NumberFormat("en", { style: "currency", currency });
+  return (
+    /^[1-9]\d{0,2}\.\d{3}$/.test(text.trim()) &&
+    format.resolvedOptions().maximumFractionDigits !== 3
+  );
+}
+
 /** Returns "" if `input` is empty, or has a number within its `min` and `max` attributes. */
 export function describeDecimalError({ value: text, min, max }: HTMLInputElement): string {
   const value = parseDecimal(text);
   if (Number.isNaN(value)) {
-    return text === "" ? "" : "Enter a number such as 2.5, without a separator of thousands.";
+    return text === "" ? "" : DECIMAL_ERROR_TEXT;
   }
   if (value < Number(min)) {
     return `Enter at least ${min}.`;

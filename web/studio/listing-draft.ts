@@ -100,9 +100,12 @@ export class ListingDraft {
     return filterValues(values, (name) => chapters === this.#chapters || !isChapterScope(name));
   }
 
+  /** The prices and their currency share one base, so that no number gets another's currency. */
   #describeBase(name: string): string {
-    const value = this.published[name] ?? "";
-    return isScope(name) ? `${value} ${this.published.currency}` : value;
+    const isPricing = (name: string) => name === "currency" || isScope(name);
+    return isPricing(name)
+      ? JSON.stringify(Object.entries(filterValues(this.published, isPricing)).sort())
+      : (this.published[name] ?? "");
   }
 
   #isOutdated(name: string): boolean {

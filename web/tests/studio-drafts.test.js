@@ -31,7 +31,13 @@ before(async () => {
 after(() => cluster?.stop());
 
 beforeEach(async () => {
-  await cluster.runCommand("publish", titleId, "--offer=film=3", "--description=First.");
+  await cluster.runCommand(
+    "publish",
+    titleId,
+    "--offer=film=3",
+    "--currency=EUR",
+    "--description=First.",
+  );
   await writeDraftRecord({ values: {} });
   await reopenListing(first);
 });
@@ -153,6 +159,29 @@ test("concurrent publications on the command line all take effect", async () => 
   const options = ["--offer=film=6", "--description=Second.", "--credits=Crew", "--name=Name"];
   await Promise.all(options.map((option) => cluster.runCommand("publish", titleId, option)));
   await assertListing("6.00 EUR", "Second.");
+});
+
+test("a point that may separate thousands is refused, unless the currency has three decimals", async () => {
+  await fillFields(first, { "Whole film": "2.000" });
+  await first.getByLabel("Currency").selectOption("CLP");
+  await clickButton(first, "Publish changes");
+  await first.getByRole("alert").getByText("Whole film: Enter a number").waitFor();
+  await assertListing("3.00 EUR", "First.");
+  await first.getByLabel("Currency").selectOption("KWD");
+  await publishChanges(first);
+  await assertListing("2.000 KWD", "First.");
+});
+
+test("a drafted currency does not apply to a price that was published later", async () => {
+  await cluster.runCommand("publish", titleId, "--offer=film=800", "--currency=JPY");
+  await reopenListing(first);
+  await fillFields(first, { "Whole film": "5" });
+  await first.getByLabel("Currency").selectOption("EUR");
+  await first.getByLabel("Description").fill("Second.");
+  await cluster.runCommand("publish", titleId, "--offer=film=900");
+  await publishChanges(first, "Nothing was published");
+  await publishChanges(first);
+  await assertListing("900 JPY", "Second.");
 });
 
 test("a new subtitle track is free, unless its price is cleared", async () => {

@@ -668,7 +668,9 @@ test("a file that is overwritten after its hashing is not saved", async () => {
   }
   assert.match(await finishTransfer(page), /was changed or moved/);
   assert.equal(await findTitle(path), undefined);
-  await waitUntil("the dismissed upload is discarded", async () => !(await isPending()));
+  await waitUntil("the dismissed upload has no record", async () =>
+    (await listRecordKeys(page)).every((key) => !/\/(waiting|pending|step)\//.test(key)),
+  );
 });
 
 test("a heavy film gets renditions, and resumes after its page is closed", async () => {

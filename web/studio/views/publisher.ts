@@ -1,7 +1,12 @@
 // A film's page and prices in the storefront. Changes are a draft in this browser until published.
 
 import type { OwnedTitle } from "../../generated/studio";
-import { describeDecimalError, parseDecimal } from "../../shared/decimal-input";
+import {
+  DECIMAL_ERROR_TEXT,
+  describeDecimalError,
+  isAmbiguousPrice,
+  parseDecimal,
+} from "../../shared/decimal-input";
 import { createElement } from "../../shared/dom";
 import { formatError } from "../../shared/format";
 import { HttpError } from "../../shared/http";
@@ -155,6 +160,15 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         throw new Error(`${getLabel(input)}: ${message}`);
       }
     }
+    const currency = fields.currency.value;
+    const ambiguous = prices.find(
+      ({ name, value }) =>
+        (value !== published[name] || currency !== published.currency) &&
+        isAmbiguousPrice(value, currency),
+    );
+    if (ambiguous) {
+      throw new Error(`${getLabel(ambiguous)}: ${DECIMAL_ERROR_TEXT}`);
+    }
     if (prices.every(({ name, value }) => value === "" || name.startsWith("subtitle:"))) {
       throw new Error("set a price for the whole film or for a chapter; 0 makes it free");
     }
@@ -168,7 +182,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
     const scopes = prices.map(({ name }) => name);
     // Another currency requires every price again, but a chapter's number may mean another chapter.
     const isRepeated = (name: string) =>
-      fields.currency.value !== published.currency &&
+      currency !== published.currency &&
       scopes.includes(name) &&
       !(isOtherRevision && isChapterScope(name)) &&
       !isNewSubtitle(name);
