@@ -61,3 +61,10 @@ test("revoking a link keeps the label of a new screener", async () => {
   await page.getByRole("group", { name: "The jury" }).waitFor();
   assert.equal(await page.getByLabel("Who is it for?").inputValue(), "");
 });
+
+test("browsers revalidate Studio's files, so that an upgrade reaches them", async () => {
+  const { headers } = await fetch(new URL("studio_bg.wasm", cluster.urls.studio), {
+    method: "HEAD",
+  });
+  assert.equal(headers.get("cache-control"), "no-cache");
+});

@@ -3,7 +3,13 @@
 use std::{fs, net::Ipv4Addr, path::Path, time::Duration};
 
 use anyhow::Context;
-use axum::{Json, Router, http::header::CONTENT_SECURITY_POLICY, response::Html, routing::get};
+use axum::{
+    Json, Router,
+    http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY},
+    middleware::map_response,
+    response::{Html, Response},
+    routing::get,
+};
 use blindcast_router::OperatorClient;
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -33,7 +39,9 @@ pub(super) async fn start_studio_server(
         .route("/", serve_page.clone())
         .route("/index.html", serve_page)
         .route("/config.json", get(Json(config)))
-        .fallback_service(ServeDir::new(web_directory.join("studio")));
+        .fallback_service(ServeDir::new(web_directory.join("studio")))
+        // A browser would otherwise run the previous release's scripts after an upgrade.
+        .layer(map_response(async |page: Response| ([(CACHE_CONTROL, "no-cache")], page)));
     tokio::spawn(axum::serve(listener, routes).into_future());
     let invitation = operator.create_invitation(
         "Demo filmmaker".into(),
