@@ -64,6 +64,13 @@ export function listAlerts(overview: Overview): Alert[] {
       `Archive node ${archive.name} has confirmed commands that the catalog lacks.`,
     );
   }
+  for (const archive of archives) {
+    addAlert(
+      archive.is_unverified,
+      "danger",
+      `Archive node ${archive.name} claims commands that the catalog lacks, without a valid signature. Nothing is deleted meanwhile.`,
+    );
+  }
   // A router without figures is cut off, and does not see the tabs of the others.
   if (titles !== null && gauges !== null) {
     addAlert(

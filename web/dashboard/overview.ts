@@ -76,6 +76,7 @@ export interface ArchiveStatus {
   is_online: boolean;
   stored_index: number | null;
   is_conflicting: boolean;
+  is_unverified: boolean;
 }
 
 export interface Overview {

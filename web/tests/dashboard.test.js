@@ -156,3 +156,17 @@ test("a router without storefront_url is healthy, and says what it does not chec
   await page.locator("#summary", { hasText: "Healthy" }).waitFor();
   await page.getByText("No storefront is checked").waitFor();
 });
+
+test("the dashboard reports an unverified claim of a retired archive", async (context) => {
+  const cluster = await Cluster.start({ routerCount: 1 });
+  context.after(() => cluster.stop());
+  const browser = await launchProfile(cluster, "operator");
+  await browser.route("**/api/v1/overview*", async (route) => {
+    const overview = await (await route.fetch()).json();
+    const archives = [{ name: "vault", is_retired: true, is_unverified: true }];
+    await route.fulfill({ json: { ...overview, archives } });
+  });
+  const page = await openPage(browser, cluster.urls.dashboard);
+  await page.locator("#alerts .danger").getByText("vault claims commands").waitFor();
+  await browser.unrouteAll({ behavior: "wait" });
+});
