@@ -34,6 +34,50 @@ Parity is a few whole packs, so with 16 MiB packs it was 100% of a one-minute ti
 now get packs of down to a quarter of the target. They get no shorter because a catalog of only short titles would multiply
 the repair message rate by the same factor.
 
+## Parity without an archive
+
+The parity count was a share of the data packs plus 2, which suits independent churn. When a share `f` of the tabs fails at once, each
+pack is lost with probability `f^3`, and that overwhelms 2 parity packs even in a stripe of 10: see
+[the bug](bugs/stripe-lost-to-few-tabs.md). Each rule below gives the parity of a stripe of `k` data packs. Each cell is 60
+simulated runs of `dishonest-half.toml` with `routers.rtt_ms` from 5 to 34.5, which changes only the placement.
+
+| Parity packs | Runs with a loss | Parity over data, in that scenario's tiny titles |
+| --- | --- | --- |
+| 2, as before | 52 | 35% |
+| `2 + k/3`, at most 6 | 5 | 69% |
+| `2 + k/2`, at most 6 | 2 | 86% |
+| `2 + k`, at most 6 | 2 | 101% |
+| **`2 + 2k/3`, at most 7** | 0 | 98% |
+| Always 8 (40 runs) | 0 | 141% |
+
+The first choice, `2 + k/2`, was wrong. After unrelated changes had moved the placements, one of the regression test's four lost
+seven packs of a stripe. Seven is also the most that leaves a two-hour film as it was. No count makes a loss impossible.
+
+A flat 7 would have made each edit of one pack cost eight. With the rule it costs three, as before. At 4 Mbit/s the rule raises
+parity from 25% to 88% of a film of one minute (20 MiB more), from 5% to 9% for ten minutes, and not at all for two hours.
+In 11 runs the premiere still stalled for 1 to 2% of its playback. In the one that was examined, all of that was the wait for
+packs without a replica, which parity then restored.
+
+The first version applied to every cluster. The catalog of `night-bench.toml`, 12 titles of a minute, then no longer fitted its tabs,
+although its two archives restore any lost pack. Routers therefore recommend the rule only while no archive is enrolled. A stripe
+keeps its geometry, also when the last archive is retired later. A repair reads the parity count from the saved stripe.
+Tests that count packs or derive quotas from them name their former geometry, so their workloads are unchanged.
+
+**The bound.** This is the binomial probability that a stripe loses more packs than it has parity, with uniform placement. Placement
+that prefers the failing tabs is worse, as in the scenario above.
+
+| Data + parity | `f` = 10% | 20% | 30% | 10 of 22 |
+| --- | --- | --- | --- | --- |
+| 8 + 2, one minute | 1e-7 | 6e-5 | 0.002 | 0.06 |
+| 8 + 7 | Under 1e-15 | 1e-13 | 2e-9 | 2e-5 |
+| 77 + 4, ten minutes | 2e-8 | 0.0005 | 0.07 | 0.89 |
+| 77 + 7 | 4e-14 | 4e-7 | 0.002 | 0.54 |
+| 229 + 7, two hours | 2e-10 | 0.0007 | 0.31 | 1.00 |
+| 229 + 16, the format's limit | Under 1e-15 | 3e-11 | 0.0004 | 0.93 |
+
+Local groups make the last two rows slightly worse. A feature film expects to lose 22 packs when 10 of 22 tabs fail, so it would need about 15% parity, five
+times today's, out of a repair margin that 4.5% already exhausted. For long titles the remedy is an archive.
+
 ## Parity off
 
 At 1/40 scale for 1,000 s, 128 chunks are lost without parity and 6,058 with a 10% closure; with parity, none. At full scale

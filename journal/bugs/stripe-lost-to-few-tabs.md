@@ -1,4 +1,4 @@
-# A stripe is lost when half of the tabs turn dishonest (open)
+# A stripe is lost when half of the tabs turn dishonest (a limit for long titles)
 
 **Found by** the model-run fault sweep. In seed 910085, 10 of 22 tabs turn dishonest at once, and a title loses chunks.
 
@@ -20,4 +20,7 @@ within the noise, so it was not kept.
 **No placement removes it.** Any three packs of the stripe are on at most nine tabs, so some ten tabs always hold more than two parity packs
 restore. Only more parity, more replicas or an archive would.
 
-**Test.** `title_survives_ten_dishonest_tabs_of_twenty_two`, an expected failure. It tries four placements, because 6% of them lose nothing.
+**Fix.** Without an archive, narrow stripes have [up to seven parity packs](../stripe-geometry.md#parity-without-an-archive). None of 61 placements
+loses chunks, against 52 of 60. That entry has the bound for feature films.
+
+**Test.** `title_survives_ten_dishonest_tabs_of_twenty_two`, which tries four placements.

@@ -15,6 +15,10 @@ const MIN_STRIPE_DATA_COUNT: u64 = 64;
 /// Bytes. Shorter packs hold about one segment, so playback needs a new channel for each.
 const MIN_LIMITED_PACK_LENGTH: u32 = 2 << 20;
 
+/// The parity packs of a two-hour film. Tabs that fail together take several packs even from a
+/// narrow stripe; see `journal/stripe-geometry.md`.
+const UNARCHIVED_PARITY_COUNT: u16 = 7;
+
 /// Limits of a stripe, which bound the reads and the memory of a reconstruction.
 const MAX_DATA_PACK_COUNT: usize = 1024;
 const MAX_PARITY_PACK_COUNT: usize = 16;
@@ -80,11 +84,18 @@ pub struct StripeGeometry {
     pub parity_per_mille: u16,
     /// Parity packs that every stripe has.
     pub min_parity_count: u16,
+    /// A stripe with fewer parity packs than this gains two per three data packs, up to this count.
+    pub target_parity_count: u16,
 }
 
 impl Default for StripeGeometry {
     fn default() -> Self {
-        Self { max_data_count: 256, parity_per_mille: 23, min_parity_count: 2 }
+        Self {
+            max_data_count: 256,
+            parity_per_mille: 23,
+            min_parity_count: 2,
+            target_parity_count: 0,
+        }
     }
 }
 
@@ -98,7 +109,18 @@ pub struct StripePlan {
 impl StripeGeometry {
     /// No parity: saves about 3% of storage, but churn then loses packs for good. It exists to
     /// measure that loss; see `journal/stripe-geometry.md`.
-    pub const DISABLED: Self = Self { max_data_count: 1, parity_per_mille: 0, min_parity_count: 0 };
+    pub const DISABLED: Self = Self {
+        max_data_count: 1,
+        parity_per_mille: 0,
+        min_parity_count: 0,
+        target_parity_count: 0,
+    };
+
+    /// Returns the geometry of new stripes. Without an archive, only parity restores a lost pack.
+    pub fn recommend(has_archive: bool) -> Self {
+        let target_parity_count = if has_archive { 0 } else { UNARCHIVED_PARITY_COUNT };
+        Self { target_parity_count, ..Self::default() }
+    }
 
     /// Splits `data_count` consecutive packs into the fewest stripes, of near-equal width.
     pub fn plan_stripes(&self, data_count: usize) -> Vec<StripePlan> {
@@ -109,7 +131,10 @@ impl StripeGeometry {
             .map(|index| {
                 let data = get_start(index) as usize..get_start(index + 1) as usize;
                 let share = (data.len() * usize::from(self.parity_per_mille) + 500) / 1000;
-                let parity_count = share + usize::from(self.min_parity_count);
+                let min_count = usize::from(self.min_parity_count);
+                let narrow_count =
+                    (min_count + data.len() * 2 / 3).min(self.target_parity_count.into());
+                let parity_count = narrow_count.max(min_count + share);
                 StripePlan { data, parity_count: parity_count.min(MAX_PARITY_PACK_COUNT) }
             })
             .filter(|plan| plan.parity_count > 0)

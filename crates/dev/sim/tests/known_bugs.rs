@@ -8,19 +8,6 @@ fn run_scenario(text: &str, overrides: &[String], options: Options) -> Report {
     simulate(&scenario, Options { thread_count: Some(1), ..options }).unwrap()
 }
 
-/// stripe-lost-to-few-tabs
-#[test]
-#[should_panic(expected = "saved chunks are lost")]
-fn title_survives_ten_dishonest_tabs_of_twenty_two() {
-    let options = Options { has_real_bytes: true, ..Options::default() };
-    // The round trip changes the placement, and leaves the same tabs dishonest.
-    for overrides in [None, Some(5), Some(10), Some(15)] {
-        let overrides = Vec::from_iter(overrides.map(|rtt_ms| format!("routers.rtt_ms={rtt_ms}")));
-        let report = run_scenario(include_str!("dishonest-half.toml"), &overrides, options);
-        assert_eq!(report.durability.lost_chunk_count, 0, "{report}");
-    }
-}
-
 /// late-seeks-on-lossy-paths
 #[test]
 #[should_panic(expected = "seeks are late")]

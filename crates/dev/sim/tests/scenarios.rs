@@ -195,10 +195,11 @@ fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
 }
 
 /// In this scenario, sweep seed 910085, 10 of 22 tabs turn dishonest at once, so placement decides
-/// whether parity suffices. The known bug stripe-lost-to-few-tabs requires that it does.
+/// whether two parity packs suffice.
 #[test]
 fn dishonest_tabs_cost_only_packs_that_parity_cannot_restore() {
-    let scenario = parse_scenario(include_str!("dishonest-half.toml"), &[]);
+    let scenario =
+        parse_scenario(include_str!("dishonest-half.toml"), &["storage.stripe_parity_count=2"]);
     let options = Options { has_real_bytes: true, ..Options::default() };
     let report = simulate(&scenario, options).unwrap();
     let durability = &report.durability;
@@ -229,6 +230,19 @@ fn seeks_find_the_tabs_when_no_partition_has_a_majority() {
     assert!(report.violations.is_empty(), "{report}");
     let report = run_sweep([765, 910759, 910845, 920316, 932957, 933084, 941756]);
     assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn title_survives_ten_dishonest_tabs_of_twenty_two() {
+    let options = Options { has_real_bytes: true, thread_count: Some(1), ..Options::default() };
+    // The round trip changes the placement, and leaves the same tabs dishonest.
+    for overrides in
+        [&[][..], &["routers.rtt_ms=5"], &["routers.rtt_ms=10"], &["routers.rtt_ms=15"]]
+    {
+        let scenario = parse_scenario(include_str!("dishonest-half.toml"), overrides);
+        let report = simulate(&scenario, options).unwrap();
+        assert_eq!(report.durability.lost_chunk_count, 0, "{report}");
+    }
 }
 
 #[test]

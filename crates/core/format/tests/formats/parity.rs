@@ -178,6 +178,17 @@ fn rejects_wrong_and_repeated_inputs() {
 }
 
 #[test]
+fn narrow_stripes_get_more_parity_only_without_an_archive() {
+    let list_parity_counts = |has_archive| {
+        [1, 2, 4, 7, 8, 77, 229].map(|data_count| {
+            StripeGeometry::recommend(has_archive).plan_stripes(data_count)[0].parity_count
+        })
+    };
+    assert_eq!(list_parity_counts(false), [2, 3, 4, 6, 7, 7, 7]);
+    assert_eq!(list_parity_counts(true), [2, 2, 2, 2, 2, 4, 7]);
+}
+
+#[test]
 fn stripes_partition_the_packs_evenly() {
     let geometry = StripeGeometry::default();
     let summarize = |count| -> Vec<_> {

@@ -55,7 +55,8 @@ pub(super) fn preload_catalog(
         .storage
         .get_pack_length()
         .unwrap_or_else(|| recommend_pack_length([scenario.tabs.get_quota_bytes()]));
-    let geometry = get_geometry(&scenario.storage).unwrap_or_default();
+    let geometry = get_geometry(&scenario.storage)
+        .unwrap_or(StripeGeometry::recommend(scenario.storage.get_archive_count() > 0));
     let count_packs = |content: &TitleContent| {
         let data_count = plan_title(&content.generate_tracks(), pack_length).len();
         data_count

@@ -184,6 +184,8 @@ impl Cluster {
         };
         let mut config = UploadConfig {
             target_pack_length: Some(PACK_LENGTH as u32),
+            // The tests count packs and size quotas, with and without archives.
+            geometry: Some(StripeGeometry::default()),
             lease_duration: seconds(20),
             ..UploadConfig::new(client, get_owner(), TitleId([title; 16]), Fingerprint::default())
         };

@@ -88,7 +88,8 @@ fn start_three_holders(router_mbit_s: f64, holder_mbit_s: f64) -> Cluster {
     let router_link = AccessLink::for_router(router_mbit_s, 0.0);
     Cluster::start_with_tab_links(
         WorldConfig { router_link, ..WorldConfig::new(1, 1) },
-        &["catalog.video_mbit_s=6".into(), "catalog.video_size_cv=0".into()],
+        &["catalog.video_mbit_s=6", "catalog.video_size_cv=0", "storage.stripe_parity_count=2"]
+            .map(String::from),
         3,
         AccessLink::new(holder_mbit_s, 20.0),
     )

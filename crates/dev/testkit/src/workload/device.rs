@@ -171,14 +171,16 @@ impl Node for Device {
 
 /// Returns the scenario's stripe geometry, or `None` if it keeps the product's default.
 pub fn get_geometry(storage: &Storage) -> Option<StripeGeometry> {
-    let default = StripeGeometry::default();
+    let default = StripeGeometry::recommend(storage.get_archive_count() > 0);
     let max_data_count =
         storage.stripe_data_count.map_or(default.max_data_count, |count| count as u16);
     let geometry = match storage.stripe_parity_count {
         _ if !storage.parity => StripeGeometry::DISABLED,
-        Some(count) => {
-            StripeGeometry { max_data_count, parity_per_mille: 0, min_parity_count: count as u16 }
-        }
+        Some(count) => StripeGeometry {
+            max_data_count,
+            min_parity_count: count as u16,
+            ..StripeGeometry::DISABLED
+        },
         None => StripeGeometry { max_data_count, ..default },
     };
     (geometry != default).then_some(geometry)

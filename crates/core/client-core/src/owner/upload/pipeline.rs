@@ -299,7 +299,7 @@ mod tests {
             Fingerprint::default(),
         );
         let geometry =
-            StripeGeometry { max_data_count: 200, parity_per_mille: 0, min_parity_count: 7 };
+            StripeGeometry { max_data_count: 200, min_parity_count: 7, ..StripeGeometry::DISABLED };
         let context = UploadContext {
             deleted_headers: Vec::new(),
             revisions: Vec::new(),

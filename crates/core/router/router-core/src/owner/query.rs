@@ -127,7 +127,10 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         if roots.is_empty() && catalog.get_title(title).is_some() {
             return Err(RequestError::Unavailable(format!("title {title} has just been saved")));
         }
-        let archives = catalog.list_archives().into_iter();
+        let archives: Vec<_> = (catalog.list_archives().into_iter())
+            .filter(|(_, archive)| !archive.is_retired)
+            .map(|(key, _)| key)
+            .collect();
         let revisions = roots.into_iter().map(|root| load_revision(catalog, root));
         let revisions: Vec<_> = revisions.collect::<Result<_, _>>()?;
         let next_epoch = head.map(|head| head.next_epoch).unwrap_or_default();
@@ -141,15 +144,12 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
             parent,
             next_epoch,
             deleted_headers,
-            archives: archives
-                .filter(|(_, archive)| !archive.is_retired)
-                .map(|(key, _)| key)
-                .collect(),
+            geometry: StripeGeometry::recommend(!archives.is_empty()),
+            archives,
             offline_archive,
             target_pack_length,
             reserved_lengths: (catalog.list_reserved_lengths(key, title, RESERVED_SAMPLE_COUNT))
                 .map_err(|error| RequestError::Unavailable(error.to_string()))?,
-            geometry: StripeGeometry::default(),
             free_quota_bytes,
         }))
     })
