@@ -63,18 +63,24 @@ These were compared on paper, and only the chosen ones were built.
 - Diverged bookkeeping entries are found by the hashes from the last applied entry on. Earlier ones are left to the row digests.
 - The rules of schema version 4 stay in `former_retirements.rs`, because replicas must replay its logs to equal rows.
 
-## A mistake in the first version
+## Mistakes in the first version
 
 A replaced follower first reopened as an empty disk. If a returning router covered two wrongly confirmed voters and won the
 election, it replaced both at once. Most voters then had empty directories, which blocks every election until a restore.
 Nothing was lost. `router_that_covers_a_wrongly_confirmed_majority_replaces_their_catalogs` showed it. A replaced router now records the end of the
 leader's log, and counts as emptied only if no router that answers has reached it.
 
+A bootstrap must count as proven, or the first router would await the others in `router_urls`. It first wrote an ordinary stamp.
+The packaged bootstrap runs as root before the router's user owns the directory, and that user can neither read nor replace root's
+file in `/dev/shm`, so every restart would have counted as a reboot. A bootstrap now leaves an empty file that is named after the
+directory's marker, which the first start turns into a stamp.
+
 ## Evidence
 
 `crates/core/catalog/tests/recovery` runs 1,500 seeds of 200 steps on real catalogs, and checks each decision against the plain sets
 of commands. A run has 13,322 rollbacks, 2,137 wrong confirmations, 3,497 conflicts, 6,951 exclusions and 3,164 repeated restores.
-Each of seven deliberate defects is detected by seed 69. Raft is atomic in it, so real processes test the exchange of rule 1.
+Each of seven deliberate defects is detected by seed 69. Three temporary changes of the product's comparison and
+restore plan each failed it too. Raft is atomic in it, so real processes test the exchange of rule 1.
 
 Its first run failed at seed 836 with a stale leader, and the invariant was wrong. A "rollback" to a later snapshot can bring back
 commands that no router had at an earlier election. Two proven voters cannot know of them, and the comparison then reports a

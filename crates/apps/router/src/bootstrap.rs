@@ -53,8 +53,7 @@ pub fn bootstrap_with_revisions(
         }
         Ok(())
     })?;
-    // The first start then awaits no other router.
-    store.mark_current().map(|()| cluster)
+    store.mark_bootstrapped().map(|()| cluster)
 }
 
 /// Fails if a router in `router_urls` has a catalog, beside which a new cluster would answer.

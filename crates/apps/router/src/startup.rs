@@ -78,7 +78,7 @@ async fn open_store(config: RouterConfig, mode: StartMode) -> anyhow::Result<Sto
             "data directory {} is unreadable or unmounted",
             directory.display()
         );
-        Store::open_or_quarantine(&config)
+        Store::open_or_quarantine(&config)?.with_bootstrap_proof()
     };
     spawn_blocking(open).await?
 }

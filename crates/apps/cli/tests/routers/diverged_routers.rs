@@ -49,6 +49,18 @@ fn roll_back_beside_lagging_voter() -> (Fixture, String) {
 }
 
 #[test]
+fn bootstrapped_router_leads_before_the_others_in_router_urls_start() {
+    let mut fixture = Fixture::start(3);
+    lose_routers(&mut fixture);
+    fs::remove_file(fixture.cluster.get_path("cluster/operator.toml")).unwrap();
+    fixture.cluster.run_command(&["catalog", "bootstrap", &fixture.get_config_argument(0)]);
+    // The router's user may be unable to replace a stamp of the bootstrap's user.
+    assert_eq!(fixture.routers[0].find_stamp_path(), None);
+    fixture.routers[0].start();
+    wait_until("router 0 leads", || fixture.find_leader() == Some(0));
+}
+
+#[test]
 fn rolled_back_sole_voter_awaits_the_router_with_the_current_catalog() {
     let (mut fixture, revoked_link) = roll_back_beside_lagging_voter();
     [0, 2].into_iter().for_each(|router| fixture.routers[router].start());

@@ -182,6 +182,27 @@ impl Store {
         })
     }
 
+    /// Makes the first start in this boot count as proven, so that it awaits no other router. Blocks.
+    pub(crate) fn mark_bootstrapped(&self) -> anyhow::Result<()> {
+        let marker = self.log.read_marker()?.context("the log has no marker")?;
+        if let Err(error) = self.stamp_location.create_bootstrap_file(&marker.file_name) {
+            tracing::warn!(%error, "cannot create a stamp file: the first start counts as a reboot");
+        }
+        Ok(())
+    }
+
+    /// Turns the proof of [`Self::mark_bootstrapped`] into a stamp of the router's user. Blocks.
+    pub(crate) fn with_bootstrap_proof(mut self) -> anyhow::Result<Self> {
+        if self.initial_state == DiskState::Original
+            && let Some(marker) = self.log.read_marker()?
+            && self.stamp_location.take_bootstrap_file(&marker.file_name)
+        {
+            self.mark_current()?;
+            self.is_proven_current = true;
+        }
+        Ok(self)
+    }
+
     /// Call it before an unproven log changes, so that no former directory counts as current. Blocks.
     pub(crate) fn revoke_stamp(&self) -> anyhow::Result<()> {
         if !self.is_proven_current {

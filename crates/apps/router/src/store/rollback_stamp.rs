@@ -105,6 +105,22 @@ impl StampLocation {
         }
     }
 
+    /// Lets the first start in this boot prove that the log with `marker_name` is new. A bootstrap
+    /// may run as root before the router's user owns the directory, and that user could not replace
+    /// a stamp file.
+    pub(super) fn create_bootstrap_file(&self, marker_name: &str) -> io::Result<()> {
+        fs::remove_file(&self.path).ok();
+        File::create(get_bootstrap_path(marker_name)).map(drop)
+    }
+
+    /// Returns whether the log with `marker_name` was created in this boot, and has had no stamp.
+    pub(super) fn take_bootstrap_file(&self, marker_name: &str) -> bool {
+        let path = get_bootstrap_path(marker_name);
+        let is_new = path.exists() && self.find_path().is_err();
+        fs::remove_file(path).ok();
+        is_new
+    }
+
     /// Also removes the directory's other stamp files and the orphans, which is always safe.
     fn write_file(&self, stamp: Stamp) -> io::Result<StampFile> {
         let mut file = tempfile::NamedTempFile::new_in(STAMP_FILE_DIRECTORY)?;
@@ -133,6 +149,10 @@ impl StampFile {
         self.stamp = stamps.latest;
         self.file.write_all_at(&self.stamp, 0)
     }
+}
+
+fn get_bootstrap_path(marker_name: &str) -> PathBuf {
+    Path::new(STAMP_FILE_DIRECTORY).join(format!("blindcast-bootstrap-{marker_name}"))
 }
 
 /// Returns the path and the data directory of each stamp file. Those of other users are unreadable.
@@ -202,6 +222,20 @@ mod tests {
         assert!(matches!(former.open_file(former_stamps), Evidence::RolledBack));
         let renamed = create_location(directories[1].path(), &Secret::generate());
         assert!(matches!(renamed.open_file(stamps), Evidence::Current(_)));
+    }
+
+    #[test]
+    fn bootstrap_file_proves_nothing_once_the_router_has_had_a_stamp() {
+        let directory = tempfile::tempdir().unwrap();
+        let location = create_location(directory.path(), &Secret::generate());
+        let name = &format!("{:016x}", rand::random::<u64>());
+        assert!(!location.take_bootstrap_file(name));
+        location.create_bootstrap_file(name).unwrap();
+        assert!(!location.path.exists() && location.take_bootstrap_file(name));
+        // The router's user cannot remove root's file.
+        location.create_bootstrap_file(name).unwrap();
+        location.create_file().unwrap();
+        assert!(!location.take_bootstrap_file(name));
     }
 
     #[test]
