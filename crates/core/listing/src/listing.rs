@@ -199,7 +199,7 @@ impl Listing {
         offers.map(|offer| &offer.scope)
     }
 
-    /// Returns the price of a subtitle track that a new revision adds, as in [`SubtitleDefault`].
+    /// Returns the price of a subtitle track that a new revision adds, as in `SubtitleDefault`.
     /// Unless the owner has chosen one, it is the highest price of the other tracks, or 0.
     pub fn get_new_subtitle_price(&self) -> Option<Amount> {
         let subtitles = self.offers.iter().filter(|offer| !offer.scope.is_playable());
