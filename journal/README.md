@@ -107,6 +107,7 @@ under the name that the [known issues](../docs/known-issues.md) use.
 - [The simulator's engine](simulator-engine.md)
 - [The simulator's network model](simulator-network-model.md)
 - [The simulator's speed](simulator-speed.md)
+- [Routers' CPU time in the simulator](router-cpu-model.md)
 - [Running scenarios on real processes](bench-processes.md)
 - [Calibrating the harness against the kernel and Chromium](calibration.md)
 - [Running the player's code in the runners](player-in-the-runners.md)
