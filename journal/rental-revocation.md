@@ -38,12 +38,19 @@ what only it knows. A restore of either side thus needs no command.
 **A trap in merging.** The storefront revokes a rental before it asks Stripe for the refund. If that request has failed and a backup is
 restored, a plain merge would end the rental and forget that its refund is due. Such a rental is therefore also revoked under the complement
 of its ID. A flag in the catalog's command was rejected, because routers should know nothing of payments. The two revocations are separate
-requests, so the fault remains possible if the database is lost between them.
+requests, and were first sent concurrently, so a restore between them could forget the refund. The marker is now confirmed first, because it
+implies the other. An ID without a marker thus proves that no refund was due, which undoes one that a restore's downtime has made due. A refund
+that fails after it has ended its rental adds the marker too.
+
+**Lost rentals.** Free and voucher rentals first had random IDs, so a voucher that was redeemed again after a restore left a link that nobody
+could revoke. Their IDs are now derived like an order's. An order's ID starts with 32 bits of its title's, so another provider's refund of a
+lost order finds the title in which to revoke it.
 
 ## Bounds
 
 - A router looks up each rental of a ticket for each request, so a ticket names at most 2,048, and further purchases are refused. If a
   merge of viewers exceeds that, the newest rentals wait.
-- A check's answer has 16 bytes for each revoked ID of the title: 240 kB after 15,000 revocations. Its cost was not measured.
-- A free or voucher rental that a restore has lost has no row to revoke, so its link plays until it expires. 0.3.0 stopped it with the
+- A check's answer has 16 bytes for each revoked ID of the title: 240 kB after 15,000 revocations. With 10,000, a voucher's check over loopback took
+  12 and 24 ms in two runs (medians of 9, on a loaded machine), against 2 and 4 ms with 5. Sending those 10,000 took 18 and 35 s.
+- A free or voucher rental that a restore has lost has no row to revoke until it is claimed again. 0.3.0 stopped it with the
   title's next revocation, together with the links of all paying viewers of that interval.

@@ -15,6 +15,8 @@ export interface Listing {
   offers: { scope: string; amount: string | null }[];
   /** The subtitle tracks of the revision on sale. */
   subtitle_scopes: string[];
+  /** The last price of each track that only earlier revisions have, or null if it was not offered. */
+  absent_subtitles: Record<string, string | null>;
   /** The initial price of any other subtitle track, or null if it is not offered. */
   new_subtitle_amount: string | null;
 }

@@ -114,11 +114,15 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
       .then(() => refreshView());
   const isNewSubtitle = (name: string) =>
     name.startsWith("subtitle:") && !listing?.subtitle_scopes.includes(name);
-  const newSubtitleAmount = listing ? (listing.new_subtitle_amount ?? "") : "0";
+  const getInitialAmount = (name: string) => {
+    const { [name]: amount = listing ? listing.new_subtitle_amount : "0" } =
+      listing?.absent_subtitles ?? {};
+    return isNewSubtitle(name) ? (amount ?? "") : "";
+  };
   const renderDraft = () => {
     const values = { ...published, ...draft.getValues() };
     for (const control of controls) {
-      const value = values[control.name] ?? (isNewSubtitle(control.name) ? newSubtitleAmount : "");
+      const value = values[control.name] ?? getInitialAmount(control.name);
       // An assignment would move the caret.
       if (control.value !== value) {
         control.value = value;

@@ -119,6 +119,22 @@ fn publish_free_film(cluster: &Cluster) -> (Upload, Viewer) {
     (upload, viewer)
 }
 
+/// Publishes a free film of one segment that differs for each `index`, and returns its title ID.
+fn publish_short_film(cluster: &Cluster, index: usize) -> String {
+    let path = cluster.get_path(&format!("{index}.mp4"));
+    let options = format!("-f lavfi -i testsrc2=s={}x90 -t 1 -c:v libx264 {{}}", 160 + 2 * index);
+    run_program("ffmpeg", &options, &[&path]);
+    let title_id = cluster.upload_file(&path, &[]).title_id;
+    cluster.run_command(&["publish", &title_id, "--offer=film=free"]);
+    title_id
+}
+
+fn list_pack_paths(cluster: &Cluster) -> BTreeSet<std::path::PathBuf> {
+    let entries = cluster.tabs.iter().flat_map(|tab| tab.data_dir.read_dir().unwrap());
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|text| text == "pack")).collect()
+}
+
 /// Returns the expiry of the title's newest rental.
 fn fetch_expiry_s(cluster: &Cluster, title_id: &str) -> u64 {
     cluster.run_command(&["rentals", title_id])["rentals"][0]["expires_at"].as_u64().unwrap()
@@ -394,11 +410,7 @@ fn sells_no_title_whose_packs_are_lost_and_reports_every_error_as_json() {
 fn lost_subtitle_pack_blocks_only_the_subtitles() {
     let cluster = Cluster::start(1, 3);
     let title_id = &*cluster.upload_film().1.title_id;
-    let list_packs = || -> BTreeSet<_> {
-        let entries = cluster.tabs.iter().flat_map(|tab| tab.data_dir.read_dir().unwrap());
-        let paths = entries.map(|entry| entry.unwrap().path());
-        paths.filter(|path| path.extension().is_some_and(|text| text == "pack")).collect()
-    };
+    let list_packs = || list_pack_paths(&cluster);
     let film_packs = list_packs();
     std::fs::write(cluster.get_path("it.vtt"), create_subtitles("it", &[1])).unwrap();
     cluster.run_command(&["edit", title_id, "--subtitle=it=it.vtt"]);
@@ -495,15 +507,7 @@ fn rental_is_extended_for_a_leaderless_outage_of_a_film_that_the_router_has_cach
 fn leaderless_outage_that_is_shorter_than_one_round_of_all_titles_extends_a_rental() {
     let cluster = Cluster::start(3, 3);
     // Without a leader, a round takes 3 s for each title.
-    let title_ids: [_; 12] = std::array::from_fn(|index| {
-        let path = cluster.get_path(&format!("{index}.mp4"));
-        let options =
-            format!("-f lavfi -i testsrc2=s={}x90 -t 1 -c:v libx264 {{}}", 160 + 2 * index);
-        run_program("ffmpeg", &options, &[&path]);
-        let title_id = cluster.upload_file(&path, &[]).title_id;
-        cluster.run_command(&["publish", &title_id, "--offer=film=free"]);
-        title_id
-    });
+    let title_ids: [_; 12] = std::array::from_fn(|index| publish_short_film(&cluster, index));
     assert_eq!(Viewer::new(&cluster, &title_ids[0]).claim_offer("film", None), 200);
     let expiry_s = fetch_expiry_s(&cluster, &title_ids[0]);
     let nodes = || cluster.routers[1..].iter().chain(&cluster.tabs);
@@ -512,6 +516,29 @@ fn leaderless_outage_that_is_shorter_than_one_round_of_all_titles_extends_a_rent
     nodes().for_each(|node| node.send_signal(Signal::CONT));
     let is_extended = || fetch_expiry_s(&cluster, &title_ids[0]) >= expiry_s + 15;
     wait_until("the rental is extended", is_extended);
+}
+
+#[test]
+fn leaderless_outage_of_one_title_extends_no_rental_of_another() {
+    let cluster = Cluster::start(3, 3);
+    let lost_id = publish_short_film(&cluster, 0);
+    let lost_packs = list_pack_paths(&cluster);
+    let title_ids = [lost_id, publish_short_film(&cluster, 1)];
+    for title_id in &title_ids {
+        assert_eq!(Viewer::new(&cluster, title_id).claim_offer("film", None), 200);
+    }
+    let fetch_expiries = || title_ids.each_ref().map(|id| fetch_expiry_s(&cluster, id));
+    let expiries_s = fetch_expiries();
+    cluster.routers[1..].iter().for_each(|router| router.send_signal(Signal::KILL));
+    lost_packs.iter().for_each(|path| std::fs::rename(path, path.with_extension("moved")).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    lost_packs.iter().for_each(|path| std::fs::rename(path.with_extension("moved"), path).unwrap());
+    let nodes = cluster.routers[1..].iter();
+    let _routers = Vec::from_iter(
+        nodes.map(|node| ChildGuard(node.create_restart_command().spawn().unwrap())),
+    );
+    wait_until("the rental is extended", || fetch_expiries()[0] >= expiries_s[0] + 10);
+    assert_eq!(fetch_expiries()[1], expiries_s[1]);
 }
 
 #[test]

@@ -125,14 +125,14 @@ async fn can_read_chunk(
 }
 
 impl Status {
-    /// Records the `answers` about all revisions in use of a title, and returns the start of the
-    /// outage that failed reads show. `track_outage` covers the time in which no router answers.
+    /// Records the `answers` about all revisions in use of a title. `track_outage` covers the time
+    /// in which no router answers.
     pub(crate) fn track_title_check(
         &mut self,
         title_id: TitleId,
         answers: &[(RevisionId, &ApiResult<Answer>)],
         question_s: u64,
-    ) -> Option<u64> {
+    ) {
         // The end of a recorded outage compensates its unanswered questions.
         let silence = self.first_failure.filter(|_| self.is_outage_ended);
         self.failed_reads.record_check(
@@ -141,7 +141,6 @@ impl Status {
             question_s,
             silence.map(|(_, time_s)| time_s),
         );
-        self.failed_reads.find_outage_start()
     }
 }
 
@@ -227,7 +226,9 @@ impl Storefront {
             }
             None if is_resuming => {
                 self.database.transact(|store| store.end_outage()).await?;
-                self.lock_status().is_outage_ended = true;
+                let mut status = self.lock_status();
+                status.is_outage_ended = true;
+                status.failed_reads.restart_runs(get_unix_seconds());
             }
             _ => {}
         }
@@ -370,13 +371,9 @@ impl Storefront {
         let error = error.map(ApiError::to_string);
         let mut result = Ok(());
         let answers_by_id = Vec::from_iter(revisions.iter().map(|(id, ..)| *id).zip(&answers));
-        let outage_start_s =
-            self.lock_status().track_title_check(title_id, &answers_by_id, question_s);
-        let is_resuming =
-            is_answered && outage_start_s.is_none() && !self.lock_status().is_outage_ended;
-        if let Some(start_s) = outage_start_s {
-            result = self.start_outage(start_s).await;
-        } else if is_resuming {
+        self.lock_status().track_title_check(title_id, &answers_by_id, question_s);
+        let is_resuming = is_answered && !self.lock_status().is_outage_ended;
+        if is_resuming {
             let (file, min_duration_s) =
                 (self.database.get_heartbeat_file(), MIN_OUTAGE_DURATION.as_secs());
             result = self
@@ -385,9 +382,12 @@ impl Storefront {
                 .await;
         }
         for ((revision_id, ..), answer) in revisions.into_iter().zip(answers) {
+            let key = (title_id, revision_id);
+            let has_failed = matches!(answer, Ok(Answer::Undelivered(_)) | Err(_));
             if let Ok(answer) = answer {
-                self.record_answer((title_id, revision_id), answer, question_s).await?;
+                self.record_answer(key, answer, question_s).await?;
             }
+            result = result.and(self.record_read(key, has_failed).await);
         }
         if result.is_ok() {
             result = self.track_outage(error, (question_time, question_s), is_resuming).await;
@@ -398,6 +398,22 @@ impl Storefront {
         }
         *check_time = Some(question_time);
         self.read_title(title_id).await
+    }
+
+    /// Starts or ends the outage of a revision's reads. If the database refuses that, the next
+    /// check repeats the write.
+    async fn record_read(&self, key: (TitleId, RevisionId), has_failed: bool) -> ApiResult<()> {
+        let outage = self.lock_status().failed_reads.find_unsaved_outage(key);
+        let record = self.database.transact(move |store| {
+            if let Some(outage) = &outage {
+                store.start_read_outage(key.0, key.1, outage.start)?;
+            }
+            if has_failed {
+                return Ok(());
+            }
+            store.end_read_outage(key.1, outage.map_or(store.now_s, |outage| outage.end))
+        });
+        record.await.map(|()| self.lock_status().failed_reads.mark_outage_saved(key))
     }
 
     async fn record_answer(
@@ -450,7 +466,14 @@ impl Storefront {
     pub(crate) async fn send_revocations(&self, rental_id: Option<u64>) -> ApiResult<()> {
         let queue = self.database.transact(move |store| store.list_pending_revocations(rental_id));
         let requests = stream::iter(queue.await?)
-            .map(|(title, rental)| self.send_revocation(title, rental))
+            .map(|(title, id)| async move {
+                let steps =
+                    self.database.transact(move |store| store.list_revocation_steps(title, id));
+                for id in steps.await? {
+                    self.send_revocation(title, id).await?;
+                }
+                Ok(())
+            })
             .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
         requests.collect::<Vec<_>>().await.into_iter().collect()
     }

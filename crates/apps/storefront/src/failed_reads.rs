@@ -1,14 +1,18 @@
 //! The outages that checks observe while the routers have no leader.
 //!
 //! An outage is a run of observed failures. A failed read is repeated until it succeeds, so no
-//! failure is assumed between two checks. The reads are samples, so an outage counts for all titles.
+//! failure is assumed between two checks. Nor is one assumed for another revision: while any read
+//! fails, all titles with running rentals are checked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use blindcast_format::{SegmentIndex, TitleId};
 
 use crate::{
-    cluster::{Answer, MAX_CONCURRENT_REQUEST_COUNT, MIN_OUTAGE_DURATION},
+    cluster::{Answer, MIN_OUTAGE_DURATION},
     error::ApiResult,
     revision::RevisionId,
 };
@@ -22,17 +26,39 @@ struct FailureRun {
     latest_s: u64,
 }
 
-/// The revisions whose latest read has failed: at most as many as can be repeated at once.
+impl FailureRun {
+    /// A shorter run is a failover.
+    fn is_outage(&self) -> bool {
+        self.latest_s >= self.start_s + MIN_OUTAGE_DURATION.as_secs()
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct FailedReads(BTreeMap<(TitleId, RevisionId), FailureRun>);
+pub(crate) struct FailedReads {
+    /// The revisions whose latest read has failed.
+    runs: BTreeMap<(TitleId, RevisionId), FailureRun>,
+    /// The times of outages that the database may lack. They outlast their runs.
+    unsaved_outages: BTreeMap<(TitleId, RevisionId), Range<u64>>,
+}
 
 impl FailedReads {
     pub(crate) fn list_titles(&self) -> BTreeSet<TitleId> {
-        self.0.keys().map(|(title_id, _)| *title_id).collect()
+        self.runs.keys().map(|(title_id, _)| *title_id).collect()
+    }
+
+    /// Returns the titles with a run that is no outage yet. A gap in it could hide a success.
+    pub(crate) fn list_undecided_titles(&self) -> BTreeSet<TitleId> {
+        let runs = self.runs.iter().filter(|(_, run)| !run.is_outage());
+        runs.map(|((title_id, _), _)| *title_id).collect()
+    }
+
+    /// Excludes from all runs the time before `time_s`, which has been compensated.
+    pub(crate) fn restart_runs(&mut self, time_s: u64) {
+        self.runs.values_mut().for_each(|run| run.start_s = time_s);
     }
 
     pub(crate) fn find_segment(&self, key: (TitleId, RevisionId)) -> Option<SegmentIndex> {
-        self.0.get(&key).map(|run| run.segment)
+        self.runs.get(&key).map(|run| run.segment)
     }
 
     /// Records the `answers` about all revisions in use of a title. `silence_start_s` is the time
@@ -46,26 +72,32 @@ impl FailedReads {
     ) {
         // This also ends the runs of revisions that have gone out of use.
         let title_keys = (title_id, 0)..=(title_id, RevisionId::MAX);
-        let previous = BTreeMap::from_iter(self.0.extract_if(title_keys, |_, _| true));
+        let previous = BTreeMap::from_iter(self.runs.extract_if(title_keys, |_, _| true));
         for &(revision_id, answer) in answers {
             let key = (title_id, revision_id);
             let (segment, start_s) = match (answer, previous.get(&key)) {
                 (Ok(Answer::Undelivered(_)) | Err(_), Some(run)) => (run.segment, run.start_s),
-                (Ok(Answer::Undelivered(segment)), None)
-                    if self.list_titles().len() < MAX_CONCURRENT_REQUEST_COUNT =>
-                {
+                (Ok(Answer::Undelivered(segment)), None) => {
                     (*segment, silence_start_s.unwrap_or(question_s))
                 }
                 _ => continue,
             };
-            self.0.insert(key, FailureRun { segment, start_s, latest_s: question_s });
+            self.runs.insert(key, FailureRun { segment, start_s, latest_s: question_s });
+            if let Some(start_s) = self.find_outage_start(key) {
+                self.unsaved_outages.entry(key).or_insert(start_s..question_s).end = question_s;
+            }
         }
     }
 
-    /// Returns the earliest start of a run that has lasted longer than a failover.
-    pub(crate) fn find_outage_start(&self) -> Option<u64> {
-        let min_duration_s = MIN_OUTAGE_DURATION.as_secs();
-        let runs = self.0.values().filter(|run| run.latest_s >= run.start_s + min_duration_s);
-        runs.map(|run| run.start_s).min()
+    pub(crate) fn find_unsaved_outage(&self, key: (TitleId, RevisionId)) -> Option<Range<u64>> {
+        self.unsaved_outages.get(&key).cloned()
+    }
+
+    pub(crate) fn mark_outage_saved(&mut self, key: (TitleId, RevisionId)) {
+        self.unsaved_outages.remove(&key);
+    }
+
+    pub(crate) fn find_outage_start(&self, key: (TitleId, RevisionId)) -> Option<u64> {
+        self.runs.get(&key).filter(|run| run.is_outage()).map(|run| run.start_s)
     }
 }

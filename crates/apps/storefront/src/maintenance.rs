@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use blindcast_format::TitleId;
-use futures_util::{StreamExt, TryFutureExt, stream};
+use futures_util::{StreamExt, TryFutureExt, future::join_all, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -111,6 +111,28 @@ async fn check_titles(
     checks.collect::<Vec<_>>().await.into_iter().collect()
 }
 
+/// Repeats all reads at once whose failures are no outage yet. Each stays so for only about 10 s,
+/// so the rate of the other checks bounds their number.
+async fn repeat_failed_reads(storefront: &Storefront) -> ApiResult<()> {
+    let title_ids = storefront.lock_status().failed_reads.list_undecided_titles();
+    let checks = title_ids.into_iter().map(|id| storefront.refresh_title(id, Duration::ZERO));
+    join_all(checks).await.into_iter().try_for_each(|result| result.map(drop))
+}
+
+/// While any read fails, checks every other title that can lose time by the same fault.
+async fn check_rented_titles(storefront: &Storefront) -> ApiResult<()> {
+    let mut failed_ids = storefront.lock_status().failed_reads.list_titles();
+    if failed_ids.is_empty() {
+        return Ok(());
+    }
+    let mut title_ids = storefront.database.transact(|store| store.list_rented_titles()).await?;
+    title_ids.iter().for_each(|id| _ = failed_ids.remove(id));
+    title_ids.extend(failed_ids);
+    let undecided_ids = storefront.lock_status().failed_reads.list_undecided_titles();
+    title_ids.retain(|id| !undecided_ids.contains(id));
+    check_titles(storefront, title_ids).await
+}
+
 /// Opens each title once, which tells the routers that it is delegated. `publish` does that too,
 /// but routers of earlier releases did not record it.
 async fn register_delegations(storefront: &Storefront) {
@@ -171,10 +193,8 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             expiry_cursor_s = check_ended_rentals(&storefront, expiry_cursor_s).await?;
             Ok(())
         }),
-        repeat_job("failed reads", JOB_INTERVAL, async || {
-            let title_ids = storefront.lock_status().failed_reads.list_titles();
-            check_titles(&storefront, title_ids).await
-        }),
+        repeat_job("failed reads", JOB_INTERVAL, async || repeat_failed_reads(&storefront).await),
+        repeat_job("rented titles", JOB_INTERVAL, async || check_rented_titles(&storefront).await),
         repeat_job("pruning", PRUNE_INTERVAL, async || {
             database.transact(|store| store.prune_rows(PRUNE_INTERVAL.as_secs())).await
         }),

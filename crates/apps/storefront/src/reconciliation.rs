@@ -81,6 +81,9 @@ impl Storefront {
                             store.record_unfulfillable_payment(&terms, &payment, payment_intent)?;
                     }
                     if !is_recorded {
+                        if matches!(state, SessionState::Paid { .. }) {
+                            store.revoke_unrecorded_rental(terms.offer.title_id, order_id)?;
+                        }
                         return Ok(Lookup::Unfulfillable);
                     }
                     tracing::warn!(order_id, "recreated an order from Stripe's record");

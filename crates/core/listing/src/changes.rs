@@ -120,15 +120,24 @@ impl ListingChanges {
             rental_period_s: DEFAULT_RENTAL_PERIOD_S,
             offers: Vec::new(),
             subtitle_default: None,
+            absent_subtitles: Vec::new(),
         });
         let currency = self.currency.as_ref().unwrap_or(&current.currency).to_ascii_uppercase();
-        let is_meaningful = |default: &SubtitleDefault| {
-            currency == current.currency || default.price.is_none_or(|price| price.0 == 0)
+        // Subtitles with a price in another currency are not offered until they get a new one.
+        let keep_price = |price: Option<Amount>| {
+            price.filter(|price| price.0 == 0 || currency == current.currency)
         };
+        let mut known_subtitles = BTreeMap::from_iter(current.absent_subtitles.iter().cloned());
+        for scope in previous.into_iter().flat_map(Scope::list_subtitles) {
+            let price = current.find_offer(&scope).map(|offer| offer.price.unwrap_or(Amount(0)));
+            known_subtitles.insert(scope, price);
+        }
+        known_subtitles.values_mut().for_each(|price| *price = keep_price(*price));
         let subtitle_default = (self.offers.iter())
             .rfind(|change| matches!(change.pattern, ScopePattern::EverySubtitle))
-            .map(|change| SubtitleDefault { price: change.price })
-            .or(current.subtitle_default.filter(is_meaningful));
+            .map(|change| change.price)
+            .or(current.subtitle_default.map(|default| keep_price(default.price)))
+            .map(|price| SubtitleDefault { price });
         let mut prices = expand_offers(self.offers, metadata);
         // The withdrawal of a mistyped scope would leave the intended one on sale.
         for (scope, _) in prices.iter().filter(|(_, price)| price.is_none()) {
@@ -154,6 +163,11 @@ impl ListingChanges {
             }
             prices.insert(scope, price.or(Some(Amount(0))));
         }
+        for scope in Scope::list_subtitles(metadata) {
+            if let Some(price) = known_subtitles.remove(&scope) {
+                prices.entry(scope).or_insert(price);
+            }
+        }
         let mut listing = Listing {
             name: self.name.unwrap_or(current.name),
             filmmaker: self.filmmaker.unwrap_or(current.filmmaker),
@@ -165,10 +179,9 @@ impl ListingChanges {
                 .map_or(current.rental_period_s, |period| period.as_secs()),
             offers: list_offers(&prices),
             subtitle_default,
+            absent_subtitles: Vec::from_iter(known_subtitles),
         };
-        // A track that `current` could have offered is withdrawn on purpose.
-        let known = Vec::from_iter(previous.into_iter().flat_map(Scope::list_subtitles));
-        for scope in Scope::list_subtitles(metadata).filter(|scope| !known.contains(scope)) {
+        for scope in Scope::list_subtitles(metadata) {
             prices.entry(scope).or_insert(listing.get_new_subtitle_price());
         }
         listing.offers = list_offers(&prices);

@@ -140,6 +140,10 @@ pub struct Listing {
     /// What the owner last chose for all subtitles, which applies to later tracks too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subtitle_default: Option<SubtitleDefault>,
+    /// The last price of each subtitle track that only earlier revisions have, as in
+    /// [`SubtitleDefault`]. It applies again if a revision has that track.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent_subtitles: Vec<(Scope, Option<Amount>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,7 +207,9 @@ impl Listing {
     /// Unless the owner has chosen one, it is the highest price of the other tracks, or 0.
     pub fn get_new_subtitle_price(&self) -> Option<Amount> {
         let subtitles = self.offers.iter().filter(|offer| !offer.scope.is_playable());
-        let highest = subtitles.filter_map(|offer| offer.price).max().unwrap_or(Amount(0));
+        let absent_prices = self.absent_subtitles.iter().map(|(_, price)| *price);
+        let prices = subtitles.map(|offer| offer.price).chain(absent_prices);
+        let highest = prices.flatten().max().unwrap_or(Amount(0));
         self.subtitle_default.map_or(Some(highest), |default| default.price)
     }
 

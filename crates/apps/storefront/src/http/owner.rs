@@ -206,12 +206,16 @@ fn describe_listing(store: &Store, title: &StoredTitle) -> ApiResult<Value> {
     listing["offers"] = offers.collect();
     listing["poster_url"] = json!(TitleSummary::from(title).poster_url);
     let revision = store.get_revision(title.revision_id)?;
-    listing["subtitle_scopes"] =
-        Scope::list_subtitles(&revision.metadata).map(|scope| scope.to_string()).collect();
-    listing["new_subtitle_amount"] = match title.listing.get_new_subtitle_price() {
+    let format_amount = |price: Option<Amount>| match price {
         Some(Amount(0)) => json!("0"),
         price => json!(price.map(|price| price.format_number(&title.listing.currency))),
     };
+    listing["subtitle_scopes"] =
+        Scope::list_subtitles(&revision.metadata).map(|scope| scope.to_string()).collect();
+    listing["absent_subtitles"] = (title.listing.absent_subtitles.iter())
+        .map(|(scope, price)| (scope.to_string(), format_amount(*price)))
+        .collect();
+    listing["new_subtitle_amount"] = format_amount(title.listing.get_new_subtitle_price());
     Ok(listing)
 }
 

@@ -137,6 +137,8 @@ pub(super) async fn handle_event(
         Event::Refunded { order, amount, currency } => {
             let amount = amount.map(|text| text.parse()).transpose().map_err(ApiError::Invalid)?;
             currency.as_deref().map(check_currency).transpose()?;
+            let order_id = order.clone();
+            storefront.database.transact(move |store| store.revoke_lost_order(&order_id)).await?;
             storefront
                 .database
                 .transact(move |store| store.refund_payment(&order, amount, currency.as_deref()))

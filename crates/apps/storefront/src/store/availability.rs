@@ -1,7 +1,7 @@
 //! The time that rentals lose while their revision does not play.
 //!
 //! `denied_at` is the start of the loss that has not been compensated yet. It is set during a
-//! denial, and during an outage of all routers, in which the revision has no denial.
+//! denial, and during an outage of all routers or of its own reads, in which it has no denial.
 //!
 //! If only a part of a revision is unreadable, it has no denial, and each scope that needs that part
 //! has a row in `scope_losses`. A rental's loss lasts while its revision or its scope has one.
@@ -285,20 +285,59 @@ impl Store<'_> {
         if start_s.is_none() {
             return Ok(());
         }
+        self.execute("UPDATE clock SET outage_at = NULL", [])?;
+        self.end_finished_outages(self.now_s)
+    }
+
+    /// Records that all reads of `revision_id` have failed since `start_s`.
+    pub(crate) fn start_read_outage(
+        &self,
+        id: TitleId,
+        revision_id: RevisionId,
+        start_s: u64,
+    ) -> ApiResult<()> {
+        let sql =
+            "UPDATE revisions SET has_read_outage = 1, denied_at = min(coalesce(denied_at, ?2), ?2)
+            WHERE id = ?1 AND NOT has_read_outage";
+        match self.execute(sql, (revision_id, start_s))? {
+            0 => Ok(()),
+            _ => self.set_unavailability_refunds(id, revision_id, None, start_s, true),
+        }
+    }
+
+    /// Writes nothing unless `revision_id` has an outage of its reads.
+    pub(crate) fn end_read_outage(&self, revision_id: RevisionId, end_s: u64) -> ApiResult<()> {
+        let sql = "UPDATE revisions SET has_read_outage = 0 WHERE id = ? AND has_read_outage";
+        match self.execute(sql, [revision_id])? {
+            0 => Ok(()),
+            _ => self.end_finished_outages(end_s),
+        }
+    }
+
+    /// Ends the loss of each revision that has neither a denial nor an outage of either kind.
+    fn end_finished_outages(&self, end_s: u64) -> ApiResult<()> {
         let sql = "SELECT title_id, id, coalesce(max(0, denied_at - max(available_at, (
                 SELECT min(starts_at) FROM rentals WHERE title_id = revisions.title_id
                 AND revision_id = revisions.id AND expires_at > available_at
-            ))), 0) FROM revisions WHERE denial IS NULL AND denied_at IS NOT NULL";
+            ))), 0) FROM revisions WHERE denial IS NULL AND denied_at IS NOT NULL
+            AND NOT has_read_outage AND (SELECT outage_at IS NULL FROM clock)";
         let revisions: Vec<(_, _, u64)> = self.query_rows(sql, [], |row| {
             Ok((parse_column(row, "title_id")?, row.get(1)?, row.get(2)?))
         })?;
         for (id, revision_id, unchecked_s) in revisions {
-            self.end_loss(id, revision_id, self.now_s)?;
+            self.end_loss(id, revision_id, end_s)?;
             // A denial that the next check finds also includes the time from the last one to the outage.
             let sql = "UPDATE revisions SET available_at = max(0, available_at - ?) WHERE id = ?";
             self.execute(sql, (unchecked_s, revision_id))?;
         }
-        self.execute("UPDATE clock SET outage_at = NULL", []).map(drop)
+        Ok(())
+    }
+
+    /// Returns the titles with running rentals, first those of the rentals that end soonest.
+    pub(crate) fn list_rented_titles(&self) -> ApiResult<Vec<TitleId>> {
+        let sql = "SELECT title_id FROM rentals INDEXED BY rentals_by_expiry
+            WHERE expires_at > ? AND NOT is_revoked GROUP BY 1 ORDER BY min(expires_at)";
+        self.query_rows(sql, [self.now_s], |row| parse_column(row, "title_id"))
     }
 
     /// Returns the titles of which a rental by payment or voucher has ended after `start_s`.

@@ -260,7 +260,8 @@ impl Store<'_> {
     /// The exceptions are the scopes in `denials`, each with the start of its loss.
     fn restart_losses(&self, end_s: u64, denials: &BTreeMap<RevisionScope, u64>) -> ApiResult<()> {
         for sql in [
-            "UPDATE revisions SET denied_at = iif(denial IS NULL, NULL, ?1), available_at = ?1",
+            "UPDATE revisions SET denied_at = iif(denial IS NULL, NULL, ?1), available_at = ?1,
+                has_read_outage = 0",
             "UPDATE scope_losses SET denied_at = ?1",
             "UPDATE clock SET heartbeat_at = ?1, outage_at = NULL",
         ] {

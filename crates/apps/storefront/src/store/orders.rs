@@ -7,6 +7,7 @@ use blindcast_listing::{Amount, Listing, OfferId};
 use rusqlite::Row;
 
 use super::{
+    revocations::Origin,
     transaction::{Store, parse_column},
     viewers::ViewerId,
 };
@@ -82,8 +83,13 @@ impl Order {
     }
 }
 
-fn generate_order_id() -> String {
-    hex::encode(rand::random::<[u8; 16]>())
+/// Hexadecimal digits that an order's ID shares with its title's.
+const TITLE_PREFIX_LENGTH: usize = 8;
+
+/// The prefix finds the title of an order that a restore has lost.
+fn generate_order_id(title_id: TitleId) -> String {
+    title_id.to_string()[..TITLE_PREFIX_LENGTH].to_owned()
+        + &hex::encode(rand::random::<[u8; 12]>())
 }
 
 impl Store<'_> {
@@ -97,7 +103,7 @@ impl Store<'_> {
         }
         self.check_purchase(viewer, offer, title.revision_id)?;
         let Listing { currency, rental_period_s, .. } = title.listing;
-        let payment = Payment { order_id: generate_order_id(), amount, currency };
+        let payment = Payment { order_id: generate_order_id(offer.title_id), amount, currency };
         self.insert_order(viewer, offer, title.revision_id, rental_period_s, &payment)?;
         Ok(payment)
     }
@@ -112,8 +118,9 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         self.execute(
             "INSERT INTO orders
-                (id, viewer, title_id, scope, revision_id, amount, currency, rental_period_s, created_at)
-                VALUES (?, ?, ?, ?, ?, ?, upper(?), ?, ?)",
+                (id, viewer, title_id, scope, revision_id, amount, currency, rental_period_s, created_at,
+                    subtitle_sequence)
+                VALUES (?, ?, ?, ?, ?, ?, upper(?), ?, ?, ?)",
             (
                 &payment.order_id,
                 self.resolve_viewer(viewer)?.0,
@@ -124,6 +131,7 @@ impl Store<'_> {
                 &payment.currency,
                 rental_period_s,
                 self.now_s,
+                self.get_subtitle_sequence()?,
             ),
         )
         .map(drop)
@@ -152,6 +160,17 @@ impl Store<'_> {
         let sql = "UPDATE orders SET paid_at = ?, payment_intent = ?, refund_reason = 'unavailable'
             WHERE id = ?";
         self.execute(sql, (self.now_s, payment_intent, &payment.order_id)).map(|_| true)
+    }
+
+    /// Stops the links of a refunded order, if the database lacks that order.
+    pub(crate) fn revoke_lost_order(&self, order_id: &str) -> ApiResult<()> {
+        if self.find_order(order_id)?.is_some() {
+            return Ok(());
+        }
+        let sql = "SELECT id FROM titles WHERE substr(id, 1, ?1) = substr(?2, 1, ?1)";
+        let title_ids =
+            self.query_rows(sql, (TITLE_PREFIX_LENGTH, order_id), |row| parse_column(row, "id"))?;
+        title_ids.into_iter().try_for_each(|id| self.revoke_unrecorded_rental(id, order_id))
     }
 
     /// Refuses money or a voucher for what a payment in progress includes, or what would not play.
@@ -258,7 +277,7 @@ impl Store<'_> {
         if reason.is_some() || order.refunded_at.is_some() || order.rental_id.is_some() {
             return Ok(());
         }
-        self.fulfill_order(&order, self.derive_order_rental_id(order_id, 0)?)
+        self.fulfill_order(&order, self.derive_rental_id(Origin::Order(order_id), 0)?)
     }
 
     fn is_still_offered(&self, Order { offer, payment, .. }: &Order) -> ApiResult<bool> {
@@ -279,6 +298,9 @@ impl Store<'_> {
         } else {
             let id =
                 self.add_rental(viewer, offer, revision_id, "payment", rental_period_s, public_id)?;
+            let sql = "UPDATE rentals SET subtitle_sequence = orders.subtitle_sequence FROM orders
+                WHERE rentals.id = ? AND orders.id = ?";
+            self.execute(sql, (id, &order.payment.order_id))?;
             (Some(id), None)
         };
         let sql = "UPDATE orders SET rental_id = ?, refund_reason = ? WHERE id = ?";
@@ -298,7 +320,8 @@ impl Store<'_> {
             SELECT ?1, viewer, title_id, scope, revision_id, ?2, upper(?3),
                 0, ?4, ?4, payment_intent, 'wrong amount', id, is_test
             FROM orders WHERE id = ?5 AND ?2 > 0 ON CONFLICT DO NOTHING";
-        self.execute(sql, (generate_order_id(), amount.0, currency, self.now_s, order_id))?;
+        let id = generate_order_id(self.get_order_title(order_id)?);
+        self.execute(sql, (id, amount.0, currency, self.now_s, order_id))?;
         self.cancel_order(order_id)
     }
 

@@ -5,7 +5,7 @@
 
 use blindcast_listing::Amount;
 
-use super::{availability::LOSS_START_SQL, orders::Order, transaction::Store};
+use super::{availability::LOSS_START_SQL, orders::Order, revocations::Origin, transaction::Store};
 use crate::error::ApiResult;
 
 /// Seconds for which a running rental's refund waits for its title's return.
@@ -100,8 +100,8 @@ impl Store<'_> {
         for (order, refunds) in payments.iter().zip(match_refunds(&payments, &events)) {
             // The refund that ended this rental has turned out to be another payment's.
             if self.replace_refunds(order, refunds)? && order.refund_reason.is_none() {
-                let id =
-                    self.find_unused_rental_id(order.offer.title_id, &order.payment.order_id)?;
+                let origin = Origin::Order(&order.payment.order_id);
+                let id = self.find_unused_rental_id(order.offer.title_id, origin)?;
                 self.fulfill_order(order, id)?;
             }
         }
@@ -141,10 +141,7 @@ impl Store<'_> {
         let Order { rental_id, offer, .. } = self.get_order(order_id)?;
         match rental_id {
             Some(rental_id) => self.revoke_rental(offer.title_id, rental_id).map(drop),
-            // A restore may have lost the order's rental.
-            None => {
-                self.queue_revocation(offer.title_id, self.derive_order_rental_id(order_id, 0)?)
-            }
+            None => self.revoke_unrecorded_rental(offer.title_id, order_id),
         }
     }
 
@@ -222,6 +219,10 @@ impl Store<'_> {
             let sql = "UPDATE orders SET has_unsettled_refunds = ?,
                 refund_reason = coalesce(refund_reason, iif(?, 'failed refund', NULL)) WHERE id = ?";
             self.execute(sql, (has_unsettled_refunds, is_failed, &order.payment.order_id))?;
+            if let Some(rental_id) = order.rental_id.filter(|_| is_failed) {
+                let public_id = self.revoke_rental(order.offer.title_id, rental_id)?;
+                self.queue_refund_marker(order.offer.title_id, public_id)?;
+            }
         }
         Ok(())
     }

@@ -33,6 +33,9 @@ pub(crate) struct Rental {
     /// Shared by a rental and its extensions. Rentals of merged viewers overlap instead.
     #[serde(skip)]
     pub(super) first_rental_id: u64,
+    /// Says which formerly free subtitles it includes. See [`super::subtitles`].
+    #[serde(skip)]
+    pub(super) subtitle_sequence: u64,
 }
 
 fn serialize_as_text<S: serde::Serializer>(
@@ -56,6 +59,7 @@ impl Rental {
             is_revoked: row.get("is_revoked")?,
             revision_id: row.get("revision_id")?,
             public_id: parse_column(row, "public_id")?,
+            subtitle_sequence: row.get("subtitle_sequence")?,
         })
     }
 
@@ -166,8 +170,8 @@ impl Store<'_> {
         self.execute(
             "INSERT INTO rentals
                 (viewer, title_id, scope, revision_id, source, created_at, expires_at, public_id,
-                    first_rental_id, starts_at, loss_sequence, record_index, record_tag)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                    first_rental_id, starts_at, loss_sequence, record_index, record_tag, subtitle_sequence)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 self.resolve_viewer(viewer)?.0,
                 title_id,
@@ -182,6 +186,7 @@ impl Store<'_> {
                 self.advance_loss_sequence()?,
                 self.allocate_record_index()?,
                 rand::random::<u64>() >> 1,
+                self.get_subtitle_sequence()?,
             ),
         )?;
         Ok(self.transaction.last_insert_rowid())

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use blindcast_format::{RentalId, TitleId};
+use blindcast_listing::OfferId;
 
 use super::{
     rentals::Rental,
@@ -19,28 +20,44 @@ fn get_refund_marker(id: RentalId) -> RentalId {
     RentalId(id.0.map(|byte| !byte))
 }
 
+/// What a rental's ID is derived from. If a restore loses the rental, its repetition has the same
+/// ID, so a revocation stops the links of both.
+#[derive(Clone, Copy)]
+pub(super) enum Origin<'a> {
+    Order(&'a str),
+    /// The hash of the code.
+    Voucher(&'a [u8; 32]),
+    FreeOffer(ViewerId, &'a OfferId),
+}
+
 impl Store<'_> {
     fn derive_public_id(&self, context: &str, message: &[u8]) -> ApiResult<RentalId> {
         let mac = self.compute_mac(context, message)?;
         Ok(RentalId(*mac.as_bytes().first_chunk().expect("a MAC is longer than a rental ID")))
     }
 
-    /// Returns the ID of an order's rental, which is the same if a restore recreates the order.
-    /// `index` counts the order's earlier rentals.
-    pub(super) fn derive_order_rental_id(&self, order_id: &str, index: u64) -> ApiResult<RentalId> {
-        let message = [&index.to_le_bytes(), order_id.as_bytes()].concat();
-        self.derive_public_id("blindcast v1 rental ID of an order", &message)
+    /// `index` counts the earlier rentals of `origin`.
+    pub(super) fn derive_rental_id(&self, origin: Origin, index: u64) -> ApiResult<RentalId> {
+        let (context, name) = match origin {
+            Origin::Order(id) => ("blindcast v1 rental ID of an order", id.into()),
+            Origin::Voucher(hash) => ("blindcast v1 rental ID of a voucher", hash.into()),
+            Origin::FreeOffer(viewer, offer) => (
+                "blindcast v1 rental ID of a free offer",
+                [&viewer.0, offer.to_string().as_bytes()].concat(),
+            ),
+        };
+        self.derive_public_id(context, &[&index.to_le_bytes(), &name[..]].concat())
     }
 
-    /// Returns the first of the order's IDs that is neither revoked nor that of a rental.
+    /// Returns the first ID of `origin` that is neither revoked nor that of a rental.
     pub(super) fn find_unused_rental_id(
         &self,
         title_id: TitleId,
-        order_id: &str,
+        origin: Origin,
     ) -> ApiResult<RentalId> {
         let mut index = 0;
         loop {
-            let id = self.derive_order_rental_id(order_id, index)?;
+            let id = self.derive_rental_id(origin, index)?;
             if !self.is_id_revoked(title_id, id)? && self.find_rental_id(title_id, id)?.is_none() {
                 return Ok(id);
             }
@@ -56,7 +73,7 @@ impl Store<'_> {
             self.query_rows(sql, [], |row| Ok(row.try_into()?))?;
         for (id, tag, order_id) in rows {
             let public_id = match order_id {
-                Some(order_id) => self.derive_order_rental_id(&order_id, 0)?,
+                Some(order_id) => self.derive_rental_id(Origin::Order(&order_id), 0)?,
                 None => self.derive_public_id(
                     "blindcast v1 rental ID of a migrated row",
                     [id, tag].map(u64::to_le_bytes).as_flattened(),
@@ -80,9 +97,22 @@ impl Store<'_> {
     }
 
     /// Does nothing if the set has `id`.
-    pub(super) fn queue_revocation(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
+    fn queue_revocation(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
         let sql = "INSERT OR IGNORE INTO revocations VALUES (?, ?, 0)";
         self.execute(sql, (title_id.to_string(), id.to_string())).map(drop)
+    }
+
+    pub(super) fn queue_refund_marker(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
+        self.queue_revocation(title_id, get_refund_marker(id))
+    }
+
+    /// Queues the revocation of the rental that an order may have had before a restore.
+    pub(crate) fn revoke_unrecorded_rental(
+        &self,
+        title_id: TitleId,
+        order_id: &str,
+    ) -> ApiResult<()> {
+        self.queue_revocation(title_id, self.derive_rental_id(Origin::Order(order_id), 0)?)
     }
 
     pub(crate) fn set_revocation_state(
@@ -112,7 +142,7 @@ impl Store<'_> {
         let sql = "UPDATE rentals SET is_revoked = 1, loss_sequence = ? WHERE id = ?";
         self.execute(sql, (self.advance_loss_sequence()?, rental.id))?;
         if is_interrupted {
-            self.queue_revocation(title_id, get_refund_marker(rental.public_id))?;
+            self.queue_refund_marker(title_id, rental.public_id)?;
         }
         self.queue_revocation(title_id, rental.public_id).map(|()| rental.public_id)
     }
@@ -126,13 +156,16 @@ impl Store<'_> {
     pub(super) fn apply_revocation(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<()> {
         let Some(rental_id) = self.find_rental_id(title_id, public_id)? else { return Ok(()) };
         let is_refund_due = self.is_id_revoked(title_id, get_refund_marker(public_id))?;
-        if is_refund_due {
-            self.set_interruption(rental_id, true)?;
+        if !is_refund_due && !self.is_id_revoked(title_id, public_id)? {
+            return Ok(());
         }
-        if is_refund_due || self.is_id_revoked(title_id, public_id)? {
-            self.revoke_rental(title_id, rental_id)?;
+        // A rental that is revoked without a marker has lost nothing since, whatever a restore assumed.
+        let sql = "SELECT is_revoked FROM rentals WHERE id = ?";
+        let is_revoked: bool = self.transaction.query_row(sql, [rental_id], |row| row.get(0))?;
+        if is_refund_due || !is_revoked {
+            self.set_interruption(rental_id, is_refund_due)?;
         }
-        Ok(())
+        self.revoke_rental(title_id, rental_id).map(drop)
     }
 
     /// Ends the rentals that only the routers know to be revoked, and queues the revocations that
@@ -154,6 +187,19 @@ impl Store<'_> {
             self.apply_revocation(title_id, get_refund_marker(id))?;
         }
         Ok(())
+    }
+
+    /// Returns the IDs that revoke `id`, in the order in which the routers must confirm them. A
+    /// refund marker comes first, because it implies its rental's revocation.
+    pub(crate) fn list_revocation_steps(
+        &self,
+        title_id: TitleId,
+        id: RentalId,
+    ) -> ApiResult<Vec<RentalId>> {
+        let marker = get_refund_marker(id);
+        let has_marker =
+            self.find_rental_id(title_id, id)?.is_some() && self.is_id_revoked(title_id, marker)?;
+        Ok(if has_marker { vec![marker, id] } else { vec![id] })
     }
 
     /// Returns the unconfirmed revocations of one rental or of all. Those of a title that is deleted

@@ -1,6 +1,7 @@
 //! Free subtitles, which belong to the rentals of the film and of its chapters.
 //!
 //! A rental includes each track that has been free at any time since it was ordered.
+//! Sequence numbers decide that, because the clock can be wrong.
 
 use std::collections::BTreeSet;
 
@@ -17,9 +18,15 @@ impl Store<'_> {
     /// Must precede the replacement of the `previous` listing.
     pub(super) fn record_free_subtitles(&self, id: TitleId, previous: &Listing) -> ApiResult<()> {
         previous.list_free_subtitles().try_for_each(|scope| {
-            let sql = "REPLACE INTO former_free_subtitles VALUES (?, ?, ?)";
-            self.execute(sql, (id.to_string(), scope.to_string(), self.now_s)).map(drop)
+            let sql = "REPLACE INTO former_free_subtitles VALUES (NULL, ?, ?)";
+            self.execute(sql, (id.to_string(), scope.to_string())).map(drop)
         })
+    }
+
+    /// Returns the `subtitle_sequence` of an order or a rental that is created now.
+    pub(super) fn get_subtitle_sequence(&self) -> ApiResult<u64> {
+        let sql = "SELECT coalesce(max(sequence), 0) FROM former_free_subtitles";
+        Ok(self.transaction.query_row(sql, [], |row| row.get(0))?)
     }
 
     /// Returns the tracks of `revision_id` that any of `rentals` includes, except unreadable ones.
@@ -28,20 +35,15 @@ impl Store<'_> {
         rentals: &[Rental],
         revision_id: RevisionId,
     ) -> ApiResult<BTreeSet<Scope>> {
-        let playable = Vec::from_iter(rentals.iter().filter(|rental| rental.scope.is_playable()));
-        let Some(title_id) = playable.first().map(|rental| rental.title_id) else {
+        let playable = rentals.iter().filter(|rental| rental.scope.is_playable());
+        let Some(&Rental { title_id, subtitle_sequence, .. }) =
+            playable.min_by_key(|rental| rental.subtitle_sequence)
+        else {
             return Ok(BTreeSet::new());
         };
-        let mut start_s = u64::MAX;
-        for rental in playable {
-            let sql = "SELECT coalesce(min(created_at), ?) FROM orders WHERE rental_id = ?";
-            let times_s =
-                self.query_rows(sql, (rental.created_at, rental.id), |row| Ok(row.get(0)?))?;
-            start_s = start_s.min(times_s[0]);
-        }
-        let sql = "SELECT scope FROM former_free_subtitles WHERE title_id = ? AND ended_at >= ?";
-        let mut free = self
-            .query_rows(sql, (title_id.to_string(), start_s), |row| parse_column(row, "scope"))?;
+        let sql = "SELECT scope FROM former_free_subtitles WHERE title_id = ? AND sequence > ?";
+        let parameters = (title_id.to_string(), subtitle_sequence);
+        let mut free = self.query_rows(sql, parameters, |row| parse_column(row, "scope"))?;
         free.extend(self.get_title(title_id)?.listing.list_free_subtitles().cloned());
         let mut lost = self.list_lost_scopes(revision_id)?;
         // The loss of a chapter lists all subtitles as lost, but the other chapters still need them.

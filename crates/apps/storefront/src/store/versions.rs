@@ -166,6 +166,7 @@ impl Store<'_> {
             return Err(Conflict::TooManyRentals.into());
         }
         let mut next_id = rentals.first().map_or(0, |newest| newest.id);
+        let subtitle_sequence = self.get_subtitle_sequence()?;
         let mut create_rental = |offer: &OfferId, revision_id| {
             next_id += 1;
             Rental {
@@ -179,6 +180,7 @@ impl Store<'_> {
                 revision_id,
                 public_id: RentalId([0; 16]),
                 first_rental_id: next_id,
+                subtitle_sequence,
             }
         };
         let orders = self.list_pending_orders(viewer, offer.title_id)?;

@@ -1,10 +1,11 @@
 //! Rentals that start without a payment: free offers and vouchers.
 
-use blindcast_format::{RentalId, TitleId};
+use blindcast_format::TitleId;
 use blindcast_listing::{OfferId, Scope};
 use data_encoding::BASE32_NOPAD;
 
 use super::{
+    revocations::Origin,
     titles::StoredTitle,
     transaction::{Store, parse_column},
     viewers::ViewerId,
@@ -34,15 +35,9 @@ impl Store<'_> {
             (None, _) if self.find_active_rental(viewer, offer, revision_id)?.is_some() => Ok(()),
             (None, _) => {
                 self.check_playability(viewer, offer, revision_id)?;
-                self.add_rental(
-                    viewer,
-                    offer,
-                    revision_id,
-                    "free",
-                    period_s,
-                    RentalId(rand::random()),
-                )
-                .map(drop)
+                let origin = Origin::FreeOffer(self.resolve_viewer(viewer)?, offer);
+                let id = self.find_unused_rental_id(offer.title_id, origin)?;
+                self.add_rental(viewer, offer, revision_id, "free", period_s, id).map(drop)
             }
             (Some(_), Some(code)) => self.redeem_voucher(viewer, offer, code, &title),
             (Some(_), None) => Err(ApiError::PaymentRequired),
@@ -86,14 +81,9 @@ impl Store<'_> {
                     return Err(Conflict::AlreadyRented.into());
                 }
                 self.check_purchase(viewer, offer, revision_id)?;
-                let rental_id = self.add_rental(
-                    viewer,
-                    offer,
-                    revision_id,
-                    "voucher",
-                    period_s,
-                    RentalId(rand::random()),
-                )?;
+                let id = self.find_unused_rental_id(offer.title_id, Origin::Voucher(&code_hash))?;
+                let rental_id =
+                    self.add_rental(viewer, offer, revision_id, "voucher", period_s, id)?;
                 let sql = "UPDATE vouchers SET rental_id = ?, is_returned = 0 WHERE code_hash = ?";
                 self.execute(sql, (rental_id, code_hash)).map(drop)
             }

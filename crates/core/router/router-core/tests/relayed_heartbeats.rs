@@ -174,6 +174,26 @@ fn removal_of_a_member_reaches_a_router_without_a_leader() {
 }
 
 #[test]
+fn delegated_ticket_that_an_earlier_release_has_revoked_stays_refused() {
+    let (mut split, signer) = (Split::start(1), SigningKey::from_seed(&[3; 32]));
+    let (delegate, title) = (signer.get_public_key(), split.revision.get_header().get_title_id());
+    let target = RevocationTarget::DelegatedTicket(delegate, TicketId(1));
+    let command = Command::Revoke { requester: split.owner.get_public_key(), title, target };
+    let delegation = split.owner.sign(Delegation { delegate, title_id: title, expiry_s: None });
+    for index in 0..2 {
+        split.catalogs[index].apply(WallTime(0), &command).result.unwrap();
+        split.run_for(3);
+        for (id, expected) in [(1, Err(Denial::Revoked)), (2, Ok(()))] {
+            let owned = create_ticket(&split.owner, &split.revision, TicketId(id));
+            let claims = owned.get_unverified_claims().clone();
+            let delegated = Ticket::issue(&signer, Some(delegation.clone()), claims);
+            assert_eq!(split.present_ticket(delegated.into()), expected, "{id} {index}");
+            assert_eq!(split.present_ticket(owned.into()), Ok(()));
+        }
+    }
+}
+
+#[test]
 fn revocation_by_a_delegate_has_the_same_effect_when_relayed_and_when_applied() {
     let signer = SigningKey::from_seed(&[3; 32]);
     let (delegate, [revoked, other]) = (signer.get_public_key(), [1, 2].map(|n| RentalId([n; 16])));

@@ -20,11 +20,10 @@ enum Outcome {
 
 use Outcome::*;
 
-/// Returns the start of the outage after `checks`, each with the time of its question. Each
-/// revision is of a title of its own.
+/// Returns the start of revision 1's outage after `checks`, each with the time of its question.
+/// Each revision is of a title of its own.
 fn find_outage_start(checks: impl IntoIterator<Item = (u64, RevisionId, Outcome)>) -> Option<u64> {
     let mut status = Status { is_outage_ended: true, ..Default::default() };
-    let mut start_s = None;
     for (time_s, revision_id, outcome) in checks {
         let answer = match outcome {
             Delivered => Ok(Answer::Unconfirmed(None)),
@@ -32,39 +31,110 @@ fn find_outage_start(checks: impl IntoIterator<Item = (u64, RevisionId, Outcome)
             Unanswered => Err(ApiError::ClusterUnreachable("no answer".into())),
         };
         let title_id = TitleId([revision_id as u8; 16]);
-        start_s = status.track_title_check(title_id, &[(revision_id, &answer)], time_s);
+        status.track_title_check(title_id, &[(revision_id, &answer)], time_s);
         let first_failure = status.first_failure.unwrap_or((Instant::now(), time_s));
         status.first_failure = (outcome == Unanswered).then_some(first_failure);
     }
-    start_s
+    status.failed_reads.find_outage_start((TITLE_ID, 1))
 }
 
 #[test]
 fn only_consecutive_failures_of_one_read_are_an_outage() {
     // Two pauses of the tabs fail the reads of different titles, which have not been repeated yet.
-    let checks = [(100, 1, Undelivered), (103, 2, Delivered), (115, 3, Undelivered)];
-    assert_eq!(find_outage_start(checks), None);
+    for [first, last] in [[1, 3], [3, 1]] {
+        let checks = [(100, first, Undelivered), (103, 2, Delivered), (115, last, Undelivered)];
+        assert_eq!(find_outage_start(checks), None);
+    }
     let checks = [(100, 1, Undelivered), (106, 1, Delivered), (109, 1, Undelivered)];
     let find_start = |end_s| find_outage_start(checks.into_iter().chain([(end_s, 1, Undelivered)]));
     assert_eq!([118, 119].map(find_start), [None, Some(109)]);
 }
 
 #[test]
-fn failed_reads_are_repeated_until_they_succeed_and_only_as_many_as_run_at_once() {
+fn each_failed_read_is_repeated_until_it_succeeds_and_at_once_until_it_is_an_outage() {
     let (failed, mut status) = (Ok(Answer::Undelivered(SegmentIndex(7))), Status::default());
-    for time_s in [100, 110] {
-        for index in 0..30 {
-            status.track_title_check(TitleId([index; 16]), &[(1, &failed)], time_s);
-        }
+    let title_ids = BTreeSet::from_iter((0..30).map(|index| TitleId([index; 16])));
+    for (time_s, undecided_count) in [(100, 30), (109, 30), (110, 0)] {
+        title_ids.iter().for_each(|&id| status.track_title_check(id, &[(1, &failed)], time_s));
+        assert_eq!(status.failed_reads.list_undecided_titles().len(), undecided_count);
     }
-    let title_ids = status.failed_reads.list_titles();
-    assert_eq!(title_ids.len(), crate::cluster::MAX_CONCURRENT_REQUEST_COUNT);
+    assert_eq!(status.failed_reads.list_titles(), title_ids);
     for title_id in title_ids {
-        assert_eq!(status.failed_reads.find_outage_start(), Some(100));
+        assert_eq!(status.failed_reads.find_outage_start((title_id, 1)), Some(100));
         assert_eq!(status.failed_reads.find_segment((title_id, 1)), Some(SegmentIndex(7)));
         status.track_title_check(title_id, &[(1, &Ok(Answer::Unconfirmed(None)))], 111);
     }
     assert!(status.failed_reads.list_titles().is_empty());
+}
+
+#[test]
+fn outage_of_reads_compensates_only_the_rentals_of_its_revision() {
+    for (end_s, lost_s, refund_count) in [(40, 30, 0), (2 * PERIOD_S, 0, 1)] {
+        let fixture = Fixture::new();
+        fixture.pay_offer("film");
+        fixture
+            .publish_revision(1, ["A", "B"], "subtitle:fr", change_offers("chapters=1"))
+            .unwrap();
+        fixture.pay_offer("film");
+        for _ in 0..2 {
+            fixture
+                .database
+                .transact_at(20, |store| store.start_read_outage(TITLE_ID, 2, 10))
+                .unwrap();
+        }
+        for revision_id in [1, 2, 2] {
+            fixture
+                .database
+                .transact_at(end_s, |store| store.end_read_outage(revision_id, store.now_s))
+                .unwrap();
+        }
+        assert_eq!(fixture.list_expiries(), [PERIOD_S + 1, PERIOD_S + 1 + lost_s]);
+        assert_eq!(fixture.list_refund_reasons().len(), refund_count);
+    }
+}
+
+#[test]
+fn outage_that_the_database_has_refused_is_compensated_later_up_to_its_last_failure() {
+    let (fixture, mut status, key) = (Fixture::new(), Status::default(), (TITLE_ID, 1));
+    fixture.pay_offer("film");
+    let failed = Ok(Answer::Undelivered(SegmentIndex(0)));
+    for (time_s, answer) in
+        [(10, &failed), (25, &failed), (40, &failed), (43, &Ok(Answer::Unconfirmed(None)))]
+    {
+        status.track_title_check(TITLE_ID, &[(1, answer)], time_s);
+    }
+    let outage = status.failed_reads.find_unsaved_outage(key).unwrap();
+    let record_outage = |store: &Store| {
+        store.start_read_outage(TITLE_ID, 1, outage.start)?;
+        store.end_read_outage(1, outage.end)
+    };
+    fixture.database.transact_at(PERIOD_S + 10, record_outage).unwrap();
+    assert_eq!(
+        (fixture.list_expiries(), fixture.list_refund_reasons()),
+        (vec![PERIOD_S + 31], vec![])
+    );
+    status.failed_reads.mark_outage_saved(key);
+    assert_eq!(status.failed_reads.find_unsaved_outage(key), None);
+}
+
+#[test]
+fn overlapping_outages_of_reads_and_of_the_routers_are_compensated_once() {
+    for (read_end_s, router_end_s) in [(40, 60), (60, 40)] {
+        let fixture = Fixture::new();
+        fixture.pay_offer("film");
+        for time_s in 0..PERIOD_S {
+            let record_event = |store: &Store| match time_s {
+                20 => store.start_read_outage(TITLE_ID, 1, 10),
+                30 => store.start_outage(20),
+                _ if time_s == read_end_s => store.end_read_outage(1, store.now_s),
+                _ if time_s == router_end_s => store.end_outage(),
+                _ => Ok(()),
+            };
+            fixture.database.transact_at(time_s, record_event).unwrap();
+        }
+        assert_eq!(fixture.list_expiries(), [PERIOD_S + 1 + 50]);
+        assert_eq!(fixture.list_refund_reasons(), [""; 0]);
+    }
 }
 
 #[test]
@@ -104,8 +174,10 @@ fn outage_ends_when_a_leader_answers_the_repeated_check() {
         (Ok(Answer::Undelivered(SegmentIndex(0))), Ok(Answer::Current(Default::default())));
     let mut status = Status::default();
     status.track_title_check(TITLE_ID, &[(1, &failed)], 100);
-    assert_eq!(status.track_title_check(TITLE_ID, &[(1, &failed)], 110), Some(100));
-    assert_eq!(status.track_title_check(TITLE_ID, &[(1, &current)], 111), None);
+    for (answer, time_s, expected) in [(&failed, 110, Some(100)), (&current, 111, None)] {
+        status.track_title_check(TITLE_ID, &[(1, answer)], time_s);
+        assert_eq!(status.failed_reads.find_outage_start((TITLE_ID, 1)), expected);
+    }
 }
 
 #[test]
@@ -114,9 +186,12 @@ fn outage_does_not_wait_for_a_revision_that_has_gone_out_of_use() {
         (Ok(Answer::Undelivered(SegmentIndex(0))), Ok(Answer::Unconfirmed(None)));
     let (mut status, other_id) = (Status::default(), TitleId([2; 16]));
     status.track_title_check(TITLE_ID, &[(1, &failed), (2, &failed)], 100);
-    assert_eq!(status.track_title_check(TITLE_ID, &[(2, &failed)], 110), Some(100));
-    assert_eq!(status.track_title_check(other_id, &[(3, &delivered)], 111), Some(100));
-    assert_eq!(status.track_title_check(TITLE_ID, &[(4, &delivered)], 112), None);
+    status.track_title_check(TITLE_ID, &[(2, &failed)], 110);
+    status.track_title_check(other_id, &[(3, &delivered)], 111);
+    let keys = [(TITLE_ID, 1), (TITLE_ID, 2), (other_id, 3)];
+    assert_eq!(keys.map(|key| status.failed_reads.find_outage_start(key)), [None, Some(100), None]);
+    status.track_title_check(TITLE_ID, &[(4, &delivered)], 112);
+    assert!(status.failed_reads.list_titles().is_empty());
 }
 
 #[test]
@@ -126,8 +201,12 @@ fn failed_reads_do_not_shorten_a_loss_that_the_leader_confirms_later() {
     // The rental ends between the last successful check and the first failed read.
     fixture.record_check(10, None);
     let checks = [10, 20].map(|delay_s| (PERIOD_S + delay_s, 1, Undelivered));
-    fixture.transact(|store| store.start_outage(find_outage_start(checks).unwrap()));
-    fixture.database.transact_at(PERIOD_S + 30, |store| store.end_outage()).unwrap();
+    fixture
+        .transact(|store| store.start_read_outage(TITLE_ID, 1, find_outage_start(checks).unwrap()));
+    fixture
+        .database
+        .transact_at(PERIOD_S + 30, |store| store.end_read_outage(1, store.now_s))
+        .unwrap();
     assert_eq!(fixture.list_refund_reasons(), [""; 0]);
     fixture.record_check(PERIOD_S + 31, Some(false));
     assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);

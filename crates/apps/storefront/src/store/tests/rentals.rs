@@ -56,6 +56,7 @@ fn revocation_takes_its_period_back_from_later_extensions() {
     }
     assert!(links.iter().all(|link| fixture.is_link_revoked(link)));
     assert!(!fixture.is_link_revoked(&fixture.list_link_rentals(0)));
+    assert_eq!(fixture.list_pending_ids().len(), 2);
 }
 
 #[test]

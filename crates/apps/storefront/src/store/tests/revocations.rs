@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use blindcast_format::MAX_TICKET_RENTAL_COUNT;
 
-use super::{backups::create_previous_database, *};
+use super::{super::revocations::Origin, backups::create_previous_database, *};
 
 impl Fixture {
     /// Confirms the queued revocations, and returns them.
@@ -142,7 +142,10 @@ fn upgrade_gives_rentals_reproducible_ids_and_keeps_only_unconfirmed_revocations
         assert_eq!(fixture.list_pending_ids().len(), pending_count, "{sql}");
         assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), interval_count);
         assert!(!fixture.is_link_revoked(&expected));
-        assert_eq!(fixture.transact(|store| store.derive_order_rental_id("a", 0)), expected[1]);
+        assert_eq!(
+            fixture.transact(|store| store.derive_rental_id(Origin::Order("a"), 0)),
+            expected[1]
+        );
     }
 }
 
@@ -159,4 +162,102 @@ fn link_names_no_more_rentals_than_routers_accept() {
     let ids = fixture.list_link_rentals(0);
     assert_eq!((ids.len(), ids.last()), (MAX_TICKET_RENTAL_COUNT, Some(&first_id)));
     assert_eq!(fixture.create_order("film"), Err(Conflict::TooManyRentals.into()));
+}
+
+#[test]
+fn repeated_claim_after_a_restore_revokes_the_link_of_the_lost_rental() {
+    for scope in ["chapter:2", "film"] {
+        let fixture = Fixture::new();
+        let codes =
+            [(); 2].map(|()| fixture.transact(|store| store.create_voucher(&parse_offer("film"))));
+        fixture.save_backup();
+        fixture.claim_offer(0, OTHER_VIEWER, scope, Some(&codes[1])).unwrap();
+        let other_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].public_id;
+        fixture.claim_offer(0, VIEWER, scope, Some(&codes[0])).unwrap();
+        let lost_link = fixture.list_link_rentals(0);
+        let fixture = fixture.restore_backup();
+        fixture.claim_offer(0, VIEWER, scope, Some(&codes[0])).unwrap();
+        fixture.transact(|store| store.revoke_rental(TITLE_ID, store.get_latest_rental_id()?));
+        assert!(fixture.is_link_revoked(&lost_link) && !fixture.is_link_revoked(&[other_id]));
+    }
+}
+
+#[test]
+fn claim_after_a_revoked_or_expired_one_gets_a_new_id() {
+    let (fixture, mut ids) = (Fixture::new(), BTreeSet::new());
+    for time_s in [0, 2 * PERIOD_S, 2 * PERIOD_S] {
+        fixture.claim_offer(time_s, VIEWER, "chapter:2", None).unwrap();
+        assert!(ids.insert(fixture.list_link_rentals(time_s)));
+        if time_s > 0 {
+            fixture.transact(|store| store.revoke_rental(TITLE_ID, store.get_latest_rental_id()?));
+        }
+    }
+}
+
+#[test]
+fn downtime_of_a_restore_refunds_no_rental_that_was_revoked_without_a_refund() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.save_backup();
+    fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
+    let router_ids = fixture.send_revocations();
+    let fixture = fixture.restore_backup();
+    // Another title's check ends the downtime before this title's revocations are merged.
+    fixture.transact(|store| store.start_outage(10));
+    fixture.database.transact_at(2 * PERIOD_S, |store| store.end_outage()).unwrap();
+    fixture.merge_revocations(&router_ids);
+    assert_eq!((fixture.list_refund_reasons(), fixture.list_pending_ids()), (vec![], vec![]));
+}
+
+#[test]
+fn restore_keeps_a_refund_due_that_has_failed_after_it_ended_its_rental() {
+    let fixture = Fixture::new();
+    let payment = fixture.pay_offer("film");
+    fixture.save_backup();
+    let record_refund = |fixture: &Fixture, state| {
+        let refund = Refund { created_at: 0, amount: payment.amount };
+        let list = [ListedRefund { id: "re_1".into(), refund, state }];
+        fixture.transact(|store| store.record_refund_list(&payment.order_id, &list));
+    };
+    record_refund(&fixture, RefundState::Succeeded);
+    record_refund(&fixture, RefundState::Failed);
+    let router_ids = fixture.send_revocations();
+    fixture.merge_revocations(&router_ids);
+    assert_eq!(fixture.list_refund_reasons(), ["failed refund"]);
+    let fixture = fixture.restore_backup();
+    record_refund(&fixture, RefundState::Failed);
+    fixture.merge_revocations(&router_ids);
+    assert_eq!((fixture.list_unlocked(0), fixture.list_refund_reasons().len()), ([false; 3], 1));
+}
+
+#[test]
+fn restore_after_any_step_of_a_revocation_keeps_its_refund_due() {
+    for step_count in 1..=2 {
+        let fixture = Fixture::new();
+        let payment = fixture.pay_offer("film");
+        let id = fixture.list_link_rentals(0)[0];
+        fixture.save_backup();
+        fixture.set_denial(Some("taken down"));
+        fixture.transact(|store| store.end_order_rental(&payment.order_id));
+        let steps = fixture.transact(|store| store.list_revocation_steps(TITLE_ID, id));
+        let fixture = fixture.restore_backup();
+        fixture.merge_revocations(&steps[..step_count].iter().copied().collect());
+        assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+        assert_eq!(fixture.list_unlocked(0), [false; 3]);
+        assert_eq!(fixture.is_link_revoked(&[id]), step_count == 1);
+    }
+}
+
+#[test]
+fn refund_of_an_order_that_a_restore_has_lost_revokes_its_link() {
+    let fixture = Fixture::new();
+    fixture.save_backup();
+    let (payment, lost_link) = (fixture.pay_offer("film"), fixture.list_link_rentals(0));
+    let fixture = fixture.restore_backup();
+    for order_id in [&fixture.pay_offer("film").order_id, "", "another shop's"] {
+        fixture.transact(|store| store.revoke_lost_order(order_id));
+    }
+    assert_eq!(fixture.list_pending_ids(), []);
+    fixture.transact(|store| store.revoke_lost_order(&payment.order_id));
+    assert_eq!(fixture.list_pending_ids(), lost_link);
 }

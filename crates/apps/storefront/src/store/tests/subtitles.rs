@@ -101,3 +101,58 @@ fn new_subtitle_track_gets_the_price_that_the_owner_chose_for_the_others() {
         assert_eq!(fixture.describe_subtitle_offers(), expected_second, "{offers}");
     }
 }
+
+#[test]
+fn subtitle_track_keeps_its_price_across_a_revision_that_lacks_it() {
+    for (offers, expected) in [
+        ("subtitle:en=2", "de=2 en=2"),
+        ("subtitles=free subtitle:en=2", "de=0 en=2"),
+        ("subtitles=free subtitle:en=none", "de=0"),
+        ("subtitles=1 subtitle:en=free", "de=1 en=0"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let fixture = Fixture { database: Database::open(directory.path()).unwrap(), directory };
+        fixture.publish_languages("en", &format!("film=3 {offers}"));
+        for languages in ["", "de", "de en"] {
+            fixture.publish_languages(languages, "");
+        }
+        assert_eq!(fixture.describe_subtitle_offers(), expected, "{offers}");
+    }
+}
+
+#[test]
+fn subtitles_with_a_price_in_the_previous_currency_are_not_offered() {
+    for offers in ["subtitles=1", "subtitle:fr=1"] {
+        let fixture = Fixture::new();
+        fixture.publish_languages("fr", offers);
+        fixture.publish_languages("", "");
+        let changes = ListingChanges { currency: Some("JPY".into()), ..change_offers("film=500") };
+        fixture.change_listing(changes).unwrap();
+        fixture.publish_languages("fr", "");
+        assert_eq!(fixture.describe_subtitle_offers(), "", "{offers}");
+    }
+}
+
+#[test]
+fn only_the_order_of_pricing_and_renting_decides_whether_subtitles_are_included() {
+    // The clock is ahead of, equal to or behind that of the rentals when the price is set.
+    for (pricing_s, scope) in [2000, 1000, 0].into_iter().zip(["film", "chapter:2", "film"]) {
+        for is_rented_first in [false, true] {
+            let fixture = Fixture::create_with_free_subtitles();
+            for is_rental in [is_rented_first, !is_rented_first] {
+                let time_s = if is_rental { 1000 } else { pricing_s };
+                let operation = |store: &Store| match (is_rental, scope) {
+                    (false, _) => {
+                        store.publish_title(TITLE_ID, None, change_offers("subtitles=1"), false)
+                    }
+                    (_, "film") => {
+                        store.settle_order(&store.create_order(VIEWER, &parse_offer(scope))?)
+                    }
+                    _ => store.claim_offer(VIEWER, &parse_offer(scope), None),
+                };
+                fixture.database.transact_at(time_s, operation).unwrap();
+            }
+            assert_eq!(fixture.list_unlocked(1000)[2], is_rented_first, "pricing_s={pricing_s}");
+        }
+    }
+}
