@@ -15,11 +15,14 @@ of that, but an operator who skipped the archive's step got a cluster that repor
 | `--set storage.archive_mbit_s=250` | 0 of 318,912 | 939 at some time |
 
 The run with an archive ends before its repair does: 606 of 10,404 packs still lack a replica, which the evaluator reports as a violation of P7.
+Space is not the cause: the replicas need 68% of the quota. 0.3.0 ends with 493 such packs, and with `--set duration_s=1800` none remains.
 
 ## Decision
 
 With `requires_archive`, routers refuse the preparation of a new title, so that nothing is encoded in vain, and the admission of new packs for a
-saved one. A repair that restores the saved packs needs no admission, so it works: refusing it would lose the film that the rule protects.
+saved one. A repair needs no admission, so it works: refusing it would lose the film that the rule protects. At first, a repair that
+relocates chunks into new packs still asked for admission, so a corrected film could not be restored. An independent model-run test found that.
+Such a repair now books no space either, so one that does not fit is refused at a placement instead of at once.
 The rule asks for an *enrolled* archive. An upload already waits for the receipts of an enrolled one that is offline.
 
 | Where the default is set | Result |
@@ -35,4 +38,5 @@ The rule asks for an *enrolled* archive. An upload already waits for the receipt
 ## Limits
 
 Each router applies its own setting, and an upload may use any router. The check of a saved title's new packs rests on the size that its
-uploader declares, so a modified client can avoid it, at the risk of its own film.
+uploader declares, so a modified client can avoid it, at the risk of its own film. An upload that was admitted before the last archive
+was retired is still saved.

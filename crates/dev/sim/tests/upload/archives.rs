@@ -63,6 +63,23 @@ fn cluster_that_requires_an_archive_stores_new_packs_only_while_one_is_enrolled(
 }
 
 #[test]
+fn cluster_that_lacks_its_required_archive_accepts_a_repair_with_new_packs() {
+    let config = WorldConfig { requires_archive: true, ..WorldConfig::new(1, 3) };
+    let mut cluster = Cluster::start_in_world(config, 6, 64 << 20);
+    let archive = enroll_archive_with(&mut cluster, ARCHIVE_SEED, 100.0);
+    cluster.world.control(archive, Control::Start);
+    // The second revision shares a pack that its source cannot rebuild, so its repair relocates chunks.
+    let corrected = Film::change_segments(&[0]);
+    let [_, saved] = [&Film::default(), &corrected].map(|film| cluster.upload_film(film));
+    cluster.world.control(archive, Control::Stop { is_silent: false });
+    cluster.world.commit(Command::RetireArchive { key: get_archive_key() }).unwrap();
+    cluster.lose_all_packs();
+    cluster.may_relocate = true;
+    cluster.upload_with(&corrected, |config| config.is_revision = true).result.unwrap();
+    cluster.assert_readable(&saved.revision, &corrected);
+}
+
+#[test]
 fn stalled_upload_names_the_offline_archive_at_any_time_after_a_lease_renewal() {
     let (mut cluster, film) = (Cluster::start(3), Film::default());
     enroll_archive(&mut cluster);

@@ -349,11 +349,12 @@ impl Uploader {
             self.running_job_count += 1;
             self.push_job(task);
         }
-        if let Stage::Sending { pipeline, .. } = &mut self.stage
+        if let Stage::Sending { target, pipeline } = &mut self.stage
             && let Some(packs) = pipeline.poll_reservation()
         {
-            let planned_bytes =
-                if pipeline.has_reserved_pack() { 0 } else { pipeline.plan.get_new_length() };
+            // A repair is not subject to admission: its new packs only replace lost ones.
+            let needs_admission = target.healed.is_none() && !pipeline.has_reserved_pack();
+            let planned_bytes = if needs_admission { pipeline.plan.get_new_length() } else { 0 };
             self.reserve_packs(now, Purpose::Reservation, packs, planned_bytes);
         }
         while let Stage::Sending { pipeline, .. } = &mut self.stage

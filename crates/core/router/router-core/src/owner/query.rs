@@ -103,7 +103,7 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         }
         record => record.map(|record| record.revisions).unwrap_or_default(),
     };
-    // The upload of a saved title may be a repair, which needs no new pack.
+    // The upload of a saved title may be a repair, which needs no admission.
     if roots.is_empty() {
         check_required_archive(context)?;
     }
