@@ -73,14 +73,19 @@ fn viewers_on_slow_links_play_a_smaller_rendition() {
     let links = "links=[{share=0,uplink_mbit_s=40,downlink_mbit_s=200,rtt_ms=20},\
                  {share=1,uplink_mbit_s=1,downlink_mbit_s=2.5,rtt_ms=20}]";
     let overrides = [links, "tabs.link_index=0", "loads.0.buffer_s=30"];
-    let adaptive = run_scenario(&overrides, Options::default());
-    assert!(adaptive.playback.quality_ratio > 0.5, "{adaptive}");
+    // Single seeds stall for 1 to 7%.
+    let stall_ratios = [1, 2, 3, 4, 5, 6, 7, 8].map(|seed| {
+        let seed = format!("seed={seed}");
+        let adaptive = run_scenario(&[&overrides[..], &[&seed]].concat(), Options::default());
+        assert!(adaptive.playback.quality_ratio > 0.5, "{adaptive}");
+        adaptive.playback.stall_ratio
+    });
+    let mean_ratio = stall_ratios.iter().sum::<f64>() / stall_ratios.len() as f64;
+    assert!(mean_ratio < 0.05, "stall_ratios {stall_ratios:?}");
 
     let overrides = [&overrides[..], &["catalog.rendition_mbit_s=[]"]].concat();
     let fixed = run_scenario(&overrides, Options::default());
-    // Over eight seeds, the two stall for 1 to 7% and for 82 to 90%.
     assert!(fixed.playback.stall_ratio > 0.5, "{fixed}");
-    assert!(adaptive.playback.stall_ratio < fixed.playback.stall_ratio / 5.0, "{adaptive}");
     assert_eq!(fixed.playback.quality_ratio, 1.0);
     assert_eq!(fixed.seek.figures.full_quality_p90_ms, fixed.seek.figures.playable_p90_ms);
 }
