@@ -9,4 +9,18 @@
 
 **Fix.** The wait [follows the measured queue](../relay-window.md), so a copy that causes none does not lengthen it.
 
-**Test** (simulated). `relay_only_tab_leaves_silent_routers_as_soon_during_a_copy`.
+**Still open** if the copies fill the downlink. An independent model-run test measured the first seek after each failure, on real processes
+at a load average of 45 to 85 on 32 cores:
+
+| The holder's downlink | First seek | In 0.3.0 |
+| --- | --- | --- |
+| A download limit of 1 Mbit/s, so no queue | 1.1 to 1.7 s in 35 of 36 trials, and 2.02 s once | |
+| The same, with nothing to copy | 1.1 to 1.7 s in 12 trials | |
+| A link of 1 Mbit/s | 2.5 to 4.2 s in 8 trials | 2.3 to 5.5 s |
+| A link of 3 Mbit/s | 2.0 to 3.3 s in 4 trials | 3.7 to 4.3 s |
+| A link of 1 Mbit/s, with nothing to copy | 1.5 to 1.7 s in 4 trials | |
+
+The margin for pongs is twice the last measured queue, although the copies' own queue has drained once the routers are silent. That explains
+at most 0.9 s, and the rest was not traced. The script now limits the link instead of the download rate.
+
+**Test** (simulated, without a queue). `relay_only_tab_leaves_silent_routers_as_soon_during_a_copy`.

@@ -375,6 +375,35 @@ fn headroom_follows_the_free_space_if_small_tabs_hold_the_same_packs() {
     assert_eq!(cluster.get_statistics(0).capacity.headroom_bytes, 0);
 }
 
+/// Uploads titles that each need 70% of the headroom before parity.
+fn assert_headroom_is_usable(cluster: &mut Cluster, title_count: u8) {
+    for title in 1..=title_count {
+        let headroom_bytes = cluster.get_statistics(0).capacity.headroom_bytes;
+        let pack_count = headroom_bytes as u64 / 3 / PACK_LENGTH * 7 / 10;
+        let uploader = cluster.start_upload(title, pack_count as u32);
+        let result = cluster.finish_upload(uploader).map(drop);
+        assert!(result.is_ok(), "headroom_bytes {headroom_bytes} is not usable: {result:?}");
+        cluster.world.run_for(seconds(20));
+    }
+}
+
+/// headroom-exceeds-small-tabs
+#[test]
+#[should_panic(expected = "is not usable")]
+fn headroom_excludes_the_replicas_that_a_small_tab_keeps_beside_one_archive() {
+    let mut cluster = start_uneven_cluster(&[1000, 1000, 30]);
+    cluster.start_enrolled_archive(200);
+    cluster.world.run_for(seconds(30));
+    assert_headroom_is_usable(&mut cluster, 4);
+}
+
+/// headroom-exceeds-small-tabs
+#[test]
+#[should_panic(expected = "is not usable")]
+fn headroom_is_usable_beside_several_small_tabs() {
+    assert_headroom_is_usable(&mut start_uneven_cluster(&[200, 200, 20, 20, 20, 20, 20]), 1);
+}
+
 #[test]
 fn routers_do_not_count_archives_as_their_tabs() {
     let mut cluster = start_uneven_cluster(&[20; 3]);
