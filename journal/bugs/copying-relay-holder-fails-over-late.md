@@ -20,7 +20,8 @@ at a load average of 45 to 85 on 32 cores:
 | A link of 3 Mbit/s | 2.0 to 3.3 s in 4 trials | 3.7 to 4.3 s |
 | A link of 1 Mbit/s, with nothing to copy | 1.5 to 1.7 s in 4 trials | |
 
-The margin for pongs is twice the last measured queue, although the copies' own queue has drained once the routers are silent. That explains
-at most 0.9 s, and the rest was not traced. The script now limits the link instead of the download rate.
+Eight further trials at 1 Mbit/s took 2.5 to 3.9 s. In four with a log, the tab tried the third router 1.7 to 2.3 s after the failure, and had
+its session 0.24 s later. The margin for pongs is twice the last measured queue, although the copies' own queue drains once the routers are
+silent. It is at most 1 s, so a shorter one would not suffice alone. The script now limits the link instead of the download rate.
 
 **Test** (simulated, without a queue). `relay_only_tab_leaves_silent_routers_as_soon_during_a_copy`.
