@@ -47,8 +47,9 @@ These were compared on paper, and only the chosen ones were built.
 | | **It names further archives to await, and retired ones that are no source** | Every archived command is on one of those |
 | Replacing that file | Only with a summary that covers it | After `--backup-only` or an exclusion nothing ever covers it |
 | | **Also with a later head** | Depends on clocks, but only to choose which archives are awaited |
-| A plain retirement of a conflicting archive | Leaves the conflict | Breaks the documented procedure of 0.3.0 |
-| | **The command line sends an exclusion** | The operator has seen that conflict |
+| A plain retirement of a conflicting archive | Leaves the conflict | It would succeed, and routers would still refuse sessions |
+| | The command line sends an exclusion, as in 0.3.0 | Built first. The operator may not have seen the conflict, and a revoked link then played after "Retired archive" |
+| | **It is refused without `--force`** | One more option for a stopped archive, which a running one already needed |
 
 ## Costs and limits
 
@@ -74,6 +75,19 @@ A bootstrap must count as proven, or the first router would await the others in 
 The packaged bootstrap runs as root before the router's user owns the directory, and that user can neither read nor replace root's
 file in `/dev/shm`, so every restart would have counted as a reboot. A bootstrap now leaves an empty file that is named after the
 directory's marker, which the first start turns into a stamp.
+
+## Finds of an independent test
+
+A model-run test on real processes lost no confirmed command, but found four remaining inferences.
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| After a wrong confirmation and `routers remove 2`, a reboot with router 2 stopped the cluster, and `/ready` advised `catalog discard 0` | Its higher term set the others' bound and won the election. The exclusion applied only to a leader's comparison | A log that the catalog has given up sets no bound and gets no vote |
+| A reboot after a restore awaited a router that had been removed before it | The restore freed the removed IDs, and their URLs with them | The URLs stay removed until a router has one again |
+| With a trailing slash in `router_urls`, a reboot awaited a removed router | URLs were compared as text | They are normalized. Another host name for the same router still needs an edit of `router_urls` |
+| Without a leader, a returning router with a longer diverged log counted its catalog as current | It compared the voters' log lengths. The core still refused sessions in both runs, because of its view of the other routers | It must also cover their heads |
+
+With round trips of 100 and 140 ms through a proxy, a command and a failover took as long as with 0.3.0, within 0.5 s.
 
 ## Evidence
 

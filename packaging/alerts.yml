@@ -65,7 +65,7 @@ groups:
         annotations:
           summary: >-
             An archive node claims commands that the routers lack, without a valid signature. Revoked links may play,
-            and nothing is deleted. `blindcast archives list` names it. Restore from it, or retire it.
+            and nothing is deleted. `blindcast archives list` names it. Restore from it, or retire it with `--force`.
 
       - alert: BlindcastRouterAwaited
         expr: max(blindcast_awaited_router_count) > 0

@@ -6,7 +6,8 @@ use blindcast_protocol::WallTime;
 use crate::{
     Archive, CatalogNode, Change, Outcome,
     schema::{
-        Archives, Conflicts, LastWithdrawal, Leases, RemovedRouters, Routers, UnknownSerials,
+        Archives, Conflicts, Exclusions, LastWithdrawal, Leases, RemovedRouters, Routers,
+        UnknownSerials,
     },
     table::{StorageResult, WriteTables},
     transaction::Transaction,
@@ -29,7 +30,8 @@ pub fn prepare_restored_catalog(tables: &mut impl WriteTables, now: WallTime) ->
         }
         for (id, ()) in transaction.tables.list_all::<RemovedRouters>()? {
             transaction.tables.remove::<RemovedRouters>(&id)?;
-            transaction.readmit_node(CatalogNode::Router(id))?;
+            // Its URL stays removed, so that no reboot awaits it.
+            transaction.tables.remove::<Exclusions>(&CatalogNode::Router(id))?;
         }
         transaction.set_awaited_routers(&[])?;
         let Transaction { tables, counters, changes, .. } = transaction;

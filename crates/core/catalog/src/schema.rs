@@ -184,6 +184,6 @@ define_tables! {
     Conflicts, conflicts: CatalogNode => Conflict;
     /// The URLs of the routers that have not answered since a rollback became possible. Never empty.
     AwaitedRouters, awaited_routers: () => Vec<String>;
-    /// The last URLs of `RemovedRouters`, from schema version 5 on.
+    /// The last URLs of the removed routers, from schema version 5 on. A restore keeps them.
     RemovedRouterUrls, removed_router_urls: RouterId => String;
 }

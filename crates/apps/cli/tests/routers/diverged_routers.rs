@@ -97,8 +97,20 @@ fn wrong_confirmation_overwrites_nothing_and_a_restore_brings_the_commands_back(
     fixture.assert_link_fails(&revoked_link, "revoked");
 }
 
+/// Reaches a higher term than rolled-back routers do, so that this log wins an election against theirs.
+pub(crate) fn raise_term(fixture: &mut Fixture) {
+    let get_term = |fixture: &Fixture| fixture.list_statuses()[0]["catalog"]["term"].as_u64();
+    let min_term = get_term(fixture).map(|term| term + 6);
+    while get_term(fixture) < min_term {
+        let [leader, ..] = fixture.list_roles();
+        fixture.routers[leader].stop(Signal::TERM);
+        fixture.routers[leader].start();
+        fixture.wait_for_routers();
+    }
+}
+
 /// Leaves router 2 stopped.
-fn roll_back_and_confirm_majority(fixture: &mut Fixture, disks: &[Disk]) {
+pub(crate) fn roll_back_and_confirm_majority(fixture: &mut Fixture, disks: &[Disk]) {
     fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
     for (router, disk) in fixture.routers[..2].iter_mut().zip(disks) {
         router.clear_shared_memory();
@@ -117,15 +129,7 @@ fn roll_back_and_confirm_majority(fixture: &mut Fixture, disks: &[Disk]) {
 fn router_that_covers_a_wrongly_confirmed_majority_replaces_their_catalogs() {
     let mut fixture = Fixture::start(3);
     let disks = fixture.snapshot_routers();
-    let get_term = |fixture: &Fixture| fixture.list_statuses()[0]["catalog"]["term"].as_u64();
-    // A higher term than the rolled-back routers reach makes router 2 win the last election.
-    let min_term = get_term(&fixture).map(|term| term + 6);
-    while get_term(&fixture) < min_term {
-        let [leader, ..] = fixture.list_roles();
-        fixture.routers[leader].stop(Signal::TERM);
-        fixture.routers[leader].start();
-        fixture.wait_for_routers();
-    }
+    raise_term(&mut fixture);
     let revoked_link = fixture.revoke_new_link();
     roll_back_and_confirm_majority(&mut fixture, &disks);
     wait_until("both routers have passed a read barrier", || {

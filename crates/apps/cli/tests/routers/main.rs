@@ -11,6 +11,7 @@ mod fixture;
 mod machine_faults;
 mod monitoring;
 mod random_faults;
+mod removed_routers;
 mod restore;
 mod retirement;
 mod rollbacks;

@@ -552,7 +552,8 @@ fn erased_archive_reports_a_rollback_past_the_commands_that_it_confirmed() {
     archive.start(&fixture);
     fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
     fixture.assert_session_is_refused(&revoked_link, CONFLICT_REASON);
-    fixture.cluster.run_command(&["archives", "retire", &archive.key]);
+    fixture.cluster.assert_failure(&["archives", "retire", &archive.key], "--force");
+    fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
     fixture.wait_for_routers();
 }
 

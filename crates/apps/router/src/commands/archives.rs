@@ -63,14 +63,19 @@ async fn wait_for_pack_counts(
         anyhow::ensure!(
             Instant::now() < deadline,
             "archive {key} is online but has not listed its packs, so it may have the only copy \
-             of some; check its log, or pass --force; to discard only the commands of an archive that \
-             is ahead of the routers, run `blindcast catalog discard {key}`"
+             of some; check its log, or pass --force"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
+/// Fails if archive `key` has commands or packs that exist nowhere else.
 async fn check_sole_copies(client: &OperatorClient, key: PublicKey) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !has_conflict(client, key).await?,
+        "archive {key} reports commands that the cluster lacks; run `blindcast catalog restore` to \
+         keep them, or pass --force to give them up"
+    );
     let count = wait_for_pack_counts(client, key).await?.map_or(0, |packs| packs.sole_copy_count);
     anyhow::ensure!(
         count == 0,
@@ -91,9 +96,7 @@ impl ArchivesCommand {
         let needs_check = matches!(self, Self::Retire { force: false, .. });
         let (command, action, key) = match self {
             Self::Add { key } => (Command::AllowArchive { key }, "Readmitted", key),
-            Self::Retire { key, force } if force || has_conflict(client, key).await? => {
-                (Command::ExcludeArchive { key }, "Retired", key)
-            }
+            Self::Retire { key, force: true } => (Command::ExcludeArchive { key }, "Retired", key),
             Self::Retire { key, .. } => (Command::RetireArchive { key }, "Retired", key),
             Self::List => {
                 let archives = client.list_archives().await?;

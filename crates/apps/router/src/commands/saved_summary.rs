@@ -79,3 +79,40 @@ pub(super) async fn save_summary(operator_path: &Path, report: &mut Report) {
         report.json["record_error"] = format!("{error:#}").into();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use blindcast_catalog::Command;
+    use blindcast_format::PublicKey;
+
+    use super::*;
+    use crate::{OperatorConfig, test_cluster::TestCluster};
+
+    #[test]
+    fn concurrent_commands_leave_the_latest_summary() {
+        const ARCHIVE_COUNT: u8 = 16;
+        let TestCluster { routers: [router], router_urls, runtime, .. } = &TestCluster::start();
+        let (replica, directory) = (&router.server.replica, tempfile::tempdir().unwrap());
+        let path = &directory.path().join("operator.toml");
+        let config = OperatorConfig {
+            router_urls: router_urls.to_vec(),
+            operator_secret: replica.config.cluster_secret.clone(),
+            trusted_certificates_file: None,
+        };
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+        std::thread::scope(|scope| {
+            for index in 0..ARCHIVE_COUNT {
+                let key = PublicKey([index; 32]);
+                let command = Command::EnrollArchive { key, name: String::new() };
+                runtime.block_on(replica.propose(command)).unwrap();
+                scope.spawn(move || {
+                    runtime.block_on(update_saved_summary(path)).unwrap();
+                    let saved = read_saved_summary(path).unwrap().unwrap();
+                    assert!(saved.retirements.contains_key(&key), "{saved:?}");
+                });
+            }
+        });
+        let saved = read_saved_summary(path).unwrap().unwrap();
+        assert_eq!(saved.retirements.len(), usize::from(ARCHIVE_COUNT));
+    }
+}

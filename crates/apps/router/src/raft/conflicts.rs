@@ -7,14 +7,16 @@ use std::{
 };
 
 use blindcast_catalog::{
-    CatalogNode, CatalogView, Command, Comparison, Conflict,
+    CatalogNode, CatalogView, Command, Comparison, Conflict, Head,
     schema::{AwaitedRouters, Conflicts, RemovedRouterUrls},
     table::ReadTables,
 };
+use blindcast_process::http::to_http_url;
 use blindcast_protocol::RouterId;
 use tokio::time::sleep;
 
 use super::{Replica, leader::MAX_VOTER_COUNT, messages::Probe};
+use crate::raft_types::NodeId;
 
 /// Bounds the time for which routers serve beside a returning router with further commands.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,7 +27,20 @@ pub(super) fn needs_configured_routers(voter_count: usize) -> bool {
     voter_count < MAX_VOTER_COUNT
 }
 
+/// Returns the same text for URLs that differ only in case, a default port or a trailing slash.
+pub(super) fn normalize_url(router_url: &str) -> String {
+    to_http_url(router_url, "/").map_or_else(|_| router_url.to_owned(), String::from)
+}
+
 impl Replica {
+    /// Returns whether router `id`, whose copy ends at `head`, has commands that this catalog has
+    /// discarded or excluded. Its term or its length must then decide no election.
+    pub(super) fn is_log_given_up(&self, id: NodeId, head: Head) -> anyhow::Result<bool> {
+        let summary = self.store.catalog.get_version().tables.read_summary()?;
+        let comparison = summary.compare(CatalogNode::Router(RouterId(id)), head);
+        Ok(matches!(comparison, Comparison::Discarded | Comparison::Excluded))
+    }
+
     pub(crate) fn list_conflicts(&self) -> BTreeMap<CatalogNode, Conflict> {
         self.archives.list_conflicts(&self.store.catalog)
     }
@@ -63,9 +78,14 @@ impl Replica {
         urls.ok().flatten().unwrap_or_default()
     }
 
+    /// Returns the normalized URLs of the removed routers, except those that a router has again.
     pub(super) fn list_removed_urls(&self) -> anyhow::Result<BTreeSet<String>> {
         let rows = self.store.catalog.get_version().tables.list_all::<RemovedRouterUrls>()?;
-        Ok(rows.into_iter().map(|(_, url)| url).collect())
+        let mut urls: BTreeSet<_> = rows.iter().map(|(_, url)| normalize_url(url)).collect();
+        for router in self.store.catalog.list_routers() {
+            urls.remove(&normalize_url(&router.url));
+        }
+        Ok(urls)
     }
 
     /// Returns the URLs of the other routers whose answers exclude a rollback.
@@ -73,8 +93,9 @@ impl Replica {
         let voters: BTreeSet<_> = self.get_metrics().membership_config.voter_ids().collect();
         let mut urls = BTreeSet::new();
         if needs_configured_routers(voters.len()) {
-            urls =
-                &self.config.router_urls.iter().cloned().collect() - &self.list_removed_urls()?;
+            let removed_urls = self.list_removed_urls()?;
+            urls.extend(self.config.router_urls.iter().cloned());
+            urls.retain(|url| !removed_urls.contains(&normalize_url(url)));
         }
         let routers = self.store.catalog.list_routers().into_iter();
         urls.extend(

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::{CatalogView, schema::Counters, table::ReadTables};
+use blindcast_catalog::{CatalogView, Summary, schema::Counters, table::ReadTables};
 use blindcast_router_core::CatalogFreshness;
 use futures_util::future::join_all;
 use tokio::time::timeout;
@@ -33,16 +33,21 @@ pub(super) fn has_half_of_voters(
     voter_sets.iter().all(|voters| 2 * count_matches(voters) >= voters.len())
 }
 
-/// `voter_sets` is the membership at `applied_index`, and `positions` includes `own`.
+/// `summary` and `voter_sets` are those at `applied_index`, and `positions` includes `own`.
 fn compute_freshness(
     own: Position,
+    summary: &Summary,
     applied_index: Option<u64>,
     voter_sets: &[BTreeSet<NodeId>],
     positions: &BTreeMap<NodeId, Position>,
 ) -> CatalogFreshness {
     let has_no_later_entry = |id: &NodeId| {
-        (positions.get(id))
-            .is_some_and(|voter| voter.is_log_complete && voter.last_log_index <= applied_index)
+        // After a rollback, a shorter log can have other commands.
+        positions.get(id).is_some_and(|voter| {
+            voter.is_log_complete
+                && voter.last_log_index <= applied_index
+                && summary.covers(voter.head)
+        })
     };
     if positions.values().any(|other| other.next_revision_number > own.next_revision_number) {
         CatalogFreshness::Outdated
@@ -70,18 +75,20 @@ impl Replica {
     /// Names an awaited archive and the ways to end the wait, unless another one conflicts.
     pub(crate) fn describe_archive_wait(&self) -> Option<String> {
         let ArchiveStatus { key, name, is_unverified, .. } = self.list_awaited_archives().pop()?;
-        let remedy = if is_unverified {
-            "it claims that it has confirmed commands that the routers lack, under an unknown \
-             cluster_secret or from before 0.3.0; run `blindcast catalog restore` to keep them"
+        let (remedy, options) = if is_unverified {
+            let remedy = "it claims that it has confirmed commands that the routers lack, under an \
+                          unknown cluster_secret or from before 0.3.0; run `blindcast catalog \
+                          restore` to keep them";
+            (remedy, " --force")
         } else {
-            "start that node"
+            ("start that node", "")
         };
         (!self.has_conflict()).then(|| {
             format!(
                 "most voters have rebooted, so routers refuse viewers and owners until archive node \
                  {key} ({name:?}) shows that their volumes were not rolled back; {remedy}, \
                  or run `blindcast routers confirm {}` if no router's volume was rolled back, or \
-                 `blindcast archives retire {key}` if the node is lost",
+                 `blindcast archives retire{options} {key}` if the node is lost",
                 self.get_id()
             )
         })
@@ -125,9 +132,11 @@ impl Replica {
         let others = join_all(requests).await.into_iter().flatten();
         let own = self.read_position().await?;
         let positions = others.chain([(self.get_id(), own)]).collect();
-        let meta = self.store.catalog.get_version().read_meta()?;
+        let version = self.store.catalog.get_version();
+        let (meta, summary) = (version.read_meta()?, version.tables.read_summary()?);
         let applied_index = meta.last_applied.map(|log_id| log_id.index);
-        Ok(compute_freshness(own, applied_index, meta.membership.get_joint_config(), &positions))
+        let voter_sets = meta.membership.get_joint_config();
+        Ok(compute_freshness(own, &summary, applied_index, voter_sets, &positions))
     }
 
     pub(super) async fn read_position(&self) -> anyhow::Result<Position> {
@@ -135,7 +144,8 @@ impl Replica {
         let is_log_complete = self.is_admitted() && self.is_log_current();
         let is_log_proven = is_log_complete && self.is_log_proven();
         let last_log_index = self.read_last_log_id().await?.map(|log_id| log_id.index);
-        let counters = self.store.catalog.get_version().tables.get::<Counters>(&())?;
+        let version = self.store.catalog.get_version();
+        let counters = version.tables.get::<Counters>(&())?;
         let next_revision_number = counters.unwrap_or_default().next_revision_number;
         let is_available =
             !self.is_draining.load(Ordering::SeqCst) && !self.faults.contains(FaultKind::DiskWrite);
@@ -144,6 +154,7 @@ impl Replica {
             is_log_proven,
             is_available,
             last_log_index,
+            head: version.tables.read_summary()?.head,
             next_revision_number,
         })
     }
@@ -152,6 +163,8 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use CatalogFreshness::{Current, Outdated, Unconfirmed};
+    use blindcast_catalog::{CommandPosition, Head};
+    use blindcast_protocol::WallTime;
 
     use super::*;
 
@@ -160,6 +173,7 @@ mod tests {
         is_log_proven: true,
         is_available: true,
         last_log_index: Some(9),
+        head: Head { position: CommandPosition { term_id: 1, index: 8 }, time: WallTime(1) },
         next_revision_number: 2,
     };
 
@@ -168,7 +182,9 @@ mod tests {
         let voter_sets: Vec<_> =
             voter_sets.iter().map(|voters| voters.iter().copied().collect()).collect();
         let positions = (0..).zip(positions.iter().copied()).collect();
-        compute_freshness(OWN, OWN.last_log_index, &voter_sets, &positions)
+        let mut summary = Summary::default();
+        summary.add_position(OWN.head.position);
+        compute_freshness(OWN, &summary, OWN.last_log_index, &voter_sets, &positions)
     }
 
     #[test]
@@ -187,6 +203,12 @@ mod tests {
         assert_eq!(assess_positions(&[&[0, 1]], &[longer]), Unconfirmed);
         assert_eq!(assess_positions(&[&[0, 1, 2, 3]], &[OWN, longer]), Unconfirmed);
         assert_eq!(assess_positions(&[&[0, 1, 2]], &[OWN, unverified]), Unconfirmed);
+    }
+
+    #[test]
+    fn counts_no_voter_whose_shorter_log_has_other_commands() {
+        let diverged = Position { last_log_index: Some(8), head: OWN.head.to_diverged(), ..OWN };
+        assert_eq!(assess_positions(&[&[0, 1, 2]], &[OWN, diverged]), Unconfirmed);
     }
 
     #[test]

@@ -47,12 +47,12 @@ impl Replica {
             Request::Append(request) => {
                 Response::Append(self.raft.append_entries(request).await?.into())
             }
-            Request::Vote(request) => {
-                self.admit_candidate(&request)?;
+            Request::Vote(request, head) => {
+                self.admit_candidate(&request, head)?;
                 Response::Vote(self.raft.vote(request).await?)
             }
-            Request::PreVote(request) => {
-                self.admit_candidate(&request)?;
+            Request::PreVote(request, head) => {
+                self.admit_candidate(&request, head)?;
                 Response::Vote(self.raft.pre_vote(request).await?)
             }
             Request::TransferLeader(request) => {

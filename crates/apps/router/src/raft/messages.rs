@@ -20,8 +20,9 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Append(AppendEntriesRequest<TypeConfig>),
-    Vote(VoteRequest<TypeConfig>),
-    PreVote(VoteRequest<TypeConfig>),
+    /// With the candidate's last applied command, as is the next.
+    Vote(VoteRequest<TypeConfig>, Head),
+    PreVote(VoteRequest<TypeConfig>, Head),
     TransferLeader(TransferLeaderRequest<TypeConfig>),
     /// Batch `index` of a snapshot. Index 0 abandons any other transfer.
     SnapshotBatch {
@@ -155,7 +156,7 @@ pub(crate) struct Probe {
     pub(super) head: Head,
     /// A stamp file or a read barrier has shown that its log is not rolled back.
     pub(super) is_log_proven: bool,
-    /// The last URLs of the routers that its catalog has removed.
+    /// The result of `Replica::list_removed_urls`.
     pub(super) removed_urls: BTreeSet<String>,
     pub(super) membership: StoredMembership,
     /// A quorum acknowledged the router as leader after the probe arrived.
@@ -172,5 +173,7 @@ pub(crate) struct Position {
     /// The router is not draining, and no write to its disk is failing.
     pub(super) is_available: bool,
     pub(super) last_log_index: Option<u64>,
+    /// Its last applied command.
+    pub(super) head: Head,
     pub(super) next_revision_number: RevisionNumber,
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{anyhow, bail};
+use blindcast_catalog::Head;
 use openraft::{
     AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2,
     alias::SnapshotOf,
@@ -69,6 +70,11 @@ macro_rules! call {
 }
 
 impl Network {
+    fn read_head(&self) -> Result<Head, Unreachable<TypeConfig>> {
+        let summary = self.local.catalog.get_version().tables.read_summary();
+        Ok(summary.map_err(to_unreachable)?.head)
+    }
+
     /// Repeats `request` with a verdict, if the target first reports its log.
     async fn send_request(&self, request: Request, timeout: Duration) -> anyhow::Result<Response> {
         let NetworkFactory { rpc, catalog, log } = &self.local;
@@ -123,7 +129,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
-        call!(self, Request::Vote(request), Response::Vote)
+        call!(self, Request::Vote(request, self.read_head()?), Response::Vote)
     }
 
     async fn pre_vote(
@@ -131,7 +137,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
-        call!(self, Request::PreVote(request), Response::Vote)
+        call!(self, Request::PreVote(request, self.read_head()?), Response::Vote)
     }
 
     async fn transfer_leader(

@@ -23,12 +23,13 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
+use blindcast_catalog::Head;
 use openraft::{raft::VoteRequest, storage::RaftLogStorage};
 use tokio::time::{Instant, sleep};
 
 use super::{
     Replica,
-    conflicts::needs_configured_routers,
+    conflicts::{needs_configured_routers, normalize_url},
     freshness::has_half_of_voters,
     messages::{Probe, Request, Response},
     probe::ProbeAnswers,
@@ -81,7 +82,8 @@ fn compute_bound(own: &Probe, answers: &ProbeAnswers) -> Result<Bound, String> {
         return Err(format!("there is no leader, and voters {missing:?} do not answer{remedy}"));
     }
     // The voters may have been rolled back to before these routers joined.
-    let silent_urls: Vec<_> = answers.silent_urls.difference(&newest.removed_urls).collect();
+    let mut silent_urls = Vec::from_iter(&answers.silent_urls);
+    silent_urls.retain(|url| !newest.removed_urls.contains(&normalize_url(url)));
     let is_proven = |id: &NodeId| probes().any(|probe| probe.id == *id && probe.is_log_proven);
     if !silent_urls.is_empty()
         && needs_configured_routers(newest.membership.voter_ids().count())
@@ -173,12 +175,22 @@ impl Replica {
         }
     }
 
-    pub(super) fn admit_candidate(&self, request: &VoteRequest<TypeConfig>) -> anyhow::Result<()> {
-        self.check_candidate(request).inspect_err(|error| tracing::info!("refused a vote: {error}"))
+    pub(super) fn admit_candidate(
+        &self,
+        request: &VoteRequest<TypeConfig>,
+        head: Head,
+    ) -> anyhow::Result<()> {
+        let result = self.check_candidate(request, head);
+        result.inspect_err(|error| tracing::info!("refused a vote: {error}"))
     }
 
-    fn check_candidate(&self, request: &VoteRequest<TypeConfig>) -> anyhow::Result<()> {
+    fn check_candidate(&self, request: &VoteRequest<TypeConfig>, head: Head) -> anyhow::Result<()> {
         self.admit_leader(&request.vote)?;
+        let candidate = request.vote.leader_id.node_id;
+        ensure!(
+            !self.is_log_given_up(candidate, head)?,
+            "the operator has given up the commands of router {candidate}"
+        );
         if let Admission::CatchingUp(bound) = *self.admission.borrow() {
             let is_eligible = bound.is_vote_required && request.last_log_id >= bound.last_log_id;
             ensure!(is_eligible, "router {} does not vote until it has caught up", self.get_id());
@@ -258,8 +270,13 @@ impl Replica {
             if self.is_log_current() {
                 answers.silent_urls.clear();
             }
-            for probe in answers.probes.values_mut().filter(|probe| probe.is_confirmed_leader) {
-                self.void_forgotten_votes(probe).await;
+            for probe in answers.probes.values_mut() {
+                if probe.is_confirmed_leader {
+                    self.void_forgotten_votes(probe).await;
+                } else if self.is_log_given_up(probe.id, probe.head)? {
+                    // No leader of this catalog has to reach that log's term.
+                    probe.last_log_id = None;
+                }
             }
             let mut reason = match compute_bound(&self.create_probe().await?, &answers) {
                 Ok(bound) => return Ok(Some(bound)),
@@ -369,11 +386,14 @@ mod tests {
         let probe = runtime.block_on(routers[0].server.replica.create_probe()).unwrap();
         let own = Probe { is_confirmed_leader: false, is_log_proven: false, ..probe };
         let silent_urls = BTreeSet::from(["ws://silent".to_owned()]);
-        let answers = ProbeAnswers { silent_urls: silent_urls.clone(), ..Default::default() };
+        let answers = ProbeAnswers { silent_urls, ..Default::default() };
         let reason = compute_bound(&own, &answers).unwrap_err();
         assert!(reason.contains("ws://silent") && reason.contains("routers confirm 0"), "{reason}");
         compute_bound(&Probe { is_log_proven: true, ..own.clone() }, &answers).unwrap();
-        compute_bound(&Probe { removed_urls: silent_urls, ..own }, &answers).unwrap();
+        for url in ["ws://silent", "ws://Silent:80/"] {
+            let removed_urls = [normalize_url(url)].into();
+            compute_bound(&Probe { removed_urls, ..own.clone() }, &answers).unwrap();
+        }
     }
 
     #[test]
