@@ -78,10 +78,12 @@ directory's marker, which the first start turns into a stamp.
 
 ## Finds of an independent test
 
-A model-run test on real processes lost no confirmed command, but found four remaining inferences.
+A model-run test on real processes found five faults. The first came from random removals, readmissions and rollbacks, in 4 of 8
+runs of about 25 reboots each.
 
 | Find | Cause | Fix |
 | --- | --- | --- |
+| After a rollback to before `routers add`, the cluster kept serving without the commands of the readmitted router | The leader rejected that router as removed, and it exited before the next probe | A registration carries the head, which the leader compares before it rejects a removed router |
 | After a wrong confirmation and `routers remove 2`, a reboot with router 2 stopped the cluster, and `/ready` advised `catalog discard 0` | Its higher term set the others' bound and won the election. The exclusion applied only to a leader's comparison | A log that the catalog has given up sets no bound and gets no vote |
 | A reboot after a restore awaited a router that had been removed before it | The restore freed the removed IDs, and their URLs with them | The URLs stay removed until a router has one again |
 | With a trailing slash in `router_urls`, a reboot awaited a removed router | URLs were compared as text | They are normalized. Another host name for the same router still needs an edit of `router_urls` |

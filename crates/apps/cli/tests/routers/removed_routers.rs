@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use crate::{
-    archived_catalog::lose_routers,
+    archived_catalog::{CONFLICT_REASON, lose_routers},
     diverged_routers::{raise_term, roll_back_and_confirm_majority},
     fixture::Fixture,
     router::Router,
@@ -45,6 +45,36 @@ fn removed_router_with_a_diverged_log_does_not_lead_after_a_reboot() {
     fixture.routers.iter().for_each(Router::clear_shared_memory);
     fixture.routers.iter_mut().rev().for_each(Router::start);
     fixture.routers.pop().unwrap().wait_for_exit();
+    fixture.assert_recovery(2);
+    fixture.assert_link_fails(&revoked_link, "revoked");
+}
+
+#[test]
+fn rollback_of_a_router_s_readmission_is_a_conflict_that_a_restore_ends() {
+    let mut fixture = Fixture::start(2);
+    let mut readmitted = fixture.routers.pop().unwrap();
+    fixture.cluster.run_command(&["routers", "remove", "1"]);
+    readmitted.wait_for_exit();
+    let disks = fixture.snapshot_routers();
+    fixture.cluster.run_command(&["routers", "add", "1"]);
+    readmitted.start();
+    fixture.cluster.run_command(&["routers", "wait", "--timeout=2m", "--count=2"]);
+    fixture.save_file();
+    let revoked_link = fixture.revoke_new_link();
+    readmitted.stop(Signal::KILL);
+    fixture.reboot_routers(&disks);
+    fixture.wait_for_routers();
+    readmitted.start();
+    readmitted.wait_for_exit();
+    fixture.routers[0].wait_for_response("/ready", &format!("router 1 {CONFLICT_REASON}"));
+    fixture.assert_session_is_refused(&revoked_link, CONFLICT_REASON);
+
+    lose_routers(&mut fixture);
+    fixture.routers.push(readmitted);
+    let argument = fixture.get_config_argument(1);
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup", &argument]);
+    fixture.routers[1].wipe();
+    fixture.restore_catalog(&["catalog.backup", "--backup-only"]);
     fixture.assert_recovery(2);
     fixture.assert_link_fails(&revoked_link, "revoked");
 }

@@ -8,7 +8,7 @@ use std::{
 
 use blindcast_catalog::{
     CatalogNode, CatalogView, Command, Comparison, Conflict, Head,
-    schema::{AwaitedRouters, Conflicts, RemovedRouterUrls},
+    schema::{AwaitedRouters, Conflicts, RemovedRouterUrls, RemovedRouters},
     table::ReadTables,
 };
 use blindcast_process::http::to_http_url;
@@ -16,7 +16,7 @@ use blindcast_protocol::RouterId;
 use tokio::time::sleep;
 
 use super::{Replica, leader::MAX_VOTER_COUNT, messages::Probe};
-use crate::raft_types::NodeId;
+use crate::{raft_types::NodeId, store::tables::CatalogVersion};
 
 /// Bounds the time for which routers serve beside a returning router with further commands.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +30,20 @@ pub(super) fn needs_configured_routers(voter_count: usize) -> bool {
 /// Returns the same text for URLs that differ only in case, a default port or a trailing slash.
 pub(super) fn normalize_url(router_url: &str) -> String {
     to_http_url(router_url, "/").map_or_else(|_| router_url.to_owned(), String::from)
+}
+
+/// Returns the command that records the comparison with router `id` at `head`, unless `version` has
+/// its result.
+fn create_comparison_command(
+    version: &CatalogVersion,
+    id: RouterId,
+    head: Head,
+) -> anyhow::Result<Option<Command>> {
+    let node = CatalogNode::Router(id);
+    let conflict = (version.tables.read_summary()?.compare(node, head) == Comparison::Conflicting)
+        .then_some(Conflict { head: Some(head), is_authentic: true });
+    let is_new = version.tables.get::<Conflicts>(&node)? != conflict;
+    Ok(is_new.then_some(Command::RecordComparison { node, conflict }))
 }
 
 impl Replica {
@@ -113,16 +127,11 @@ impl Replica {
         is_rollback_possible: bool,
     ) -> anyhow::Result<Vec<Command>> {
         let version = self.store.catalog.get_version();
-        let (summary, history) = (version.tables.read_summary()?, version.read_meta()?.history);
+        let history = version.read_meta()?.history;
         let mut commands = Vec::new();
         // A router of another history exits, or makes this one exit.
         for probe in probes.values().filter(|probe| probe.history.or(history) == history) {
-            let node = CatalogNode::Router(RouterId(probe.id));
-            let conflict = (summary.compare(node, probe.head) == Comparison::Conflicting)
-                .then_some(Conflict { head: Some(probe.head), is_authentic: true });
-            if version.tables.get::<Conflicts>(&node)? != conflict {
-                commands.push(Command::RecordComparison { node, conflict });
-            }
+            commands.extend(create_comparison_command(&version, RouterId(probe.id), probe.head)?);
         }
         let awaited_urls = self.list_awaited_urls();
         let mut urls = Vec::from_iter(self.list_required_urls()?);
@@ -133,6 +142,22 @@ impl Replica {
             commands.push(Command::SetAwaitedRouters { urls });
         }
         Ok(commands)
+    }
+
+    /// Call it before the leader rejects the registration of a removed router, which then exits
+    /// and answers no probe. A rollback may have undone its readmission.
+    pub(super) async fn compare_removed_router(
+        &self,
+        id: RouterId,
+        head: Head,
+    ) -> anyhow::Result<()> {
+        let version = self.store.catalog.get_version();
+        if version.tables.get::<RemovedRouters>(&id)?.is_some()
+            && let Some(command) = create_comparison_command(&version, id, head)?
+        {
+            self.append_command(self.create_proposal_id(), command).await?.1?;
+        }
+        Ok(())
     }
 
     /// Compares every reachable router's catalog with this one whenever this router leads.

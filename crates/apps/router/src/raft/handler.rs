@@ -80,7 +80,7 @@ impl Replica {
             Request::Position => Response::Position(self.read_position().await?),
             Request::WaitForEntry { index } => self.wait_for_entry(index).await,
             Request::WaitForApplication { index } => self.answer_application_request(index).await,
-            Request::Propose { .. } | Request::Register(_) | Request::ReadIndex => {
+            Request::Propose { .. } | Request::Register(..) | Request::ReadIndex => {
                 self.answer_as_leader(&request).await?
             }
             Request::ArchiveProgress(report) => {

@@ -42,8 +42,8 @@ pub(crate) enum Request {
         id: ProposalId,
         command: Command,
     },
-    /// Proposes `Command::SetRouter` for a router that may have no log yet.
-    Register(RouterRecord),
+    /// Proposes `Command::SetRouter` for a router that may have no log yet, and reports its head.
+    Register(RouterRecord, Head),
     ReadIndex,
     /// For the dashboard.
     Status,

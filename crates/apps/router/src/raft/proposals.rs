@@ -46,7 +46,10 @@ impl Replica {
 
     /// Adds this router to the catalog, which makes the leader replicate to it.
     pub(crate) async fn register(&self, router: RouterRecord) -> CatalogResult {
-        self.execute(&Request::Register(router), BARRIER_TIMEOUT).await
+        let summary = self.store.catalog.get_version().tables.read_summary();
+        let summary =
+            summary.map_err(|error| Rejection::Unavailable { reason: format!("{error:#}") })?;
+        self.execute(&Request::Register(router, summary.head), BARRIER_TIMEOUT).await
     }
 
     /// Waits until the local catalog shows every command that was committed before this call.
@@ -104,7 +107,7 @@ impl Replica {
             return Err(Rejection::Unavailable { reason });
         };
         // A rejected router is never replicated to.
-        if matches!(request, Request::Register(_)) && result.is_err() {
+        if matches!(request, Request::Register(..)) && result.is_err() {
             return result;
         }
         if !self.wait_for_leader_index(index, timeout).await {
@@ -162,12 +165,13 @@ impl Replica {
         self.begin_term().await?;
         let (id, command) = match request {
             Request::Propose { id, command } => (*id, command.clone()),
-            Request::Register(router) => {
+            Request::Register(router, head) => {
                 let routers = self.store.catalog.list_routers();
                 if let Err(error) = self.check_id_is_free(router, &routers).await {
                     let result = Err(Rejection::Invalid { reason: error.to_string() });
                     return Ok(Response::Committed { index: 0, result });
                 }
+                self.compare_removed_router(router.id, *head).await?;
                 (self.create_proposal_id(), Command::SetRouter(router.clone()))
             }
             _ => return self.confirm_leadership().await,
