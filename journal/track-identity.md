@@ -32,6 +32,12 @@ A wrong guess: matching by order within a language seemed safe on its own. `expo
 showed that a changed default stream tagged French can be the untagged default track. That is a moved default flag across
 languages, and is refused.
 
+An independent model-run test found that only a track's latest version was compared. After `edit --subtitle` had corrected
+track A, an export with a changed B before the original A matched by order: B overwrote the correction, and A replaced B. A
+reordered remux of an older export swapped tracks likewise. Earlier versions now veto titles and order. They select no track,
+because an earlier version can be a wrong `--map` or a mislabeled export. Equal content also makes a removed track a
+candidate, which had returned under a new name once its language tag was corrected.
+
 ## Earlier releases
 
 Their revisions have no stream records, so `SavedTracks` infers them from names and labels. An inferred title that is

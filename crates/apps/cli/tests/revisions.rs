@@ -614,6 +614,19 @@ fn omitting_one_of_two_hearing_impaired_flags_swaps_no_tracks() {
 }
 
 #[test]
+fn stream_with_the_earlier_cues_of_an_edited_track_replaces_no_other_track() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["A1", "B1"], "");
+    generate_subtitled_export(&cluster, "b.mkv", &["B2", "A1"], "");
+    write_cue(&cluster, "A2");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    cluster.run_command(&["edit", title_id, "--subtitle=und=A2.srt"]);
+    let choices = ["subtitle:und=subtitle:und:2", "subtitle:und:2=subtitle:und"];
+    upload_with_choices(&cluster, &["upload", "b.mkv", "--revision-of", title_id], &choices);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
+}
+
+#[test]
 fn chosen_tracks_can_be_corrected_and_are_repaired_without_the_option() {
     let cluster = Cluster::start(1, 3);
     generate_subtitled_export(&cluster, "a.mkv", &["A1", "B1"], "");

@@ -10,8 +10,8 @@ use super::{FilmChanges, FilmFile, TitleHistory, is_edit};
 use crate::{
     source::PackagedTracks,
     tracks::{
-        MatchRequest, SavedTracks, StreamAssignment, TrackMapping, find_packaged_name,
-        match_streams, resolve_file_name,
+        ContentMatch, MatchRequest, SavedTracks, StreamAssignment, TrackMapping,
+        find_packaged_name, match_streams, resolve_file_name,
     },
 };
 
@@ -35,11 +35,21 @@ impl TitleHistory {
         for (revision, is_edit) in self.revisions.iter().zip(edit_flags) {
             saved.add_revision(&revision.metadata, is_edit);
         }
-        let has_same_content = |stream_name: &str, track_name: &str| {
-            let last =
-                self.revisions.iter().rfind(|saved| saved.find_segments(track_name).is_some());
-            (find_packaged_name(packaged, file_names, stream_name).zip(last))
-                .is_some_and(|(name, last)| self.has_saved_chunks(film, name, last, track_name))
+        let compare_content = |stream_name: &str, track_name: &str| {
+            let Some(name) = find_packaged_name(packaged, file_names, stream_name) else {
+                return ContentMatch::None;
+            };
+            let mut versions = Vec::from_iter(self.revisions.iter().rev());
+            versions.retain(|saved| saved.find_segments(track_name).is_some());
+            versions.dedup_by_key(|saved| saved.find_segments(track_name));
+            match versions
+                .iter()
+                .position(|saved| self.has_saved_chunks(film, name, saved, track_name))
+            {
+                Some(0) => ContentMatch::Latest,
+                Some(_) => ContentMatch::Earlier,
+                None => ContentMatch::None,
+            }
         };
         let streams = match_streams(&MatchRequest {
             streams: packaged.origin.as_ref().map_or(&[], |origin| &origin.streams),
@@ -48,7 +58,7 @@ impl TitleHistory {
             stored_mapping: self.find_stored_mapping(changes.file),
             file_tracks: &file_tracks,
             removed_tracks: &changes.removed_tracks,
-            has_same_content: &has_same_content,
+            compare_content: &compare_content,
         })?;
         let files = file_names.iter().cloned().zip(file_tracks.into_iter().map(Some)).collect();
         Ok(TrackMapping { streams, files })

@@ -29,6 +29,15 @@ impl FromStr for StreamAssignment {
     }
 }
 
+/// Which version of a track has a stream's content, from the weakest evidence to the strongest.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum ContentMatch {
+    None,
+    /// Selects no track, because the owner may have replaced that version as a mistake.
+    Earlier,
+    Latest,
+}
+
 pub(crate) struct MatchRequest<'a> {
     /// In the file's order.
     pub(crate) streams: &'a [FileStream],
@@ -41,7 +50,7 @@ pub(crate) struct MatchRequest<'a> {
     /// The tracks that the command removes.
     pub(crate) removed_tracks: &'a [String],
     /// Takes a stream name and a track name.
-    pub(crate) has_same_content: &'a dyn Fn(&str, &str) -> bool,
+    pub(crate) compare_content: &'a dyn Fn(&str, &str) -> ContentMatch,
 }
 
 /// Returns a distinct track name by the name of each stream. If a stream without a track may be a
@@ -128,8 +137,8 @@ struct Matcher<'a> {
     tracks: Vec<&'a SavedTrack>,
     /// By stream name.
     track_names: BTreeMap<String, String>,
-    /// The results of `has_same_content`, which reads the stream.
-    comparisons: RefCell<BTreeMap<(&'a str, &'a str), bool>>,
+    /// The results of `compare_content`, which reads the stream.
+    comparisons: RefCell<BTreeMap<(&'a str, &'a str), ContentMatch>>,
 }
 
 impl<'a> Matcher<'a> {
@@ -143,18 +152,27 @@ impl<'a> Matcher<'a> {
         self.track_names.values().any(|name| name == track_name)
     }
 
-    fn has_same_content(&self, stream: &'a FileStream, track: &'a SavedTrack) -> bool {
+    fn compare_content(&self, stream: &'a FileStream, track: &'a SavedTrack) -> ContentMatch {
+        if !has_same_kind(stream, track) {
+            return ContentMatch::None;
+        }
         let (stream_name, track_name) = (&*stream.name, &*track.stream.name);
-        *self.comparisons.borrow_mut().entry((stream_name, track_name)).or_insert_with(|| {
-            has_same_kind(stream, track) && (self.request.has_same_content)(stream_name, track_name)
-        })
+        *self
+            .comparisons
+            .borrow_mut()
+            .entry((stream_name, track_name))
+            .or_insert_with(|| (self.request.compare_content)(stream_name, track_name))
     }
 
-    /// Returns whether the two differ, and either equals another unmatched stream or track.
+    fn has_same_content(&self, stream: &'a FileStream, track: &'a SavedTrack) -> bool {
+        self.compare_content(stream, track) == ContentMatch::Latest
+    }
+
+    /// Returns whether either has a stronger content match with another unmatched stream or track.
     fn is_contradicted_by_content(&self, stream: &'a FileStream, track: &'a SavedTrack) -> bool {
-        !self.has_same_content(stream, track)
-            && (self.tracks.iter().any(|other| self.has_same_content(stream, other))
-                || self.streams.iter().any(|other| self.has_same_content(other, track)))
+        let own_match = self.compare_content(stream, track);
+        self.tracks.iter().any(|other| self.compare_content(stream, other) > own_match)
+            || self.streams.iter().any(|other| self.compare_content(other, track) > own_match)
     }
 
     fn apply_assignments(&mut self) -> anyhow::Result<()> {
@@ -285,11 +303,12 @@ impl<'a> Matcher<'a> {
 
     /// Returns the unmatched tracks of which `stream` may be a new version. The tags of a stream that
     /// the export should have can be wrong.
-    fn list_candidates(&self, stream: &FileStream) -> Vec<&'a SavedTrack> {
-        let is_candidate = |track: &&SavedTrack| {
+    fn list_candidates(&self, stream: &'a FileStream) -> Vec<&'a SavedTrack> {
+        let is_candidate = |track: &&'a SavedTrack| {
             (self.is_expected(track) && has_same_kind(stream, track))
                 || (has_compatible_language(stream, track)
                     && has_compatible_forced_flag(stream, track))
+                || self.compare_content(stream, track) != ContentMatch::None
         };
         self.tracks.iter().copied().filter(is_candidate).collect()
     }

@@ -14,7 +14,7 @@ mod tests;
 pub use mapping::{MappedFilm, TrackMapping};
 pub(crate) use mapping::{find_packaged_name, is_remapped};
 pub use matcher::StreamAssignment;
-pub(crate) use matcher::{MatchRequest, match_streams};
+pub(crate) use matcher::{ContentMatch, MatchRequest, match_streams};
 pub(crate) use names::{get_audio_names, is_embedded, move_default_audio};
 pub use names::{rename_added_tracks, resolve_file_name};
 pub(crate) use saved::SavedTracks;

@@ -1,17 +1,21 @@
 use std::collections::BTreeMap;
 
 use blindcast_packaging::{
-    language::{create_stream_label, describe_track},
+    language::{convert_to_bcp47, create_stream_label, describe_track},
     number_duplicate_labels,
 };
 use blindcast_title::{FileStream, FilmOrigin, Metadata, Track, TrackKind};
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
-use super::{MatchRequest, SavedTracks, match_streams, names::iter_numbered_names};
+use super::{ContentMatch, MatchRequest, SavedTracks, match_streams, names::iter_numbered_names};
 
 /// Each word is a stream's language or `-`, and then optionally `~` if it is accessible, `^` if it is
-/// forced, `/` and its title, and `=` and its content. A stream without that has unique content. The
-/// prefix `!` marks a removed track, and `+` a track from a file.
+/// forced, `/` and its title, and `=` and each version of its content, the latest last. A stream without
+/// that has unique content. The prefix `!` marks a removed track, and `+` a track from a file.
 struct Export {
     is_audio: bool,
     words: Vec<String>,
@@ -25,8 +29,9 @@ impl Export {
             let description = word.split('=').next().unwrap();
             let (tags, title) = description.split_once('/').unzip();
             let tag = tags.unwrap_or(description).trim_matches(['!', '+', '~', '^']);
-            let (language, is_forced) = ((tag != "-").then(|| tag.to_owned()), word.contains('^'));
-            let tag = language.as_deref().unwrap_or("und");
+            let (language, is_forced) =
+                ((tag != "-").then(|| convert_to_bcp47(tag)), word.contains('^'));
+            let tag = if tag == "-" { "und" } else { tag };
             let base = match (is_audio, word.contains('+')) {
                 (true, true) => format!("audio:{tag}"),
                 (true, false) => "audio".into(),
@@ -49,9 +54,9 @@ impl Export {
         Self { is_audio, words: text.split_whitespace().map(Into::into).collect(), streams }
     }
 
-    fn find_content(&self, name: &str) -> Option<&str> {
-        let index = self.streams.iter().position(|stream| stream.name == name)?;
-        Some(self.words[index].split_once('=')?.1)
+    fn list_versions(&self, name: &str) -> Vec<&str> {
+        let index = self.streams.iter().position(|stream| stream.name == name);
+        index.map_or(Vec::new(), |index| self.words[index].split('=').skip(1).collect())
     }
 
     /// Returns the revision that the release with `metadata_version` saves.
@@ -84,24 +89,30 @@ impl Export {
     }
 }
 
-/// Returns the track of each stream of `export`. `first` has the content of the tracks.
+/// Returns the track of each stream of `export`. `first` has the content of the tracks. Each of
+/// `options` is a value of `--map`, or `+` and the track of an added file.
 fn match_export(
     saved: &SavedTracks,
     first: &Export,
     export: &Export,
     options: &[&str],
 ) -> anyhow::Result<Vec<String>> {
-    let assignments: Vec<_> = options.iter().map(|option| option.parse().unwrap()).collect();
+    let assignments: Vec<_> = options.iter().filter_map(|option| option.parse().ok()).collect();
+    let file_tracks = options.iter().filter_map(|option| option.strip_prefix('+'));
     let names = match_streams(&MatchRequest {
         streams: &export.streams,
         saved,
         assignments: &assignments,
         stored_mapping: None,
-        file_tracks: &[],
+        file_tracks: &Vec::from_iter(file_tracks.map(String::from)),
         removed_tracks: &[],
-        has_same_content: &|stream_name, track_name| {
-            let content = export.find_content(stream_name);
-            content.is_some() && content == first.find_content(track_name)
+        compare_content: &|stream_name, track_name| {
+            let versions = first.list_versions(track_name);
+            match export.list_versions(stream_name).last() {
+                Some(content) if versions.last() == Some(content) => ContentMatch::Latest,
+                Some(content) if versions.contains(content) => ContentMatch::Earlier,
+                _ => ContentMatch::None,
+            }
         },
     })?;
     Ok(export.streams.iter().map(|stream| names[&stream.name].clone()).collect())
@@ -143,6 +154,8 @@ fn audio_and_subtitles_are_matched_by_the_same_rules() {
         ("en de", "en fr", "?"),
         ("en", "-", "?"),
         ("- fr", "fr -", "10"),
+        ("fra fra", "fre fre", "01"),
+        ("en !fra", "en fre", "01"),
         // Content.
         ("en=a en=b", "en=b", "1"),
         ("en=a en=b", "en=b en", "10"),
@@ -153,6 +166,14 @@ fn audio_and_subtitles_are_matched_by_the_same_rules() {
         ("en=a fr=b", "-=b -=a", "10"),
         ("-=a fr=b", "fr=a", "0"),
         ("en=a fr=b", "fr=a", "?"),
+        ("en !fr=a", "en de=a", "?"),
+        // The content of an earlier version.
+        ("en=a=c en=b=d", "en=a en=b", "01"),
+        ("en=a=c en=b=d", "en=b en=a", "?"),
+        ("en=a=c en=b", "en en=a", "?"),
+        ("en=a=c en=b", "en=b en=a", "10"),
+        ("en=a=b=a en=b", "en en=b", "01"),
+        ("en/A=a=c en/B=b=d", "en/A=b", "?"),
         // Title.
         ("en/A en/B", "en/B", "1"),
         ("en/A en/B", "en en/A", "10"),
@@ -209,6 +230,21 @@ fn forced_and_complete_subtitles_replace_each_other_only_with_equal_cues() {
         ("en", "en^", "?"),
     ];
     assert_matches(false, 1, &cases);
+}
+
+#[test]
+fn new_subtitle_file_replaces_only_the_first_plain_stream_of_its_language() {
+    let first = Export::parse(false, "");
+    for (export_text, options, expected) in [
+        ("fra fra", &["+subtitle:fr"][..], "fr fra:2"),
+        ("fra/B fra^", &["+subtitle:fr"], "fra fra:forced"),
+        ("fra~", &["+subtitle:fr"], "fra"),
+        ("fra", &["+subtitle:fr", "+subtitle:fre"], "fra"),
+    ] {
+        let export = Export::parse(false, export_text);
+        let names = match_export(&save_export(&first, 3), &first, &export, options).unwrap();
+        assert_eq!(names.join(" ").replace("subtitle:", ""), expected, "{export_text:?}");
+    }
 }
 
 #[test]
@@ -297,4 +333,89 @@ fn random_export_gets_its_own_tracks_or_options_that_select_them() {
         assert_eq!(actual, expected, "seed {seed}: {:?} to {:?}", first.words, export.words);
     }
     assert!(outcome_counts[&true] > 2000 && outcome_counts[&false] > 100, "{outcome_counts:?}");
+}
+
+/// Exports reorder, omit, add, change and revert streams, and edits remove tracks. The two Italian
+/// streams differ only in content, so they exchange their positions only if one has saved content.
+#[test]
+fn stream_keeps_its_track_through_random_exports_and_removals() {
+    let descriptions = ["it", "it", "-", "de", "fr", "en/Mix", "en/Commentary"];
+    for seed in 0..2000 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (is_audio, mut saved) = (rng.random(), SavedTracks::default());
+        // By the index of a description, its track and that track's word with all versions.
+        let mut tracks: BTreeMap<usize, (FileStream, String)> = BTreeMap::new();
+        let (mut live_tracks, mut italian_order) = (Vec::<Track>::new(), [0, 1]);
+        for step in 0..5 {
+            let mut indices = Vec::from_iter((2..7).filter(|_| rng.random_ratio(3, 4)));
+            // A new stream could be an omitted one of its language with a new title.
+            indices.extend((5..7).filter(|_| step == 0));
+            indices.sort();
+            indices.dedup();
+            indices.shuffle(&mut rng);
+            let is_exchanged = step > 0 && rng.random_ratio(1, 4);
+            italian_order.rotate_left(is_exchanged.into());
+            let position = rng.random_range(0..=indices.len());
+            indices.splice(position..position, italian_order);
+            let choose_word = |index: &usize| {
+                let versions = tracks.get(index).map(|(_, word)| word.split('=').skip(1));
+                let content = match Vec::from_iter(versions.into_iter().flatten()).choose(&mut rng)
+                {
+                    Some(&version) if (is_exchanged && *index == 0) || rng.random() => {
+                        version.into()
+                    }
+                    _ => format!("{index}.{step}"),
+                };
+                format!("{}={content}", descriptions[*index])
+            };
+            let export =
+                Export::parse(is_audio, &Vec::from_iter(indices.iter().map(choose_word)).join(" "));
+            let (streams, words) = tracks.values().cloned().unzip();
+            let history = Export { is_audio, words, streams };
+            let context = format!("seed {seed}: {:?} to {:?}", history.words, export.words);
+
+            let result = match_export(&saved, &history, &export, &[]);
+            let names = result.unwrap_or_else(|error| {
+                let is_complete = tracks.keys().all(|index| indices.contains(index));
+                assert!(is_exchanged || !is_complete, "{context}: {error}");
+                let error = error.to_string();
+                let find_option = |(stream, index): (&FileStream, &usize)| {
+                    let prefix = format!("  --map {}=", stream.name);
+                    let mut choices = (error.lines())
+                        .filter_map(|line| line.strip_prefix(&prefix)?.split(' ').next());
+                    let choice = match tracks.get(index) {
+                        Some((track, _)) => choices.find(|name| *name == track.name),
+                        None => choices.next_back(),
+                    };
+                    Some(format!("{}={}", stream.name, choice?))
+                };
+                let options =
+                    Vec::from_iter(export.streams.iter().zip(&indices).filter_map(find_option));
+                let options = Vec::from_iter(options.iter().map(String::as_str));
+                match_export(&saved, &history, &export, &options).expect(&context)
+            });
+
+            let mut revision = export.create_revision(3);
+            for (position, (index, name)) in indices.iter().zip(names).enumerate() {
+                let stream = &mut revision.origin.as_mut().unwrap().streams[position];
+                stream.name.clone_from(&name);
+                if !tracks.contains_key(index) {
+                    assert!(tracks.values().all(|(track, _)| track.name != name), "{context}");
+                    tracks.insert(*index, (stream.clone(), descriptions[*index].into()));
+                    live_tracks
+                        .push(Track { name: name.clone(), ..revision.tracks[position].clone() });
+                }
+                let (track, word) = tracks.get_mut(index).unwrap();
+                assert_eq!(name, track.name, "{context}");
+                if live_tracks.iter().any(|track| track.name == name) {
+                    *word += &format!("={}", export.words[position].split_once('=').unwrap().1);
+                }
+            }
+            for is_edit in [false, true] {
+                live_tracks.retain(|_| !is_edit || rng.random_ratio(4, 5));
+                revision.tracks.clone_from(&live_tracks);
+                saved.add_revision(&revision, is_edit);
+            }
+        }
+    }
 }
