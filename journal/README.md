@@ -120,6 +120,7 @@ under the name that the [known issues](../docs/known-issues.md) use.
 
 - [The baseline](baseline.md)
 - [The baseline on the Internet's network](internet-baseline.md)
+- [The baseline of seeks and repair](baseline-seek-and-repair.md)
 - [Figures of wire version 1](first-release-figures.md)
 - [Four scenarios before and after the fixes](scenarios-after-fixes.md)
 - [The population on real machines](real-machines.md)
