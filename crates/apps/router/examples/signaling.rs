@@ -104,7 +104,6 @@ impl Generator {
                 let hello = self.keys[connection.0 as usize - 1].sign(hello);
                 self.outbox.send_control(connection, SessionMessage::Hello(Box::new(hello)));
             }
-            Message::Clocks(_) => {}
             Message::Session(SessionMessage::Welcome(_)) => self.welcomed_count += 1,
             Message::Session(SessionMessage::Ping { sequence }) => {
                 self.outbox.send_control(connection, SessionMessage::Pong { sequence });
@@ -128,7 +127,10 @@ impl Generator {
                     self.start_batch(batch);
                 }
             }
-            message => self.failures.push_back(format!("unexpected message {message:?}")),
+            Message::Signal(_) | Message::Session(SessionMessage::Refuse { .. }) => {
+                self.failures.push_back(format!("the router has refused a message: {message:?}"));
+            }
+            _ => {}
         }
     }
 }
