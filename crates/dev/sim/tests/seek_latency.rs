@@ -8,7 +8,7 @@ const SCENARIO: &str = include_str!("../../../../scenarios/internet.toml");
 
 /// For cold seeks, and the premiere's connected and new viewers. Each is about 1.25 times the
 /// highest figure of seeds 1 to 5.
-const MAX_P99_MS: [f64; 3] = [870.0, 970.0, 1670.0];
+const MAX_P99_MS: [f64; 3] = [960.0, 920.0, 1900.0];
 
 #[test]
 fn seek_p99_stays_within_its_limit() {
