@@ -2,6 +2,7 @@
 
 import { getElement } from "../shared/dom";
 import { readItem, writeItem } from "../shared/storage";
+import { focusPlayer } from "./focus";
 
 /** Seconds by key. */
 const SEEK_STEPS: Partial<Record<string, number>> = { ArrowLeft: -5, ArrowRight: 5, j: -30, l: 30 };
@@ -22,8 +23,11 @@ const controls = getElement("controls", HTMLElement);
 export function attachControls(video: HTMLVideoElement, listener: ControlListener): void {
   const fullscreenButton = getElement("fullscreen", HTMLButtonElement);
   const toggleMute = () => (video.muted = !video.muted);
-  const toggleFullscreen = () =>
-    void (document.fullscreenElement ? document.exitFullscreen() : player.requestFullscreen());
+  const toggleFullscreen = () => {
+    if (document.fullscreenEnabled) {
+      void (document.fullscreenElement ? document.exitFullscreen() : player.requestFullscreen());
+    }
+  };
   getElement("mute", HTMLButtonElement).onclick = toggleMute;
   fullscreenButton.onclick = toggleFullscreen;
   fullscreenButton.hidden = !document.fullscreenEnabled;
@@ -110,7 +114,7 @@ function attachShortcuts(
     if (run !== undefined && !hasModifier && target.closest(selector) === null) {
       event.preventDefault();
       if (isPointerFocus) {
-        target.blur();
+        focusPlayer();
       }
       run();
     }

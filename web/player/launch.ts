@@ -5,6 +5,9 @@ import { getElement } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { fetchRouterUrls } from "../shared/http";
 
+/** How long a launch that knows the routers' URLs waits for current ones. */
+const CONFIG_TIMEOUT_MS = 3000;
+
 export interface LaunchedWorker {
   worker: Worker;
   /** Settles once the worker also has the routers' URLs. */
@@ -15,6 +18,9 @@ declare global {
   interface Window {
     /** Absent once it is in use, or if the host's content security policy blocks inline.ts. */
     initialWorker?: LaunchedWorker;
+    /** What earlier launches have loaded, so that a later one does not need the storefront. */
+    viewerModule?: WebAssembly.Module;
+    routerUrls?: string[];
   }
 }
 
@@ -22,12 +28,27 @@ declare global {
 async function compileModule(): Promise<WebAssembly.Module> {
   try {
     // The bundler replaces the import with a URL, unlike the generated declaration.
-    return await WebAssembly.compileStreaming(fetch(moduleUrl as unknown as string));
+    return (window.viewerModule ??= await WebAssembly.compileStreaming(
+      fetch(moduleUrl as unknown as string),
+    ));
   } catch (cause) {
     throw new Error(`the module viewer_bg.wasm could not be loaded: ${formatError(cause)}`, {
       cause,
     });
   }
+}
+
+/** During a storefront outage, returns the URLs of the previous launch. */
+async function loadRouterUrls(): Promise<string[]> {
+  const previous = window.routerUrls;
+  const fetched = fetchRouterUrls("../config.json").then((urls) => (window.routerUrls = urls));
+  if (previous === undefined) {
+    return fetched;
+  }
+  const timeout = new Promise<string[]>((resolve) =>
+    setTimeout(resolve, CONFIG_TIMEOUT_MS, previous),
+  );
+  return Promise.race([fetched.catch(() => previous), timeout]);
 }
 
 /** build.js copies the worker's script into the page, which saves a round trip. */
@@ -36,7 +57,7 @@ export function launchWorker(
 ): LaunchedWorker {
   const url = URL.createObjectURL(new Blob([script], { type: "text/javascript" }));
   const worker = new Worker(url, { type: "module" });
-  const configured = fetchRouterUrls("../config.json").then((urls) => worker.postMessage(urls));
+  const configured = loadRouterUrls().then((urls) => worker.postMessage(urls));
   const module = Promise.all([compileModule(), configured]).then(([module]) => module);
   // The session that takes the worker reports the error.
   module.catch(() => undefined);

@@ -4,7 +4,7 @@ import { removeScriptError } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { renderOverlay } from "./overlay";
 import { Player } from "./player";
-import { checkMediaSupport } from "./stream";
+import { checkMediaSupport } from "./support";
 
 // A new link in the address bar changes only the fragment, which does not load a page.
 addEventListener("hashchange", () => location.reload());

@@ -5,6 +5,7 @@ import { createElement, getElement } from "../shared/dom";
 import { formatTime } from "../shared/format";
 import type { TrackNames } from "./progress";
 import type { TrackSelection } from "./stream";
+import { isDecodable } from "./support";
 
 export interface MenuListener {
   handleTracksChanged(tracks: TrackSelection): void;
@@ -27,19 +28,12 @@ export class Menus {
   #subtitleTrack?: TrackView;
   /** A locked track that the viewer chose. It is shown as soon as it is unlocked. */
   #requestedSubtitleName?: string;
-  #preferredAudioName?: string;
+  #preferredNames: (string | undefined)[] = [];
 
   constructor(listener: MenuListener) {
     this.#listener = listener;
     this.#quality.onchange = this.#audio.onchange = () => this.#reportTracks();
-    this.#subtitles.onchange = () => {
-      const track = this.#findTrack(this.#subtitles.value);
-      this.#requestedSubtitleName = track?.name;
-      this.#selectSubtitleTrack();
-      if (track !== undefined && !isUnlocked(track)) {
-        listener.handleLockedSubtitle(track);
-      }
-    };
+    this.#attachSubtitleMenu();
   }
 
   getSubtitleTrack(): TrackView | undefined {
@@ -47,12 +41,13 @@ export class Menus {
   }
 
   getTrackNames(): TrackNames {
-    return { audio: this.#audio.value, subtitle: this.#subtitles.value };
+    const subtitle = this.#subtitleTrack?.name ?? "";
+    return { video: this.#quality.value, audio: this.#audio.value, subtitle };
   }
 
   /** Takes effect in the first `setTitle`. */
   preferTracks(names: TrackNames | null): void {
-    this.#preferredAudioName = names?.audio;
+    this.#preferredNames = [names?.video, names?.audio];
     this.#requestedSubtitleName = names?.subtitle;
   }
 
@@ -61,6 +56,7 @@ export class Menus {
     this.#fillMenu(this.#quality, "video", "Auto");
     this.#fillMenu(this.#audio, "audio");
     this.#fillMenu(this.#subtitles, "subtitle", "Off");
+    this.#preferredNames = [];
     this.#selectSubtitleTrack();
     this.#reportTracks();
     this.#chapters.replaceChildren(
@@ -84,6 +80,36 @@ export class Menus {
     this.#chapters.querySelectorAll("button").forEach((button, index) => {
       button.ariaCurrent = index === chapterIndex ? "true" : null;
     });
+  }
+
+  /** Each arrow key changes a closed menu, so a locked track that it reaches waits for Enter. */
+  #attachSubtitleMenu(): void {
+    const menu = this.#subtitles;
+    let isKeyEvent = false;
+    const getLockedTrack = () =>
+      this.#tracks.find((track) => track.name === menu.value && !isUnlocked(track));
+    const applyChoice = () => {
+      const lockedTrack = getLockedTrack();
+      this.#requestedSubtitleName = menu.value;
+      this.#selectSubtitleTrack();
+      if (lockedTrack !== undefined) {
+        this.#listener.handleLockedSubtitle(lockedTrack);
+      }
+    };
+    menu.onkeydown = (event) => {
+      isKeyEvent = event.key !== "Enter";
+      setTimeout(() => (isKeyEvent = false));
+      if (event.key === "Enter" && getLockedTrack() !== undefined) {
+        event.preventDefault();
+        applyChoice();
+      }
+    };
+    menu.onchange = () => {
+      if (!isKeyEvent || getLockedTrack() === undefined) {
+        applyChoice();
+      }
+    };
+    menu.onblur = () => this.#selectSubtitleTrack();
   }
 
   #selectChapter(startS: number): void {
@@ -114,7 +140,9 @@ export class Menus {
   #fillMenu(menu: HTMLSelectElement, kind: TrackView["kind"], emptyLabel?: string): void {
     const tracks = this.#tracks.filter(
       (track) =>
-        track.kind === kind && (isUnlocked(track) || this.#listener.isSubtitleOffered(track)),
+        track.kind === kind &&
+        isDecodable(track) &&
+        (isUnlocked(track) || this.#listener.isSubtitleOffered(track)),
     );
     const options = tracks.map((track) => {
       const label = isUnlocked(track) ? track.label : `${track.label} (locked)`;
@@ -122,7 +150,7 @@ export class Menus {
         label,
         track.name,
         false,
-        track.name === (menu.value || this.#preferredAudioName),
+        track.name === menu.value || this.#preferredNames.includes(track.name),
       );
     });
     menu.replaceChildren(

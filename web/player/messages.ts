@@ -20,6 +20,8 @@ const ERROR_MESSAGES: Partial<Record<string, string>> = {
   RouterUnreachableError: "The cooperative's servers cannot be reached. Check your connection.",
   UpgradeRequiredError: "The player has a new version. This page reloads by itself.",
   NetworkError: "This scene cannot be reached at the moment.",
+  MediaError:
+    "The browser could not play this scene: its decoder or the audio output keeps failing.",
   DecodeError: "This browser cannot decode this scene.",
 };
 

@@ -10,6 +10,12 @@ import { FirstFrameTimer } from "./timing";
 /** Longer than the reader's own retries, which end with a specific error. */
 const STALL_TIMEOUT_MS = 10_000;
 
+/** The delays before a stream is replaced after consecutive media errors. A further error is shown. */
+const RECOVERY_DELAYS_MS = [0, 1000, 3000];
+
+/** Media errors are consecutive while the position is this close to that of the first. */
+const RECOVERY_RANGE_S = 5;
+
 export type PlaybackStatus =
   | { kind: "idle" | "loading" | "ready" }
   | { kind: "locked"; chapterIndex: number }
@@ -37,6 +43,7 @@ export class Playback {
   #isActivated = false;
   #isPlayRequested = false;
   #stallStartMs?: number;
+  #mediaErrors?: { firstS: number; count: number };
 
   constructor(
     video: HTMLVideoElement,
@@ -53,13 +60,16 @@ export class Playback {
     video.onended = () => this.#continueAfterStream();
     // Media keys and picture-in-picture control the element directly.
     video.onplay = () => (this.#isActivated = this.#isPlayRequested = true);
-    video.onpause = () => (this.#isPlayRequested &&= video.ended || !this.#hasPosition());
+    // The element also pauses by itself, at its end and after an error.
+    video.onpause = () =>
+      (this.#isPlayRequested &&= video.ended || video.error !== null || !this.#hasPosition());
   }
 
   /** Continues at the same position with `viewer`, or stops loading without one. */
   setViewer(viewer: Remote<Viewer> | undefined): void {
     this.#closeStream();
     this.#viewer = viewer;
+    this.#mediaErrors = undefined;
     this.#runSeek(this.#targetS);
   }
 
@@ -70,14 +80,16 @@ export class Playback {
     if (title.chapters.slice(start, end).some((chapter) => !chapter.is_unlocked)) {
       this.#closeStream();
     }
-    if (this.#stream === undefined) {
-      this.#runSeek(this.#targetS);
-    }
+    this.#ensureStream();
   }
 
   selectTracks(tracks: TrackSelection): void {
     this.#tracks = tracks;
-    this.#stream?.selectTracks(tracks);
+    if (this.#hasFailed()) {
+      this.#runSeek(this.getTime());
+    } else {
+      this.#stream?.selectTracks(tracks);
+    }
   }
 
   getTime(): number {
@@ -97,6 +109,8 @@ export class Playback {
       : unlocked.every((chapter) => chapter.end_s <= this.#targetS);
     if (isPlaying && isPastEnd) {
       this.#runSeek(unlocked[0]?.start_s ?? 0);
+    } else if (isPlaying && this.#hasFailed()) {
+      this.#runSeek(this.getTime());
     } else {
       this.#applyPlayRequest();
       this.#stream?.reportPlayhead();
@@ -152,6 +166,28 @@ export class Playback {
     return this.#stream?.hasPosition() ?? false;
   }
 
+  #hasFailed(): boolean {
+    return this.#stream?.getFatalError() !== undefined;
+  }
+
+  #recoverFromMediaError(): void {
+    const timeS = this.getTime();
+    if (!this.#mediaErrors || Math.abs(timeS - this.#mediaErrors.firstS) > RECOVERY_RANGE_S) {
+      this.#mediaErrors = { firstS: timeS, count: 0 };
+    }
+    const delayMs = RECOVERY_DELAYS_MS[this.#mediaErrors.count++];
+    if (delayMs !== undefined) {
+      this.#closeStream();
+      setTimeout(() => this.#ensureStream(), delayMs);
+    }
+  }
+
+  #ensureStream(): void {
+    if (this.#stream === undefined) {
+      this.#runSeek(this.#targetS);
+    }
+  }
+
   #clampTime(timeS: number): number {
     return Math.max(Math.min(timeS, this.#title.duration_s - END_MARGIN_S), 0);
   }
@@ -159,7 +195,7 @@ export class Playback {
   #runSeek(requestedS: number, isPreview = false): void {
     const timeS = this.#clampTime(requestedS);
     const chapterIndex = findChapter(this.#title, timeS);
-    const stream = this.#getStreamOfChapter(chapterIndex);
+    const stream = this.#hasFailed() ? undefined : this.#getStreamOfChapter(chapterIndex);
     this.#firstFrameTimer.start(timeS, stream?.isBuffered(timeS) ?? false);
     if (stream === undefined) {
       this.#closeStream();
@@ -197,6 +233,7 @@ export class Playback {
       tracks: this.#tracks,
       getState: () => (this.#isPlayRequested ? "playing" : this.#isActivated ? "paused" : "idle"),
       handleLoadError: this.#handleLoadError,
+      handleMediaError: () => this.#recoverFromMediaError(),
     });
   }
 

@@ -10,6 +10,7 @@ import { OfferDialog } from "../shared/offer-dialog";
 import { fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { attachControls } from "./controls";
+import { restoreFocus } from "./focus";
 import { takeInitialWorker } from "./launch";
 import { Menus } from "./menus";
 import {
@@ -26,6 +27,7 @@ import { findResumeTime, loadProgress, saveProgress } from "./progress";
 import { Scrubber } from "./scrubber";
 import { Session } from "./session";
 import { Subtitles } from "./subtitles";
+import { HAS_FRAME_CALLBACKS } from "./support";
 
 const RENDER_INTERVAL_MS = 200;
 
@@ -112,7 +114,7 @@ export class Player {
         () => this.#refresh(),
       );
     }
-    for (const type of ["seeking", "seeked", "playing", "pause", "waiting", "ended", "error"]) {
+    for (const type of ["seeking", "seeked", "playing", "pause", "waiting", "ended", "emptied"]) {
       this.#video.addEventListener(type, () => this.#render());
     }
     this.#video.addEventListener("play", () => this.#activate());
@@ -136,7 +138,9 @@ export class Player {
       this.#isActivated = true;
       // Creating peer connections occupies the main thread, so the first frame goes first.
       const firstFrame = new Promise((resolve) => {
-        this.#video.requestVideoFrameCallback(resolve);
+        if (HAS_FRAME_CALLBACKS) {
+          this.#video.requestVideoFrameCallback(resolve);
+        }
         setTimeout(resolve, PEER_DELAY_MS);
       });
       void firstFrame.then(() => this.#refresh());
@@ -339,6 +343,7 @@ export class Player {
   #render(): void {
     const content = this.#describeOverlay();
     renderOverlay(content);
+    restoreFocus();
     const warning = this.#error ?? this.#subtitles.getError();
     setText("warning", content?.kind === "error" || !warning ? "" : formatSentence(warning));
     if (this.#playback === undefined || this.#title === undefined) {
@@ -402,20 +407,30 @@ export class Player {
 
   #describeLockedChapter(chapterIndex: number): OverlayContent {
     const content = describeLockedChapter(this.#state, this.#dialog, chapterIndex + 1);
+    const chapters = this.#title?.chapters ?? [];
+    const next = chapters.slice(chapterIndex).find((chapter) => chapter.is_unlocked);
+    if (next !== undefined) {
+      const label = `Continue with chapter ${chapters.indexOf(next) + 1}`;
+      return { ...content, alternative: { label, run: () => this.#playFrom(next.start_s) } };
+    }
     const alternative = { label: "Watch again", run: () => this.#playFromStart() };
-    return this.#title?.chapters[chapterIndex - 1]?.is_unlocked
-      ? { ...content, alternative }
-      : content;
+    return chapters[chapterIndex - 1]?.is_unlocked ? { ...content, alternative } : content;
   }
 
   #playFromStart(): void {
-    this.#seek(this.#title?.chapters.find((chapter) => chapter.is_unlocked)?.start_s ?? 0);
+    this.#playFrom(this.#title?.chapters.find((chapter) => chapter.is_unlocked)?.start_s ?? 0);
+  }
+
+  #playFrom(timeS: number): void {
+    this.#seek(timeS);
     this.#playback?.setPlaying(true);
   }
 
+  /** Opens the known link first, so that a storefront outage cannot delay the new session. */
   #restartSession(): void {
     this.#error = undefined;
-    this.#latestRefresh = this.#latestRefresh.then(() => this.#closeSession());
+    this.#closeSession();
+    void this.#openLink();
     void this.#refresh();
   }
 }

@@ -8,6 +8,8 @@ import { findChapter } from "./playback";
 const MARGIN_S = 5;
 
 export interface TrackNames {
+  /** Empty for the adaptive quality. Releases before 0.4.0 omit it. */
+  video?: string;
   audio: string;
   subtitle: string;
 }

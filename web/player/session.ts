@@ -6,6 +6,7 @@ import { type NodeWorker, wrapNodeWorker } from "../driver/node-worker";
 import type { TitleView, Viewer } from "../generated/viewer";
 import { launchWorker, takeInitialWorker } from "./launch";
 import type { ConnectionMode } from "./preferences";
+import { HAS_WEBRTC } from "./support";
 import type { ViewerWorker } from "./worker";
 
 /** Covers the download of the worker on a slow link, and the reader's own timeout. */
@@ -44,6 +45,9 @@ export class Session {
 
   /** A session starts in relay mode. It returns false for a change that needs a new session. */
   setMode(mode: ConnectionMode): boolean {
+    if (!HAS_WEBRTC) {
+      return true;
+    }
     if (this.#mode === "relay" && mode !== "relay") {
       this.#mode = mode;
       // `open` reports a viewer that failed to start.

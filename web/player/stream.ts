@@ -8,6 +8,7 @@ import { type Remote, transfer } from "comlink";
 
 import type { ErrorView, Playhead, StreamMessage, TrackView, Viewer } from "../generated/viewer";
 import { formatError } from "../shared/format";
+import { checkMediaSupport, HAS_FRAME_CALLBACKS, isDecodable } from "./support";
 import { publishMeasure } from "./timing";
 import { TrackBuffer } from "./track-buffer";
 
@@ -19,13 +20,8 @@ const PLAYHEAD_INTERVAL_MS = 200;
 /** Seconds before the end of the film at which the latest possible seek lands. */
 export const END_MARGIN_S = 0.05;
 
-/** The iPhone has only the managed variant. */
-const { MediaSource: PlainSource, ManagedMediaSource: ManagedSource } = globalThis as Partial<
-  Record<"MediaSource" | "ManagedMediaSource", typeof MediaSource>
->;
-
 /** True in Chromium, unless its decoder has been seen to present a rewritten keyframe. */
-let rewritesPreroll = "userAgentData" in navigator;
+let rewritesPreroll = "userAgentData" in navigator && HAS_FRAME_CALLBACKS;
 
 /** Track indices. Without `video`, the rendition adapts to the downlink. */
 export interface TrackSelection {
@@ -46,15 +42,8 @@ export interface StreamOptions {
   getState: () => Playhead["state"];
   /** Called once for each kind of error that a load gets. */
   handleLoadError: (error: Error) => void;
-}
-
-/** Returns the Media Source class, or throws if this browser has none. */
-export function checkMediaSupport(): typeof MediaSource {
-  const Source = PlainSource ?? ManagedSource;
-  if (Source === undefined) {
-    throw new Error("This browser has no Media Source Extensions, which the player needs.");
-  }
-  return Source;
+  /** Called when the video element or its Media Source has failed, which only a new stream repairs. */
+  handleMediaError: () => void;
 }
 
 function createError({ name, message }: ErrorView): Error {
@@ -70,6 +59,7 @@ export class Stream {
     this.#finishStalledEnd();
     this.reportPlayhead();
   }, PLAYHEAD_INTERVAL_MS);
+  readonly #undecodable: number[];
   #tracks: TrackSelection;
   /** Each restart has a new port, so that no stale message arrives. */
   #port?: MessagePort;
@@ -92,6 +82,9 @@ export class Stream {
     this.chapters = options.chapters;
     this.#options = options;
     this.#tracks = options.tracks;
+    this.#undecodable = options.allTracks
+      .filter((track) => !isDecodable(track))
+      .map(({ index }) => index);
     this.#restart(options.startS);
     const url = URL.createObjectURL(this.#source);
     const handleOpen = () => {
@@ -101,6 +94,9 @@ export class Stream {
     this.#source.addEventListener("sourceopen", handleOpen, { once: true });
     video.onloadedmetadata = () => this.#runOperations();
     video.onseeking = () => this.#followExternalSeek();
+    // A hidden page's timers may run only once a minute, but media events are not throttled.
+    video.ontimeupdate = () => this.reportPlayhead();
+    video.onerror = () => this.#reportMediaError(video.error?.message ?? "");
     video.addEventListener("seeked", this.#handleSeeked);
     video.src = url;
   }
@@ -112,8 +108,7 @@ export class Stream {
 
   /** Returns the error that ended the stream. */
   getFatalError(): Error | undefined {
-    const { error } = this.#options.video;
-    return error ? createError({ name: "DecodeError", message: error.message }) : this.#fatalError;
+    return this.#fatalError;
   }
 
   /** Returns the error of a load that is being repeated. */
@@ -167,7 +162,7 @@ export class Stream {
     this.#port = undefined;
     this.#buffers.clear();
     void viewer.stopStream();
-    video.onseeking = null;
+    video.onseeking = video.ontimeupdate = video.onerror = null;
     video.removeEventListener("seeked", this.#handleSeeked);
     // Chromium never removes a cue that is displayed when the element is emptied.
     for (const track of video.textTracks) {
@@ -211,13 +206,18 @@ export class Stream {
 
   #createBuffers(): void {
     this.#source.duration = this.#options.endS;
-    for (const track of this.#options.allTracks) {
-      const { kind, mime_type: mimeType } = track;
-      if (
-        mimeType &&
-        track.is_unlocked_by_chapter[this.chapters.start] &&
-        !this.#buffers.has(kind)
-      ) {
+    const granted = this.#options.allTracks.filter(
+      (track) => track.mime_type && track.is_unlocked_by_chapter[this.chapters.start],
+    );
+    const decodable = granted.filter(({ index }) => !this.#undecodable.includes(index));
+    const missing = granted.find(({ kind }) => !decodable.some((track) => track.kind === kind));
+    if (missing !== undefined) {
+      const message = `this browser has no decoder for this film's ${missing.kind} (${missing.mime_type})`;
+      this.#fatalError = new Error(message);
+      return;
+    }
+    for (const { kind, mime_type: mimeType } of decodable) {
+      if (mimeType && !this.#buffers.has(kind)) {
         this.#buffers.set(
           kind,
           new TrackBuffer(this.#source, mimeType, () => this.#runOperations()),
@@ -246,6 +246,7 @@ export class Stream {
     const { port1: port, port2: workerPort } = new MessageChannel();
     const options = {
       ...this.#tracks,
+      undecodable: this.#undecodable,
       start_s: timeS,
       end_s: endS,
       is_preview: isPreview,
@@ -355,7 +356,15 @@ export class Stream {
     try {
       run();
     } catch (error) {
-      this.#fatalError = createError({ name: "DecodeError", message: formatError(error) });
+      this.#reportMediaError(formatError(error));
+    }
+  }
+
+  #reportMediaError(message: string): void {
+    if (this.#fatalError === undefined) {
+      this.#fatalError = createError({ name: "MediaError", message });
+      // The listener destroys this stream, which must not happen inside one of its methods.
+      queueMicrotask(this.#options.handleMediaError);
     }
   }
 }

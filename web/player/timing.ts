@@ -1,5 +1,7 @@
 // Publishes seek latencies as User Timing measures, for DevTools and PerformanceObserver.
 
+import { HAS_FRAME_CALLBACKS } from "./support";
+
 export function publishMeasure(name: string, start: number, detail?: unknown): void {
   performance.measure(name, { start, detail });
   // Observers have their copy, and the page's buffer would grow without limit.
@@ -16,6 +18,9 @@ export class FirstFrameTimer {
   }
 
   start(targetS: number, isBuffered: boolean): void {
+    if (!HAS_FRAME_CALLBACKS) {
+      return;
+    }
     const start = performance.now();
     const video = this.#video;
     const handleFrame: VideoFrameRequestCallback = (_, { mediaTime }) => {

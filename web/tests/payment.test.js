@@ -195,9 +195,14 @@ test("the grace period survives a rented subtitle, and a retry during a storefro
 
   await page.route("**/api/**", (route) => route.abort());
   await page.evaluate(() => {
-    const video = document.querySelector("video");
-    video.src = URL.createObjectURL(new Blob(["not a film"]));
+    // The player recovers from a single media error, so each new stream must fail too.
+    const createUrl = (window.createUrl = URL.createObjectURL);
+    const invalidFilm = new Blob(["not a film"]);
+    URL.createObjectURL = (object) => createUrl(object instanceof Blob ? object : invalidFilm);
+    document.querySelector("video").src = createUrl(invalidFilm);
   });
+  await page.getByRole("button", { name: "Try again" }).waitFor();
+  await page.evaluate(() => void (URL.createObjectURL = window.createUrl));
   await page.getByRole("button", { name: "Try again" }).click();
   await page.locator("#overlay").waitFor({ state: "hidden" });
   await seekTo(page, 2);

@@ -7,7 +7,7 @@ use blindcast_format::TrackIndex;
 use super::{load::MediaError, tracks::TrackSelection};
 use crate::reader::{ReadError, ReadReport};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct StreamRequest {
     pub start: Duration,
     /// The film time at which the stream ends.

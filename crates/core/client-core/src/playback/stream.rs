@@ -106,12 +106,12 @@ impl<W: ChunkWriter> Stream<W> {
 
     /// Starts to fill an empty buffer. A running or prefetched load of the first segment is reused.
     pub fn start(&mut self, now: Timestamp, source: &mut impl ChunkSource, request: StreamRequest) {
-        (self.request, self.playhead, self.read_ahead) = (request, request.start, Duration::ZERO);
         let [first, end] = [request.start, request.end].map(|time| self.find_segment(time));
+        (self.playhead, self.read_ahead, self.request) = (request.start, Duration::ZERO, request);
         // A restart can come when playback has reached the end.
         let first = first.min(SegmentIndex(end.0.saturating_sub(1)));
         let tracks = self.choose_tracks(source, first, Duration::ZERO);
-        let valid_from = self.get_valid_from(request.start);
+        let valid_from = self.get_valid_from(self.request.start);
         let is_reusable = |load: &Load<W>| {
             load.segment == first
                 && load.valid_from <= valid_from

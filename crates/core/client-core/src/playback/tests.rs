@@ -467,6 +467,19 @@ fn read_that_recovers_from_a_late_unit_does_not_make_the_next_read_a_seek() {
 }
 
 #[test]
+fn undecodable_rendition_is_not_read_even_if_it_is_selected() {
+    for video in [None, Some(TrackIndex(0))] {
+        let mut player = Player::new(8e6, Epoch(0));
+        player.source.measured_bit_s = Some(8e6);
+        let mut request = StreamRequest { end: Duration::from_secs(4), ..StreamRequest::default() };
+        (request.tracks.video, request.tracks.undecodable) = (video, vec![TrackIndex(0)]);
+        player.stream.start(player.now, &mut player.source, request);
+        player.advance_time(5000);
+        assert_eq!(player.list_segment_tracks(), [1, 1]);
+    }
+}
+
+#[test]
 fn switches_up_only_when_the_larger_segment_fits_in_the_buffered_time() {
     for (bit_s, expected_tracks) in [(1.2e6, [1, 1, 0]), (4e6, [1, 0, 0])] {
         let mut player = Player::new(bit_s, Epoch(0));

@@ -4,10 +4,12 @@ use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_title::{OpenTitle, Track};
 
 /// Without `video` the rendition adapts to the downlink. Without `audio` the first track plays.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct TrackSelection {
     pub video: Option<TrackIndex>,
     pub audio: Option<TrackIndex>,
+    /// Tracks for which the player has no decoder. They are never read, even if selected.
+    pub undecodable: Vec<TrackIndex>,
 }
 
 impl TrackSelection {
@@ -25,6 +27,7 @@ impl TrackSelection {
                     has_kind(track) && title.get_grant().allows(*index, segment)
                 })
                 .map(|(index, _)| index)
+                .filter(|index| !self.undecodable.contains(index))
                 .collect();
             selected.filter(|track| granted.contains(track)).map_or(granted, |track| vec![track])
         };

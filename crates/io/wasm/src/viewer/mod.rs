@@ -34,6 +34,8 @@ pub struct StreamOptions {
     video: Option<u16>,
     #[tsify(optional)]
     audio: Option<u16>,
+    #[serde(default)]
+    undecodable: Vec<u16>,
     is_preview: bool,
     rewrites_preroll: bool,
 }
@@ -97,10 +99,14 @@ impl Viewer {
         options: Ts<StreamOptions>,
         port: StreamPort,
     ) -> Result<(), JsError> {
-        let StreamOptions { start_s, end_s, video, audio, is_preview, rewrites_preroll } =
-            options.to_rust()?;
-        let tracks = TrackSelection { video: video.map(TrackIndex), audio: audio.map(TrackIndex) };
-        let [start, end] = [start_s, end_s].map(to_duration);
+        let options = options.to_rust()?;
+        let StreamOptions { is_preview, rewrites_preroll, .. } = options;
+        let tracks = TrackSelection {
+            video: options.video.map(TrackIndex),
+            audio: options.audio.map(TrackIndex),
+            undecodable: options.undecodable.into_iter().map(TrackIndex).collect(),
+        };
+        let [start, end] = [options.start_s, options.end_s].map(to_duration);
         let request = StreamRequest { start, end, tracks, is_preview, rewrites_preroll };
         self.client.set_port(port);
         self.client.call_stream(|stream, now, reader| stream.start(now, reader, request));
