@@ -10,7 +10,7 @@
 that free enough space go first, and among them parity packs. The gateway keeps the space for the pack without a copy, whose task
 precedes second replicas, because those would otherwise spend the gateway's credit on space that they cannot have.
 
-**Remaining.** Only decoded parts justify this eviction. A copy from damaged replicas or from holders on probation may be futile, and
+**Remaining.** Only the decoded parts of a data pack justify this eviction. A copy from damaged replicas or from holders on probation may be futile, and
 still evicts only third replicas.
 
 **Cost.** About one more pack is left on one tab for each restored pack.

@@ -2,7 +2,8 @@
 //!
 //! Surplus replicas go first, and then those of archived packs. Only a saved, unarchived pack with
 //! under two replicas evicts those of unsaved packs, or an unarchived pack's third, which may be
-//! damaged. Only a decoded pack evicts an unarchived pack's second. See `journal/archive-tier.md`.
+//! damaged. Only a decoded data pack evicts an unarchived pack's second, because that makes a title
+//! readable again. See `journal/archive-tier.md`.
 
 use std::{cell::OnceCell, cmp::Reverse, collections::VecDeque, time::Duration};
 
@@ -49,8 +50,13 @@ impl Evictor {
         coordinator: &Coordinator,
         capacity: &Capacity,
         deletions: &mut Deletions,
-        requests: Vec<(i16, PackSerial)>,
+        mut requests: Vec<(i16, PackSerial)>,
     ) {
+        for (value, serial) in requests.iter_mut().filter(|(value, _)| *value == DECODED_VALUE) {
+            if matches!(scope.catalog.get_pack(*serial), PackStatus::Live(live) if live.is_parity) {
+                *value = ENDANGERED_VALUE;
+            }
+        }
         let (now, delay) = (scope.now, UNARCHIVED_EVICTION_DELAY);
         let has_shortage = requests.iter().any(|(value, _)| *value >= ENDANGERED_VALUE);
         self.shortage_start = self.shortage_start.or(has_shortage.then_some(now));

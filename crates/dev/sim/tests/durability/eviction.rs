@@ -228,6 +228,22 @@ fn second_replica_gives_way_to_a_reconstructed_pack() {
 }
 
 #[test]
+fn second_replica_does_not_give_way_to_a_reconstructed_parity_pack() {
+    for router_count in [1, 3] {
+        let mut cluster = Cluster::preload(router_count, 1, 30, 512 << 10);
+        // The last parity pack has no replica, all other packs have two, and no tab has space.
+        let absent_index = cluster.preloaded_packs.len() - 1;
+        for tab in 0..3 {
+            cluster.start_holder(get_link(), 0, |pack| pack != absent_index && pack % 3 != tab);
+        }
+        cluster.world.run_for(seconds(120));
+        assert_eq!(count_deletions(&mut cluster), 0);
+        cluster.add_tabs(3, LARGE_QUOTA_BYTES);
+        cluster.wait_for_three_replicas(seconds(120));
+    }
+}
+
+#[test]
 fn surplus_replicas_on_full_tabs_count_again_once_the_other_holders_have_left() {
     let mut cluster = Cluster::start_with_title(3, 3);
     _ = [200, 201].map(|seed| cluster.start_enrolled_archive(seed));
