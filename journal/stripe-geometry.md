@@ -61,7 +61,30 @@ packs without a replica, which parity then restored.
 The first version applied to every cluster. The catalog of `night-bench.toml`, 12 titles of a minute, then no longer fitted its tabs,
 although its two archives restore any lost pack. Routers therefore recommend the rule only while no archive is enrolled. A stripe
 keeps its geometry, also when the last archive is retired later. A repair reads the parity count from the saved stripe.
-Tests that count packs or derive quotas from them name their former geometry, so their workloads are unchanged.
+
+**Only in spare space.** The rule first applied whatever the space. `smoke.toml` with 8 tabs and sweep seeds 523 and 31563 then could not
+save their catalogs, and `split.toml`, whose replicas need up to 89% of the quota, would have needed about 93%, against a limit of 94%.
+
+| Option | Result |
+| --- | --- |
+| Omit the packs only if the upload itself does not fit | Earlier uploads take the space of later ones: up to a third of it |
+| Decide from the free space in the upload's context | Concurrent uploads all see an empty cluster |
+| Admit them while the catalog stays under half of the space | By calculation, `smoke.toml` with 8 tabs still does not fit |
+| **The same, under a third** | It fits. They take at most a ninth of the space, and of a member's quota |
+| Delete them when space runs out | The only complete remedy, but it changes saved stripes. Not built |
+
+The catalog's admission decides, so bookings count. A refused uploader plans again without the packs, which costs it one attempt and
+the packs that it had built. The durability fixture still names the former geometry: without that, 42 of its tests fail on counts,
+quotas and a timeout that derive from 22 packs. The sweep uses the routers' choice.
+
+**What overfull tabs showed.** With six or seven parity packs and unchanged quotas, seeds 27, 523 and 31563 need 155 to 175% of the quota.
+0.3.0 breaks P2 and P7 in the first two as well.
+
+- P2 was the eviction of [a second replica for a decoded pack](bugs/parity-finds-no-space.md). It also served decoded parity packs, which make
+  nothing readable. Only data packs may cause it now. The evaluator still reports that case.
+- P7: no third replica was left, and no pack with one replica fitted any gap. The gaps stay reserved for those packs.
+- The late seek of `seeks_to_cached_segments_do_not_wait_for_slowed_holders` does not depend on parity. It occurs with 2 of 20 world seeds at
+  two parity packs and 4 of 20 at six, always after the caches were released. Its cause was not traced.
 
 **The bound.** This is the binomial probability that a stripe loses more packs than it has parity, with uniform placement. Placement
 that prefers the failing tabs is worse, as in the scenario above.

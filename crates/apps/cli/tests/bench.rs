@@ -149,10 +149,8 @@ fn sigkill_leaves_no_process_and_no_file() {
     let (directory, history) =
         (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
     let pause = r#"faults=[{ at_s = 0, kind = "pause_tabs", ratio = 0.5 }]"#;
-    let mut command = create_bench_command(
-        directory.path(),
-        &[pause, "duration_s=600", "tabs.count=8", "storage.stripe_parity_count=2"],
-    );
+    let mut command =
+        create_bench_command(directory.path(), &[pause, "duration_s=600", "tabs.count=8"]);
     let mut bench = ChildGuard(command.arg("--history").arg(history.path()).spawn().unwrap());
     wait_until("tabs are paused", || count_in_file(history.path(), "TabPaused") > 0);
     assert!(count_processes(directory.path()) > 8);

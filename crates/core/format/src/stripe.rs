@@ -122,6 +122,11 @@ impl StripeGeometry {
         Self { target_parity_count, ..Self::default() }
     }
 
+    /// Returns the geometry for a cluster or a member whose space is scarce.
+    pub fn remove_optional_parity(self) -> Self {
+        Self { target_parity_count: 0, ..self }
+    }
+
     /// Splits `data_count` consecutive packs into the fewest stripes, of near-equal width.
     pub fn plan_stripes(&self, data_count: usize) -> Vec<StripePlan> {
         let max_width = usize::from(self.max_data_count).clamp(1, MAX_DATA_PACK_COUNT);

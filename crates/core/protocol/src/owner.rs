@@ -84,6 +84,8 @@ pub enum Request {
         packs: Vec<NewPack>,
         /// All that the upload will add, for which the catalog books space. 0 books none.
         planned_bytes: u64,
+        /// `planned_bytes` includes parity that the upload can omit. See [`get_spare_limit`].
+        has_optional_parity: bool,
     },
     /// Answered by `Receipts` once `holders` have the pack. If it has no replica, a tab
     /// copies it from `source`.
@@ -258,6 +260,13 @@ pub struct TicketNote {
     pub is_revoked: bool,
 }
 
+/// Returns the bytes up to which uploads with optional parity may fill a cluster or a member's quota.
+///
+/// That parity is at most a third of an upload, and so takes at most a ninth of `capacity_bytes`.
+pub fn get_spare_limit(capacity_bytes: u64) -> u64 {
+    capacity_bytes / 3
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UploadContext {
     /// The title's saved revisions, oldest first.
@@ -350,6 +359,8 @@ pub enum RequestError {
          directory; add tabs or a second archive, or move the archive to a bucket"
     )]
     NoSpaceWithSingleArchive,
+    #[error("the tabs or the member's quota have no spare space for optional parity")]
+    NoSpareSpace,
     #[error("no tab holds the pack")]
     NoReplica,
     #[error("the catalog removed a pack: its lease expired or its title was deleted")]

@@ -28,5 +28,7 @@ pub use engine::ActorId;
 pub use network::AccessLink;
 pub use scenario::{Options, model_revision, simulate};
 pub use signal::{Control, START_TIME};
-pub use sweep::{FaultProfile, SweepFailure, SweepReport, generate_scenario, run_sweep};
+pub use sweep::{
+    FaultProfile, SweepFailure, SweepReport, generate_scenario, list_problems, run_sweep,
+};
 pub use world::{NodeHandle, World};

@@ -300,6 +300,24 @@ fn randomized_faults_break_no_promise() {
     assert!(report.coverage.values().all(|seed_count| *seed_count > 0), "{report}");
 }
 
+/// Routers refuse optional parity in these profiles, but a cluster can shrink after its uploads.
+#[test]
+fn scarce_space_breaks_no_promise_with_seven_parity_packs() {
+    use FaultProfile::*;
+    let is_scarce = |seed: &u64| {
+        matches!(FaultProfile::from_seed(*seed), SurplusDeletion | FalseSurplus | SpaceExhaustion)
+    };
+    for seed in (0..2 * FaultProfile::CYCLE.len() as u64).filter(is_scarce) {
+        let mut scenario = blindcast_sim::generate_scenario(seed);
+        scenario.storage.stripe_parity_count = Some(7);
+        // Five more packs of 0.25 MiB enlarge a title of 2.7 MiB by this factor.
+        scenario.tabs.quota_mib *= 1.46;
+        let options = Options { has_real_bytes: true, thread_count: Some(1), ..Options::default() };
+        let report = simulate(&scenario, options).unwrap();
+        assert!(blindcast_sim::list_problems(&report).is_empty(), "{report}");
+    }
+}
+
 #[test]
 fn premiere_plays_without_stalls_at_routers_with_fewer_tabs_than_lanes() {
     for tab_count in ["tabs.count=15", "tabs.count=9"] {

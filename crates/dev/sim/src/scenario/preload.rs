@@ -11,7 +11,7 @@ use blindcast_format::{
 };
 use blindcast_keys::CIPHERTEXT_OVERHEAD;
 use blindcast_protocol::nat::{NatBehavior, NatProfile};
-use blindcast_protocol::{WallTime, storage::REPLICA_COUNT};
+use blindcast_protocol::{WallTime, owner::get_spare_limit, storage::REPLICA_COUNT};
 use blindcast_router_core::{PlannedTab, plan_placement, recommend_pack_length};
 use blindcast_testkit::{
     Plan, Scenario, TitleContent,
@@ -57,22 +57,25 @@ pub(super) fn preload_catalog(
         .unwrap_or_else(|| recommend_pack_length([scenario.tabs.get_quota_bytes()]));
     let geometry = get_geometry(&scenario.storage)
         .unwrap_or(StripeGeometry::recommend(scenario.storage.get_archive_count() > 0));
-    let count_packs = |content: &TitleContent| {
-        let data_count = plan_title(&content.generate_tracks(), pack_length).len();
-        data_count
-            + geometry
-                .plan_stripes(data_count)
-                .iter()
-                .map(|stripe| stripe.parity_count)
-                .sum::<usize>()
+    let list_lengths = |content: &TitleContent| {
+        Vec::from_iter(
+            plan_title(&content.generate_tracks(), pack_length).iter().map(|pack| pack.length),
+        )
     };
-    let pack_counts: Vec<usize> = plan.catalog.par_iter().map(count_packs).collect();
-    let first_serials: Vec<u64> = pack_counts
-        .iter()
-        .scan(0, |next, count| Some(std::mem::replace(next, *next + *count as u64)))
-        .collect();
-    let titles: Vec<_> = (plan.catalog.par_iter().zip(first_serials))
-        .map(|(content, first_serial)| {
+    let data_lengths: Vec<_> = plan.catalog.par_iter().map(list_lengths).collect();
+    let quota_bytes: u64 = tabs.iter().map(|tab| tab.capacity_bytes).sum();
+    let spare_limit = get_spare_limit(quota_bytes / REPLICA_COUNT as u64);
+    let (mut next_serial, mut total_bytes) = (0, 0);
+    // As routers do, this admits optional parity only while the catalog is within `spare_limit`.
+    let layouts = Vec::from_iter(data_lengths.iter().map(|lengths| {
+        let is_spare = total_bytes + measure_packs(lengths, geometry).1 <= spare_limit;
+        let geometry = if is_spare { geometry } else { geometry.remove_optional_parity() };
+        let (pack_count, byte_count) = measure_packs(lengths, geometry);
+        (next_serial, total_bytes) = (next_serial + pack_count, total_bytes + byte_count);
+        (geometry, next_serial - pack_count)
+    }));
+    let titles: Vec<_> = (plan.catalog.par_iter().zip(layouts))
+        .map(|(content, (geometry, first_serial))| {
             let revision = model_revision(content, pack_length, geometry, first_serial)?;
             Ok(Arc::new(SavedTitle::new(content.clone(), Arc::new(revision))))
         })
@@ -96,6 +99,16 @@ pub(super) fn preload_catalog(
     );
     saved.context("cannot preload the catalog")?;
     Ok(Preload { titles, packs, inventories: inventories? })
+}
+
+/// Returns the count and the bytes of the data packs of `data_lengths` and of their parity packs.
+fn measure_packs(data_lengths: &[u32], geometry: StripeGeometry) -> (u64, u64) {
+    let parity_lengths = geometry.plan_stripes(data_lengths.len()).into_iter().flat_map(|stripe| {
+        let length = get_parity_pack_length(data_lengths[stripe.data].iter().copied());
+        std::iter::repeat_n(length, stripe.parity_count)
+    });
+    let lengths = data_lengths.iter().copied().chain(parity_lengths);
+    lengths.fold((0, 0), |(count, byte_count), length| (count + 1, byte_count + u64::from(length)))
 }
 
 fn place_packs(

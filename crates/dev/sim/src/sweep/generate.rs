@@ -22,9 +22,6 @@ const VIDEO_MBIT_S: f64 = 0.4;
 const TITLE_DURATION_S: f64 = 40.0;
 const TITLE_COUNT: usize = 3;
 const PACK_MIB: f64 = 0.25;
-
-/// Parity packs per stripe in the profiles whose quotas are computed from the size of the catalog.
-const SCARCE_SPACE_PARITY_COUNT: usize = 2;
 const UPLOAD_DURATION_S: f64 = 24.0;
 
 /// Minimum seconds from a restart of all routers to the premiere. Other seeks resume at once.
@@ -81,7 +78,6 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             };
             let useful_count =
                 Plan::new(&scenario).tabs[..scenario.tabs.count].iter().filter(is_useful).count();
-            scenario.storage.stripe_parity_count = Some(SCARCE_SPACE_PARITY_COUNT);
             scenario.tabs.quota_mib =
                 3.0 * catalog_mib * rng.random_range(1.75..2.05) / useful_count as f64;
             for at_s in [5.0, 25.0, 45.0, 65.0] {
@@ -168,8 +164,7 @@ fn exhaust_space(scenario: &mut Scenario, rng: &mut StdRng) {
     let remaining_count =
         (0..plan.tabs.len()).filter(|tab| is_direct(*tab) && !is_closed(*tab)).count();
     let source_bytes: u64 = plan.catalog.iter().map(|title| title.compute_source_length()).sum();
-    scenario.storage.stripe_parity_count = Some(SCARCE_SPACE_PARITY_COUNT);
-    let parity_mib = PACK_MIB * (SCARCE_SPACE_PARITY_COUNT * TITLE_COUNT) as f64;
+    let parity_mib = 2.0 * PACK_MIB * TITLE_COUNT as f64;
     let catalog_mib = source_bytes as f64 / f64::from(1 << 20) + parity_mib;
     scenario.tabs.quota_mib = catalog_mib * rng.random_range(2.45..2.8) / remaining_count as f64;
 }

@@ -67,7 +67,8 @@ fn run_seed(seed: u64) -> Result<Report, String> {
     }
 }
 
-fn list_problems(report: &Report) -> Vec<String> {
+/// Returns the violations and errors that fail a seed.
+pub fn list_problems(report: &Report) -> Vec<String> {
     // Some profiles make packs unreachable, and playback can only wait for those.
     let is_p4_kept = report.seek.figures.over_2s_count == 0
         && report

@@ -240,3 +240,27 @@ fn resumed_upload_keeps_its_packs_although_smaller_tabs_have_joined() {
     cluster.upload_with(&film, |config| config.target_pack_length = None).result.unwrap();
     cluster.assert_no_orphans();
 }
+
+#[test]
+fn optional_parity_uses_only_spare_space() {
+    // The film takes 2 MB with its required parity.
+    for (tab_quota_bytes, member_quota_bytes, expected_count) in [
+        (64 << 20, 64 << 20, 6),
+        (64 << 20, 6_000_000, 2),
+        (64 << 20, 2_200_000, 2),
+        (5_000_000, 64 << 20, 2),
+        (1_900_000, 64 << 20, 2),
+    ] {
+        let mut cluster = Cluster::start_with_quota(4, tab_quota_bytes);
+        let key = cluster.owner.derive_signing_key().get_public_key();
+        let command =
+            Command::SetMember { key, name: "owner".into(), quota_bytes: member_quota_bytes };
+        cluster.world.commit(command).unwrap();
+        let uploader = cluster.start_upload(&Film::default());
+        let saved = cluster.finish_upload(uploader).result.unwrap();
+        let parity_counts =
+            Vec::from_iter(saved.revision.stripes.iter().map(|stripe| stripe.parity.len()));
+        assert_eq!(parity_counts, [expected_count], "{tab_quota_bytes}, {member_quota_bytes}");
+        assert_eq!(cluster.assert_no_orphans(), [3].into());
+    }
+}

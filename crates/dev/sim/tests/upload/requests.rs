@@ -292,6 +292,7 @@ fn long_requests_and_responses_pass_for_members_only() {
         duration: TIMEOUT,
         packs: (0..10_000).map(create_pack).collect(),
         planned_bytes: 0,
+        has_optional_parity: false,
     };
     let result = cluster.send_request(&SigningKey::from_seed(&[6; 32]), request.clone());
     assert!(result.unwrap_err().to_string().contains("exceeds the limit"));

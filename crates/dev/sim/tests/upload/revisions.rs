@@ -243,12 +243,7 @@ fn packs_of_a_lost_race_do_not_keep_the_next_attempt_out_of_the_quota() {
     let command = Command::SetMember { key, name: "owner".into(), quota_bytes: 4_500_000 };
     cluster.world.commit(command).unwrap();
     let films = [Film::default(), Film { first_chapter_length: 12, ..Film::default() }];
-    let start_upload = |film| {
-        let geometry = Some(blindcast_format::StripeGeometry::default());
-        let config = UploadConfig { geometry, ..cluster.create_upload_config(film) };
-        cluster.start_configured_upload(film, config)
-    };
-    for uploader in films.each_ref().map(start_upload) {
+    for uploader in films.each_ref().map(|film| cluster.start_upload(film)) {
         cluster.finish_upload(uploader).result.unwrap();
     }
     assert_eq!(cluster.list_roots().len(), 2);

@@ -85,11 +85,14 @@ fn slowed_holders_do_not_hide_the_archive_from_hot_seeks() {
 
 /// Starts one router, and three tabs that hold a title of 6 Mbit/s.
 fn start_three_holders(router_mbit_s: f64, holder_mbit_s: f64) -> Cluster {
+    start_seeded_holders(1, router_mbit_s, holder_mbit_s)
+}
+
+fn start_seeded_holders(seed: u64, router_mbit_s: f64, holder_mbit_s: f64) -> Cluster {
     let router_link = AccessLink::for_router(router_mbit_s, 0.0);
     Cluster::start_with_tab_links(
-        WorldConfig { router_link, ..WorldConfig::new(1, 1) },
-        &["catalog.video_mbit_s=6", "catalog.video_size_cv=0", "storage.stripe_parity_count=2"]
-            .map(String::from),
+        WorldConfig { router_link, ..WorldConfig::new(seed, 1) },
+        &["catalog.video_mbit_s=6".into(), "catalog.video_size_cv=0".into()],
         3,
         AccessLink::new(holder_mbit_s, 20.0),
     )
@@ -170,8 +173,8 @@ fn overstate_holder_uplinks(cluster: &mut Cluster) {
 }
 
 /// The three holders have 4 Mbit/s each, and are recorded as much faster.
-fn announce_title_of_slowed_holders(router_mbit_s: f64, cache_count: usize) -> Cluster {
-    let mut cluster = start_three_holders(router_mbit_s, 4.0);
+fn announce_title_of_slowed_holders(seed: u64, router_mbit_s: f64, cache_count: usize) -> Cluster {
+    let mut cluster = start_seeded_holders(seed, router_mbit_s, 4.0);
     overstate_holder_uplinks(&mut cluster);
     cluster.world.start_tabs(cache_count, AccessLink::new(50.0, 20.0), 0);
     cluster.world.run_for(Duration::from_secs(30));
@@ -187,7 +190,7 @@ fn announce_title_of_slowed_holders(router_mbit_s: f64, cache_count: usize) -> C
 #[test]
 fn staggered_playback_of_an_announced_title_does_not_wait_for_slowed_holders() {
     const SEGMENT_DURATION: Duration = Duration::from_secs(2);
-    let mut cluster = announce_title_of_slowed_holders(20.0, 12);
+    let mut cluster = announce_title_of_slowed_holders(1, 20.0, 12);
     let viewers = [(); 6].map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
     cluster.world.run_for(Duration::from_secs(10));
     let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
@@ -214,7 +217,7 @@ fn staggered_playback_of_an_announced_title_does_not_wait_for_slowed_holders() {
 #[test]
 #[should_panic(expected = "honest holders are on probation")]
 fn hot_seeks_do_not_put_slowed_holders_on_probation() {
-    let mut cluster = announce_title_of_slowed_holders(30.0, 8);
+    let mut cluster = announce_title_of_slowed_holders(1, 30.0, 8);
     let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
     let mut pairs = VecDeque::from_iter(positions.into_iter().map(|position| {
         ([(); 2].map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false)), position)
@@ -235,34 +238,47 @@ fn hot_seeks_do_not_put_slowed_holders_on_probation() {
     }
 }
 
-#[test]
-fn seeks_to_cached_segments_do_not_wait_for_slowed_holders() {
-    let mut late_cases = Vec::new();
-    for case @ (router_mbit_s, cache_count, are_caches_released) in
-        [(20.0, 12, false), (20.0, 12, true), (30.0, 8, false)]
-    {
-        let mut cluster = announce_title_of_slowed_holders(router_mbit_s, cache_count);
-        // A viewer that has the title open keeps the caches allocated.
-        let positions = cluster.list_video_positions();
-        let first_viewer = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
-        for &position in &positions {
-            cluster.world.run_for(Duration::from_secs(2));
-            measure_max_latency(&mut cluster, &[(first_viewer, [position])]);
-        }
-        if are_caches_released {
-            cluster.world.control(first_viewer.host, Control::Stop { is_silent: false });
-        }
-        cluster.world.run_for(Duration::from_secs(30));
-        let seeks = Vec::from_iter(positions.into_iter().map(|position| {
+/// Returns the latency of the slowest of simultaneous seeks to segments that one viewer has played.
+fn measure_cached_seeks(
+    seed: u64,
+    (router_mbit_s, cache_count, are_caches_released): (f64, usize, bool),
+) -> Duration {
+    let mut cluster = announce_title_of_slowed_holders(seed, router_mbit_s, cache_count);
+    // A viewer that has the title open keeps the caches allocated.
+    let positions = cluster.list_video_positions();
+    let first_viewer = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+    for &position in &positions {
+        cluster.world.run_for(Duration::from_secs(2));
+        measure_max_latency(&mut cluster, &[(first_viewer, [position])]);
+    }
+    if are_caches_released {
+        cluster.world.control(first_viewer.host, Control::Stop { is_silent: false });
+    }
+    cluster.world.run_for(Duration::from_secs(30));
+    let seeks =
+        Vec::from_iter(positions.into_iter().map(|position| {
             (cluster.start_reader(AccessLink::new(100.0, 20.0), false), [position])
         }));
-        cluster.world.run_for(Duration::from_secs(10));
-        let max_latency = measure_max_latency(&mut cluster, &seeks);
-        if max_latency > Duration::from_secs(2) {
-            late_cases.push((case, max_latency));
-        }
-    }
+    cluster.world.run_for(Duration::from_secs(10));
+    measure_max_latency(&mut cluster, &seeks)
+}
+
+#[test]
+fn seeks_to_cached_segments_do_not_wait_for_slowed_holders() {
+    let cases = [(20.0, 12, false), (20.0, 12, true), (30.0, 8, false)];
+    let mut late_cases = Vec::from(cases.map(|case| (case, measure_cached_seeks(1, case))));
+    late_cases.retain(|(_, max_latency)| *max_latency > Duration::from_secs(2));
     assert_eq!(late_cases, []);
+}
+
+/// Known bug `late-seeks-after-cache-release`.
+#[test]
+#[should_panic(expected = "a seek is late")]
+fn seeks_after_the_release_of_caches_are_in_time_with_every_seed() {
+    for seed in 1..=60 {
+        let latency = measure_cached_seeks(seed, (20.0, 12, true));
+        assert!(latency <= Duration::from_secs(2), "a seek is late: seed={seed}, {latency:?}");
+    }
 }
 
 #[test]

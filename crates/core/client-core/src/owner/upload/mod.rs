@@ -81,6 +81,10 @@ pub struct Uploader {
     next_renewal: Option<Timestamp>,
     /// The lease has the packs of an attempt that lost a race, which the next may not need.
     has_superseded_packs: bool,
+    /// The latest plan has more parity than its geometry requires.
+    has_optional_parity: bool,
+    /// A router has refused optional parity, so later plans omit it.
+    is_space_scarce: bool,
     /// The lowest epoch that the result may have. `None` until the first lookup of the title.
     min_epoch: Option<Epoch>,
     /// The title's origin, once a deletion ends the upload. See `History::get_origin`.
@@ -140,6 +144,8 @@ impl Uploader {
             new_chunk_count: 0,
             repair: Repair::default(),
             has_repaired: false,
+            has_optional_parity: false,
+            is_space_scarce: false,
             lost_tracks: None,
             receipt_time: now,
             last_response: now,

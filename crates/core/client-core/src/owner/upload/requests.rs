@@ -52,10 +52,11 @@ impl Uploader {
         planned_bytes: u64,
     ) {
         let (title, duration) = (self.config.title_id, self.config.lease_duration);
+        let (lease, has_optional_parity) = (self.lease, self.has_optional_parity);
         self.send_request(
             now,
             purpose,
-            Request::Reserve { lease: self.lease, title, duration, packs, planned_bytes },
+            Request::Reserve { lease, title, duration, packs, planned_bytes, has_optional_parity },
         );
     }
 
@@ -205,6 +206,10 @@ impl Uploader {
             // The saved revision may use other packs than those that this attempt confirmed.
             (Purpose::Commit, Ok(Response::Committed { is_new: false, .. }), _) => {
                 self.restart_attempt(now, "the revision was saved concurrently")?;
+            }
+            (_, Err(error @ RequestError::NoSpareSpace), _) => {
+                self.is_space_scarce = true;
+                self.restart_attempt(now, &error.to_string())?;
             }
             // The next attempt usually builds the same packs.
             (_, Err(error @ RequestError::RevisionConflict), _) => {

@@ -234,14 +234,20 @@ impl Uploader {
             plan.list_new_leaves()
         };
         let geometry = self.config.geometry.unwrap_or(history.0.geometry);
+        let required_geometry = geometry.remove_optional_parity();
+        let geometry = if self.is_space_scarce { required_geometry } else { geometry };
         let length = self
             .config
             .target_pack_length
             .unwrap_or_else(|| plan.choose_pack_length(&new_leaves, &history.0));
         plan.add_new_groups(&new_leaves, length, geometry);
+        let data_count = plan.new_groups.iter().map(|group| group.data.len()).sum();
+        self.has_optional_parity =
+            geometry.plan_stripes(data_count) != required_geometry.plan_stripes(data_count);
         let required_bytes = plan.get_new_length();
         let free_bytes = history.0.free_quota_bytes;
-        if required_bytes > free_bytes {
+        // The router refuses optional parity that exceeds the quota, and the next plan is checked.
+        if required_bytes > free_bytes && !self.has_optional_parity {
             return Err(UploadError::QuotaExceeded { required_bytes, free_bytes });
         }
         self.stage = Stage::Sending { target, pipeline: Box::new(Pipeline::new(plan)) };

@@ -14,6 +14,8 @@ pub(super) enum Action {
     Respond(Response),
     Query(Query),
     Propose(Command),
+    /// Proposes the admission of an upload with optional parity.
+    ProposeSpareAdmission(Command),
     Confirm {
         pack: PackRef,
         uploader: Option<Source>,

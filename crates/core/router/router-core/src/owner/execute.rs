@@ -10,7 +10,7 @@ use blindcast_format::{
 use blindcast_protocol::{
     PeerAddress, WallTime,
     invitation::Invitation,
-    owner::{Holders, NewPack, Request, RequestError, RequestResult, Response},
+    owner::{Holders, NewPack, Request, RequestError, RequestResult, Response, get_spare_limit},
     session::CredentialId,
     signal::Source,
     storage::REPLICA_COUNT,
@@ -72,8 +72,15 @@ pub(super) fn plan_action(
             let root = authorize_title(context, key, title)?.revisions.pop();
             return root.map(Action::Announce).ok_or(RequestError::TitleNotFound(title));
         }
-        Request::Reserve { lease, title, duration, ref packs, planned_bytes } => {
-            authorize_member(context, key)?;
+        Request::Reserve {
+            lease,
+            title,
+            duration,
+            ref packs,
+            planned_bytes,
+            has_optional_parity,
+        } => {
+            let member = authorize_member(context, key)?;
             let packs = packs.iter().map(convert_pack).collect::<Result<_, _>>()?;
             let (owner, lease) = (key, LeaseId(lease));
             if planned_bytes == 0 {
@@ -84,7 +91,7 @@ pub(super) fn plan_action(
                 let max_total_bytes =
                     capacity.required_bytes.saturating_add_signed(capacity.headroom_bytes)
                         / REPLICA_COUNT as u64;
-                Command::AdmitUpload {
+                let create_command = |max_total_bytes| Command::AdmitUpload {
                     owner,
                     lease,
                     title,
@@ -92,7 +99,17 @@ pub(super) fn plan_action(
                     packs,
                     planned_bytes,
                     max_total_bytes,
+                };
+                if has_optional_parity {
+                    let owned_bytes =
+                        query::sum_saved_bytes(context, key).saturating_add(planned_bytes);
+                    if owned_bytes > get_spare_limit(member.quota_bytes) {
+                        return Err(RequestError::NoSpareSpace);
+                    }
+                    let command = create_command(get_spare_limit(max_total_bytes));
+                    return Ok(Action::ProposeSpareAdmission(command));
                 }
+                create_command(max_total_bytes)
             }
         }
         Request::CommitRevision { lease, ref revision, is_parent_live } => {

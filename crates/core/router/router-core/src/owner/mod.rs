@@ -57,6 +57,7 @@ enum CatalogWait {
     Proposal {
         is_withdrawal: bool,
     },
+    SpareAdmission,
     /// A withdrawal succeeds even if the barrier fails.
     ArchiveBarrier {
         skipped_routers: Option<Vec<RouterId>>,
@@ -309,6 +310,10 @@ impl Owner {
                 let wait = CatalogWait::Proposal { is_withdrawal: command.changes_access() };
                 self.catalog_waits.insert(context.propose(command), (caller, wait));
             }
+            Ok(Action::ProposeSpareAdmission(command)) => {
+                let wait = CatalogWait::SpareAdmission;
+                self.catalog_waits.insert(context.propose(command), (caller, wait));
+            }
             Ok(Action::WaitForArchive { skipped_routers, archive }) => {
                 let wait = CatalogWait::ArchiveBarrier { skipped_routers };
                 self.catalog_waits.insert(context.request_archive_barrier(archive), (caller, wait));
@@ -397,6 +402,9 @@ impl Owner {
             }
             (CatalogWait::ArchiveBarrier { .. }, Err(Rejection::Unavailable { reason })) => {
                 Err(RequestError::NotArchived(reason))
+            }
+            (CatalogWait::SpareAdmission, Err(Rejection::NoSpace { .. })) => {
+                Err(RequestError::NoSpareSpace)
             }
             (_, result) => convert_outcome(context, result).map(Action::Respond),
         };

@@ -67,7 +67,7 @@ pub(super) fn count_tabs(context: &Context) -> u64 {
     context.storage.get_tab_counts().counted_count
 }
 
-fn sum_saved_bytes(context: &Context, key: PublicKey) -> u64 {
+pub(super) fn sum_saved_bytes(context: &Context, key: PublicKey) -> u64 {
     context.catalog.list_titles(Some(key)).iter().map(|(_, record)| record.stored_bytes).sum()
 }
 
