@@ -22,6 +22,7 @@ def check_promise(is_control):
             router.kill_process()
         copy_volume(first.directory, snapshot)
         first.start_process()
+        require_success(cluster.run_command("routers", "wait"))
         require_success(cluster.run_command("routers", "add", 1))
         second.start_process()
         require_success(cluster.run_command("routers", "wait", "--count", 2))

@@ -89,8 +89,7 @@ mod tests {
     use crate::{OperatorConfig, test_cluster::TestCluster};
 
     #[test]
-    fn concurrent_commands_leave_the_latest_summary() {
-        const ARCHIVE_COUNT: u8 = 16;
+    fn summary_is_fetched_only_after_a_concurrent_command_has_saved_its_own() {
         let TestCluster { routers: [router], router_urls, runtime, .. } = &TestCluster::start();
         let (replica, directory) = (&router.server.replica, tempfile::tempdir().unwrap());
         let path = &directory.path().join("operator.toml");
@@ -100,19 +99,19 @@ mod tests {
             trusted_certificates_file: None,
         };
         fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+        let enroll_archive = |byte| {
+            let command =
+                Command::EnrollArchive { key: PublicKey([byte; 32]), name: String::new() };
+            runtime.block_on(replica.propose(command)).unwrap();
+        };
+        enroll_archive(1);
+        let lock = lock_directory(path).unwrap();
         std::thread::scope(|scope| {
-            for index in 0..ARCHIVE_COUNT {
-                let key = PublicKey([index; 32]);
-                let command = Command::EnrollArchive { key, name: String::new() };
-                runtime.block_on(replica.propose(command)).unwrap();
-                scope.spawn(move || {
-                    runtime.block_on(update_saved_summary(path)).unwrap();
-                    let saved = read_saved_summary(path).unwrap().unwrap();
-                    assert!(saved.retirements.contains_key(&key), "{saved:?}");
-                });
-            }
+            scope.spawn(|| runtime.block_on(update_saved_summary(path)).unwrap());
+            std::thread::sleep(Duration::from_secs(1));
+            enroll_archive(2);
+            drop(lock);
         });
-        let saved = read_saved_summary(path).unwrap().unwrap();
-        assert_eq!(saved.retirements.len(), usize::from(ARCHIVE_COUNT));
+        assert_eq!(read_saved_summary(path).unwrap().unwrap().retirements.len(), 2);
     }
 }
