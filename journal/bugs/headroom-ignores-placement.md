@@ -18,8 +18,8 @@ is refused before it sends a pack. The dashboard warns below 2% of the quota, as
 | Distinct failure domains | An upload is saved on three tabs of one household too |
 | A negative headroom when saved packs exceed the share | It would end admitted uploads. With two tabs it also hid how much quota is missing, which a simulated test showed |
 
-**Limit.** It is an upper bound: it ignores that packs are indivisible, and assumes that evictions free space on the small tabs.
-[Both placement and eviction can fall short of it](headroom-exceeds-small-tabs.md).
+**Limit.** That formula was an upper bound, and both placement and eviction fell short of it.
+[A lower estimate replaced it](headroom-exceeds-small-tabs.md).
 
 A viewer now counts where it requested a segment in the last 30 s. One that changes its router counts twice for that long, and a paused one not at all.
 

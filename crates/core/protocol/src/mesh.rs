@@ -193,8 +193,8 @@ pub struct GatewayLoad {
     pub proven_relay_only_tabs: [(u32, u64); REPLICA_COUNT],
     pub median_quota_bytes: u64,
     /// The largest quotas of single tabs, and the most free bytes, each in descending order.
-    pub largest_quotas: [u64; REPLICA_COUNT - 1],
-    pub largest_free_spaces: [u64; REPLICA_COUNT - 1],
+    pub largest_quotas: [u64; REPLICA_COUNT],
+    pub largest_free_spaces: [u64; REPLICA_COUNT],
     pub direct: Space,
     pub relay_only: Space,
 }

@@ -122,14 +122,17 @@ impl Capacity {
         let kept_bytes = replicated_bytes + last_bytes;
         let quotas = scope.list_loads().map(|load| load.largest_quotas);
         let placeable_quota_bytes = limit_to_distinct_tabs(quota_bytes, quotas);
-        // Earlier placements may have filled the small tabs. Evictions may make space on any tab.
-        let evictable_bytes = quota_bytes.saturating_sub(free_bytes + kept_bytes);
         let free_spaces = scope.list_loads().map(|load| load.largest_free_spaces);
-        let placeable_free_bytes =
-            limit_to_distinct_tabs(free_bytes + evictable_bytes, free_spaces);
+        let placeable_free_bytes = limit_to_distinct_tabs(free_bytes, free_spaces);
+        // Evictions add only the placeable quota that remains if all kept replicas are within it.
+        // One evicted replica makes space for at most one pack.
+        let evictable_bytes = quota_bytes.saturating_sub(free_bytes + kept_bytes);
+        let reclaimable_bytes = placeable_quota_bytes
+            .saturating_sub(placeable_free_bytes + kept_bytes)
+            .min(evictable_bytes * REPLICA_COUNT as u64);
         let headroom_bytes = (usable_bytes as i64 - kept_bytes as i64)
             .min(subtract_reserve(placeable_quota_bytes).saturating_sub(replicated_bytes) as i64)
-            .min(placeable_free_bytes as i64);
+            .min((placeable_free_bytes + reclaimable_bytes) as i64);
         self.is_catalog_too_large = required_bytes > usable_bytes;
         let recommended_pack_length =
             recommend_pack_length(scope.list_loads().map(|load| load.median_quota_bytes));
@@ -210,7 +213,7 @@ impl Capacity {
 }
 
 /// The largest sizes of single tabs in bytes, in descending order.
-type LargestSizes = [u64; REPLICA_COUNT - 1];
+type LargestSizes = [u64; REPLICA_COUNT];
 
 pub(crate) fn merge_largest(
     mut largest: LargestSizes,
@@ -224,16 +227,12 @@ pub(crate) fn merge_largest(
     largest
 }
 
-/// Returns the part of `total_bytes` that can hold `REPLICA_COUNT` replicas of each pack on distinct
-/// tabs. The `n` largest tabs take at most `n` replicas of a pack, so the other tabs must hold the rest.
+/// Returns the part of `total_bytes` that is used when fewer than `REPLICA_COUNT` tabs have space
+/// left, if all tabs fill at the same rate. Placement does not save small tabs for last, so no tab
+/// counts for more than the smallest of the `REPLICA_COUNT` largest.
 fn limit_to_distinct_tabs(total_bytes: u64, gateways: impl Iterator<Item = LargestSizes>) -> u64 {
-    let (mut other_bytes, mut placeable_bytes) = (total_bytes, total_bytes);
-    let largest = merge_largest(LargestSizes::default(), gateways.flatten());
-    for (size, other_count) in largest.into_iter().zip((1..REPLICA_COUNT as u64).rev()) {
-        other_bytes = other_bytes.saturating_sub(size);
-        placeable_bytes = placeable_bytes.min(other_bytes * REPLICA_COUNT as u64 / other_count);
-    }
-    placeable_bytes
+    let [larger @ .., max_size] = merge_largest(LargestSizes::default(), gateways.flatten());
+    total_bytes.saturating_sub(larger.iter().map(|size| size - max_size).sum())
 }
 
 /// Returns the length of the saved packs that at least `archive_count` archives have, for an
@@ -271,14 +270,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn placeable_space_is_what_three_distinct_tabs_can_hold() {
-        let cases: [(&[u64], u64); 6] = [
+    fn placeable_space_limits_each_tab_to_the_third_largest() {
+        let cases: [(&[u64], u64); 7] = [
             (&[], 0),
             (&[50, 50], 0),
             (&[1, 50, 50], 3),
-            (&[4, 90, 4, 4], 18),
-            (&[5, 1, 5, 1], 6),
-            (&[4, 5, 6, 3], 18),
+            (&[4, 90, 4, 4], 16),
+            (&[5, 1, 5, 1], 4),
+            (&[5, 5, 5, 5], 20),
+            (&[4, 5, 6, 3], 15),
         ];
         for (sizes, expected) in cases {
             let gateways = sizes.chunks(3).map(|tabs| merge_largest([0; _], tabs.iter().copied()));

@@ -396,6 +396,7 @@ fn assert_headroom_is_usable(cluster: &mut Cluster, title_count: u8) {
     for title in 1..=title_count {
         let headroom_bytes = cluster.get_statistics(0).capacity.headroom_bytes;
         let pack_count = headroom_bytes as u64 / 3 / PACK_LENGTH * 7 / 10;
+        assert!(pack_count > 0, "headroom_bytes {headroom_bytes} fits no pack of title {title}");
         let uploader = cluster.start_upload(title, pack_count as u32);
         let result = cluster.finish_upload(uploader).map(drop);
         assert!(result.is_ok(), "headroom_bytes {headroom_bytes} is not usable: {result:?}");
@@ -403,9 +404,7 @@ fn assert_headroom_is_usable(cluster: &mut Cluster, title_count: u8) {
     }
 }
 
-/// headroom-exceeds-small-tabs
 #[test]
-#[should_panic(expected = "is not usable")]
 fn headroom_excludes_the_replicas_that_a_small_tab_keeps_beside_one_archive() {
     let mut cluster = start_uneven_cluster(&[1000, 1000, 30]);
     cluster.start_enrolled_archive(200);
@@ -413,11 +412,21 @@ fn headroom_excludes_the_replicas_that_a_small_tab_keeps_beside_one_archive() {
     assert_headroom_is_usable(&mut cluster, 4);
 }
 
-/// headroom-exceeds-small-tabs
 #[test]
-#[should_panic(expected = "is not usable")]
 fn headroom_is_usable_beside_several_small_tabs() {
     assert_headroom_is_usable(&mut start_uneven_cluster(&[200, 200, 20, 20, 20, 20, 20]), 1);
+}
+
+#[test]
+fn headroom_is_usable_on_unequal_tabs_with_up_to_two_archives() {
+    for pack_counts in [&[200, 200, 20, 20, 20][..], &[400, 30, 30, 30], &[200, 100, 50, 25, 12]] {
+        for (archive_count, title_count) in [(0, 1), (1, 3), (2, 3)] {
+            let mut cluster = start_uneven_cluster(pack_counts);
+            (0..archive_count).for_each(|index| _ = cluster.start_enrolled_archive(200 + index));
+            cluster.world.run_for(seconds(30));
+            assert_headroom_is_usable(&mut cluster, title_count);
+        }
+    }
 }
 
 #[test]
