@@ -31,6 +31,7 @@ under the name that the [known issues](../docs/known-issues.md) use.
 - [The upload protocol](upload-protocol.md)
 - [Deletion, retention and fresh keys](title-lifecycle.md)
 - [Studio](studio.md)
+- [Track identity](track-identity.md)
 
 ## Seeks and playback
 
@@ -88,6 +89,8 @@ under the name that the [known issues](../docs/known-issues.md) use.
 - [Pacing a tab's uplink](uplink-pacing.md)
 - [Yielding to the household](household-yield.md)
 - [Real browsers on a home link](home-link.md)
+- [The window on relayed copies](relay-window.md)
+- [Requiring an archive](required-archive.md)
 
 ## The catalog
 
@@ -96,31 +99,35 @@ under the name that the [known issues](../docs/known-issues.md) use.
 - [Routers that return with an empty or old disk](router-recovery.md)
 - [The catalog on archive nodes](archived-catalog.md)
 - [When a revocation returns](revocation-propagation.md)
+- [One comparison decides which copy of the catalog survives](catalog-recovery.md)
 
 ## The storefront
 
 - [Rentals](rentals.md)
 - [The storefront with 15,000 titles](storefront-scale.md)
+- [Revoking rentals instead of links](rental-revocation.md)
+- [Outages without a leader](observed-outages.md)
+- [Free subtitles](free-subtitles.md)
 
 ## Runners, tests and code
 
 - [The simulator's engine](simulator-engine.md)
 - [The simulator's network model](simulator-network-model.md)
 - [The simulator's speed](simulator-speed.md)
-- [Routers' CPU time in the simulator](router-cpu-model.md)
 - [Running scenarios on real processes](bench-processes.md)
 - [Calibrating the harness against the kernel and Chromium](calibration.md)
-- [Running the player's code in the runners](player-in-the-runners.md)
 - [Randomized fault simulations](fault-sweep.md)
 - [Coverage-guided fuzzing](fuzzing.md)
-- [The router's crates](router-crates.md)
 - [Testing the packages, and a first checkout](packaging.md)
+- [Running the player's code in the runners](player-in-the-runners.md)
+- [Routers' CPU time in the simulator](router-cpu-model.md)
+- [The router's crates](router-crates.md)
 
 ## Measurements
 
 - [The baseline](baseline.md)
 - [The baseline on the Internet's network](internet-baseline.md)
-- [The baseline of seeks and repair](baseline-seek-and-repair.md)
 - [Figures of wire version 1](first-release-figures.md)
 - [Four scenarios before and after the fixes](scenarios-after-fixes.md)
 - [The population on real machines](real-machines.md)
+- [The baseline of seeks and repair](baseline-seek-and-repair.md)
