@@ -42,6 +42,17 @@ requests, and were first sent concurrently, so a restore between them could forg
 implies the other. An ID without a marker thus proves that no refund was due, which undoes one that a restore's downtime has made due. A refund
 that fails after it has ended its rental adds the marker too.
 
+**Merging without a leader.** Only the leader's answer first had the set. A storefront that was restored without a leader thus kept naming a
+revoked rental beside a valid one, and gave a repeated free claim a revoked ID. On real processes the link was still the revoked one after 120 s.
+A check that has no current answer after 500 ms now also sends `ListRevokedRentals`, which any router answers from its own copy. The set only
+grows, so an outdated copy is safe to add, but says nothing about what the routers lack. Opening a probe ticket for each rental was rejected:
+it cannot tell a revoked rental from a revoked delegation.
+
+**Replaced rentals.** If a refund turned out to be another payment's, the routers had only the revocation of the order's first rental. After a
+restore, events that were repeated in another order never took that path, so the payment had neither a rental nor a refund. The replaced ID is
+now revoked under a second marker, and an order's rental has the first ID without one. Reusing the refund marker was rejected, because the
+viewer would lose a rental that was paid for, and its link could not be revoked.
+
 **Lost rentals.** Free and voucher rentals first had random IDs, so a voucher that was redeemed again after a restore left a link that nobody
 could revoke. Their IDs are now derived like an order's. An order's ID starts with 32 bits of its title's, so another provider's refund of a
 lost order finds the title in which to revoke it.
@@ -52,5 +63,7 @@ lost order finds the title in which to revoke it.
   merge of viewers exceeds that, the newest rentals wait.
 - A check's answer has 16 bytes for each revoked ID of the title: 240 kB after 15,000 revocations. With 10,000, a voucher's check over loopback took
   12 and 24 ms in two runs (medians of 9, on a loaded machine), against 2 and 4 ms with 5. Sending those 10,000 took 18 and 35 s.
+- A replacement marker reaches the routers with the next run of the revocation job. A restore before that still leaves the order's rental
+  revoked, unless the events are repeated in their first order.
 - A free or voucher rental that a restore has lost has no row to revoke until it is claimed again. 0.3.0 stopped it with the
   title's next revocation, together with the links of all paying viewers of that interval.

@@ -720,3 +720,38 @@ fn revocation_stops_one_rental_across_restores() {
     let _storefront = restore_backup(storefront);
     assert_eq!([&viewer, &other].map(Viewer::fetch_link).map(|link| link.is_some()), [false, true]);
 }
+
+#[test]
+fn restored_storefront_recovers_revocations_without_a_leader() {
+    let cluster = Cluster::start(3, 3);
+    let title_id = &*cluster.upload_film().1.title_id;
+    cluster.run_command(&["publish", title_id, "--offer=film=free", "--offer=chapters=free"]);
+    let [viewer, later] = [(); 2].map(|()| Viewer::new(&cluster, title_id));
+    assert_eq!(["chapter:1", "film"].map(|scope| viewer.claim_offer(scope, None)), [200; 2]);
+    let (directory, backup) = (&cluster.storefront.data_dir, cluster.get_path("backup.sqlite"));
+    let [data_dir, output] = [directory, &backup].map(|path| path.to_str().unwrap());
+    cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output", output]);
+    assert_eq!(later.claim_offer("film", None), 200);
+    let revoked_links = [&viewer, &later].map(|viewer| viewer.fetch_link().unwrap());
+    for option in ["--revoke=1", "--revoke=3"] {
+        cluster.run_command(&["rentals", title_id, option]);
+    }
+    drop(restart_storefront(&cluster, &viewer, &[]));
+    cluster.routers[1..].iter().for_each(|router| router.send_signal(Signal::KILL));
+    std::fs::remove_dir_all(directory).unwrap();
+    std::fs::create_dir(directory).unwrap();
+    std::fs::copy(&backup, directory.join("storefront.sqlite")).unwrap();
+    let _storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
+    wait_until("the storefront has started", || {
+        viewer.client.get(viewer.base_url.clone()).send().is_ok()
+    });
+    let count_entitlements = || viewer.fetch_access()["entitlements"].as_array().unwrap().len();
+    wait_until("the revoked rental has ended", || count_entitlements() == 1);
+    // The ID that this claim would get without the routers' set is revoked.
+    assert_eq!(later.claim_offer("film", None), 200);
+    for (viewer, revoked_link) in [&viewer, &later].into_iter().zip(&revoked_links) {
+        assert!(is_seek_refused(&cluster, revoked_link, "revoked"));
+        let link = viewer.fetch_link().unwrap();
+        cluster.run_command(&["seek", &link, "--time", "9", "-o", "clip.mp4"]);
+    }
+}

@@ -168,6 +168,20 @@ impl Storefront {
         }
     }
 
+    /// Returns the revocations that one router has applied, for a check without a current answer.
+    async fn fetch_known_revocations(
+        &self,
+        title: TitleId,
+        revision: &Revision,
+    ) -> Option<BTreeSet<RentalId>> {
+        sleep(PROBE_DELAY).await;
+        let (key, request) = (&revision.issuer.signing_key, Request::ListRevokedRentals { title });
+        match self.router_session.send_request(&self.client_config, key, request).await {
+            Ok(Response::RevokedRentals(ids)) => Some(BTreeSet::from_iter(ids)),
+            _ => None,
+        }
+    }
+
     /// Routers without a leader give no current answer, but still deliver titles.
     /// `lost_scopes` are those that are known not to play.
     async fn ask_routers(
@@ -364,7 +378,17 @@ impl Storefront {
         let questions = (revisions.iter()).map(|(id, revision, lost_scopes)| {
             self.ask_routers((title_id, *id), revision, lost_scopes)
         });
-        let answers = join_all(questions).await;
+        let mut known_ids = None;
+        let fetch_ids = async {
+            if let Some((_, revision, _)) = revisions.first() {
+                known_ids = self.fetch_known_revocations(title_id, revision).await;
+            }
+            std::future::pending().await
+        };
+        let answers = tokio::select! {
+            answers = join_all(questions) => answers,
+            answers = fetch_ids => answers,
+        };
         let is_answered = answers.iter().any(Result::is_ok);
         let error =
             answers.iter().find_map(|answer| answer.as_ref().err()).filter(|_| !is_answered);
@@ -380,6 +404,10 @@ impl Storefront {
                 .database
                 .transact(move |store| store.record_downtime(&file, min_duration_s))
                 .await;
+        }
+        if let Some(ids) = known_ids {
+            let merge = self.database.transact(move |store| store.add_revocations(title_id, &ids));
+            result = result.and(merge.await.map(drop));
         }
         for ((revision_id, ..), answer) in revisions.into_iter().zip(answers) {
             let key = (title_id, revision_id);

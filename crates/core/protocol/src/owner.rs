@@ -190,6 +190,10 @@ pub enum Request {
         rental: RentalId,
         delegation: Box<Signed<Delegation>>,
     },
+    /// Answered by `RevokedRentals` without a leader too, so the answer may lack later revocations.
+    ListRevokedRentals {
+        title: TitleId,
+    },
 }
 
 /// Returns whether `headers` exceed the limits of a [`Request::Undelete`].
@@ -251,6 +255,8 @@ pub enum Response {
         /// All that the ticket's delegate has revoked for the title.
         revoked_rentals: Vec<RentalId>,
     },
+    /// Those that the caller has revoked for the title.
+    RevokedRentals(Vec<RentalId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

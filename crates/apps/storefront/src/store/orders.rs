@@ -7,7 +7,6 @@ use blindcast_listing::{Amount, Listing, OfferId};
 use rusqlite::Row;
 
 use super::{
-    revocations::Origin,
     transaction::{Store, parse_column},
     viewers::ViewerId,
 };
@@ -277,7 +276,7 @@ impl Store<'_> {
         if reason.is_some() || order.refunded_at.is_some() || order.rental_id.is_some() {
             return Ok(());
         }
-        self.fulfill_order(&order, self.derive_rental_id(Origin::Order(order_id), 0)?)
+        self.fulfill_order(&order, self.find_order_rental_id(order.offer.title_id, order_id)?)
     }
 
     fn is_still_offered(&self, Order { offer, payment, .. }: &Order) -> ApiResult<bool> {

@@ -5,7 +5,7 @@
 
 use blindcast_listing::Amount;
 
-use super::{availability::LOSS_START_SQL, orders::Order, revocations::Origin, transaction::Store};
+use super::{availability::LOSS_START_SQL, orders::Order, transaction::Store};
 use crate::error::ApiResult;
 
 /// Seconds for which a running rental's refund waits for its title's return.
@@ -100,9 +100,7 @@ impl Store<'_> {
         for (order, refunds) in payments.iter().zip(match_refunds(&payments, &events)) {
             // The refund that ended this rental has turned out to be another payment's.
             if self.replace_refunds(order, refunds)? && order.refund_reason.is_none() {
-                let origin = Origin::Order(&order.payment.order_id);
-                let id = self.find_unused_rental_id(order.offer.title_id, origin)?;
-                self.fulfill_order(order, id)?;
+                self.replace_order_rental(order)?;
             }
         }
         Ok(())

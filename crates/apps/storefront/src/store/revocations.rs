@@ -8,6 +8,7 @@ use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::OfferId;
 
 use super::{
+    orders::Order,
     rentals::Rental,
     transaction::{Store, parse_column},
     viewers::ViewerId,
@@ -18,6 +19,12 @@ use crate::error::{ApiError, ApiResult};
 /// due, so that a merge never ends it without that. The function is its own inverse.
 fn get_refund_marker(id: RentalId) -> RentalId {
     RentalId(id.0.map(|byte| !byte))
+}
+
+/// Returns the ID that is revoked if the refund that ended the rental `id` was another payment's, so
+/// that a merge starts the order's next rental too. The function is its own inverse.
+fn get_replacement_marker(id: RentalId) -> RentalId {
+    RentalId(id.0.map(|byte| byte ^ 0x55))
 }
 
 /// What a rental's ID is derived from. If a restore loses the rental, its repetition has the same
@@ -63,6 +70,35 @@ impl Store<'_> {
             }
             index += 1;
         }
+    }
+
+    /// Returns the ID of the order's latest rental: its first that has not been replaced.
+    pub(super) fn find_order_rental_id(
+        &self,
+        title_id: TitleId,
+        order_id: &str,
+    ) -> ApiResult<RentalId> {
+        let mut index = 0;
+        loop {
+            let id = self.derive_rental_id(Origin::Order(order_id), index)?;
+            if !self.is_id_revoked(title_id, get_replacement_marker(id))? {
+                return Ok(id);
+            }
+            index += 1;
+        }
+    }
+
+    /// Starts the next rental of an order whose refund has turned out to be another payment's.
+    pub(super) fn replace_order_rental(&self, order: &Order) -> ApiResult<()> {
+        let (title_id, order_id) = (order.offer.title_id, &order.payment.order_id);
+        let unused_id = self.find_unused_rental_id(title_id, Origin::Order(order_id))?;
+        for index in 0.. {
+            match self.derive_rental_id(Origin::Order(order_id), index)? {
+                id if id == unused_id => break,
+                id => self.queue_revocation(title_id, get_replacement_marker(id))?,
+            }
+        }
+        self.fulfill_order(order, self.find_order_rental_id(title_id, order_id)?)
     }
 
     /// Names the rentals of an earlier release. Each gets the same ID in every backup that has it.
@@ -112,7 +148,7 @@ impl Store<'_> {
         title_id: TitleId,
         order_id: &str,
     ) -> ApiResult<()> {
-        self.queue_revocation(title_id, self.derive_rental_id(Origin::Order(order_id), 0)?)
+        self.queue_revocation(title_id, self.find_order_rental_id(title_id, order_id)?)
     }
 
     pub(crate) fn set_revocation_state(
@@ -152,11 +188,12 @@ impl Store<'_> {
         self.set_revocation_state(title_id, self.revoke_rental(title_id, rental_id)?, false)
     }
 
-    /// Ends the rental `public_id`, if the database has it and the set has it or its refund marker.
+    /// Ends the rental `public_id`, if the database has it and the set has it or one of its markers.
     pub(super) fn apply_revocation(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<()> {
         let Some(rental_id) = self.find_rental_id(title_id, public_id)? else { return Ok(()) };
         let is_refund_due = self.is_id_revoked(title_id, get_refund_marker(public_id))?;
-        if !is_refund_due && !self.is_id_revoked(title_id, public_id)? {
+        let is_replaced = self.is_id_revoked(title_id, get_replacement_marker(public_id))?;
+        if !is_refund_due && !is_replaced && !self.is_id_revoked(title_id, public_id)? {
             return Ok(());
         }
         // A rental that is revoked without a marker has lost nothing since, whatever a restore assumed.
@@ -165,28 +202,48 @@ impl Store<'_> {
         if is_refund_due || !is_revoked {
             self.set_interruption(rental_id, is_refund_due)?;
         }
-        self.revoke_rental(title_id, rental_id).map(drop)
+        self.revoke_rental(title_id, rental_id)?;
+        if !is_replaced {
+            return Ok(());
+        }
+        let sql = "SELECT * FROM orders
+            WHERE rental_id = ? AND refunded_at IS NULL AND refund_reason IS NULL";
+        self.query_rows(sql, [rental_id], Order::from_row)?.iter().try_for_each(|order| {
+            self.fulfill_order(order, self.find_order_rental_id(title_id, &order.payment.order_id)?)
+        })
     }
 
-    /// Ends the rentals that only the routers know to be revoked, and queues the revocations that
-    /// they lack. Writes nothing if both copies are equal.
+    /// Ends the rentals that only the routers know to be revoked. `router_ids` may be outdated.
+    /// Returns the confirmed IDs that it lacks.
+    pub(crate) fn add_revocations(
+        &self,
+        title_id: TitleId,
+        router_ids: &BTreeSet<RentalId>,
+    ) -> ApiResult<BTreeSet<RentalId>> {
+        let sql = "SELECT public_id FROM revocations WHERE title_id = ? AND is_confirmed";
+        let confirmed_ids =
+            self.query_rows(sql, [title_id.to_string()], |row| parse_column(row, "public_id"))?;
+        let confirmed_ids = BTreeSet::from_iter(confirmed_ids);
+        for &id in router_ids.difference(&confirmed_ids) {
+            self.set_revocation_state(title_id, id, true)?;
+        }
+        for &id in router_ids.difference(&confirmed_ids) {
+            for id in [id, get_refund_marker(id), get_replacement_marker(id)] {
+                self.apply_revocation(title_id, id)?;
+            }
+        }
+        Ok(&confirmed_ids - router_ids)
+    }
+
+    /// Like `add_revocations`, but `router_ids` is current, so the revocations that it lacks are
+    /// queued. Writes nothing if both copies are equal.
     pub(crate) fn merge_revocations(
         &self,
         title_id: TitleId,
         router_ids: &BTreeSet<RentalId>,
     ) -> ApiResult<()> {
-        let sql = "SELECT public_id FROM revocations WHERE title_id = ? AND is_confirmed";
-        let confirmed_ids =
-            self.query_rows(sql, [title_id.to_string()], |row| parse_column(row, "public_id"))?;
-        let confirmed_ids = BTreeSet::from_iter(confirmed_ids);
-        for &id in confirmed_ids.symmetric_difference(router_ids) {
-            self.set_revocation_state(title_id, id, router_ids.contains(&id))?;
-        }
-        for &id in router_ids.difference(&confirmed_ids) {
-            self.apply_revocation(title_id, id)?;
-            self.apply_revocation(title_id, get_refund_marker(id))?;
-        }
-        Ok(())
+        let missing_ids = self.add_revocations(title_id, router_ids)?;
+        missing_ids.into_iter().try_for_each(|id| self.set_revocation_state(title_id, id, false))
     }
 
     /// Returns the IDs that revoke `id`, in the order in which the routers must confirm them. A

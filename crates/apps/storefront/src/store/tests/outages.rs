@@ -20,10 +20,11 @@ enum Outcome {
 
 use Outcome::*;
 
-/// Returns the start of revision 1's outage after `checks`, each with the time of its question.
+/// Returns the earliest start of any revision's outage after `checks`, each with the time of its question.
 /// Each revision is of a title of its own.
 fn find_outage_start(checks: impl IntoIterator<Item = (u64, RevisionId, Outcome)>) -> Option<u64> {
     let mut status = Status { is_outage_ended: true, ..Default::default() };
+    let mut keys = Vec::new();
     for (time_s, revision_id, outcome) in checks {
         let answer = match outcome {
             Delivered => Ok(Answer::Unconfirmed(None)),
@@ -32,10 +33,11 @@ fn find_outage_start(checks: impl IntoIterator<Item = (u64, RevisionId, Outcome)
         };
         let title_id = TitleId([revision_id as u8; 16]);
         status.track_title_check(title_id, &[(revision_id, &answer)], time_s);
+        keys.push((title_id, revision_id));
         let first_failure = status.first_failure.unwrap_or((Instant::now(), time_s));
         status.first_failure = (outcome == Unanswered).then_some(first_failure);
     }
-    status.failed_reads.find_outage_start((TITLE_ID, 1))
+    keys.into_iter().filter_map(|key| status.failed_reads.find_outage_start(key)).min()
 }
 
 #[test]

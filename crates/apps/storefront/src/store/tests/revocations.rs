@@ -261,3 +261,100 @@ fn refund_of_an_order_that_a_restore_has_lost_revokes_its_link() {
     fixture.transact(|store| store.revoke_lost_order(&payment.order_id));
     assert_eq!(fixture.list_pending_ids(), lost_link);
 }
+
+#[test]
+fn restore_keeps_the_rental_of_an_order_whose_refund_was_another_payments() {
+    // The price, a refund without an amount, and a wrong amount, to which that refund then belongs.
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    let apply_event = |fixture: &Fixture, payment: &Payment, event_index: usize| {
+        fixture.transact(|store| match event_index {
+            0 => store.settle_order(payment),
+            1 => store.refund_order(&payment.order_id),
+            _ => store.settle_order(&Payment { amount: Amount(1000), ..payment.clone() }),
+        });
+    };
+    for (history, saved_count) in [([0, 1, 2], 0), ([0, 1, 2], 1), ([0, 1, 2], 2), ([1, 0, 2], 0)] {
+        for (repetition, merge_index) in orders.iter().flat_map(|order| [(order, 0), (order, 3)]) {
+            let case = format!("{history:?}, {saved_count}, {repetition:?}, {merge_index}");
+            let fixture = Fixture::new();
+            let payment = fixture.create_order("film").unwrap();
+            history[..saved_count].iter().for_each(|&event| apply_event(&fixture, &payment, event));
+            fixture.save_backup();
+            history[saved_count..].iter().for_each(|&event| apply_event(&fixture, &payment, event));
+            let (lost_link, router_ids) =
+                (fixture.list_link_rentals(0), fixture.send_revocations());
+            let fixture = fixture.restore_backup();
+            let (earlier, later) = repetition.split_at(merge_index);
+            earlier.iter().for_each(|&event| apply_event(&fixture, &payment, event));
+            fixture.merge_revocations(&router_ids);
+            later.iter().for_each(|&event| apply_event(&fixture, &payment, event));
+            assert_eq!(fixture.list_unlocked(0), [true, true, false], "{case}");
+            let link = fixture.list_link_rentals(0);
+            assert!(!fixture.is_link_revoked(&link) && !router_ids.contains(&link[0]), "{case}");
+            assert_eq!(fixture.list_refund_reasons(), [""; 0], "{case}");
+            fixture.transact(|store| {
+                store.refund_payment(&payment.order_id, Some(payment.amount), None)
+            });
+            assert!(
+                fixture.is_link_revoked(&lost_link) && fixture.is_link_revoked(&link),
+                "{case}"
+            );
+        }
+    }
+}
+
+#[test]
+fn restore_keeps_the_revocation_of_a_rental_that_has_replaced_a_refunded_one() {
+    let fixture = Fixture::new();
+    let payment = fixture.pay_offer("film");
+    fixture.save_backup();
+    fixture.transact(|store| {
+        store.refund_order(&payment.order_id)?;
+        store.settle_order(&Payment { amount: Amount(1000), ..payment.clone() })?;
+        store.revoke_rental(TITLE_ID, store.get_latest_rental_id()?)
+    });
+    let router_ids = fixture.send_revocations();
+    let fixture = fixture.restore_backup();
+    fixture.merge_revocations(&router_ids);
+    assert_eq!(fixture.list_unlocked(0), [false; 3]);
+}
+
+#[test]
+fn claim_after_expiries_revocations_and_restores_gets_a_link_that_routers_accept() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    for seed in 0..4 {
+        let (mut fixture, mut rng) = (Fixture::new(), StdRng::seed_from_u64(seed));
+        let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+        let (mut now_s, mut router_ids) = (0, BTreeSet::new());
+        fixture.save_backup();
+        for step in 0..30 {
+            match rng.random_range(0..5) {
+                0 => now_s += 2 * PERIOD_S,
+                1 => fixture.save_backup(),
+                2 => {
+                    fixture = fixture.restore_backup();
+                    fixture.save_backup();
+                }
+                // A revocation during a takedown returns the voucher.
+                action => {
+                    let revoke_rentals = |store: &Store| {
+                        store.set_denial(TITLE_ID, 1, (action == 3).then_some("taken down"))?;
+                        for rental in store.list_active_rentals(VIEWER, TITLE_ID)? {
+                            store.revoke_rental(TITLE_ID, rental.id)?;
+                        }
+                        store.set_denial(TITLE_ID, 1, None)
+                    };
+                    fixture.database.transact_at(now_s, revoke_rentals).unwrap();
+                }
+            }
+            router_ids.extend(fixture.send_revocations());
+            let merge = |store: &Store| store.merge_revocations(TITLE_ID, &router_ids);
+            fixture.database.transact_at(now_s, merge).unwrap();
+            let has_film = fixture.claim_offer(now_s, VIEWER, "film", Some(&code)).is_ok();
+            fixture.claim_offer(now_s, VIEWER, "chapter:2", None).unwrap();
+            assert_eq!(fixture.list_unlocked(now_s), [has_film, true, false], "{seed}, {step}");
+            let link = fixture.list_link_rentals(now_s);
+            assert!(link.iter().all(|id| !router_ids.contains(id)), "{seed}, {step}");
+        }
+    }
+}

@@ -18,7 +18,7 @@ use blindcast_protocol::{
 use blindcast_router_repair::ConfirmationError;
 
 use super::{
-    action::Action,
+    action::{Action, Answer},
     authorization::{
         authorize_member, authorize_reader, authorize_title, convert_rejection, is_operator,
     },
@@ -45,6 +45,7 @@ pub(super) fn plan_action(
         Request::GetTicketStatus { ref ticket } => {
             return query::get_ticket_status(context, key, ticket);
         }
+        Request::ListRevokedRentals { title } => return Ok(list_revoked_rentals(key, title)),
         // The archive was retired, so the upload plans again.
         Request::ConfirmPack { holders: Holders::Archive(archive), .. }
         | Request::ConfirmCatalog { archive: Some(archive) }
@@ -294,6 +295,14 @@ fn check_owner(
         return Err(convert_rejection(Rejection::TakenDown { title }));
     }
     Ok(Action::Respond(Response::Done))
+}
+
+/// Needs no read barrier, because the set only grows, and no authorization, because it is `key`'s own.
+fn list_revoked_rentals(key: PublicKey, title: TitleId) -> Action {
+    Action::Query(Box::new(move |catalog| match catalog.list_revoked_rentals(title, key) {
+        Ok(ids) => Ok(Answer::Response(Response::RevokedRentals(ids))),
+        Err(error) => Err(RequestError::Unavailable(error.to_string())),
+    }))
 }
 
 /// Only its uploader knows the ID of a pack whose title has no revision yet.
