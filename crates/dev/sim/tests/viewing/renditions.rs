@@ -37,12 +37,12 @@ fn run_viewer(
     cluster: &mut Cluster,
     title: Arc<SavedTitle>,
     mbit_s: f64,
-    (play_s, buffer_s): (u64, u64),
+    (play_s, buffer_s): (u64, Option<u64>),
 ) -> Vec<EventKind> {
     let plan = ViewerPlan {
         seeks: vec![(Duration::from_secs(2), SegmentIndex(0))],
         play_duration: Duration::from_secs(play_s),
-        buffer_duration: Some(Duration::from_secs(buffer_s)),
+        buffer_duration: buffer_s.map(Duration::from_secs),
         ..Plan::new(&Scenario::parse(SMOKE, &[]).unwrap()).viewers.swap_remove(0)
     };
     let router_urls = cluster.world.get_router_urls();
@@ -55,6 +55,14 @@ fn run_viewer(
     let is_finished = |viewer: &mut Viewer, _| viewer.is_finished().then_some(());
     cluster.world.run_until(TIMEOUT, |world| world.call(viewer, is_finished)).unwrap();
     cluster.world.take_events(viewer).into_iter().map(|(_, event)| event.kind).collect()
+}
+
+/// Returns the reads of a viewer that plays a title with one track of eight 2 s segments.
+fn count_reads(play_s: u64, buffer_s: Option<u64>) -> u64 {
+    let mut cluster = Cluster::start_with_overrides(3, &["catalog.audio_kbit_s=0".into()]);
+    let title = cluster.title.clone();
+    let history = run_viewer(&mut cluster, title, 100.0, (play_s, buffer_s));
+    history.iter().filter(|kind| matches!(kind, EventKind::ChunksRequested { .. })).count() as u64
 }
 
 #[test]
@@ -111,7 +119,7 @@ fn viewer_reports_wrong_bytes_in_every_rendition() {
         // The viewer expects other video than the cluster has, and the same audio.
         let content = cluster.title.content.derive_copy(1, 1.0);
         let title = Arc::new(SavedTitle::new(content, cluster.title.revision.clone()));
-        for kind in run_viewer(&mut cluster, title, mbit_s, (12, 30)) {
+        for kind in run_viewer(&mut cluster, title, mbit_s, (12, Some(30))) {
             if let EventKind::WrongBytesRead { track, .. } = kind {
                 tracks.insert(track);
             }
@@ -124,12 +132,19 @@ fn viewer_reports_wrong_bytes_in_every_rendition() {
 fn viewer_reads_as_far_ahead_as_the_policy_allows() {
     let initial_buffer_s = PlaybackPolicy::default().initial_buffer_duration.as_secs();
     for (play_s, buffer_s) in [(1, 30), (3, 30), (5, 2)] {
-        let mut cluster = Cluster::start_with_overrides(3, &["catalog.audio_kbit_s=0".into()]);
-        let title = cluster.title.clone();
-        let history = run_viewer(&mut cluster, title, 100.0, (play_s, buffer_s));
-        let reads = history.iter().filter(|kind| matches!(kind, EventKind::ChunksRequested { .. }));
+        let read_count = count_reads(play_s, Some(buffer_s));
         // The last report of the playhead precedes the end of the playback.
         let end_s = play_s + buffer_s.min(initial_buffer_s + play_s);
-        assert_eq!(reads.count() as u64, end_s.div_ceil(2), "play_s {play_s}, buffer_s {buffer_s}");
+        assert_eq!(read_count, end_s.div_ceil(2), "play_s {play_s}, buffer_s {buffer_s}");
     }
+}
+
+#[test]
+fn viewer_without_a_buffer_reads_only_the_segments_that_it_plays() {
+    assert_eq!([0, 7, 8].map(|play_s| count_reads(play_s, None)), [1, 4, 4]);
+}
+
+#[test]
+fn viewer_reads_each_segment_once_and_stops_at_the_end_of_the_title() {
+    assert_eq!([None, Some(10)].map(|buffer_s| count_reads(20, buffer_s)), [8, 8]);
 }

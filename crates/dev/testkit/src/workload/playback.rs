@@ -243,4 +243,4 @@ impl Playback {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

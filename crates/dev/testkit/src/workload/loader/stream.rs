@@ -213,3 +213,46 @@ impl Loader for StreamLoader {
         self.stream.stop(source);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use blindcast_format::ChunkId;
+
+    use super::*;
+    use crate::{content::VIDEO_TRACK, workload::playback::tests::create_title};
+
+    #[test]
+    fn bytes_after_a_gap_are_playable_only_once_the_gap_is_filled() {
+        let saved_title = create_title();
+        let (title, track, segment) = (saved_title.get_open_title(), VIDEO_TRACK, SegmentIndex(0));
+        let chunk_id = ChunkId([0; 32]);
+        let leaf = Leaf { track, segment, start_ms: 0, duration_ms: 2000, length: 1000, chunk_id };
+        let mut writer = PrefixWriter::default();
+        for (bytes, expected_ratio) in
+            [(500..1000, None), (0..100, Some(0.1)), (0..100, None), (100..500, Some(1.0))]
+        {
+            assert!(!writer.is_finished());
+            let payload = Payload::Bytes(vec![0; bytes.len()].into());
+            writer.push_part(title, &leaf, bytes.start, &payload).unwrap();
+            let mut events = VecDeque::new();
+            let context = WriteContext {
+                title,
+                track,
+                segment,
+                preroll_end: None,
+                initialized_tracks: &mut [None; 2],
+                events: &mut events,
+            };
+            writer.write_media(context).unwrap();
+            let actual_ratio = events.pop_front().map(|event| match event {
+                StreamEvent::Append { media: (_, prefix_ratio), .. } => prefix_ratio,
+                _ => panic!("expected StreamEvent::Append for bytes {bytes:?}"),
+            });
+            assert_eq!(actual_ratio, expected_ratio, "bytes {bytes:?}");
+        }
+        assert!(writer.is_finished());
+        assert_eq!(writer.get_received_length(), 1000);
+    }
+}

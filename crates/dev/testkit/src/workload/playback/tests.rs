@@ -14,7 +14,7 @@ const FITTING: TrackIndex = TrackIndex(2);
 const SMALL: TrackIndex = TrackIndex(3);
 
 /// Returns a title that has a manifest and no packs.
-fn create_title() -> SavedTitle {
+pub(in crate::workload) fn create_title() -> SavedTitle {
     let overrides =
         ["catalog.video_mbit_s=4", "catalog.rendition_mbit_s=[2,1]", "catalog.video_size_cv=0"];
     let text = include_str!("../../../../../../scenarios/smoke.toml");
