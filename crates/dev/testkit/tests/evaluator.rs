@@ -434,7 +434,8 @@ fn server_bytes_are_those_of_routers_and_archives_without_the_final_read() {
         received_bytes: 1000,
         quality: PlayedQuality::default(),
     };
-    let events = [send(300), relay(0.5), relay(0.25), play, EventKind::FinalReadStarted, send(500)];
+    let final_read = [EventKind::FinalReadStarted, send(500), relay(0.0)];
+    let events = [send(300), relay(0.5), relay(0.25), play].into_iter().chain(final_read);
     let Report { router, server, .. } =
         evaluate_with_archives(1, 1e6, events.map(|kind| (1, kind)));
     assert_eq!((router.viewer_bytes_ratio, server.viewer_bytes_ratio), (0.1, 0.38));

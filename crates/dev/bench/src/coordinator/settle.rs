@@ -16,6 +16,9 @@ use crate::{
 /// Each check evaluates the whole history.
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Routers and archives sample their traffic every second, so this is enough for one more sample.
+const LAST_SAMPLE_DELAY: Duration = Duration::from_millis(1500);
+
 impl Coordinator {
     pub(super) async fn settle_and_verify(
         &mut self,
@@ -28,6 +31,8 @@ impl Coordinator {
             let next_check = deadline.min(get_time() + CONVERGENCE_CHECK_INTERVAL);
             self.processes.wait_until(next_check, |_| false).await?;
         }
+        // Later samples do not count for the viewers, whose last bytes may not be in one yet.
+        self.processes.wait_until(deadline.min(get_time() + LAST_SAMPLE_DELAY), |_| false).await?;
 
         tracing::info!("reading every saved revision");
         self.processes.history.record(EventKind::FinalReadStarted);

@@ -17,17 +17,12 @@ pub(super) struct ArchiveLoad {
     refill_s: f64,
     /// Chunk bytes for viewers that passed no router.
     pub(super) viewer_bytes: u64,
-    pub(super) has_final_read_started: bool,
 }
 
 impl ArchiveLoad {
     pub(super) fn add_request(&mut self, byte_count: u64, is_on_tab: bool) {
         self.requested_bytes += byte_count;
         self.archive_only_bytes += if is_on_tab { 0 } else { byte_count };
-    }
-
-    pub(super) fn add_viewer_bytes(&mut self, byte_count: u64) {
-        self.viewer_bytes += if self.has_final_read_started { 0 } else { byte_count };
     }
 
     pub(super) fn add_traffic(&mut self, interval_s: f64, sent_bytes: u64, can_refill: bool) {

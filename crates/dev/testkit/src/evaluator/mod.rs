@@ -74,6 +74,8 @@ pub struct Evaluator<'a> {
     archive_load: ArchiveLoad,
     withdrawals: Withdrawals,
     viewer_received_bytes: u64,
+    /// Routers and archives count the final read like a viewer, and the report must not.
+    has_final_read_started: bool,
     wrong_bytes_count: u64,
     /// By device: how long the upload took, and how it ended.
     uploads: Vec<Option<(Duration, UploadOutcome)>>,
@@ -99,6 +101,7 @@ impl<'a> Evaluator<'a> {
             archive_load: ArchiveLoad::default(),
             withdrawals: Withdrawals::default(),
             viewer_received_bytes: 0,
+            has_final_read_started: false,
             wrong_bytes_count: 0,
             uploads: vec![None; plan.devices.len()],
         }
@@ -177,12 +180,14 @@ impl<'a> Evaluator<'a> {
                 replicas.delete_archived_pack(now, archive, pack, violations)
             }
             EventKind::ArchiveTraffic { interval_s, sent_bytes, direct_viewer_bytes } => {
-                self.archive_load.add_viewer_bytes(direct_viewer_bytes);
+                if !self.has_final_read_started {
+                    self.archive_load.viewer_bytes += direct_viewer_bytes;
+                }
                 if is_measured {
                     self.archive_load.add_traffic(interval_s, sent_bytes, replicas.can_refill());
                 }
             }
-            EventKind::FinalReadStarted => self.archive_load.has_final_read_started = true,
+            EventKind::FinalReadStarted => self.has_final_read_started = true,
             EventKind::ChunksRequested { pack, byte_count } => {
                 self.archive_load.add_request(byte_count, replicas.is_on_tab(pack))
             }
@@ -251,7 +256,10 @@ impl<'a> Evaluator<'a> {
             EventKind::TabTraffic { tab, traffic } => {
                 traffic_totals.for_each(|totals| totals.add_tab_traffic(tab, traffic, is_measured));
             }
-            EventKind::RouterTraffic { router, traffic } => {
+            EventKind::RouterTraffic { router, mut traffic } => {
+                if self.has_final_read_started {
+                    (traffic.viewer_bytes, traffic.forwarded_bytes) = (0, 0);
+                }
                 self.traffic.add_router_traffic(router, traffic, is_measured);
             }
         }
