@@ -99,7 +99,14 @@ No seek failed, and no chunk was lost or wrong.
 - **Seeds differ by up to a third**, so compare a change on the same seeds. Fans with `"full"` sent more here than the 3.7 GB per hour that
   was first reported for this file, and night with `"demand"` less than its 1.1.
 - **Seven runs end with a P7 violation**: 2,663 to 7,659 packs still lack a replica for which a tab has room after the 60 s of settling.
-  They are seed 4103 of fans, 4101 of night and 4102 of strangers, in every row that keeps three replicas. The cause was not traced.
+  They are seed 4103 of fans, 4101 of night and 4102 of strangers, in every row that keeps three replicas. These are exactly the seeds
+  that end with too few tabs for three replicas: their plans have 123, 110 and 120 tabs at the end, and the replicas without parity need 1.01,
+  1.13 and 1.04 times their quota. The other six have 136 to 170 tabs, and need 0.73 to 0.92. Above 1, P7 counts every short pack as long as
+  any tab has room for it, so the count does not measure the backlog.
+  The seven runs were not repeated. A smaller one (40 tabs, 16 titles, two archives, 300 s sessions, arrivals at 0.7, 500 s, seeds 1 to 3)
+  ends the same way at ratios of 1.11 to 1.32, with 2 to 3% of the quota free and still shrinking. Seed 1 ran no copy from 8 to 25 s into the
+  settling period, with 10% free; why is not known. If the tabs instead leave in the first minute of 400 s, at a ratio of 1.19, repair fills
+  every tab and P7 holds on all three seeds. So repair converges there, but takes longer than 60 s after churn.
 - **Without an archive, 79 to 181 seeks at night are unreachable**, although nothing is lost at the end.
 - **With strangers, `"demand"` already leans on the archives** for a fifth of the viewers' bytes and 22 to 27 Mbit/s.
 
