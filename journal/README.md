@@ -115,6 +115,7 @@ under the name that the [known issues](../docs/known-issues.md) use.
 - [The simulator's network model](simulator-network-model.md)
 - [The simulator's speed](simulator-speed.md)
 - [Running scenarios on real processes](bench-processes.md)
+- [The CPU time of `bench`](bench-cpu.md)
 - [Calibrating the harness against the kernel and Chromium](calibration.md)
 - [Randomized fault simulations](fault-sweep.md)
 - [Coverage-guided fuzzing](fuzzing.md)
@@ -125,6 +126,7 @@ under the name that the [known issues](../docs/known-issues.md) use.
 
 ## Measurements
 
+- [Figures before the speed work](baseline-premiere.md)
 - [The baseline](baseline.md)
 - [The baseline on the Internet's network](internet-baseline.md)
 - [Figures of wire version 1](first-release-figures.md)
