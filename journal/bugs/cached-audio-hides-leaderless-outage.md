@@ -17,3 +17,5 @@ read its disk is noticed, for a cached chunk, only when the router excludes it. 
 compensated: the finder's script now gets 195 s for its outage of 40 s.
 
 **Test.** `rental_is_extended_for_a_leaderless_outage_of_a_film_that_the_router_has_cached`. It and the finder's script fail without the fix.
+
+**Replaced.** That cost extended rentals that played, so the read now [bypasses the caches](demoted-holders-count-as-outage.md).

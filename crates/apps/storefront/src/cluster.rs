@@ -6,7 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindcast_client_core::reader::{Denial, EndpointConfig, ReadError, Reader, ReaderEvent};
+use blindcast_client_core::reader::{
+    Denial, EndpointConfig, ReadError, ReadOptions, Reader, ReaderEvent,
+};
 use blindcast_format::{RentalId, SegmentIndex, SigningKey, TitleId, TrackIndex};
 use blindcast_keys::TrackSelection;
 use blindcast_listing::Scope;
@@ -110,18 +112,17 @@ pub(crate) fn select_random_chunk(
     Some((track, SegmentIndex(segment?)))
 }
 
-/// A read without a holder counts as failed, because a router's cache has only a part of a title.
+/// Returns whether a holder delivers `chunk`. A router's cache proves nothing, because it has only a
+/// part of a title.
 async fn can_read_chunk(
     (handle, mut events): OpenReader,
     revision: &Revision,
     chunk: (TrackIndex, SegmentIndex),
 ) -> bool {
     let root = revision.issuer.header.get_root();
-    handle.call(|reader, now| reader.read(now, root, &[chunk], ReadMode::Playback));
-    matches!(
-        events.recv().await,
-        Some(ReaderEvent::ReadCompleted { report, .. }) if !report.lacks_holder
-    )
+    let options = ReadOptions { bypasses_caches: true, ..ReadOptions::new(ReadMode::Playback) };
+    handle.call(|reader, now| reader.read_with_options(now, root, &[chunk], options));
+    matches!(events.recv().await, Some(ReaderEvent::ReadCompleted { .. }))
 }
 
 impl Status {

@@ -108,6 +108,34 @@ pub enum ReadOrigin {
     UpstreamIfIdle,
     /// The same for `Holders`.
     HoldersIfIdle,
+    /// `Holders`, but no router answers from its cache, so a reply proves that a holder has the blocks.
+    UncachedHolders,
+    /// The same for `Relay`.
+    UncachedRelay(PeerAddress),
+}
+
+impl ReadOrigin {
+    /// Returns the uncached variant of a router's read from holders, and any other origin unchanged.
+    pub fn bypass_caches(self) -> Self {
+        match self {
+            Self::Holders | Self::HoldersIfIdle => Self::UncachedHolders,
+            Self::Relay(address) => Self::UncachedRelay(address),
+            origin => origin,
+        }
+    }
+
+    /// Returns the origin that selects the same sources, and that a cache may answer.
+    pub fn allow_caches(self) -> Self {
+        match self {
+            Self::UncachedHolders => Self::Holders,
+            Self::UncachedRelay(address) => Self::Relay(address),
+            origin => origin,
+        }
+    }
+
+    pub fn is_uncached(self) -> bool {
+        self != self.allow_caches()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

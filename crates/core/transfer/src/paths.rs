@@ -29,6 +29,8 @@ pub struct SourceSet {
     pub lanes: Vec<Option<Source>>,
     /// Whether routers cache the pack, and serve what the lanes do not.
     pub is_hot: bool,
+    /// Whether every block must come from a holder. It excludes `lanes` and `is_hot`, and seeks ignore it.
+    pub bypasses_caches: bool,
 }
 
 pub(crate) struct PathBuilder<'a> {

@@ -122,6 +122,7 @@ impl UpstreamRead {
             priority: self.priority,
             is_interactive: !self.priority.is_repair(),
             deadline: self.deadline,
+            bypasses_caches: self.origin.is_uncached(),
             capability: self.capability.clone(),
         }
     }
@@ -187,9 +188,9 @@ impl Proxy {
         self.waiter_counts.get_count(connection) >= MAX_WAITER_COUNT_PER_CONNECTION
     }
 
-    /// Returns the pack and origin of `fetch` if it is a fill of this proxy.
+    /// Returns the pack and the origin that selects the sources of `fetch`, if it is a fill of this proxy.
     pub fn get_fill(&self, fetch: FetchId) -> Option<(PackRef, ReadOrigin)> {
-        self.fill_keys.get(&fetch).copied()
+        self.fill_keys.get(&fetch).map(|&(pack, origin)| (pack, origin.allow_caches()))
     }
 
     /// Returns the content of `blocks` if all of them are cached.
@@ -239,6 +240,10 @@ impl Proxy {
             held: Vec::new(),
         };
         for (index, &blocks) in waiter.slices.iter().enumerate() {
+            if origin.is_uncached() {
+                waiter.missing.push(blocks);
+                continue;
+            }
             let gaps = self.cache.read(pack, blocks, |slice| waiter.held.push((index, slice)));
             waiter.missing.extend(gaps);
         }
@@ -280,7 +285,7 @@ impl Proxy {
         slice: &VerifiedSlice,
         outbox: &mut Outbox,
     ) -> Vec<FetchId> {
-        let Some(key) = self.get_fill(fetch) else { return Vec::new() };
+        let Some(&key) = self.fill_keys.get(&fetch) else { return Vec::new() };
         let flight = self.flights.get_mut(&key).expect("a registered fill has a flight");
         let missing = flight.waiters.iter().flat_map(|waiter| &waiter.missing);
         let overlaps = missing.map(|blocks| blocks.intersect(slice.get_blocks()));
@@ -316,7 +321,7 @@ impl Proxy {
         reason: RefusalReason,
         outbox: &mut Outbox,
     ) -> Vec<FetchId> {
-        let Some(key) = self.get_fill(fetch) else { return Vec::new() };
+        let Some(&key) = self.fill_keys.get(&fetch) else { return Vec::new() };
         let Flight { waiters, fills } =
             self.flights.get_mut(&key).expect("a registered fill has a flight");
         let fill = fills.iter().find(|fill| fill.fetch == fetch).expect("a flight lists its fills");

@@ -46,6 +46,7 @@ fn create_spec(priority: Priority) -> FetchSpec {
         units,
         priority,
         is_interactive: priority == Priority::Seek,
+        bypasses_caches: false,
         capability: None,
     }
 }

@@ -45,11 +45,13 @@ pub struct ReadOptions {
     pub urgent_percent: u8,
     /// For a seek: the needed parts of one chunk.
     pub layout: Option<SeekLayout>,
+    /// For playback or a download: the read completes only if holders, not caches, deliver every block.
+    pub bypasses_caches: bool,
 }
 
 impl ReadOptions {
     pub fn new(mode: ReadMode) -> Self {
-        Self { mode, deadline: None, urgent_percent: 0, layout: None }
+        Self { mode, deadline: None, urgent_percent: 0, layout: None, bypasses_caches: false }
     }
 
     fn get_layout(&self, chunk_index: usize) -> Option<SeekLayout> {
@@ -105,10 +107,6 @@ pub struct ReadReport {
     pub locate_count: u32,
     /// Whether the chunks came from caches of hot content and not from their holders.
     pub is_cached: bool,
-    /// Whether the router named no holder of some pack, or only fallbacks, such as silent holders.
-    /// The read may then have completed only because of a router's cache.
-    #[serde(skip)]
-    pub lacks_holder: bool,
 }
 
 #[derive(Debug)]

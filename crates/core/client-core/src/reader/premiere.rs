@@ -76,7 +76,7 @@ impl Reader {
             let BlockRange { start, end } = get_chunk_blocks(chunk);
             let blocks = BlockRange { start, end: end.min(start + WARM_UP_BLOCK_COUNT) };
             let sources =
-                SourceSet { holders: Vec::new(), lanes: title.lanes.clone(), is_hot: true };
+                SourceSet { lanes: title.lanes.clone(), is_hot: true, ..SourceSet::default() };
             let deadline = Some(now + WARM_UP_DEADLINE);
             self.endpoint.start_fetch_with_deadline(
                 now,

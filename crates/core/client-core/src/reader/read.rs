@@ -147,16 +147,16 @@ impl ActiveRead {
         lanes: &[Option<Source>],
         endpoint: &mut Endpoint,
     ) -> Result<(), ReplyError> {
+        let bypasses_caches = self.options.bypasses_caches;
         let get_sources = |pack: &PackRef| {
             let Some(sources) = located.packs.iter().find(|sources| sources.serial == pack.serial)
             else {
-                return SourceSet::default();
+                return SourceSet { bypasses_caches, ..SourceSet::default() };
             };
-            let lanes = if sources.is_hot { lanes.to_vec() } else { Vec::new() };
-            SourceSet { holders: sources.holders.clone(), lanes, is_hot: sources.is_hot }
+            let is_hot = sources.is_hot && !bypasses_caches;
+            let lanes = if is_hot { lanes.to_vec() } else { Vec::new() };
+            SourceSet { holders: sources.holders.clone(), lanes, is_hot, bypasses_caches }
         };
-        self.report.lacks_holder = (located.packs.iter())
-            .any(|sources| sources.holders.iter().all(|holder| holder.is_fallback));
         if !self.parts.is_empty() {
             self.parts.iter().for_each(|part| {
                 endpoint.add_sources(now, part.fetch, get_sources(&part.span.pack).holders)

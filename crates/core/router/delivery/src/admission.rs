@@ -95,7 +95,7 @@ impl Delivery {
                 }
             }
             // A read passes through at most two routers, so it cannot loop.
-            (None, ReadOrigin::Relay(peer))
+            (None, ReadOrigin::Relay(peer) | ReadOrigin::UncachedRelay(peer))
                 if context.network.get_peer_connection(peer.id).is_some() => {}
             (None, _) => return Err(RefusalReason::Missing),
         }

@@ -136,12 +136,13 @@ impl Relay {
         if let Some(mut upstream) =
             self.proxy.handle_ordered_read(context.now, connection, read, order, &mut self.outbox)
         {
-            if upstream.origin == ReadOrigin::Upstream {
+            let origin = upstream.origin.allow_caches();
+            if origin == ReadOrigin::Upstream {
                 // Caches may join the fill of a reader with a full buffer.
                 upstream.deadline = Some(context.now);
             }
-            let mut paths = build_paths(context, &upstream.pack, upstream.origin, false);
-            if upstream.origin == ReadOrigin::Holders && !is_mesh_cheap(context) {
+            let mut paths = build_paths(context, &upstream.pack, origin, false);
+            if origin == ReadOrigin::Holders && !is_mesh_cheap(context) {
                 reserve_mesh_paths(
                     upstream.deadline.unwrap_or(context.now + MAX_READ_DEADLINE),
                     &mut paths,

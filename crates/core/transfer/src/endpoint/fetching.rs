@@ -113,7 +113,11 @@ impl Endpoint {
         } else {
             self.choose_unit_length(blocks, &sources.holders)
         };
-        let (slices, gaps) = self.retained_blocks.read(pack, blocks);
+        let (slices, gaps) = if sources.bypasses_caches {
+            (Vec::new(), vec![blocks])
+        } else {
+            self.retained_blocks.read(pack, blocks)
+        };
         // Aligned units are the same for every reader, so caches never split them.
         let units = gaps.iter().flat_map(|gap| gap.split_aligned(unit_length)).collect();
         let capability = self.capabilities.find(pack.serial, blocks);
@@ -123,6 +127,7 @@ impl Endpoint {
             priority,
             is_interactive: deadline.is_some(),
             deadline,
+            bypasses_caches: sources.bypasses_caches,
             capability,
         };
         let fetch = self.register_fetch(now, (spec, Vec::new()), sources, deadline, slices);
@@ -221,7 +226,7 @@ impl Endpoint {
             read.deadline.unwrap_or(now).max(now + FILL_HEDGE_DELAY)
         };
         let lanes = parent.map(Some).into_iter().collect();
-        let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };
+        let sources = SourceSet { lanes, is_hot: true, ..SourceSet::default() };
         let fetch = self.register_fetch(
             now,
             (read.to_fetch_spec(), Vec::new()),

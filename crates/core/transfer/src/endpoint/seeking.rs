@@ -73,6 +73,7 @@ impl Endpoint {
             priority: Priority::Seek,
             is_interactive: true,
             deadline: Some(deadline),
+            bypasses_caches: false,
             capability: self.capabilities.find(pack.serial, blocks),
         };
         let role = PathRole::Reserve { until: deadline };

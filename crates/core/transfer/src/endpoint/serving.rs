@@ -93,6 +93,8 @@ impl Endpoint {
             ReadOrigin::Upstream
             | ReadOrigin::UpstreamIfIdle
             | ReadOrigin::HoldersIfIdle
+            | ReadOrigin::UncachedHolders
+            | ReadOrigin::UncachedRelay(_)
             | ReadOrigin::Relay(_)
             | ReadOrigin::Holders => {
                 self.refuse_read(connection, read.request, RefusalReason::Denied)

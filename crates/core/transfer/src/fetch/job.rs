@@ -34,6 +34,7 @@ pub(super) struct Job {
     pub(super) id: FetchId,
     pack: PackRef,
     pub(super) priority: Priority,
+    bypasses_caches: bool,
     capability: Option<SignedCapability>,
     pub(super) is_interactive: bool,
     deadline: Option<Timestamp>,
@@ -61,6 +62,7 @@ impl Job {
             id,
             pack: spec.pack,
             priority: spec.priority,
+            bypasses_caches: spec.bypasses_caches,
             capability: spec.capability,
             is_interactive: spec.is_interactive,
             deadline: spec.deadline,
@@ -593,6 +595,7 @@ impl Job {
             let is_optional = batch[0].is_optional;
             read.origin = match path.origin {
                 origin if path.role == PathRole::Direct => origin,
+                origin if self.bypasses_caches => origin.bypass_caches(),
                 ReadOrigin::Upstream if is_optional || self.has_direct_path(now) => {
                     ReadOrigin::UpstreamIfIdle
                 }

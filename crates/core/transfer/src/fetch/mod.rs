@@ -411,6 +411,7 @@ mod tests {
             priority: Priority::Seek,
             is_interactive: true,
             deadline: Some(deadline),
+            bypasses_caches: false,
             capability: None,
         };
         let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());

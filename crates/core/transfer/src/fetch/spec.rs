@@ -27,6 +27,8 @@ pub struct FetchSpec {
     pub is_interactive: bool,
     /// When the blocks are needed. Reads name it to their servers.
     pub deadline: Option<Timestamp>,
+    /// Whether routers must read every block from a holder.
+    pub bypasses_caches: bool,
     /// `None` in a router.
     pub capability: Option<SignedCapability>,
 }

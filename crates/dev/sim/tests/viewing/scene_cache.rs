@@ -1,6 +1,6 @@
 //! Routers answer seeks from what they have relayed.
 
-use blindcast_client_core::reader::ReadMode;
+use blindcast_client_core::reader::{ReadMode, ReadOptions};
 use blindcast_protocol::{Message, locate::LocateMessage, transfer::TransferMessage};
 use blindcast_sim::{AccessLink, Control};
 use std::{sync::mpsc, time::Duration};
@@ -49,6 +49,54 @@ fn playback_of_a_relayed_scene_needs_no_holder() {
         }
         cluster.world.run_for(Duration::from_secs(1));
     }
+}
+
+/// Returns whether a new relay-only reader gets `TARGET`, and whether it was told of only fallbacks.
+fn run_playback_read(cluster: &mut Cluster, bypasses_caches: bool) -> (bool, bool) {
+    let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), true);
+    let (sender, fallback_flags) = mpsc::channel();
+    cluster.world.intercept_received(reader.host, move |_, message| {
+        if let Message::Locate(LocateMessage::Located(located)) = message {
+            let mut holders = located.packs.iter().flat_map(|pack| &pack.holders);
+            sender.send(holders.all(|holder| holder.is_fallback)).ok();
+        }
+        true
+    });
+    let root = cluster.title.link.get_root();
+    let options = ReadOptions { bypasses_caches, ..ReadOptions::new(ReadMode::Playback) };
+    cluster.world.call(reader, |reader, now| reader.read_with_options(now, root, &TARGET, options));
+    (cluster.finish_seek(reader).is_ok(), fallback_flags.try_recv().unwrap())
+}
+
+#[test]
+fn read_that_bypasses_caches_fails_if_only_routers_have_the_blocks() {
+    // With 5 routers, some readers reach a holder only through a second router.
+    let mut cluster = Cluster::start_with_routers(5);
+    let count_completed_reads = |cluster: &mut Cluster, bypasses_caches| {
+        (0..12).filter(|_| run_playback_read(cluster, bypasses_caches).0).count()
+    };
+    assert_eq!(count_completed_reads(&mut cluster, false), 12);
+    assert_eq!(count_completed_reads(&mut cluster, true), 12);
+    for &tab in &cluster.tabs {
+        cluster.world.intercept_sent(tab, |_, message| {
+            !matches!(message, Message::Transfer(TransferMessage::Data { .. }))
+        });
+    }
+    assert_eq!(count_completed_reads(&mut cluster, false), 12);
+    assert_eq!(count_completed_reads(&mut cluster, true), 0);
+}
+
+#[test]
+fn read_that_bypasses_caches_completes_from_holders_on_probation() {
+    let mut cluster = Cluster::start();
+    // Challenges have no deadline, so every tab fails its audits and still serves playback.
+    for &tab in &cluster.tabs {
+        cluster.world.intercept_received(tab, |_, message| {
+            !matches!(message, Message::Transfer(TransferMessage::Read(read)) if read.deadline.is_none())
+        });
+    }
+    cluster.world.run_for(Duration::from_secs(600));
+    assert_eq!(run_playback_read(&mut cluster, true), (true, true));
 }
 
 #[test]
