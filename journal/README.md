@@ -115,21 +115,21 @@ under the name that the [known issues](../docs/known-issues.md) use.
 - [The simulator's network model](simulator-network-model.md)
 - [The simulator's speed](simulator-speed.md)
 - [Running scenarios on real processes](bench-processes.md)
-- [The CPU time of `bench`](bench-cpu.md)
 - [Calibrating the harness against the kernel and Chromium](calibration.md)
 - [Randomized fault simulations](fault-sweep.md)
 - [Coverage-guided fuzzing](fuzzing.md)
 - [Testing the packages, and a first checkout](packaging.md)
 - [Running the player's code in the runners](player-in-the-runners.md)
 - [Routers' CPU time in the simulator](router-cpu-model.md)
+- [The CPU time of `bench`](bench-cpu.md)
 - [The router's crates](router-crates.md)
 
 ## Measurements
 
-- [Figures before the speed work](baseline-premiere.md)
 - [The baseline](baseline.md)
 - [The baseline on the Internet's network](internet-baseline.md)
 - [Figures of wire version 1](first-release-figures.md)
 - [Four scenarios before and after the fixes](scenarios-after-fixes.md)
 - [The population on real machines](real-machines.md)
+- [Figures before the speed work](baseline-premiere.md)
 - [The baseline of seeks and repair](baseline-seek-and-repair.md)
