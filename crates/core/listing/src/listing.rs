@@ -141,7 +141,7 @@ pub struct Listing {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subtitle_default: Option<SubtitleDefault>,
     /// The last price of each subtitle track that only earlier revisions have, as in
-    /// [`SubtitleDefault`]. It applies again if a revision has that track.
+    /// `SubtitleDefault`. It applies again if a revision has that track.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absent_subtitles: Vec<(Scope, Option<Amount>)>,
 }
