@@ -21,13 +21,98 @@ Every run collapses. A core thread is 100% busy, and over 1% of each load's seek
 
 - Every finished run breaks P4 and P7, and those of `premiere-30k.toml` also P2.
 - **The collapse outlasts the settling period.** In a second run of the third row, 60 s after the measured period, the routers counted 10,859 of
-  the 40,000 tabs, and had 65,417 copies in progress and 400 completed. A chunk counts as lost if the final read fails or no store holds it;
-  I did not separate the two causes.
+  the 40,000 tabs, and had 65,417 copies in progress and 400 completed. A chunk counts as lost if the final read fails or no store holds it.
+  In smaller runs [only the read fails](#the-lost-chunks-are-failed-reads), and no data is gone.
 - In each run of `premiere-30k.toml`, 537 cold seeks from 25 s on are late, which is about all of them.
-- The same seeds were not run with free CPU. A slice of the first row [collapses even then](router-cpu-model.md#against-the-prototype).
+- The same seeds were not run with free CPU. A slice of the first row [collapses even then](#repeated-prefetches-start-the-collapse).
 
 The remaining seeds are 102 and 105 for `premiere-30k.toml`, 106 for `premiere-full.toml`, and 103, 104 and 107 for `navalia-short.toml`.
 Seed 101 of `premiere-full.toml` was skipped at a rounded ratio of 1.15.
+
+## Causes of the collapse, simulated at b7b6c8e7
+
+One run per row, with temporary logging of deletions, failed final reads and the routers' messages. The full size was not run again.
+Both scales are `blindcast sim scenarios/premiere-30k.toml --seed 101 --progress --set 'faults=[]'` with a `--set` for each of these values:
+
+| Key | A ninth | A 24th |
+| --- | --- | --- |
+| `routers.count`, and each `regions.N.router_count` | 4, 1 | 4, 1 |
+| `routers.uplink_mbit_s` | 333 | 125 |
+| `tabs.count` | 4444 | 1667 |
+| `catalog.title_count`, `catalog.owner_count` | 22, 5 | 9, 3 |
+| `loads.N.viewer_count` | 194, 667, 2667 | 73, 250, 1000 |
+| `loads.0.seeks_per_s` | 5.5 | 2 |
+| `title_index` of loads 1 and 2 | 16 | 6 |
+| The `routers.cpu_factor` that keeps the load per router | 3 | 8 |
+
+A run takes 35 to 175 s on one to three threads. The ninth is the better model: at a factor of 12, the 24th is saturated before the premiere.
+
+### The lost chunks are failed reads
+
+| Scale and `cpu_factor` | Further values | Lost chunks | Packs that lost their last replica | Replicas deleted |
+| --- | --- | --- | --- | --- |
+| Ninth, 3 | | 0 of 13,288 | 0 | 0 |
+| Ninth, 4.5 | | 10,872 | 0 | 0 |
+| 24th, 12 | | All 5,436 | 0 | 0 |
+| 24th, 12 | `tabs.quota_mib=10`, `tabs.lifetime.mean_s=600` | All 5,436 | 0 | 1 |
+| 24th, 12 | `duration_s=600` | 0 | 5 | 0 |
+| 24th, 12 | `duration_s=400`, `tabs.quota_mib=9` | 0 | 1 | 327 |
+| 24th, 1 | `duration_s=600` | 0 | 0 | 0 |
+
+- **Each lost chunk belongs to a title that the final read could not open.** No router answers within the reader's 10 s, and the verifier does not
+  try again, so all of the title's reads fail at once with `RouterUnreachable` or `Denied(NotOpen)`. In the second row those are 18 of 21 titles. Each
+  of their packs was on a running tab, and 97% on three or more. When the read starts after the collapse, it returns every chunk.
+- **The full-size counts fit that.** A title has 604 chunks, or 1,504 with `R`: 10,872 and 7,852 are 18 and 13 titles, and 15,040 is 10. Of 16,584,
+  11 titles leave 40 chunks that I cannot attribute. The final read covers only the first 10 GB, which is 21 of the 200 titles without `R`.
+- **No deletion was wrong.** Each of the 328 left at least three replicas, and about a third came during saturation. The packs that `--progress` shows without a replica, up to 4,653 of 6,810,
+  are on tabs that lost their sessions.
+- **Repair nearly stops, so churn can take a pack's last replica.** In the first row, one copy completed between 30 and 70 s. Between the fifth and the last
+  row, repair's p99 is 229 s against 11 s. The five packs were absent for up to 93 s, at most two in a stripe, and parity restored them. Churn ends with the
+  measured period, so the scenario's 40 s understate this risk. A longer collapse could lose data that no archive holds; no run did.
+
+To separate the cases in a report, read `durability.unrecoverable_chunk_count` and `last_replica_loss_count`. `lost_chunk_count` includes failed reads.
+
+### Repeated prefetches start the collapse
+
+While a title has a waiting audience, a seek to a new scene makes the router send a `Prefetch` to every cache of the title. `Lanes::start_scene`
+(`crates/core/router/delivery/src/lanes.rs:363`) remembers only the latest scene. Once viewers seek to different segments, as those that run out of buffer do,
+each change of segment repeats the broadcast. Its cost is seeks times caches, and control messages precede blocks on the uplink, so more viewers run out of buffer.
+
+"Once" is an experiment in which `start_scene` returns `None` if the title has any scene. `premiere-slice.toml --set routers.cpu_factor=0`:
+
+| Variant | Seed | Failed seeks, of about 7,600 | Over 2 s | Stalled, % | Routers' bytes | Control messages/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unchanged | 5, 6 | 1,458, 1,270 | 2,914, 2,116 | 26, 9.3 | 2.70, 1.43 | 105,687, 69,665 |
+| **Once** | 5, 6 | 0, 0 | 11, 13 | 0.00, 0.01 | 0.05, 0.06 | 10,351, 10,158 |
+| Unchanged, `routers.uplink_mbit_s=9170` | 5 | 0 | 0 | 0.00 | 0.18 | 10,504 |
+
+A quarter of the slice, with a quarter of the uplink, does not collapse: 3 of its 1,900 seeks are late.
+
+### Resent offers prolong it
+
+Messages per router and second in the ninth at a factor of 3. The premiere's seeks end at 15 s.
+
+| Time in s | Connections accepted | Seeks located | `Prefetch` sent | Signals received |
+| --- | --- | --- | --- | --- |
+| 32 to 42 | 916 | 333 | 13,547 | 2,076 |
+| 52 to 62 | 388 | 372 | 16,744 | 1,943 |
+| 72 to 82 | 262 | 69 | 6,676 | 5,259 |
+| 92 to 102 | 23 | 5 | 255 | 10,449 |
+| 112 to 122 | 0 | 0 | 0 | 11,860 |
+
+After the prefetches, signals alone keep the thread busy. An unanswered offer is sent again through both routers after 0.5, 1 and 2 s
+(`crates/core/transfer/src/dialer/channels.rs:505`), which makes seven messages for a handshake that times out at 4 s. Routers forward a signal however long it
+has waited. "No resend" is an experiment without those six. I did not measure how many offers arrive after their timeout.
+
+| Ninth, factor of 3 | Saturated until about | Failed seeks, of 3,538 | Over 2 s | Stalled, % | Fewest tabs counted, of 4,444 |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 130 s | 1,611 | 2,231 | 159 | 1,722 |
+| No resend | 95 s | 1,652 | 2,241 | 170 | 1,038 |
+| Once | 100 s | 138 | 1,158 | 46 | 832 |
+| **Both** | 45 s | 22 | 1,050 | 8.6 | 4,302 |
+
+Neither experiment is a fix as it stands. "Once" never starts a second scene, so a fix would remember the recent scenes. Resends carry handshakes over a
+router's failure, so a fix would limit them under overload. Even with both, the thread saturates during the burst, and 30% of the seeks are late.
 
 ## `internet.toml` on real processes, at 2311ba47
 

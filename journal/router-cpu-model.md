@@ -82,7 +82,8 @@ p50/p99 in ms.
 | 3x | 1.00 | failed | failed | 87% | 31% late |
 
 The use and the collapse agree. **The free-CPU rows do not:** new viewers are slower at 1x, and 3x collapses without any CPU cost,
-with the routers queueing 1.6 times the bytes that viewers receive. I did not find the cause. The prototype told tabs their
+with the routers queueing 1.6 times the bytes that viewers receive. The cause of the collapse is
+[repeated prefetches](baseline-premiere.md#repeated-prefetches-start-the-collapse). The prototype told tabs their
 uplinks and had a simpler viewer, whereas viewers now run the player's stream. A cheaper core thread alone will not cure 3x.
 
 ## What the new timing exposed
