@@ -1,8 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, every option with its numbers, and what failed. An entry describes
-the code of its time; the [manual](../README.md#manual) describes the present. [`bugs`](bugs) has one entry for each bug,
-under the name that the [known issues](../docs/known-issues.md) use.
+the code of its time; the [manual](../README.md#manual) describes the present. [`bugs`](bugs) has the entries of single bugs,
+under the names that the [known issues](../docs/known-issues.md) use.
 
 ## Start here
 

@@ -4,6 +4,8 @@ These are 0.3.0's delivery and repair under the runners that charge [routers' CP
 stream. The commits also have the first bug fixes after 0.3.0, and no speed work. Seeds are the first from 101 whose `segment_size_ratio`
 is 0.85 to 1.15. "Cold", "connected" and "new" are loads 0, 1 and 2. `R` stands for `--set 'catalog.rendition_mbit_s=[0.55,1.0,2.2]'`.
 
+The tag `baseline-0.3.0` is commit 121f327d, which has these runners, the later bug fixes and no speed work. Compare against it.
+
 ## Premieres, simulated at 16fa30a9
 
 `blindcast sim scenarios/FILE --seed N` with the stated arguments. **No row has three seeds**: a run takes 9 to 14 minutes on 5 to 12 cores.

@@ -3,7 +3,8 @@
 ## Problem
 
 `blindcast bench scenarios/internet.toml` filled 32 cores during its premiere, so its tail partly measured the machine. The
-goal was a peak under 80% with the same workload and product. **It is missed: the peak is 87 to 92%.**
+goal was a peak under 80% with the same workload and product. **It is missed: the peak is 87 to 96%.** The runs below gave 87 to 92%. Three
+later pairs, with the seeds 201 to 203 at b7b6c8e7, gave 96, 91 and 95% against 95, 94 and 96% for 0.3.0, so the gain is within the noise.
 
 ## Profile
 
