@@ -54,6 +54,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Hot content](hot-content.md)
 - [A premiere without an announcement](warm-audience.md)
 - [A premiere beyond the routers' uplinks](premiere-overload.md)
+- [Prefetching a premiere's scene](scene-prefetch.md)
 - [What routers send, and in which order](egress-scheduling.md)
 - [Routers under the full control load](router-load.md)
 

@@ -65,6 +65,7 @@ pub enum LocateMessage {
     Opened {
         request: RequestId,
         header: Option<Box<SignedHeader>>,
+        load: Box<RouterLoad>,
     },
     OpenRefused {
         request: RequestId,
@@ -245,6 +246,21 @@ pub struct Located {
     pub pushes: Vec<Push>,
     /// A read may relay the bytes that its data channels would deliver later than this.
     pub seek_deadline: Duration,
+    pub load: RouterLoad,
+}
+
+/// How busy a router was when it replied. A viewer answers a high load with smaller renditions and other
+/// routers, and never with more requests. The default is an idle router.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouterLoad {
+    /// Time for which the request waited for the router's core thread.
+    pub request_delay: Duration,
+    /// Time that the uplink needs for the admitted seeks and fills, which precede a further seek.
+    pub seek_backlog: Duration,
+    /// The same including playback that is due soon.
+    pub backlog: Duration,
+    /// The price of the uplink: the time from the start of a seek after which its bytes are worth relaying.
+    pub relay_deadline: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,6 +41,9 @@ pub trait Node {
     /// Sets the part of that total that had `Priority::Control`. Only a router needs it.
     fn set_sent_control_bytes(&mut self, _wire_byte_count: u64) {}
 
+    /// Passes the time for which the next input has waited for the node. Only a router needs it.
+    fn set_input_delay(&mut self, _delay: Duration) {}
+
     /// Returns whether an accepted connection is exempt, from now on, from the native driver's limits
     /// on the time and the memory that one client may use.
     fn is_connection_trusted(&self, _connection: ConnectionId) -> bool {

@@ -29,6 +29,7 @@ pub struct FairQueue {
     turn_start: Option<Timestamp>,
     /// Since when every connection has waited too long.
     late_since: Option<Timestamp>,
+    last_wait: Duration,
 }
 
 impl FairQueue {
@@ -38,6 +39,11 @@ impl FairQueue {
 
     pub fn is_overloaded(&self, now: Timestamp) -> bool {
         !self.is_empty() && self.late_since.is_some_and(|since| now - since >= OVERLOAD_WINDOW)
+    }
+
+    /// Returns the time for which the latest connection from `pop` had waited.
+    pub fn get_last_wait(&self) -> Duration {
+        self.last_wait
     }
 
     /// Adds a connection that is not waiting yet.
@@ -63,6 +69,7 @@ impl FairQueue {
                 self.connections.get_mut(network).and_then(VecDeque::pop_front)
             {
                 self.turn_start.get_or_insert(now);
+                self.last_wait = now - since;
                 self.late_since =
                     (now - since >= OVERLOAD_WAIT).then(|| self.late_since.unwrap_or(now));
                 return Some(connection);

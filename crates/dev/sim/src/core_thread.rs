@@ -4,7 +4,7 @@
 //! the others in turns. Timeouts do not wait. Work takes effect when it starts, and then keeps
 //! the thread busy for its cost.
 
-use std::{collections::VecDeque, net::IpAddr, sync::LazyLock};
+use std::{collections::VecDeque, net::IpAddr, sync::LazyLock, time::Duration};
 
 use blindcast_protocol::{ConnectionId, Input, Output, Timestamp, session::get_client_network};
 use blindcast_testkit::router_costs::{CostTable, Work};
@@ -111,6 +111,11 @@ impl CoreThread {
     /// A process that was paused does not catch up on its periodic tasks.
     pub(crate) fn handle_pause(&mut self) {
         self.last_timeout = None;
+    }
+
+    /// See `Node::set_input_delay`.
+    pub(crate) fn get_input_delay(&self) -> Duration {
+        self.fair_queue.get_last_wait()
     }
 
     /// See `Node::handle_overload`.

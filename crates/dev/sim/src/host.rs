@@ -197,7 +197,8 @@ impl<A: Application> Host<A> {
                     thread.push_input(context.now, input);
                     continue;
                 }
-                (Some(thread), None) => thread.pop_input(context.now),
+                (Some(thread), None) => (thread.pop_input(context.now))
+                    .inspect(|_| node.set_input_delay(thread.get_input_delay())),
                 (None, input) => input,
             };
             let Some(mut input) = input else { break };

@@ -177,6 +177,7 @@ impl<N: Node> Driver<N> {
                 let Network { websockets, context, .. } = &mut *self.network;
                 websockets.finish_turn(context, connection, node.is_connection_trusted(connection));
             } else if let Some(connection) = self.network.take_turn() {
+                node.set_input_delay(self.network.websockets.get_input_delay());
                 last_turn = Some(connection);
             } else {
                 let deadline = node.poll_timeout();

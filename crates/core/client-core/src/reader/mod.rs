@@ -281,13 +281,15 @@ impl Reader {
 
     fn handle_reply(&mut self, now: Timestamp, router: RouterId, message: LocateMessage) {
         match message {
-            LocateMessage::Opened { request, header } => {
+            LocateMessage::Opened { request, header, load } => {
+                self.endpoint.record_router_load(now, router, *load);
                 self.handle_opened(now, router, request, Ok(header.map(|header| *header)))
             }
             LocateMessage::OpenRefused { request, denial } => {
                 self.handle_opened(now, router, request, Err(denial))
             }
             LocateMessage::Located(mut located) => {
+                self.endpoint.record_router_load(now, router, located.load);
                 self.handle_located(now, router, &mut located);
                 for push in located.pushes {
                     let cancel = TransferMessage::Cancel { request: push.request };

@@ -6,7 +6,7 @@ use blindcast_catalog::AccessError;
 use blindcast_format::{MerkleRoot, PackSerial, Ticket, TitleId, VerifiedTicket};
 use blindcast_protocol::{
     ConnectionId, RequestId, Timestamp,
-    locate::{Denial, LocateMessage},
+    locate::{Denial, LocateMessage, RouterLoad},
     session::CredentialId,
 };
 use rustc_hash::FxHashMap;
@@ -64,6 +64,7 @@ struct PendingOpen {
     request: RequestId,
     ticket: Ticket,
     needs_header: bool,
+    load: RouterLoad,
 }
 
 #[derive(Default)]
@@ -120,8 +121,9 @@ impl Access {
         request: RequestId,
         ticket: Ticket,
         needs_header: bool,
+        load: RouterLoad,
     ) {
-        let open = PendingOpen { connection, request, ticket, needs_header };
+        let open = PendingOpen { connection, request, ticket, needs_header, load };
         let Err(error) = self.try_open(context, &open) else { return };
         if !needs_barrier(context, &error) {
             refuse_open(context, &open, convert_access_error(context, error));
@@ -181,9 +183,10 @@ impl Access {
         });
         let header =
             open.needs_header.then(|| Box::new(revision.get_header().get_signed().clone()));
-        context
-            .network
-            .send_control(open.connection, LocateMessage::Opened { request: open.request, header });
+        context.network.send_control(
+            open.connection,
+            LocateMessage::Opened { request: open.request, header, load: Box::new(open.load) },
+        );
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
     ConnectionId, Priority, Timestamp,
-    locate::LocateMessage,
+    locate::{LocateMessage, RouterLoad},
     transfer::{EchoReply, MAX_READ_DEADLINE, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use blindcast_router_membership::{RelayBucket, Session, TokenBucket};
@@ -125,6 +125,21 @@ impl Delivery {
 
     pub fn set_sent_control_bytes(&mut self, wire_byte_count: u64) {
         self.relay.budget.set_sent_control_bytes(wire_byte_count);
+    }
+
+    pub fn set_input_delay(&mut self, delay: Duration) {
+        self.input_delay = delay;
+    }
+
+    pub(crate) fn get_load(&self, now: Timestamp) -> RouterLoad {
+        let budget = &self.relay.budget;
+        let backlog = budget.uplink.get_backlog(now);
+        RouterLoad {
+            request_delay: self.input_delay,
+            seek_backlog: budget.seek_uplink.get_backlog(now),
+            backlog,
+            relay_deadline: budget.get_relay_deadline(backlog),
+        }
     }
 
     pub(crate) fn report_load(&mut self, context: &mut Context) {

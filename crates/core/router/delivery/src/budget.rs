@@ -84,7 +84,7 @@ pub(crate) struct EgressBudget {
     relay_share: f64,
     pub(crate) uplink: Uplink,
     /// The part of `uplink` for seeks and fills.
-    seek_uplink: Uplink,
+    pub(crate) seek_uplink: Uplink,
     pub(crate) remote_uplinks: FxHashMap<RouterId, Uplink>,
     /// The end of the backlog in the latest report.
     reported_until: Timestamp,

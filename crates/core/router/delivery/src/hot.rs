@@ -102,7 +102,7 @@ impl Delivery {
         if !caches.is_empty() {
             self.relay.prefetch(context, create_prefetch(pack, &units));
         }
-        for (lane, cache) in caches {
+        for (lane, cache) in caches.into_iter().filter(|(lane, _)| !lane_units[*lane].is_empty()) {
             let capability = Some(capability.clone());
             send_prefetch(
                 context,

@@ -23,6 +23,7 @@ use crate::{
     fill_forecast::FillForecast,
     lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
     lane_roots::RemoteRoots,
+    scenes::RecentScenes,
 };
 
 /// A viewer that has not located a chunk for this long no longer counts toward a cache's load.
@@ -51,8 +52,7 @@ struct TitleLanes {
     refresh_at: Timestamp,
     /// Until when the caches have viewers that are only connected.
     waiting_until: Timestamp,
-    /// The latest scene that every cache was told to fill.
-    scene: Option<(PackSerial, BlockRange)>,
+    scenes: RecentScenes,
     /// When each holder would finish the reads that it got instead of the lanes.
     holders_until: FxHashMap<PeerId, Timestamp>,
     /// The latest viewer that read each segment from the holders, by the segment's first unit.
@@ -198,7 +198,7 @@ impl Lanes {
             lanes: Default::default(),
             refresh_at: now,
             waiting_until: now,
-            scene: None,
+            scenes: RecentScenes::default(),
             holders_until: FxHashMap::default(),
             holder_reads: FxHashMap::default(),
         });
@@ -351,7 +351,7 @@ impl Lanes {
         }
     }
 
-    /// Returns every cache of a waiting audience with its lane, unless the scene has started.
+    /// Returns every cache of a waiting audience with its lane, if the scene is to be prefetched.
     pub(crate) fn start_scene(
         &mut self,
         now: Timestamp,
@@ -360,7 +360,7 @@ impl Lanes {
         blocks: BlockRange,
     ) -> Option<Vec<(usize, Source)>> {
         let title = self.titles.get_mut(&root).filter(|title| now < title.waiting_until)?;
-        if title.scene.replace((serial, blocks)) == Some((serial, blocks)) {
+        if !title.scenes.try_start(now, (serial, blocks)) {
             return None;
         }
         let lanes = title.lanes.iter().enumerate();

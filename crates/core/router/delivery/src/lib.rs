@@ -17,8 +17,10 @@ mod lanes;
 mod locate;
 mod peer_forecast;
 mod playhead;
+mod probe_targets;
 mod push;
 mod relay;
+mod scenes;
 mod session_warm_up;
 mod signaling;
 
@@ -36,8 +38,8 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
-    demand::DemandTracker, lanes::Lanes, relay::Relay, session_warm_up::SessionWarmUp,
-    signaling::ProbeTargets,
+    demand::DemandTracker, lanes::Lanes, probe_targets::ProbeTargets, relay::Relay,
+    session_warm_up::SessionWarmUp,
 };
 
 pub use self::context::{BarrierId, CatalogClient, Context};
@@ -94,6 +96,8 @@ pub struct Delivery {
     relay: Relay,
     session_warm_up: SessionWarmUp,
     sweep_at: Timestamp,
+    /// See `Node::set_input_delay`.
+    input_delay: Duration,
     statistics: DeliveryStatistics,
 }
 
@@ -112,6 +116,7 @@ impl Delivery {
             relay: Relay::new(config),
             session_warm_up: SessionWarmUp::default(),
             sweep_at: Timestamp::default(),
+            input_delay: Duration::ZERO,
             statistics: DeliveryStatistics::default(),
         }
     }
@@ -156,7 +161,8 @@ impl Delivery {
             (Message::Locate(message), Sender::Peer(peer)) => match message {
                 LocateMessage::Open { request, ticket, needs_header } => {
                     let root = ticket.get_root();
-                    self.access.open(context, connection, request, *ticket, needs_header);
+                    let load = self.get_load(context.now);
+                    self.access.open(context, connection, request, *ticket, needs_header, load);
                     self.notify_premiere(context, connection, root);
                     self.session_warm_up.record_open(context.now, connection);
                 }

@@ -174,6 +174,7 @@ impl Delivery {
             forwarded_offers: Vec::new(),
             pushes: Vec::new(),
             seek_deadline: seek_deadline.max(buffer / 2),
+            load: self.get_load(context.now),
         };
         if !locate.lanes.is_empty() {
             self.assign_lanes(context, (connection, peer), locate, &revision, &spans, &mut located);

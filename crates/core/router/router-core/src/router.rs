@@ -401,6 +401,10 @@ impl Node for Router {
         self.delivery.set_sent_control_bytes(wire_byte_count);
     }
 
+    fn set_input_delay(&mut self, delay: Duration) {
+        self.delivery.set_input_delay(delay);
+    }
+
     fn handle_overload(&mut self, now: Timestamp) {
         self.shared.network.suspensions.record_overload(now);
     }

@@ -17,7 +17,7 @@ use blindcast_format::{
 use blindcast_protocol::{
     ConnectionId, EgressRate, Input, Message, Node, Outbox, Output, PeerAddress, Priority,
     RouterId, Timestamp,
-    locate::{CacheParent, LocateMessage},
+    locate::{CacheParent, LocateMessage, RouterLoad},
     message::VersionMismatch,
     nat::NatProfile,
     session::{Role, SessionMessage},
@@ -279,6 +279,15 @@ impl Endpoint {
 
     pub fn get_gateway_rtt(&self) -> Option<Duration> {
         self.sessions.list().first().map(|session| session.rtt)
+    }
+
+    pub fn record_router_load(&mut self, now: Timestamp, router: RouterId, load: RouterLoad) {
+        self.sessions.record_load(now, router, load);
+    }
+
+    /// Returns the load in the latest reply of `router`, unless that is outdated.
+    pub fn get_router_load(&self, now: Timestamp, router: RouterId) -> Option<RouterLoad> {
+        self.sessions.list().iter().find(|session| session.router == router)?.get_load(now)
     }
 
     /// Returns why the latest session or connection attempt ended, for error messages.

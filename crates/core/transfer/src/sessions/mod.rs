@@ -18,6 +18,7 @@ use std::time::Duration;
 use blindcast_format::{PeerId, SigningKey};
 use blindcast_protocol::{
     ConnectionId, Outbox, Output, PeerAddress, RouterId, Timestamp,
+    locate::RouterLoad,
     message::VersionMismatch,
     session::{ClusterView, Hello, Role, SessionMessage, SessionSlot},
 };
@@ -128,6 +129,12 @@ impl Sessions {
     pub(crate) fn record_slice(&mut self, now: Timestamp, connection: ConnectionId) {
         let sessions = self.sessions.iter_mut().filter(|session| session.connection == connection);
         sessions.for_each(|session| session.record_slice(now));
+    }
+
+    pub(crate) fn record_load(&mut self, now: Timestamp, router: RouterId, load: RouterLoad) {
+        if let Some(session) = self.sessions.iter_mut().find(|session| session.router == router) {
+            session.load = Some((now, load));
+        }
     }
 
     pub(crate) fn set_queue_delay(&mut self, queue_delay: Duration) {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{ConnectionId, Outbox, RouterId, Timestamp, session::SessionMessage};
+use blindcast_protocol::{
+    ConnectionId, Outbox, RouterId, Timestamp, locate::RouterLoad, session::SessionMessage,
+};
 
 /// A gateway and a standby.
 pub(super) const SESSION_COUNT: usize = 2;
@@ -32,6 +34,9 @@ const STABLE_DURATION: Duration = Duration::from_secs(5);
 
 /// A router whose ping interval is longer than this is busy, and may reply later by the excess.
 const IDLE_ROUTER_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Age at which a reported load no longer describes its router.
+const LOAD_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The latest interval at which a gateway promised to ping this tab. It applies to all sessions,
 /// because a standby that takes over may have failed before it can name its own.
@@ -84,6 +89,8 @@ pub(crate) struct Session {
     pub(super) degraded_check_at: Option<Timestamp>,
     /// While the router is degraded, the URLs of the routers that it reaches.
     pub(super) partition_urls: Vec<String>,
+    /// The load in the router's latest reply, and when that arrived.
+    pub(super) load: Option<(Timestamp, RouterLoad)>,
 }
 
 impl Session {
@@ -106,7 +113,14 @@ impl Session {
             is_overdue: false,
             degraded_check_at: None,
             partition_urls: Vec::new(),
+            load: None,
         }
+    }
+
+    pub(crate) fn get_load(&self, now: Timestamp) -> Option<RouterLoad> {
+        self.load
+            .filter(|(received_at, _)| now - *received_at < LOAD_LIFETIME)
+            .map(|(_, load)| load)
     }
 
     pub(super) fn is_stable(&self, now: Timestamp) -> bool {

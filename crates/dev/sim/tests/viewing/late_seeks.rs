@@ -271,9 +271,7 @@ fn seeks_to_cached_segments_do_not_wait_for_slowed_holders() {
     assert_eq!(late_cases, []);
 }
 
-/// Known bug `late-seeks-after-cache-release`.
 #[test]
-#[should_panic(expected = "a seek is late")]
 fn seeks_after_the_release_of_caches_are_in_time_with_every_seed() {
     for seed in 1..=60 {
         let latency = measure_cached_seeks(seed, (20.0, 12, true));

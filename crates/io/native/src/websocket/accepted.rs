@@ -1,6 +1,9 @@
 //! Accepted connections, which are read only in their turns until the node trusts them.
 
-use std::{net::IpAddr, time::Instant};
+use std::{
+    net::IpAddr,
+    time::{Duration, Instant},
+};
 
 use blindcast_protocol::{ConnectionId, Input, session::get_client_network};
 use blindcast_transport::{ConnectionKind, MAX_INPUTS_PER_TURN};
@@ -53,6 +56,10 @@ impl WebSockets {
 
     pub(crate) fn has_waiting_connection(&self) -> bool {
         !self.fair_queue.is_empty()
+    }
+
+    pub(crate) fn get_input_delay(&self) -> Duration {
+        self.fair_queue.get_last_wait()
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
