@@ -48,3 +48,18 @@ measured on the larger scenarios. An archive prevents the loss.
 **Bound.** No scheduler keeps every pack. The best model above, which sends one copy at a time at 89% of every uplink and knows the whole
 directory, loses 456 of 10,404 packs (4.4%). The gap from there to the system's 9% is not a limit, and was left, because closing it would
 still lose films. Packaged routers [require an archive](../required-archive.md) instead.
+
+## A small cluster has such closures by chance
+
+`returning-fans.toml` with 30 tabs, 12 titles, exponential sessions of 300 s, no returns and no archive loses chunks under 0.3.0's repair. In seed 2
+the tabs fall from 30 to 19 within 144 s, their free space reaches zero, and the first 28 packs lose their last replica. More follow while the
+few new tabs are filled. These are single simulated runs of 720 s at `baseline-0.3.0`, with 21,600 chunks:
+
+| Variant | Lost chunks | Times that a pack lost its last replica | Repair's p99 in s |
+| --- | --- | --- | --- |
+| Unchanged | 984 | 189 | 239 |
+| Twice the quota | 134 | 73 | 244 |
+| Ten times the link rates | 0 | 76 | 136 |
+| One archive of 100 Mbit/s | 0 | 180 | 212 |
+
+The loss follows the space and the link rates, and an archive prevents it, so it is this limit.
