@@ -44,6 +44,14 @@ impl PeerAddress {
         }
     }
 
+    /// Returns the address with which messages take the session with `router` if the peer has one.
+    pub fn prefer_router(self, router: RouterId) -> Self {
+        match self.standby == Some(router) {
+            true => Self { gateway: router, standby: Some(self.gateway), ..self },
+            false => self,
+        }
+    }
+
     pub fn uses_router(&self, router: RouterId) -> bool {
         self.gateway == router || self.standby == Some(router)
     }

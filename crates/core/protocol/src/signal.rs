@@ -11,6 +11,9 @@ use crate::{PeerAddress, nat::NatProfile};
 /// Converts the `kbit_s` rates of wire messages to bytes per second.
 pub const BYTES_PER_KBIT: u64 = 125;
 
+/// The most that a handshake waits for busy routers. A router discards a signal that has waited longer.
+pub const MAX_SIGNAL_DELAY: Duration = Duration::from_secs(4);
+
 /// Stands in for an uplink that has not been measured.
 const ASSUMED_UPLINK_KBIT_S: u32 = 30_000;
 

@@ -167,7 +167,7 @@ impl Reader {
         let Some(header) = &title.header else { return };
         let sent_at = active.asked_router.take().map_or(now, |(_, sent_at)| sent_at);
         for &(offer, peer) in &located.forwarded_offers {
-            self.endpoint.bind_offer(sent_at, offer, peer);
+            self.endpoint.bind_offer(sent_at, offer, router, peer);
         }
         active.offers.drain(..).for_each(|offer| self.endpoint.release_offer(offer.id));
         for (lane, replacement) in title.lanes.iter_mut().zip(&located.lanes) {

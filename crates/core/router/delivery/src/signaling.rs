@@ -2,7 +2,7 @@
 
 use blindcast_protocol::{
     ConnectionId,
-    signal::{SessionDescription, SignalBody, SignalMessage},
+    signal::{MAX_SIGNAL_DELAY, SessionDescription, SignalBody, SignalMessage},
 };
 use blindcast_router_membership::Sender;
 
@@ -16,8 +16,9 @@ impl Delivery {
         sender: Sender,
         mut signal: SignalMessage,
     ) {
-        if matches!(&signal.body, SignalBody::Offer(description) | SignalBody::Answer(description)
-            if description.0.len() > SessionDescription::MAX_LENGTH)
+        if self.input_delay > MAX_SIGNAL_DELAY
+            || matches!(&signal.body, SignalBody::Offer(description) | SignalBody::Answer(description)
+                if description.0.len() > SessionDescription::MAX_LENGTH)
         {
             return;
         }

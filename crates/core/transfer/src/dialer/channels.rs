@@ -4,19 +4,24 @@ use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
-    ConnectionId, Outbox, Output, PeerAddress, Timestamp,
+    ConnectionId, Outbox, Output, PeerAddress, RouterId, Timestamp,
     session::Role,
-    signal::{OfferId, PreparedOffer, SessionDescription, SignalBody, SignalMessage},
+    signal::{
+        MAX_SIGNAL_DELAY, OfferId, PreparedOffer, SessionDescription, SignalBody, SignalMessage,
+    },
 };
 
+use super::offer_routes::{OfferRoutes, Route};
 use crate::sessions::Sessions;
 
 /// Allows for a lost DTLS or SCTP handshake packet, which is retransmitted after a second.
 pub(super) const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// An unanswered offer is sent through both routers after this time, and again whenever its age has
-/// doubled: a busy router needs longer to notice that the next router has failed.
-const RESEND_DELAY: Duration = Duration::from_millis(500);
+/// Interval at which the routes of an unanswered offer are checked.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Time after the driver has failed to prepare an offer in which no other is prepared.
+const PREPARE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// A prepared offer that was given to a router is not used elsewhere for this long.
 const LEND_DURATION: Duration = Duration::from_secs(1);
@@ -52,7 +57,7 @@ enum Kind {
     Outgoing {
         peer: PeerAddress,
         answered_at: Option<Timestamp>,
-        resend_at: Option<Timestamp>,
+        routes: OfferRoutes,
     },
     /// `reply_connection` is the session on which the offer arrived last.
     Incoming {
@@ -228,15 +233,35 @@ impl Channels {
         }
     }
 
-    /// Dedicates a prepared offer to `peer`. The first binding of an offer wins.
-    pub(crate) fn bind_offer(&mut self, now: Timestamp, offer: OfferId, peer: PeerAddress) {
+    /// Dedicates a prepared offer to `peer`, to which `router` has forwarded it. The first binding of an offer wins.
+    pub(crate) fn bind_offer(
+        &mut self,
+        sent_at: Timestamp,
+        offer: OfferId,
+        (router, peer): (RouterId, PeerAddress),
+        sessions: &Sessions,
+    ) {
+        self.start_handshake(
+            sent_at,
+            offer,
+            peer,
+            OfferRoutes::for_forwarded(sessions, router, &peer),
+        );
+    }
+
+    fn start_handshake(
+        &mut self,
+        now: Timestamp,
+        offer: OfferId,
+        peer: PeerAddress,
+        routes: OfferRoutes,
+    ) {
         if let Some(channel) = self.channels.get_mut(&ConnectionId(offer.0))
             && matches!(channel.kind, Kind::Prepared { .. })
         {
-            channel.kind =
-                Kind::Outgoing { peer, answered_at: None, resend_at: Some(now + RESEND_DELAY) };
+            channel.kind = Kind::Outgoing { peer, answered_at: None, routes };
             channel.active_at = now;
-            self.schedule_check(now + RESEND_DELAY);
+            self.schedule_check(now + ROUTE_CHECK_INTERVAL);
         }
     }
 
@@ -274,46 +299,44 @@ impl Channels {
             .find(|(_, channel)| is_available(channel))
             .map(|(&connection, _)| connection);
         let connection = prepared.unwrap_or_else(|| self.create_offer(now, outbox));
-        self.bind_offer(now, OfferId(connection.0), peer);
-        self.send_description(connection, None, sessions, outbox);
+        self.start_handshake(now, OfferId(connection.0), peer, OfferRoutes::default());
+        self.send_description(now, connection, sessions, outbox);
         connection
     }
 
-    /// Sends an offer on `session_connection` if there is one, and an answer on the offer's session.
+    /// Sends an offer on its latest route, and an answer on the offer's session.
     fn send_description(
-        &self,
+        &mut self,
+        now: Timestamp,
         connection: ConnectionId,
-        session_connection: Option<ConnectionId>,
         sessions: &Sessions,
         outbox: &mut Outbox,
     ) {
-        let Some(Channel { kind, description: Some(description), .. }) =
-            self.channels.get(&connection)
+        let Some(Channel { kind, description: Some(description), active_at, .. }) =
+            self.channels.get_mut(&connection)
         else {
             return;
         };
-        match *kind {
+        match kind {
             Kind::Prepared { .. } => {}
-            Kind::Outgoing { peer, .. } => {
-                let body = SignalBody::Offer(description.clone());
-                send_signal(
-                    sessions,
-                    session_connection,
-                    peer,
-                    OfferId(connection.0),
-                    body,
-                    outbox,
-                );
+            Kind::Outgoing { peer, routes, .. } => {
+                let route = routes.get_latest();
+                if let Some(route) =
+                    route.or_else(|| routes.add_route(now, *active_at, sessions, peer))
+                {
+                    send_offer(sessions, route, *peer, connection, description, outbox);
+                }
             }
             Kind::Incoming { peer, offer, reply_connection } => {
                 let body = SignalBody::Answer(description.clone());
-                send_signal(sessions, Some(reply_connection), peer, offer, body, outbox);
+                send_signal(sessions, Some(*reply_connection), *peer, *offer, body, outbox);
             }
         }
     }
 
     pub(crate) fn handle_described(
         &mut self,
+        now: Timestamp,
         connection: ConnectionId,
         description: SessionDescription,
         sessions: &Sessions,
@@ -321,7 +344,7 @@ impl Channels {
     ) {
         if let Some(channel) = self.channels.get_mut(&connection) {
             channel.description = Some(description);
-            self.send_description(connection, None, sessions, outbox);
+            self.send_description(now, connection, sessions, outbox);
         }
     }
 
@@ -365,9 +388,9 @@ impl Channels {
             SignalBody::Reject => None,
         };
         // The reply may overtake the router's message that names the offer's addressee.
-        self.bind_offer(now, offer, from);
+        self.start_handshake(now, offer, from, OfferRoutes::default());
         let connection = ConnectionId(offer.0);
-        let Kind::Outgoing { peer, answered_at, resend_at } =
+        let Kind::Outgoing { peer, answered_at, routes } =
             &mut self.channels.get_mut(&connection)?.kind
         else {
             return None;
@@ -375,8 +398,11 @@ impl Channels {
         if peer.id != from.id {
             return None;
         }
-        let Some(answer) = answer else { return answered_at.is_none().then_some(connection) };
-        (*answered_at, *resend_at) = (answered_at.or(Some(now)), None);
+        let Some(answer) = answer else {
+            let is_failed = answered_at.is_none() && !routes.record_rejection(session_connection);
+            return is_failed.then_some(connection);
+        };
+        answered_at.get_or_insert(now);
         outbox.push(Output::AcceptAnswer { connection, answer });
         None
     }
@@ -409,8 +435,8 @@ impl Channels {
                 continue;
             };
             if (peer.id, *known_offer) == (from.id, offer.id) {
-                *reply_connection = session_connection;
-                self.send_description(connection, None, sessions, outbox);
+                (*peer, *reply_connection) = (from, session_connection);
+                self.send_description(now, connection, sessions, outbox);
                 return true;
             }
             incoming_count += 1;
@@ -451,7 +477,7 @@ impl Channels {
             .get(&connection)
             .is_some_and(|channel| matches!(channel.kind, Kind::Prepared { .. }))
         {
-            self.prepare_at = now + RESEND_DELAY;
+            self.prepare_at = now + PREPARE_RETRY_DELAY;
             self.schedule_check(self.prepare_at);
         }
     }
@@ -475,7 +501,7 @@ impl Channels {
         incoming.map(|(&connection, _)| connection).collect()
     }
 
-    /// Resends offers, and returns the connections to close.
+    /// Sends offers on further routes, and returns the connections to close.
     pub(crate) fn handle_timeout(
         &mut self,
         now: Timestamp,
@@ -486,8 +512,10 @@ impl Channels {
         if self.check_at.take_if(|check_at| *check_at <= now).is_none() {
             return Vec::new();
         }
-        let (mut expired, mut resent, mut idle, mut timeouts) =
-            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let (mut expired, mut idle, mut timeouts) = (Vec::new(), Vec::new(), Vec::new());
+        // An offer and its answer each wait once for a busy router.
+        let handshake_timeout =
+            OPEN_TIMEOUT + (2 * sessions.get_request_delay(now)).min(MAX_SIGNAL_DELAY);
         for (&connection, channel) in &mut self.channels {
             let timeout = match &mut channel.kind {
                 Kind::Prepared { lent_until } => {
@@ -501,16 +529,19 @@ impl Channels {
                     }
                     self.outgoing_idle_timeout
                 }
-                Kind::Outgoing { resend_at, .. } => {
-                    if let Some(resend_at) = resend_at.as_mut().filter(|at| **at <= now) {
-                        *resend_at = now + (now - channel.active_at).max(RESEND_DELAY);
-                        resent.push(connection);
+                Kind::Outgoing { answered_at: Some(_), .. } => handshake_timeout,
+                Kind::Outgoing { peer, routes, .. } => {
+                    if let Some(description) = &channel.description
+                        && let Some(route) =
+                            routes.add_route(now, channel.active_at, sessions, peer)
+                    {
+                        send_offer(sessions, route, *peer, connection, description, outbox);
                     }
-                    timeouts.extend(*resend_at);
-                    OPEN_TIMEOUT
+                    timeouts.push(now + ROUTE_CHECK_INTERVAL);
+                    handshake_timeout
                 }
                 Kind::Incoming { .. } if channel.is_open => INCOMING_IDLE_TIMEOUT,
-                Kind::Incoming { .. } => OPEN_TIMEOUT,
+                Kind::Incoming { .. } => handshake_timeout,
             };
             match channel.active_at + timeout {
                 expires_at if expires_at <= now => expired.push(connection),
@@ -518,11 +549,6 @@ impl Channels {
             }
         }
         self.check_at = timeouts.into_iter().min();
-        for connection in resent {
-            for session in sessions.list() {
-                self.send_description(connection, Some(session.connection), sessions, outbox);
-            }
-        }
         idle.sort_unstable();
         expired.extend(
             idle.iter().rev().skip(MAX_IDLE_OUTGOING_COUNT).map(|&(_, connection)| connection),
@@ -532,6 +558,21 @@ impl Channels {
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
         self.check_at
+    }
+}
+
+fn send_offer(
+    sessions: &Sessions,
+    route: Route,
+    to: PeerAddress,
+    connection: ConnectionId,
+    description: &SessionDescription,
+    outbox: &mut Outbox,
+) {
+    if let Some(from) = sessions.get_address() {
+        let [from, to] = route.order_addresses(from, to);
+        let (offer, body) = (OfferId(connection.0), SignalBody::Offer(description.clone()));
+        outbox.send_control(route.session_connection, SignalMessage { from, to, offer, body });
     }
 }
 

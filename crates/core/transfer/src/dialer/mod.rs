@@ -5,6 +5,7 @@
 
 mod channels;
 mod nat_detector;
+mod offer_routes;
 mod reachability;
 
 use std::time::Duration;
@@ -172,7 +173,7 @@ impl Dialer {
         outbox: &mut Outbox,
     ) -> Vec<ConnectionId> {
         let has_moved = self.nat.handle_described(now, connection, &description, sessions, outbox);
-        self.channels.handle_described(connection, description, sessions, outbox);
+        self.channels.handle_described(now, connection, description, sessions, outbox);
         if self.nat.profile.ipv4 == NatBehavior::Symmetric {
             // STUN has shown that UDP works, although most reachability tests would fail.
             self.reachability.handle_channel_opened();

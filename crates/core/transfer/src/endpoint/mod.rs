@@ -371,9 +371,15 @@ impl Endpoint {
         if self.is_direct() { self.dialer.channels.lend_offers(now) } else { Vec::new() }
     }
 
-    /// Records that a router forwarded `offer` to `peer` at `sent_at`.
-    pub fn bind_offer(&mut self, sent_at: Timestamp, offer: OfferId, peer: PeerAddress) {
-        self.dialer.channels.bind_offer(sent_at, offer, peer);
+    /// Records that `router` forwarded `offer` to `peer` at `sent_at`.
+    pub fn bind_offer(
+        &mut self,
+        sent_at: Timestamp,
+        offer: OfferId,
+        router: RouterId,
+        peer: PeerAddress,
+    ) {
+        self.dialer.channels.bind_offer(sent_at, offer, (router, peer), &self.sessions);
     }
 
     pub fn release_offer(&mut self, offer: OfferId) {

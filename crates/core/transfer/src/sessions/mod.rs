@@ -137,6 +137,11 @@ impl Sessions {
         }
     }
 
+    /// Returns the longest time for which a request has lately waited at one of the routers.
+    pub(crate) fn get_request_delay(&self, now: Timestamp) -> Duration {
+        self.sessions.iter().map(|session| session.get_request_delay(now)).max().unwrap_or_default()
+    }
+
     pub(crate) fn set_queue_delay(&mut self, queue_delay: Duration) {
         self.ping_policy.queue_delay = queue_delay;
     }
@@ -196,10 +201,14 @@ impl Sessions {
                 outbox.send_control(connection, SessionMessage::Pong { sequence })
             }
             SessionMessage::Pong { .. } => {
+                let was_cut_off = self.is_cut_off();
                 self.sessions
                     .iter_mut()
                     .find(|session| session.connection == connection)?
                     .handle_pong(now);
+                if was_cut_off {
+                    self.cancel_failover(outbox);
+                }
                 self.close_unreachable_session(now, outbox);
                 self.promote_standby();
             }
@@ -285,6 +294,8 @@ impl Sessions {
         session.degraded_check_at =
             view.is_degraded.then(|| session.degraded_check_at.unwrap_or(now + DEGRADED_TIMEOUT));
         session.partition_urls = list_partition_urls(&view);
+        let dead_routers = view.routers.iter().filter(|info| !info.is_live);
+        session.dead_routers = dead_routers.map(|info| info.id).collect();
         // Two routers that fail together are probably on the smaller side of a split. Both
         // replacements start at once, so one silent router on the other side causes no delay.
         if let [gateway, standby] = &mut self.sessions[..]
@@ -448,6 +459,15 @@ impl Sessions {
     ) {
         if self.close(now, connection, reason, outbox) {
             self.connect(now, outbox);
+        }
+    }
+
+    /// Closes all attempts but the first after a late pong. The routers were only slow, and the others probably are too.
+    fn cancel_failover(&mut self, outbox: &mut Outbox) {
+        let surplus = self.attempts.drain(self.attempts.len().min(1)..);
+        for Attempt { connection, .. } in surplus.chain(self.proximity.timing_connections.drain(..))
+        {
+            outbox.push(Output::Close { connection });
         }
     }
 

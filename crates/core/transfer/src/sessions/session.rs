@@ -84,13 +84,15 @@ pub(crate) struct Session {
     /// Send time of the unanswered ping.
     pinged_at: Option<Timestamp>,
     /// Only a pong or a slice clears it.
-    pub(super) is_overdue: bool,
+    pub(crate) is_overdue: bool,
     /// When a degraded session is next considered for replacement.
     pub(super) degraded_check_at: Option<Timestamp>,
     /// While the router is degraded, the URLs of the routers that it reaches.
     pub(super) partition_urls: Vec<String>,
-    /// The load in the router's latest reply, and when that arrived.
+    /// The load that the router's latest reply reported or, as an overdue pong, showed, and when that arrived.
     pub(super) load: Option<(Timestamp, RouterLoad)>,
+    /// The routers that this one does not reach.
+    pub(crate) dead_routers: Vec<RouterId>,
 }
 
 impl Session {
@@ -114,6 +116,7 @@ impl Session {
             degraded_check_at: None,
             partition_urls: Vec::new(),
             load: None,
+            dead_routers: Vec::new(),
         }
     }
 
@@ -121,6 +124,10 @@ impl Session {
         self.load
             .filter(|(received_at, _)| now - *received_at < LOAD_LIFETIME)
             .map(|(_, load)| load)
+    }
+
+    pub(super) fn get_request_delay(&self, now: Timestamp) -> Duration {
+        self.get_load(now).unwrap_or_default().request_delay
     }
 
     pub(super) fn is_stable(&self, now: Timestamp) -> bool {
@@ -165,6 +172,11 @@ impl Session {
     }
 
     pub(super) fn handle_pong(&mut self, now: Timestamp) {
+        if let Some(start) = self.get_wait_start().filter(|_| self.is_overdue) {
+            let request_delay = (now - start).saturating_sub(self.rtt);
+            self.load =
+                Some((now, RouterLoad { request_delay, ..self.get_load(now).unwrap_or_default() }));
+        }
         self.is_overdue = false;
         if let Some(sent_at) = self.pinged_at.take() {
             // The lowest recent sample excludes queueing delay; the factor forgets old routes.
@@ -203,6 +215,8 @@ impl Session {
         let queue_delay = if self.is_isolated() { Duration::ZERO } else { MAX_PONG_QUEUE_DELAY };
         let wait_start =
             self.get_wait_start().map(|time| self.received_at.clamp(time, time + queue_delay));
+        // The queue of a busy router may have doubled since its latest reply.
+        let wait_start = wait_start.map(|start| start + 2 * self.get_request_delay(start));
         match (wait_start, policy.router_interval.filter(|_| index == 0)) {
             (Some(start), _) if self.is_overdue => start + PING_TIMEOUT + 2 * self.rtt,
             (Some(start), _) => start + policy.get_overdue_margin() + 2 * self.rtt,

@@ -358,3 +358,40 @@ fn new_session_replaces_a_pinged_gateway_only_after_its_round_trip() {
         assert_eq!(sessions.list_router_ids(), expected);
     }
 }
+
+fn count_connections(outbox: &mut Outbox) -> usize {
+    let outputs = std::iter::from_fn(|| outbox.pop());
+    outputs.filter(|output| matches!(output, Output::Connect { .. })).count()
+}
+
+#[test]
+fn opens_no_connection_while_its_routers_are_as_slow_as_they_reported() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    let load = RouterLoad { request_delay: Duration::from_millis(1500), ..RouterLoad::default() };
+    (0..2).for_each(|router| sessions.record_load(START, RouterId(router), load));
+    sessions.check_routers(START, outbox);
+    count_connections(outbox);
+    run_until(&mut sessions, 3000, outbox);
+    assert_eq!((count_connections(outbox), sessions.list_router_ids()), (0, vec![0, 1]));
+    run_until(&mut sessions, 3200, outbox);
+    assert!(count_connections(outbox) > 0);
+}
+
+#[test]
+fn late_pongs_end_a_failover_and_prevent_the_next() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    sessions.check_routers(START, outbox);
+    run_until(&mut sessions, 800, outbox);
+    assert_eq!(sessions.attempts.len(), MAX_ATTEMPT_COUNT);
+    let now = START + Duration::from_millis(800);
+    for connection in [0, 1].map(|index| sessions.sessions[index].connection) {
+        sessions.handle_message(now, connection, SessionMessage::Pong { sequence: 0 }, outbox);
+    }
+    assert_eq!(sessions.attempts.len(), 1);
+    count_connections(outbox);
+    sessions.check_routers(now, outbox);
+    run_until(&mut sessions, 2000, outbox);
+    assert_eq!(count_connections(outbox), 0);
+}

@@ -93,6 +93,40 @@ fn offers_are_repeated_until_the_routers_forward_them() {
     assert!((900..2000).contains(&latency.as_millis()), "{latency:?}");
 }
 
+/// Returns the most copies of one offer that a viewer sends while the routers forward no signal and report
+/// `request_delay`.
+fn count_offer_repetitions(request_delay: Duration) -> usize {
+    let mut cluster = Cluster::start();
+    let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+    cluster.world.run_for(Duration::from_secs(120));
+    for router in cluster.world.list_routers() {
+        cluster.world.intercept_sent(router, move |_, message| {
+            if let Message::Locate(LocateMessage::Located(located)) = message {
+                located.load.request_delay = request_delay;
+            }
+            !matches!(message, Message::Signal(_))
+        });
+    }
+    let (sender, offers) = mpsc::channel();
+    cluster.world.intercept_sent(reader.host, move |_, message| {
+        if let Message::Signal(signal) = message {
+            sender.send(signal.offer).unwrap();
+        }
+        true
+    });
+    cluster.start_seek(reader);
+    cluster.world.run_for(Duration::from_secs(4));
+    let offers = Vec::from_iter(offers.try_iter());
+    let counts = offers.iter().map(|offer| offers.iter().filter(|other| *other == offer).count());
+    counts.max().unwrap_or(0)
+}
+
+#[test]
+fn offers_are_not_repeated_while_the_queue_of_a_router_explains_their_delay() {
+    let actual = [Duration::ZERO, Duration::from_secs(1)].map(count_offer_repetitions);
+    assert_eq!(actual, [3, 0]);
+}
+
 /// In these seeds, tabs kept sessions with routers that could send but not receive.
 #[test]
 fn holders_leave_a_partitioned_gateway_and_standby_in_time() {
