@@ -12,6 +12,7 @@ import { scheduleUpgrade } from "../shared/upgrade";
 import { attachControls } from "./controls";
 import { restoreFocus } from "./focus";
 import { takeInitialWorker } from "./launch";
+import { attachMediaSession, setMediaMetadata } from "./media-session";
 import { Menus } from "./menus";
 import {
   describeError,
@@ -23,6 +24,7 @@ import {
 import { type OverlayContent, renderOverlay } from "./overlay";
 import { findChapter, Playback } from "./playback";
 import { type ConnectionMode, getConnectionMode, initializePreferences } from "./preferences";
+import { returnToPage } from "./presentation";
 import { findResumeTime, loadProgress, saveProgress } from "./progress";
 import { Scrubber } from "./scrubber";
 import { Session } from "./session";
@@ -102,10 +104,10 @@ export class Player {
   #latestOpening = Promise.resolve();
 
   constructor() {
-    attachControls(this.#video, {
-      handleTogglePlay: () => this.#togglePlay(),
-      handleSeekBy: (offsetS) => this.#seek((this.#playback?.getTime() ?? 0) + offsetS),
-    });
+    const handleSeekBy = (offsetS: number) =>
+      this.#seek((this.#playback?.getTime() ?? 0) + offsetS);
+    attachControls(this.#video, { handleTogglePlay: () => this.#togglePlay(), handleSeekBy });
+    attachMediaSession({ handleSeek: (timeS) => this.#seek(timeS), handleSeekBy });
     const previousMode = reloadState === null ? undefined : (reloadState.mode ?? "relay");
     initializePreferences(() => this.#handleModeChange(), previousMode);
     if (titleId !== null) {
@@ -335,6 +337,7 @@ export class Player {
     const name = this.#state?.listing.name ?? this.#title?.name;
     if (name !== undefined) {
       setPageName(name);
+      setMediaMetadata(name, this.#state?.listing.filmmaker);
       setText("name", name);
       setText("description", this.#state?.listing.description ?? "");
     }
@@ -344,6 +347,10 @@ export class Player {
     const content = this.#describeOverlay();
     renderOverlay(content);
     restoreFocus();
+    // An error that is being retried may end without the viewer.
+    if (content?.kind === "message") {
+      returnToPage(this.#video);
+    }
     const warning = this.#error ?? this.#subtitles.getError();
     setText("warning", content?.kind === "error" || !warning ? "" : formatSentence(warning));
     if (this.#playback === undefined || this.#title === undefined) {
@@ -351,7 +358,9 @@ export class Player {
     }
     const timeS = this.#playback.getTime();
     const chapterIndex = findChapter(this.#title, timeS);
-    getElement("play", HTMLElement).ariaLabel = this.#playback.isPlayRequested() ? "Pause" : "Play";
+    const isPlaying = this.#playback.isPlayRequested();
+    getElement("player", HTMLElement).classList.toggle("playing", isPlaying);
+    getElement("play", HTMLElement).ariaLabel = isPlaying ? "Pause" : "Play";
     setText("time", `${formatTime(timeS)} / ${formatTime(this.#title.duration_s)}`);
     this.#scrubber.render(timeS);
     if (this.#isActivated) {

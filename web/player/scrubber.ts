@@ -41,12 +41,12 @@ export class Scrubber {
       ) {
         listener.resumePlayback();
       }
-      this.#isDragging = false;
+      this.#setDragging(false);
       this.#touch = undefined;
     };
     input.onpointerdown = ({ pointerType, clientX: x, clientY: y }) => {
       clearTimeout(this.#dwellTimer);
-      this.#isDragging = true;
+      this.#setDragging(true);
       this.#touch = pointerType === "touch" ? { x, y, kind: "tap" } : undefined;
       wasPlaying = listener.isPlaying();
     };
@@ -113,6 +113,11 @@ export class Scrubber {
       const section = this.#bar.children[index] as HTMLElement;
       section.style.setProperty("--played", `${((shownS - startS) / (endS - startS)) * 100}%`);
     });
+  }
+
+  #setDragging(isDragging: boolean): void {
+    this.#isDragging = isDragging;
+    getElement("scrubber", HTMLElement).classList.toggle("dragging", isDragging);
   }
 
   #startDwell(handleDwell: () => void): void {

@@ -8,7 +8,7 @@ import { type Remote, transfer } from "comlink";
 
 import type { ErrorView, Playhead, StreamMessage, TrackView, Viewer } from "../generated/viewer";
 import { formatError } from "../shared/format";
-import { checkMediaSupport, HAS_FRAME_CALLBACKS, isDecodable } from "./support";
+import { checkMediaSupport, HAS_FRAME_CALLBACKS, IS_MOBILE, isDecodable } from "./support";
 import { publishMeasure } from "./timing";
 import { TrackBuffer } from "./track-buffer";
 
@@ -74,6 +74,8 @@ export class Stream {
   /** The element's time at the timer's previous run. */
   #previousTimeS?: number;
   #isComplete = false;
+  /** Whether a managed source has asked for no further media. */
+  #isSuspended = false;
   #loadError?: Error;
   #fatalError?: Error;
 
@@ -92,6 +94,15 @@ export class Stream {
       this.#catchMediaError(() => this.#createBuffers());
     };
     this.#source.addEventListener("sourceopen", handleOpen, { once: true });
+    for (const type of ["startstreaming", "endstreaming"]) {
+      this.#source.addEventListener(type, () => {
+        this.#isSuspended = type === "endstreaming";
+        // A destroyed stream must not move the playhead of its successor.
+        if (this.#port !== undefined) {
+          this.reportPlayhead();
+        }
+      });
+    }
     video.onloadedmetadata = () => this.#runOperations();
     video.onseeking = () => this.#followExternalSeek();
     // A hidden page's timers may run only once a minute, but media events are not throttled.
@@ -147,7 +158,12 @@ export class Stream {
 
   reportPlayhead(): void {
     const timeS = this.getTime();
-    void this.#options.viewer.updatePlayhead({ time_s: timeS, state: this.#options.getState() });
+    void this.#options.viewer.updatePlayhead({
+      time_s: timeS,
+      state: this.#options.getState(),
+      playback_rate: this.#options.video.playbackRate,
+      buffering: this.#isSuspended ? "suspended" : IS_MOBILE ? "extended" : "normal",
+    });
     if (timeS - this.#validFromS > 2 * BACK_BUFFER_DURATION_S) {
       this.#validFromS = timeS - BACK_BUFFER_DURATION_S;
       this.#buffers.forEach((buffer) => buffer.queueRemoval(0, this.#validFromS));

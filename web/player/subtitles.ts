@@ -3,15 +3,21 @@
 import type { Remote } from "comlink";
 
 import type { TrackView, Viewer } from "../generated/viewer";
-import { createElement } from "../shared/dom";
+import { createElement, getElement } from "../shared/dom";
+import { areControlsVisible } from "./gestures";
 import { describeSubtitleError } from "./messages";
 
 const RETRY_DELAY_MS = 2000;
+
+/** With this selector, the style sheet moves all cues above the controls. Firefox lacks it. */
+const HAS_CUE_CONTAINER = CSS.supports("selector(::-webkit-media-text-track-container)");
 
 export class Subtitles {
   readonly #video: HTMLVideoElement;
   /** By track and chapter. An element has no `src` until its segment has loaded. */
   readonly #elements = new Map<string, HTMLTrackElement>();
+  /** The cues without a position of their own that have been given one. */
+  readonly #movedCues = new WeakSet<VTTCue>();
   #error?: string;
 
   constructor(video: HTMLVideoElement) {
@@ -42,9 +48,28 @@ export class Subtitles {
       this.#error = undefined;
       return;
     }
+    if (!HAS_CUE_CONTAINER) {
+      this.#moveCuesAboveControls();
+    }
     for (const [key, index] of chaptersByKey) {
       if (!this.#elements.has(key)) {
         void this.#load(viewer, track, index, key);
+      }
+    }
+  }
+
+  #moveCuesAboveControls(): void {
+    const picture = this.#video.getBoundingClientRect();
+    const controlsTop = getElement("scrubber", HTMLElement).getBoundingClientRect().top;
+    const percent = Math.round((100 * (controlsTop - picture.top)) / picture.height);
+    const line = areControlsVisible() ? Math.max(percent, 0) : "auto";
+    for (const { track } of this.#elements.values()) {
+      for (const cue of (track.activeCues ?? []) as Iterable<VTTCue>) {
+        if (cue.line !== line && (cue.line === "auto" || this.#movedCues.has(cue))) {
+          this.#movedCues.add(cue);
+          const isMoved = line !== "auto";
+          Object.assign(cue, { snapToLines: !isMoved, line, lineAlign: isMoved ? "end" : "start" });
+        }
       }
     }
   }

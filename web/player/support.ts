@@ -9,6 +9,9 @@ const { MediaSource: PlainSource, ManagedMediaSource: ManagedSource } = globalTh
 
 export const HAS_FRAME_CALLBACKS = "requestVideoFrameCallback" in HTMLVideoElement.prototype;
 
+/** Phones and tablets, whose networks have gaps. */
+export const IS_MOBILE = matchMedia("(pointer: coarse)").matches;
+
 /** Without WebRTC, routers relay every read. */
 export const HAS_WEBRTC = typeof RTCPeerConnection === "function";
 

@@ -2,11 +2,19 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm, generateSubtitles } from "./support/film.js";
-import { getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
+import {
+  getTime,
+  seekTo,
+  selectSetting,
+  startWatching,
+  waitForPlayback,
+} from "./support/player.js";
+import { waitUntil } from "./support/wait.js";
 
 const PHONE = { viewport: { width: 360, height: 640 }, hasTouch: true, isMobile: true };
 
@@ -34,8 +42,8 @@ after(() => cluster?.stop());
 test("resumes the position, the tracks and the volume", async () => {
   context = await launchProfile(cluster, "resume");
   const page = await startWatching(context, url);
-  await page.locator("#audio").selectOption({ index: 1 });
-  await page.locator("#subtitles").selectOption("subtitle:fr");
+  await selectSetting(page, "Audio", { index: 1 });
+  await selectSetting(page, "Subtitles", "subtitle:fr");
   await page.getByLabel("Volume").fill("0.25");
   await page.getByRole("button", { name: "Pause" }).click();
   await seekTo(page, 65);
@@ -71,19 +79,9 @@ test("a double click on start and a drag past the end keep playing, and Space pa
   assert.ok((await getTime(page)) > 201);
 });
 
-test("on a phone, menus fit, a vertical swipe does not seek, and a tap does", async () => {
+test("on a phone, a vertical swipe does not seek, and a tap does", async () => {
   context = await launchProfile(cluster, "phone", PHONE);
   const page = await startWatching(context, url);
-  const isCutOff = (menu) => {
-    const copy = menu.parentElement.appendChild(menu.cloneNode(true));
-    Object.assign(copy.style, { position: "absolute", width: "max-content" });
-    const requiredWidth = copy.offsetWidth;
-    copy.remove();
-    return menu.offsetWidth < requiredWidth || menu.getBoundingClientRect().right > innerWidth;
-  };
-  for (const id of ["#audio", "#subtitles", "#quality"]) {
-    assert.equal(await page.locator(id).evaluate(isCutOff), false, id);
-  }
   const { x, y, width } = await page.getByLabel("Position").boundingBox();
   const session = await context.newCDPSession(page);
   const sendTouch = (type, ...touchPoints) =>
@@ -97,31 +95,59 @@ test("on a phone, menus fit, a vertical swipe does not seek, and a tap does", as
   await sendTouch("touchEnd");
   await waitForPlayback(page);
   assert.ok((await getTime(page)) < 140);
+  await page.keyboard.press("k");
   await page.getByLabel("Position").tap();
   await page.waitForFunction(() => document.querySelector("video").currentTime > 140);
 });
 
-test("in full screen the controls cover no subtitles, fade after input, and then take no tap", async () => {
-  context = await launchProfile(cluster, "fullscreen", PHONE);
+test("a phone reads further ahead than a desktop", async () => {
+  context = await launchProfile(cluster, "tunnel", PHONE);
   const page = await startWatching(context, url);
-  const waitForOpacity = (expected) =>
-    page.waitForFunction(
-      (expected) => getComputedStyle(document.querySelector("#controls")).opacity === expected,
-      expected,
-    );
-  await page.getByRole("button", { name: "Full screen" }).tap();
-  await page.keyboard.press("ArrowRight");
-  await waitForOpacity("0");
-  const { x, y, width } = await page.getByLabel("Position").boundingBox();
-  await page.touchscreen.tap(x + width * 0.9, y + 15);
+  await page.locator("video").evaluate((video) => (video.playbackRate = 16));
   await page.waitForFunction(() => {
-    const [video, controls] = ["video", "#controls"].map((selector) =>
-      document.querySelector(selector).getBoundingClientRect(),
-    );
-    return video.bottom <= controls.top + 1;
+    const { buffered, currentTime } = document.querySelector("video");
+    return buffered.end(buffered.length - 1) - currentTime > 40;
   });
+});
+
+test("with an iPhone's APIs, the player follows the source's events and has full screen", async () => {
+  context = await launchProfile(cluster, "iphone", PHONE);
+  await context.addInitScript(() => {
+    window.ManagedMediaSource = class extends MediaSource {
+      constructor() {
+        window.source = super();
+      }
+    };
+    delete window.MediaSource;
+    delete Document.prototype.fullscreenEnabled;
+    HTMLVideoElement.prototype.webkitEnterFullscreen = () => (window.isFullscreen = true);
+  });
+  const page = await startWatching(context, url);
+  const sendEvent = (type) =>
+    page.evaluate((type) => window.source.dispatchEvent(new Event(type)), type);
+  const getBufferEnd = () => page.locator("video").evaluate((video) => video.buffered.end(0));
+  await sendEvent("endstreaming");
+  await page.keyboard.press("k");
+  await sleep(1000);
+  assert.ok((await getBufferEnd()) < (await getTime(page)) + 15);
+  await sendEvent("startstreaming");
+  await waitUntil("the buffer is full", async () => (await getBufferEnd()) > 30);
+  await page.getByRole("button", { name: "Full screen" }).tap();
+  await page.waitForFunction(() => window.isFullscreen);
+});
+
+test("picture-in-picture ends at a locked chapter, and the speed outlasts its stream", async () => {
+  context = await launchProfile(cluster, "picture-in-picture");
+  const { link } = await cluster.runCommand("grant", film.title_id, "--chapter=1");
+  const page = await startWatching(context, cluster.getPlayerUrl(link));
+  await selectSetting(page, "Speed", "2");
+  await page.getByRole("button", { name: "Picture-in-picture" }).click();
+  await page.waitForFunction(() => document.pictureInPictureElement);
+  await seekTo(page, 99);
+  await page.waitForFunction(() => !document.pictureInPictureElement);
+  await page.getByRole("button", { name: "Watch again" }).click();
   await waitForPlayback(page);
-  assert.ok((await getTime(page)) < 200);
+  assert.equal(await page.locator("video").evaluate((video) => video.playbackRate), 2);
 });
 
 test("a link to one chapter offers to watch it again", async () => {

@@ -8,7 +8,7 @@ import { after, afterEach, before, test } from "node:test";
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm, generateSubtitles } from "./support/film.js";
-import { getTime, seekTo, waitForPlayback } from "./support/player.js";
+import { getTime, seekTo, selectSetting, waitForPlayback } from "./support/player.js";
 import { openCheckout, startPaymentProvider } from "./support/storefront.js";
 import { waitUntil } from "./support/wait.js";
 
@@ -185,7 +185,7 @@ test("the grace period survives a rented subtitle, and a retry during a storefro
       `/api/titles/${titleId}/access`,
     ),
   );
-  await page.locator("#subtitles").selectOption("subtitle:de");
+  await selectSetting(page, "Subtitles", "subtitle:de");
   await page.getByLabel("Voucher code for German").fill(await createVoucher("subtitle:de"));
   await page.keyboard.press("Enter");
   await page.waitForFunction(

@@ -6,7 +6,13 @@ import { after, before, test } from "node:test";
 import { launchProfile, openPage, recordConnections } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm, generateSubtitles } from "./support/film.js";
-import { getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
+import {
+  getTime,
+  seekTo,
+  selectSetting,
+  startWatching,
+  waitForPlayback,
+} from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
 /** Chromium reports this time as 32.159999. */
@@ -51,7 +57,7 @@ async function watchRental(context) {
 test("a chapter whose start the browser truncates plays after a change of track", async (t) => {
   const page = await openPage(await launchViewer(t), await createPlayerUrl("--chapter", 2));
   await page.waitForFunction(() => document.querySelector("video").currentTime > 32);
-  await page.locator("#audio").selectOption({ index: 1 });
+  await selectSetting(page, "Audio", { index: 1 });
   await page.getByRole("button", { name: "Start watching" }).click();
   await waitForPlayback(page);
 });
@@ -153,7 +159,7 @@ test("no subtitle stays displayed after a visit to a locked chapter", async (t) 
     const tree = await session.send("DOM.getDocument", { depth: -1, pierce: true });
     return JSON.stringify(tree).split('"nodeValue":"Bonjour"').length - 1;
   };
-  await page.locator("#subtitles").selectOption("subtitle:fr");
+  await selectSetting(page, "Subtitles", "subtitle:fr");
   await waitUntil("a cue is displayed", countDisplayedCues);
   await page.getByRole("button", { name: /Two/ }).click();
   await page.getByText("Chapter 2 is locked").waitFor();
@@ -169,7 +175,7 @@ test("a link with a wrong subtitle key is reported as wrong", async (t) => {
   const url = await createPlayerUrl();
   const altered = url.slice(0, -20) + (url.at(-20) === "A" ? "B" : "A") + url.slice(-19);
   const page = await startWatching(await launchViewer(t), altered);
-  await page.locator("#subtitles").selectOption("subtitle:fr");
+  await selectSetting(page, "Subtitles", "subtitle:fr");
   await page.locator(".screen #warning").getByText("This link is wrong").waitFor();
 });
 

@@ -8,7 +8,13 @@ import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm, generateSubtitles } from "./support/film.js";
 import { runProgram } from "./support/fixture.js";
-import { getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
+import {
+  getTime,
+  seekTo,
+  selectSetting,
+  startWatching,
+  waitForPlayback,
+} from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
 let cluster, context, film, url;
@@ -178,7 +184,8 @@ test("the keyboard passes a locked subtitle track, and its focus stays in the pl
   assert.equal(await page.evaluate(() => document.activeElement.id), "player");
   const menu = page.locator("#subtitles");
   assert.match(await menu.textContent(), /locked.*locked/);
-  await menu.focus();
+  await page.getByRole("button", { name: "Settings" }).press("Enter");
+  await page.keyboard.press("Tab");
   for (const expected of ["subtitle:de", "subtitle:fr"]) {
     await page.keyboard.press("ArrowDown");
     assert.equal(await menu.inputValue(), expected);
@@ -198,7 +205,7 @@ test("a locked chapter leads to the next granted one", async () => {
 
 test("the quality survives a reload", async () => {
   const page = await startWatching(context, url);
-  await page.locator("#quality").selectOption("video:144p");
+  await selectSetting(page, "Quality", "video:144p");
   // The event makes the page render, which saves its progress.
   await page.locator("video").dispatchEvent("waiting");
   await page.reload();

@@ -25,7 +25,14 @@ import {
   servePages,
 } from "./support/network.js";
 import { routeToNewerRouter } from "./support/newer-router.js";
-import { captureSeek, getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
+import {
+  captureSeek,
+  getTime,
+  seekTo,
+  selectSetting,
+  startWatching,
+  waitForPlayback,
+} from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
 let cluster, context, film, url;
@@ -110,11 +117,11 @@ test("the keyboard plays, pauses and seeks", async () => {
 test("the menus switch the audio track and the rendition", async () => {
   const page = await startWatching(context, url);
   await waitForTone(page, 440);
-  await page.getByLabel("Audio").selectOption({ index: 1 });
+  await selectSetting(page, "Audio", { index: 1 });
   await waitForTone(page, 880);
-  await page.getByLabel("Quality").selectOption("video:144p");
+  await selectSetting(page, "Quality", "video:144p");
   await waitForHeight(page, 144);
-  await page.getByLabel("Quality").selectOption("video");
+  await selectSetting(page, "Quality", "video");
   await waitForHeight(page, 360);
 });
 
@@ -125,7 +132,7 @@ test("an audio-only link plays the track that the menu names", async () => {
   await page.waitForFunction(() => document.querySelector("video").currentTime > 5);
   assert.equal(await page.getByLabel("Audio").inputValue(), "audio");
   await waitForTone(page, 440);
-  await page.getByLabel("Audio").selectOption({ index: 1 });
+  await selectSetting(page, "Audio", { index: 1 });
   await waitForTone(page, 880);
 });
 
@@ -179,7 +186,7 @@ test("hovering over the chapter bar reads one segment, once", async () => {
 
 test("a cold seek shows the same picture as a seek within the buffer", async () => {
   const page = await startWatching(context, url);
-  await page.getByLabel("Quality").selectOption("video");
+  await selectSetting(page, "Quality", "video");
   await page.getByRole("button", { name: "Pause" }).click();
   await page.locator("#overlay").waitFor({ state: "hidden" });
   for (const [index, offsetS] of [0, 0.05, 0.13, 0.17, 0.81, 0.84, 0.9, 1.99].entries()) {

@@ -7,7 +7,7 @@ import { after, afterEach, before, test } from "node:test";
 import { instrumentWorkers, launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { FRAME_RATE, generateFilm, generateSubtitles } from "./support/film.js";
-import { seekTo, waitForPlayback } from "./support/player.js";
+import { seekTo, selectSetting, waitForPlayback } from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
 const CHAPTER_DURATION_S = 6;
@@ -144,7 +144,7 @@ test("one subtitle track unlocks in place, and the other stays locked", async ()
   await seekTo(page, CHAPTER_DURATION_S + 1);
   await page.getByRole("button", { name: "Pause" }).click();
   const menu = page.getByRole("combobox", { name: "Subtitles", includeHidden: true });
-  await menu.selectOption("subtitle:fr");
+  await selectSetting(page, "Subtitles", "subtitle:fr");
   const { codes } = await cluster.runCommand("voucher", titleId, "--offer", "subtitle:fr");
   await page.getByRole("dialog").getByRole("textbox").fill(codes[0]);
   await page.getByRole("dialog").getByRole("button", { name: "Redeem" }).click();

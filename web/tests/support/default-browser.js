@@ -11,7 +11,14 @@ import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
 const FIREFOX = process.env.FIREFOX_BINARY ?? "/usr/bin/firefox-esr";
 
-export async function launchDefaultBrowser(fixture, name, product = "chromium", namespace) {
+/** `preferences` apply to Firefox. */
+export async function launchDefaultBrowser(
+  fixture,
+  name,
+  product = "chromium",
+  namespace,
+  preferences,
+) {
   const userDataDir = join(fixture.directory, `profile-${name}`);
   const flags = ["--headless", "--no-sandbox", "--no-first-run", `--user-data-dir=${userDataDir}`];
   const program = product === "firefox" ? FIREFOX : CHROMIUM;
@@ -20,7 +27,7 @@ export async function launchDefaultBrowser(fixture, name, product = "chromium", 
     debuggingPort: namespace && (await forwardPort(fixture, namespace)),
     ...(namespace ? getNamespaceLaunchOptions(program, namespace) : { executablePath: program }),
     ...(product === "firefox"
-      ? { browser: "firefox", userDataDir }
+      ? { browser: "firefox", userDataDir, extraPrefsFirefox: preferences }
       : { ignoreDefaultArgs: true, args: flags }),
   });
   fixture.addCleanup(() => browser.connected && browser.close());

@@ -111,3 +111,12 @@ export async function captureSeek(timeS) {
     .data.reduce((hash, byte) => (hash * 31 + byte) | 0, 0);
   return { mediaTime, hash };
 }
+
+/** Selects `option` in a row of the settings menu, which stays open. */
+export async function selectSetting(page, name, option) {
+  const button = page.getByRole("button", { name: "Settings" });
+  if ((await button.getAttribute("aria-expanded")) === "false") {
+    await button.click();
+  }
+  await page.getByRole("combobox", { name }).selectOption(option);
+}

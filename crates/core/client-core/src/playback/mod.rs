@@ -1,5 +1,6 @@
 //! Turns a [`Reader`](crate::reader::Reader)'s verified ciphertext into Media Source appends.
 
+mod conditions;
 mod events;
 mod fragments;
 mod load;
@@ -11,6 +12,7 @@ mod tests;
 mod tracks;
 mod writer;
 
+pub use conditions::{Buffering, PlayerConditions};
 pub use events::{StreamEvent, StreamRequest};
 pub use load::MediaError;
 pub use policy::{PlaybackPolicy, PlayerState};

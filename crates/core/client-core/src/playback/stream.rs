@@ -15,6 +15,7 @@ use blindcast_protocol::Timestamp;
 use blindcast_title::OpenTitle;
 
 use super::{
+    conditions::PlayerConditions,
     events::{StreamEvent, StreamRequest},
     load::{Load, LoadState, MediaError},
     policy::{DECODER_LEAD, PlaybackPolicy, PlayerState},
@@ -44,6 +45,7 @@ pub struct Stream<W: ChunkWriter = MediaSourceWriter> {
     request: StreamRequest,
     playhead: Duration,
     state: PlayerState,
+    conditions: PlayerConditions,
     /// The media to read ahead of the playhead. It never shrinks until the next start.
     read_ahead: Duration,
     /// The segments for which no load exists yet.
@@ -75,6 +77,7 @@ impl<W: ChunkWriter> Stream<W> {
             request: StreamRequest::default(),
             playhead: Duration::ZERO,
             state: PlayerState::Idle,
+            conditions: PlayerConditions::default(),
             read_ahead: Duration::ZERO,
             unread_segments: 0..0,
             loads: VecDeque::new(),
@@ -98,6 +101,11 @@ impl<W: ChunkWriter> Stream<W> {
     /// Replaces the keys. `title` must be of the same revision.
     pub fn set_title(&mut self, title: OpenTitle) {
         self.title = title;
+    }
+
+    /// Takes effect at the next update of the playhead.
+    pub fn set_conditions(&mut self, conditions: PlayerConditions) {
+        self.conditions = conditions;
     }
 
     pub fn poll_event(&mut self) -> Option<StreamEvent<W::Media>> {
@@ -246,7 +254,8 @@ impl<W: ChunkWriter> Stream<W> {
         } else {
             let played = self.playhead.saturating_sub(self.request.start);
             self.read_ahead = self.read_ahead.max(self.policy.get_read_ahead(self.state, played));
-            lead <= self.read_ahead
+            let bit_s = self.get_previous_bit_s(segment).unwrap_or(0.0);
+            lead <= self.conditions.adjust_read_ahead(self.read_ahead, played, bit_s)
         };
         let is_downlink_free =
             self.loads.len() < 2 && self.loads.iter().all(|load| load.is_ending(now));
@@ -287,7 +296,7 @@ impl<W: ChunkWriter> Stream<W> {
                 PlaybackPolicy::plan_seek(Duration::ZERO, duration)
             }
             None => PlaybackPolicy::plan_read(
-                times.start - playhead,
+                (times.start - playhead).div_f64(self.conditions.get_speedup()),
                 duration,
                 Duration::from_secs_f64(transfer_s),
             ),
@@ -423,7 +432,8 @@ impl<W: ChunkWriter> Stream<W> {
         segment: SegmentIndex,
         lead: Duration,
     ) -> Vec<TrackIndex> {
-        let budget_bit_s = self.policy.get_budget_bit_s(self.get_downlink_bit_s(source), lead);
+        let downlink_bit_s = self.get_downlink_bit_s(source) / self.conditions.get_speedup();
+        let budget_bit_s = self.policy.get_budget_bit_s(downlink_bit_s, lead);
         let budget_bit_s = match self.get_previous_bit_s(segment) {
             _ if self.request.is_preview => 0.0,
             // A switch to a larger rendition must also fit in the time that the buffer leaves.

@@ -490,3 +490,32 @@ fn switches_up_only_when_the_larger_segment_fits_in_the_buffered_time() {
         assert_eq!(player.list_segment_tracks(), expected_tracks);
     }
 }
+
+#[test]
+fn buffering_mode_decides_how_far_the_stream_reads() {
+    let modes = [(Buffering::Normal, 16), (Buffering::Extended, 21), (Buffering::Suspended, 13)];
+    for (buffering, expected_count) in modes {
+        let mut player = Player::new(40e6, Epoch(0));
+        player.stream = Stream::new(
+            PlaybackPolicy { buffer_duration: Duration::from_secs(10), ..Default::default() },
+            player.stream.get_title().clone(),
+        );
+        player.seek_to(0, false);
+        player.stream.set_conditions(PlayerConditions { buffering, ..Default::default() });
+        player.playhead = Duration::from_secs(20);
+        player.advance_time(10_000);
+        assert_eq!(player.list_segment_tracks().len(), expected_count, "{buffering:?}");
+    }
+}
+
+#[test]
+fn faster_playback_chooses_a_rendition_that_the_downlink_sustains() {
+    for (playback_rate, expected_track) in [(1.0, 0), (2.0, 1)] {
+        let mut player = Player::new(1.5e6, Epoch(0));
+        player.source.measured_bit_s = Some(1.5e6);
+        player.stream.set_conditions(PlayerConditions { playback_rate, ..Default::default() });
+        player.seek_to(0, false);
+        player.advance_time(5000);
+        assert_eq!(player.list_segment_tracks(), [expected_track; 3]);
+    }
+}

@@ -7,7 +7,7 @@ mod views;
 use std::time::Duration;
 
 use blindcast_client_core::{
-    playback::{PlaybackPolicy, PlayerState, StreamRequest, TrackSelection},
+    playback::{Buffering, PlaybackPolicy, PlayerConditions, PlayerState, StreamRequest, TrackSelection},
     reader::{EndpointConfig, ReadMode},
 };
 use blindcast_format::{SegmentIndex, SigningKey, TrackIndex};
@@ -45,6 +45,9 @@ pub struct Playhead {
     time_s: f64,
     #[tsify(type = r#""idle" | "paused" | "playing""#)]
     state: PlayerState,
+    playback_rate: f64,
+    #[tsify(type = r#""normal" | "extended" | "suspended""#)]
+    buffering: Buffering,
 }
 
 #[wasm_bindgen]
@@ -120,8 +123,9 @@ impl Viewer {
 
     #[wasm_bindgen(js_name = updatePlayhead)]
     pub fn update_playhead(&self, playhead: Ts<Playhead>) -> Result<(), JsError> {
-        let Playhead { time_s, state } = playhead.to_rust()?;
+        let Playhead { time_s, state, playback_rate, buffering } = playhead.to_rust()?;
         self.client.call_stream(|stream, now, reader| {
+            stream.set_conditions(PlayerConditions { playback_rate, buffering });
             stream.update_playhead(now, reader, to_duration(time_s), state);
         });
         Ok(())
