@@ -46,6 +46,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The timeline of a seek in Chromium](browser-seek.md)
 - [The player on hls.js](browser-player.md)
 - [The player's Media Source pipeline](media-source.md)
+- [The player's controls on phones](phone-controls.md)
+- [Thumbnails from keyframes](thumbnails.md)
 - [Seeking from the command line](command-seek.md)
 - [The download pipeline](download-pipeline.md)
 

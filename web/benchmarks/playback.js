@@ -174,6 +174,45 @@ async function measureSeeks(page) {
   return { median_ms: Math.round(getPercentile(latenciesMs, 0.5)), heights: [...heights] };
 }
 
+/** Returns the time from the start of the navigation, with an empty cache. */
+async function measureStart(page) {
+  return { page_to_frame_ms: Math.round((await listFrames(page))[0].timeMs) };
+}
+
+/** Runs in the page. It resolves with the duration of the next measure called `name`. */
+function observeMeasure(name) {
+  window.nextMeasure = new Promise((resolve) =>
+    new PerformanceObserver((entries) =>
+      entries.getEntriesByName(name).forEach(({ duration }) => resolve(duration)),
+    ).observe({ type: "measure" }),
+  );
+}
+
+/** Seeks backward. Before every second seek, the pointer arrives and waits for its thumbnail. */
+async function measureThumbnails(page) {
+  const latenciesMs = { thumbnail: [], seek_after_thumbnail: [], seek_alone: [] };
+  const { x, y, width, height } = await page.locator("#position").boundingBox();
+  const { durationS } = FILMS.feature;
+  for (let index = 0, timeS = durationS - 4.5; timeS > 2; index++, timeS -= 4.125) {
+    await page.mouse.move(x, y - 100);
+    await sleep(1500);
+    if (index % 2 === 0) {
+      await page.evaluate(observeMeasure, "hover-to-thumbnail");
+      await page.mouse.move(x + (width * timeS) / durationS, y + height / 2);
+      latenciesMs.thumbnail.push(await page.evaluate(() => window.nextMeasure));
+    }
+    const { firstFrameMs } = await seekTo(page, timeS);
+    latenciesMs[index % 2 === 0 ? "seek_after_thumbnail" : "seek_alone"].push(firstFrameMs);
+  }
+  const summarize = (values) => [0.5, 1].map((ratio) => Math.round(getPercentile(values, ratio)));
+  return Object.fromEntries(
+    Object.entries(latenciesMs).map(([name, values]) => [
+      `${name}_median_and_max_ms`,
+      summarize(values),
+    ]),
+  );
+}
+
 /** A link is its downlink and uplink in Mbit/s, its RTT in ms and its loss ratio. */
 const CASES = {
   "1.5-mbit": () => watchFilm("feature", [1.5, 0.5, 60], measurePlayback),
@@ -181,6 +220,10 @@ const CASES = {
   "20-mbit": () => watchFilm("feature", [20, 5, 60, 0.003], measurePlayback),
   outage: () => watchFilm("feature", [20, 5, 60], measureOutage),
   scrubbing: () => watchFilm("feature", [50, 10, 45], measureScrubbing),
+  start: () => watchFilm("feature", [50, 10, 45], measureStart),
+  "slow-start": () => watchFilm("feature", [4, 1, 60], measureStart),
+  thumbnails: () => watchFilm("feature", [50, 10, 45], measureThumbnails),
+  "slow-thumbnails": () => watchFilm("feature", [10, 2, 60], measureThumbnails),
   "short-gop": () => watchFilm("shortGop", [50, 10, 45], measureSeeks),
   "long-gop": () => watchFilm("longGop", [50, 10, 45], measureSeeks),
 };

@@ -117,7 +117,7 @@ export class Playback {
     }
   }
 
-  /** A burst of calls, as from a held key or a drag, shows keyframes and ends at the last time. */
+  /** A burst of calls, as from a held key, shows keyframes and ends at the last time. */
   seek(requestedS: number): void {
     this.#isActivated = true;
     this.#seekPacer.requestSeek(this.#clampTime(requestedS));

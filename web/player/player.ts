@@ -30,6 +30,8 @@ import { Scrubber } from "./scrubber";
 import { Session } from "./session";
 import { Subtitles } from "./subtitles";
 import { HAS_FRAME_CALLBACKS } from "./support";
+import { Thumbnails } from "./thumbnails";
+import { attachTimeLink, parseLinkedTime, removeLinkedTime } from "./time-link";
 
 const RENDER_INTERVAL_MS = 200;
 
@@ -60,9 +62,12 @@ history.replaceState(null, "");
 export class Player {
   readonly #video = getElement("video", HTMLVideoElement);
   readonly #subtitles = new Subtitles(this.#video);
+  readonly #thumbnails = new Thumbnails(this.#video);
   readonly #scrubber = new Scrubber({
     handleSeek: (timeS) => this.#seek(timeS),
-    handleHover: (timeS) => this.#playback?.prepareSeek(timeS),
+    handlePreview: (timeS) =>
+      timeS === undefined ? this.#thumbnails.hide() : this.#thumbnails.show(timeS),
+    handleDwell: (timeS) => this.#playback?.prepareSeek(timeS),
     isPlaying: () => this.#playback?.isPlayRequested() ?? false,
     resumePlayback: () => this.#playback?.setPlaying(true),
   });
@@ -99,7 +104,9 @@ export class Player {
   #storefrontError?: unknown;
   #retryDelayMs = MIN_RETRY_DELAY_MS;
   #retryTimer?: number;
+  /** Where the first play starts, if not at the beginning. */
   #resumeS?: number;
+  #isStartLinked = false;
   #latestRefresh = Promise.resolve();
   #latestOpening = Promise.resolve();
 
@@ -108,6 +115,7 @@ export class Player {
       this.#seek((this.#playback?.getTime() ?? 0) + offsetS);
     attachControls(this.#video, { handleTogglePlay: () => this.#togglePlay(), handleSeekBy });
     attachMediaSession({ handleSeek: (timeS) => this.#seek(timeS), handleSeekBy });
+    attachTimeLink(() => this.#playback?.getTime() ?? 0);
     const previousMode = reloadState === null ? undefined : (reloadState.mode ?? "relay");
     initializePreferences(() => this.#handleModeChange(), previousMode);
     if (titleId !== null) {
@@ -138,6 +146,7 @@ export class Player {
   #activate(): void {
     if (!this.#isActivated && this.#playback !== undefined) {
       this.#isActivated = true;
+      removeLinkedTime();
       // Creating peer connections occupies the main thread, so the first frame goes first.
       const firstFrame = new Promise((resolve) => {
         if (HAS_FRAME_CALLBACKS) {
@@ -301,7 +310,9 @@ export class Player {
         void this.#refresh();
       }
     };
-    this.#resumeS = findResumeTime(title);
+    const linkedS = parseLinkedTime() ?? Infinity;
+    this.#isStartLinked = linkedS < title.duration_s;
+    this.#resumeS = this.#isStartLinked ? linkedS : findResumeTime(title);
     this.#menus.preferTracks(loadProgress(title));
     const startS = reloadState?.positionS ?? this.#resumeS;
     const playback = new Playback(this.#video, title, handleLoadError, startS);
@@ -347,6 +358,7 @@ export class Player {
     const content = this.#describeOverlay();
     renderOverlay(content);
     restoreFocus();
+    this.#thumbnails.setSource(this.#title, this.#viewer);
     // An error that is being retried may end without the viewer.
     if (content?.kind === "message") {
       returnToPage(this.#video);
@@ -407,9 +419,10 @@ export class Player {
     if (this.#resumeS === undefined) {
       return { kind: "start", action: { label: "Start watching", run } };
     }
+    const time = formatTime(this.#resumeS);
     return {
       kind: "start",
-      action: { label: `Resume at ${formatTime(this.#resumeS)}`, run },
+      action: { label: this.#isStartLinked ? `Start at ${time}` : `Resume at ${time}`, run },
       alternative: { label: "Start watching from the beginning", run: () => this.#playFromStart() },
     };
   }

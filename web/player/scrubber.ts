@@ -1,7 +1,7 @@
 // The chapter bar. A transparent range input on top of it takes pointer and keyboard input.
 
 import type { TitleView } from "../generated/viewer";
-import { createElement, getElement } from "../shared/dom";
+import { createElement, getElement, setText } from "../shared/dom";
 import { formatTime } from "../shared/format";
 import { findChapter } from "./playback";
 
@@ -13,80 +13,59 @@ const TAP_TOLERANCE_PX = 8;
 
 export interface ScrubberListener {
   handleSeek(timeS: number): void;
-  handleHover(timeS: number): void;
+  /** Called for each position of the pointer, and without one when it has left. */
+  handlePreview(timeS?: number): void;
+  /** Called when the pointer rests. */
+  handleDwell(timeS: number): void;
   isPlaying(): boolean;
   resumePlayback(): void;
 }
 
+/** A mouse seeks where it is pressed, and every drag where it ends. Thumbnails show the rest. */
+interface Drag {
+  /** `press` lasts until the first input. A touch is a `tap` until its direction is known. */
+  kind: "press" | "mouse" | "tap" | "touch" | "swipe";
+  x: number;
+  y: number;
+  wasPlaying: boolean;
+  /** The latest position, unless it has been sought already. */
+  targetS?: number;
+}
+
 export class Scrubber {
+  readonly #scrubber = getElement("scrubber", HTMLElement);
   readonly #input = getElement("position", HTMLInputElement);
   readonly #bar = getElement("chapter-bar", HTMLElement);
-  readonly #tooltip = getElement("tooltip", HTMLElement);
+  readonly #listener: ScrubberListener;
   #title?: TitleView;
   #dwellTimer?: number;
-  #isDragging = false;
-  /** A touch seeks only once it is known not to be a vertical swipe. */
-  #touch?: { x: number; y: number; kind: "tap" | "drag" | "swipe" };
+  #drag?: Drag;
 
   constructor(listener: ScrubberListener) {
     const input = this.#input;
-    let wasPlaying = false;
-    const endDrag = () => {
-      // Reaching the end during the drag has ended playback.
-      if (
-        this.#isDragging &&
-        wasPlaying &&
-        !listener.isPlaying() &&
-        input.valueAsNumber < Number(input.max)
-      ) {
-        listener.resumePlayback();
-      }
-      this.#setDragging(false);
-      this.#touch = undefined;
-    };
-    input.onpointerdown = ({ pointerType, clientX: x, clientY: y }) => {
+    this.#listener = listener;
+    input.onpointerdown = ({ pointerType, button, clientX: x, clientY: y }) => {
       clearTimeout(this.#dwellTimer);
-      this.#setDragging(true);
-      this.#touch = pointerType === "touch" ? { x, y, kind: "tap" } : undefined;
-      wasPlaying = listener.isPlaying();
+      const kind = pointerType === "touch" ? "tap" : "press";
+      this.#setDrag(button === 0 ? { kind, x, y, wasPlaying: listener.isPlaying() } : undefined);
     };
-    input.oninput = () => {
-      if ((this.#touch?.kind ?? "drag") === "drag") {
-        listener.handleSeek(input.valueAsNumber);
-      }
-    };
-    input.onpointerup = input.onpointercancel = () => {
-      if (this.#touch === undefined) {
-        endDrag();
+    input.oninput = () => this.#handleInput(input.valueAsNumber);
+    input.onpointerup = input.onpointercancel = ({ pointerType }) => {
+      if (pointerType !== "touch") {
+        this.#endDrag();
       }
     };
     // Touch events continue while the page scrolls, whereas pointer events end.
-    const classifyTouch = ({ touches: [point] }: TouchEvent) => {
-      if (this.#touch?.kind === "tap" && point !== undefined) {
-        const distanceX = Math.abs(point.clientX - this.#touch.x);
-        const distanceY = Math.abs(point.clientY - this.#touch.y);
-        if (Math.max(distanceX, distanceY) >= TAP_TOLERANCE_PX) {
-          this.#touch.kind = distanceX > distanceY ? "drag" : "swipe";
-        }
+    input.addEventListener("touchstart", (event) => this.#followTouch(event), { passive: true });
+    input.addEventListener("touchmove", (event) => this.#followTouch(event), { passive: true });
+    input.addEventListener("touchend", () => this.#endDrag());
+    input.addEventListener("touchcancel", () => this.#setDrag(undefined));
+    input.onpointermove = ({ pointerType, clientX }) => {
+      if (pointerType !== "touch") {
+        this.#showPreview(this.#findTime(clientX));
       }
     };
-    input.addEventListener("touchmove", classifyTouch, { passive: true });
-    input.addEventListener("touchcancel", endDrag);
-    input.addEventListener("touchend", () => {
-      if (this.#touch?.kind === "tap") {
-        listener.handleSeek(input.valueAsNumber);
-      }
-      endDrag();
-    });
-    input.onpointermove = ({ offsetX }) => {
-      const ratio = Math.min(Math.max(offsetX / input.clientWidth, 0), 1);
-      const timeS = ratio * Number(input.max);
-      this.#renderTooltip(ratio, timeS);
-      if (!this.#isDragging) {
-        this.#startDwell(() => listener.handleHover(timeS));
-      }
-    };
-    input.onpointerleave = () => clearTimeout(this.#dwellTimer);
+    input.onpointerleave = ({ pointerType }) => pointerType !== "touch" && this.#hidePreview();
   }
 
   setTitle(title: TitleView): void {
@@ -104,7 +83,7 @@ export class Scrubber {
     if (this.#title === undefined) {
       return;
     }
-    if (!this.#isDragging) {
+    if (this.#drag === undefined || this.#drag.kind === "swipe") {
       this.#input.valueAsNumber = timeS;
     }
     const shownS = this.#input.valueAsNumber;
@@ -115,14 +94,60 @@ export class Scrubber {
     });
   }
 
-  #setDragging(isDragging: boolean): void {
-    this.#isDragging = isDragging;
-    getElement("scrubber", HTMLElement).classList.toggle("dragging", isDragging);
+  #findTime(clientX: number): number {
+    const { left, width } = this.#input.getBoundingClientRect();
+    return Math.min(Math.max((clientX - left) / width, 0), 1) * Number(this.#input.max);
   }
 
-  #startDwell(handleDwell: () => void): void {
-    clearTimeout(this.#dwellTimer);
-    this.#dwellTimer = setTimeout(handleDwell, DWELL_MS);
+  #setDrag(drag: Drag | undefined): void {
+    if (this.#drag?.kind === "touch") {
+      this.#hidePreview();
+    }
+    this.#drag = drag;
+    this.#scrubber.classList.toggle("dragging", drag !== undefined);
+  }
+
+  #handleInput(timeS: number): void {
+    if (this.#drag === undefined) {
+      this.#listener.handleSeek(timeS);
+    } else if (this.#drag.kind === "press") {
+      this.#drag.kind = "mouse";
+      this.#listener.handleSeek(timeS);
+    } else if (this.#drag.kind === "mouse") {
+      this.#drag.targetS = timeS;
+      this.render(timeS);
+    }
+  }
+
+  /** Safari moves a range input only by its thumb, so a touch does not use the input's value. */
+  #followTouch({ targetTouches: [point] }: TouchEvent): void {
+    const drag = this.#drag;
+    if (drag === undefined || point === undefined) {
+      return;
+    }
+    const distanceX = Math.abs(point.clientX - drag.x);
+    const distanceY = Math.abs(point.clientY - drag.y);
+    if (drag.kind === "tap" && Math.max(distanceX, distanceY) >= TAP_TOLERANCE_PX) {
+      drag.kind = distanceX > distanceY ? "touch" : "swipe";
+    }
+    drag.targetS = drag.kind === "swipe" ? undefined : this.#findTime(point.clientX);
+    if (drag.kind === "touch" && drag.targetS !== undefined) {
+      this.render((this.#input.valueAsNumber = drag.targetS));
+      this.#showPreview(drag.targetS);
+    }
+  }
+
+  #endDrag(): void {
+    const { targetS, wasPlaying = false } = this.#drag ?? {};
+    this.#setDrag(undefined);
+    if (targetS === undefined) {
+      return;
+    }
+    this.#listener.handleSeek(targetS);
+    // Reaching the end during the drag has ended playback.
+    if (wasPlaying && !this.#listener.isPlaying() && targetS < Number(this.#input.max)) {
+      this.#listener.resumePlayback();
+    }
   }
 
   #describeTime(title: TitleView, timeS: number): string {
@@ -130,10 +155,21 @@ export class Scrubber {
     return `${formatTime(timeS)} · ${chapter?.title ?? ""}${chapter?.is_unlocked ? "" : " (locked)"}`;
   }
 
-  #renderTooltip(ratio: number, timeS: number): void {
-    if (this.#title !== undefined) {
-      this.#tooltip.textContent = this.#describeTime(this.#title, timeS);
-      this.#tooltip.style.setProperty("--position", `${ratio * 100}%`);
+  #showPreview(timeS: number): void {
+    if (this.#title === undefined) {
+      return;
     }
+    setText("tooltip", this.#describeTime(this.#title, timeS));
+    this.#scrubber.style.setProperty("--position", `${(100 * timeS) / this.#title.duration_s}%`);
+    this.#scrubber.classList.add("previewing");
+    this.#listener.handlePreview(timeS);
+    clearTimeout(this.#dwellTimer);
+    this.#dwellTimer = setTimeout(() => this.#listener.handleDwell(timeS), DWELL_MS);
+  }
+
+  #hidePreview(): void {
+    clearTimeout(this.#dwellTimer);
+    this.#scrubber.classList.remove("previewing");
+    this.#listener.handlePreview();
   }
 }

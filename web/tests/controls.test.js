@@ -54,20 +54,19 @@ test("resumes the position, the tracks and the volume", async () => {
   assert.ok((await getTime(page)) > 65);
   assert.equal(await page.locator("#audio").evaluate((menu) => menu.selectedIndex), 1);
   assert.equal(await page.locator("video").evaluate((video) => video.volume), 0.25);
-  await page.waitForFunction(
-    () => document.querySelector("video").textTracks[0]?.activeCues?.length,
+  await page.waitForFunction(() =>
+    [...document.querySelector("video").textTracks].some((track) => track.activeCues?.length),
   );
 });
 
-test("a double click on start and a drag past the end keep playing, and Space pauses", async () => {
+test("a double click on start and a drag from the end keep playing, and Space pauses", async () => {
   context = await launchProfile(cluster, "mouse");
   const page = await openPage(context, url);
   await page.getByRole("button", { name: "Start watching" }).dblclick();
   await waitForPlayback(page);
   const { x, y, width } = await page.getByLabel("Position").boundingBox();
-  await page.mouse.move(x + 10, y + 10);
+  await page.mouse.move(x + width - 1, y + 10);
   await page.mouse.down();
-  await page.mouse.move(x + width + 20, y + 10);
   await page.waitForFunction(() => document.querySelector("video").ended);
   await page.mouse.move(x + width / 2, y + 10);
   await page.mouse.up();

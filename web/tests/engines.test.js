@@ -136,7 +136,9 @@ for (const engine of (process.env.TEST_ENGINES ?? "Firefox").split(",")) {
       await openPlayer();
       await clickPlay(/Resume at 0:45/);
       await waitUntil("the subtitles are shown", () =>
-        page.evaluate(() => document.querySelector("video").textTracks[0]?.activeCues?.length),
+        page.evaluate(() =>
+          [...document.querySelector("video").textTracks].some((track) => track.activeCues?.length),
+        ),
       );
     });
 

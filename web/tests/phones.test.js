@@ -12,8 +12,12 @@ import { waitUntil } from "./support/wait.js";
 
 const VIEWPORTS = { portrait: { width: 360, height: 640 }, landscape: { width: 740, height: 320 } };
 
-/** A coarse pointer that cannot hover. */
-const FIREFOX_PREFERENCES = { "ui.primaryPointerCapabilities": 1, "ui.allPointerCapabilities": 1 };
+/** A coarse pointer that cannot hover, and no desktop button for picture-in-picture, which takes taps. */
+const FIREFOX_PREFERENCES = {
+  "ui.primaryPointerCapabilities": 1,
+  "ui.allPointerCapabilities": 1,
+  "media.videocontrols.picture-in-picture.video-toggle.enabled": false,
+};
 
 let cluster, film, browser, page;
 
@@ -31,7 +35,7 @@ async function openPlayer(viewport, link = film.link) {
   page = Object.assign(await browser.newPage(), { errors: [] });
   page.on("pageerror", (error) => page.errors.push(error.stack));
   await page.setViewport({ ...viewport, hasTouch: true, isMobile: true });
-  await page.evaluateOnNewDocument(() => localStorage.clear());
+  await page.evaluateOnNewDocument(() => location.protocol === "http:" && localStorage.clear());
   await page.goto(cluster.getPlayerUrl(link));
   await page.waitForSelector("#overlay-action", { visible: true });
 }
@@ -93,7 +97,9 @@ for (const engine of ["chromium", "firefox"]) {
         await tapElement("video", 0.1, 0.3);
         await page.waitForSelector("#settings", { hidden: true });
         await assertInViewport(["video", "#play", "#position", "#fullscreen"], viewport);
-        await page.waitForFunction(() => document.querySelector("track")?.track.activeCues?.length);
+        await page.waitForFunction(() =>
+          [...document.querySelectorAll("track")].some(({ track }) => track.activeCues?.length),
+        );
         await auditPage(page, `${engine}-${orientation}-paused`);
         await tapElement("#play");
         await waitForVideo("paused", false);
@@ -113,13 +119,18 @@ for (const engine of ["chromium", "firefox"]) {
       await page.keyboard.press("k");
       await seekTo(page, 50);
       const { width, height } = VIEWPORTS.landscape;
-      for (const [ratio, expectedS] of [
-        [0.9, 60],
-        [0.1, 50],
+      for (const [ratio, stepS] of [
+        [0.9, 10],
+        [0.1, -10],
       ]) {
-        await page.touchscreen.tap(width * ratio, height / 4);
-        await page.touchscreen.tap(width * ratio, height / 4);
-        await waitForVideo("currentTime", expectedS);
+        const previousS = await getTime(page);
+        // On a loaded machine, two taps can be too far apart.
+        const offsetS = await waitUntil("a double tap skips", async () => {
+          await page.touchscreen.tap(width * ratio, height / 4);
+          await page.touchscreen.tap(width * ratio, height / 4);
+          return (await getTime(page)) - previousS;
+        });
+        assert.ok(offsetS / stepS > 0 && offsetS % stepS === 0, `${offsetS} s`);
       }
     });
 

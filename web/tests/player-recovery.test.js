@@ -176,7 +176,7 @@ test("a link with a wrong subtitle key is reported as wrong", async (t) => {
   const altered = url.slice(0, -20) + (url.at(-20) === "A" ? "B" : "A") + url.slice(-19);
   const page = await startWatching(await launchViewer(t), altered);
   await selectSetting(page, "Subtitles", "subtitle:fr");
-  await page.locator(".screen #warning").getByText("This link is wrong").waitFor();
+  await page.locator("#player #warning").getByText("This link is wrong").waitFor();
 });
 
 test("a paused tab keeps the position that another tab saved", async (t) => {

@@ -3,6 +3,7 @@
 mod conditions;
 mod events;
 mod fragments;
+mod keyframe;
 mod load;
 mod policy;
 mod source;
@@ -14,6 +15,7 @@ mod writer;
 
 pub use conditions::{Buffering, PlayerConditions};
 pub use events::{StreamEvent, StreamRequest};
+pub use keyframe::{Keyframe, KeyframeProgress, KeyframeRead};
 pub use load::MediaError;
 pub use policy::{PlaybackPolicy, PlayerState};
 pub use source::ChunkSource;

@@ -519,3 +519,33 @@ fn faster_playback_chooses_a_rendition_that_the_downlink_sustains() {
         assert_eq!(player.list_segment_tracks(), [expected_track; 3]);
     }
 }
+
+/// Returns the keyframe of `segment` in the first track, and the number of reads that it took.
+fn read_keyframe(player: &mut Player, segment: u32) -> Result<(Keyframe, usize), MediaError> {
+    let Player { now, source, stream, .. } = player;
+    let position = (TrackIndex(0), SegmentIndex(segment));
+    let mut read = KeyframeRead::start(*now, source, stream.get_title().clone(), position)?;
+    source.available_bits = f64::INFINITY;
+    loop {
+        let event = source.poll_event().expect("a read runs until the keyframe has arrived");
+        if let KeyframeProgress::Complete(keyframe) = read.handle_event(*now, source, &event)? {
+            return Ok((keyframe, source.requests.len()));
+        }
+    }
+}
+
+#[test]
+fn reads_a_keyframe_without_the_rest_of_its_segment() {
+    let mut player = Player::with_seek_index(4e6, Epoch(0), LARGE_RENDITIONS, 2);
+    let (keyframe, read_count) = read_keyframe(&mut player, 3).unwrap();
+    assert_eq!((keyframe.data.len(), keyframe.data[4], read_count), (20_000, 0x41, 1));
+    assert!(keyframe.description.is_some() && player.source.skipped_ranges[0].len() > 150_000);
+}
+
+#[test]
+fn requests_no_keyframe_without_its_key_and_returns_none_under_a_wrong_one() {
+    let mut player = Player::new(4e6, Epoch(1));
+    assert!(matches!(read_keyframe(&mut player, SEGMENT_COUNT), Err(MediaError::Key(_))));
+    assert!(player.source.requests.is_empty());
+    assert!(matches!(read_keyframe(&mut player, 3), Err(MediaError::Key(_))));
+}

@@ -51,6 +51,28 @@ pub trait ChunkWriter: Default {
     fn rewind(&mut self);
 }
 
+/// Adds the ciphertext at `offset` to `decryptor`, which the first part of a chunk creates.
+pub(super) fn decrypt_part<'a>(
+    decryptor: &'a mut Option<PrefixDecryptor>,
+    title: &OpenTitle,
+    leaf: &Leaf,
+    offset: usize,
+    payload: &Payload,
+) -> Result<&'a PrefixDecryptor, MediaError> {
+    let decryptor = match decryptor {
+        Some(decryptor) => decryptor,
+        empty => {
+            let key =
+                title.get_grant().derive_chunk_key(title.get_header(), leaf.track, leaf.segment)?;
+            let known = KnownPlaintext { offset: 4, bytes: FRAGMENT_SIGNATURE };
+            empty.insert(key.create_decryptor(leaf.segment, leaf.length as usize, known))
+        }
+    };
+    let bytes = payload.as_bytes().ok_or(DecryptError::Malformed);
+    bytes.and_then(|bytes| decryptor.push_part_at(offset, bytes)).map_err(GrantError::from)?;
+    Ok(decryptor)
+}
+
 /// Decrypts a chunk, and writes it as initialization segments and fragments for a Media Source.
 #[derive(Default)]
 pub struct MediaSourceWriter {
@@ -69,21 +91,7 @@ impl ChunkWriter for MediaSourceWriter {
         offset: usize,
         payload: &Payload,
     ) -> Result<(), MediaError> {
-        let decryptor = match &mut self.decryptor {
-            Some(decryptor) => decryptor,
-            empty => {
-                let key = title.get_grant().derive_chunk_key(
-                    title.get_header(),
-                    leaf.track,
-                    leaf.segment,
-                )?;
-                let known = KnownPlaintext { offset: 4, bytes: FRAGMENT_SIGNATURE };
-                empty.insert(key.create_decryptor(leaf.segment, leaf.length as usize, known))
-            }
-        };
-        let bytes = payload.as_bytes().ok_or(DecryptError::Malformed);
-        let result = bytes.and_then(|bytes| decryptor.push_part_at(offset, bytes));
-        Ok(result.map_err(GrantError::from)?)
+        decrypt_part(&mut self.decryptor, title, leaf, offset, payload).map(|_| ())
     }
 
     fn get_received_length(&self) -> usize {

@@ -32,6 +32,11 @@ impl TrackHeader {
         self.find_configuration("avc1", "avcC").is_some()
     }
 
+    /// Returns the parameter sets of an H.264 or HEVC track. Other codecs have them in keyframes.
+    pub fn get_decoder_description(&self) -> Option<&[u8]> {
+        self.find_configuration("avc1", "avcC").or_else(|| self.find_configuration("hvc1", "hvcC"))
+    }
+
     /// Returns whether `data` is an H.264 frame to which no other frame refers.
     pub fn is_disposable(&self, mut data: &[u8]) -> bool {
         let Some(configuration) = self.find_configuration("avc1", "avcC") else { return false };

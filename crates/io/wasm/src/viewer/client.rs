@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use blindcast_client_core::{
-    playback::{PlaybackPolicy, Stream},
+    playback::{Keyframe, KeyframeProgress, KeyframeRead, PlaybackPolicy, Stream},
     reader::{ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, Reader, ReaderEvent},
 };
 use blindcast_format::{MerkleRoot, Ticket, VerifiedChunk, VerifiedHeader};
@@ -31,6 +31,7 @@ type OpenResult = Result<VerifiedHeader, ReadError>;
 struct Receivers {
     opens: Vec<(MerkleRoot, Sender<OpenResult>)>,
     reads: BTreeMap<ReadId, Sender<Result<VerifiedChunk, ReadError>>>,
+    keyframes: Vec<(KeyframeRead, Sender<Keyframe>)>,
     stream: Option<Stream>,
     port: Option<StreamPort>,
 }
@@ -48,6 +49,20 @@ impl Receivers {
             }
             ReaderEvent::ReadFailed { read, error } => self.finish_read(read, Err(error)),
             ReaderEvent::ReadProgressed { .. } => {}
+        }
+    }
+
+    fn advance_keyframes(&mut self, now: Timestamp, reader: &mut Reader, event: &ReaderEvent) {
+        for (mut read, sender) in std::mem::take(&mut self.keyframes) {
+            match read.handle_event(now, reader, event) {
+                Ok(KeyframeProgress::Pending) => self.keyframes.push((read, sender)),
+                Ok(KeyframeProgress::Complete(keyframe)) => {
+                    read.cancel(reader);
+                    let _ = sender.send(keyframe);
+                }
+                // The stream reports the cause if the viewer seeks there.
+                Ok(KeyframeProgress::Unavailable) | Err(_) => read.cancel(reader),
+            }
         }
     }
 
@@ -88,6 +103,7 @@ impl Client {
             driver.call(|reader, now| {
                 let mut receivers = event_receivers.borrow_mut();
                 receivers.update_stream(|stream| stream.handle_event(now, reader, &event));
+                receivers.advance_keyframes(now, reader, &event);
                 receivers.finish_futures(event);
             });
         });
@@ -121,6 +137,21 @@ impl Client {
         self.driver.call(|reader, now| {
             self.receivers.borrow_mut().update_stream(|stream| operation(stream, now, reader));
         });
+    }
+
+    /// Returns `None` if the read fails or is canceled.
+    pub(super) async fn read_keyframe(&self, chunk: ChunkPosition) -> Option<Keyframe> {
+        let (title, (sender, receiver)) = (self.get_title()?, oneshot::channel());
+        self.driver.call(|reader, now| {
+            let read = KeyframeRead::start(now, reader, title, chunk).ok();
+            self.receivers.borrow_mut().keyframes.extend(read.map(|read| (read, sender)));
+        });
+        receiver.await.ok()
+    }
+
+    pub(super) fn cancel_keyframes(&self) {
+        let keyframes = std::mem::take(&mut self.receivers.borrow_mut().keyframes);
+        self.driver.call(|reader, _| keyframes.iter().for_each(|(read, _)| read.cancel(reader)));
     }
 
     pub(super) async fn read_chunk(

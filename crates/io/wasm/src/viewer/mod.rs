@@ -7,7 +7,9 @@ mod views;
 use std::time::Duration;
 
 use blindcast_client_core::{
-    playback::{Buffering, PlaybackPolicy, PlayerConditions, PlayerState, StreamRequest, TrackSelection},
+    playback::{
+        Buffering, PlaybackPolicy, PlayerConditions, PlayerState, StreamRequest, TrackSelection,
+    },
     reader::{EndpointConfig, ReadMode},
 };
 use blindcast_format::{SegmentIndex, SigningKey, TrackIndex};
@@ -21,7 +23,7 @@ use wasm_bindgen::prelude::*;
 use self::{
     client::{Client, StreamPort},
     errors::ErrorView,
-    views::{TitleView, TransferView},
+    views::{KeyframeView, TitleView, TransferView},
 };
 use crate::host::{Host, generate_random_bytes};
 
@@ -111,6 +113,7 @@ impl Viewer {
         };
         let [start, end] = [options.start_s, options.end_s].map(to_duration);
         let request = StreamRequest { start, end, tracks, is_preview, rewrites_preroll };
+        self.client.cancel_keyframes();
         self.client.set_port(port);
         self.client.call_stream(|stream, now, reader| stream.start(now, reader, request));
         Ok(())
@@ -135,6 +138,18 @@ impl Viewer {
     pub fn prefetch_segment(&self, time_s: f64) {
         let time = to_duration(time_s);
         self.client.call_stream(|stream, now, reader| stream.prefetch_segment(now, reader, time));
+    }
+
+    /// Returns the first frame of a video segment, unless it is locked or cannot be read, or a
+    /// stream starts first.
+    #[wasm_bindgen(js_name = readKeyframe)]
+    pub async fn read_keyframe(
+        &self,
+        track: u16,
+        segment: u32,
+    ) -> Result<Option<Ts<KeyframeView>>, JsError> {
+        let keyframe = self.client.read_keyframe((TrackIndex(track), SegmentIndex(segment))).await;
+        Ok(keyframe.map(|keyframe| KeyframeView::from(keyframe).into_ts()).transpose()?)
     }
 
     /// Returns a whole chunk: one chapter's subtitles, or a part of a raw file.

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use blindcast_client_core::{playback::StreamEvent, reader::ReadReport};
+use blindcast_client_core::{
+    playback::{Keyframe, StreamEvent},
+    reader::ReadReport,
+};
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_title::{OpenTitle, Track, TrackKind};
 use bytes::Bytes;
@@ -40,10 +43,34 @@ struct TrackView {
     kind: &'static str,
     /// For a video or audio track, the type of its `SourceBuffer`.
     mime_type: Option<String>,
+    /// For a video track.
+    picture: Option<PictureView>,
     /// For a raw track, its bytes.
     length: Option<u64>,
     /// Whether the track's segments of each chapter can be decrypted.
     is_unlocked_by_chapter: Vec<bool>,
+}
+
+#[derive(Serialize, Tsify)]
+struct PictureView {
+    codec: String,
+    width: u32,
+    height: u32,
+    peak_bit_s: u32,
+}
+
+#[derive(Serialize, Tsify)]
+pub struct KeyframeView {
+    #[tsify(type = "Uint8Array")]
+    data: Bytes,
+    #[tsify(type = "Uint8Array | undefined")]
+    description: Option<Bytes>,
+}
+
+impl From<Keyframe> for KeyframeView {
+    fn from(Keyframe { data, description }: Keyframe) -> Self {
+        Self { data: data.into(), description: description.map(Into::into) }
+    }
 }
 
 impl TitleView {
@@ -97,6 +124,12 @@ impl TrackView {
             language: track.language.clone(),
             kind,
             mime_type: codec.map(|(codec, _)| format!("{kind}/mp4; codecs=\"{codec}\"")),
+            picture: match track.kind.clone() {
+                TrackKind::Video { codec, peak_bit_s, width, height } => {
+                    Some(PictureView { codec, width, height, peak_bit_s })
+                }
+                _ => None,
+            },
             length: match track.kind {
                 TrackKind::Raw { length, .. } => Some(length),
                 _ => None,

@@ -1,0 +1,24 @@
+# Thumbnails from keyframes
+
+## Problem
+
+The scrubber had no pictures. They must appear within 150 ms, for stored films too, never for a locked chapter, and
+must not slow the seek that follows.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A sprite track, as YouTube has | Not built. Stored films lack it, only an owner can add a track, and existing links would not grant it |
+| A second video element with its own stream | Not built. It reads whole segments, and holds a second decoder on a phone |
+| The first frame of a segment of the smallest rendition, decoded with WebCodecs | Chosen |
+
+A locked chapter has no key, so the worker cannot decrypt its keyframes and does not request them. The read names the
+first half of the chunk with a seek's layout, and is canceled when the keyframe has arrived. A still scene, whose
+keyframe is most of its segment, costs a second read.
+
+A film has at most 300 thumbnails, on a grid that restarts in each chapter. The grid is the same for all viewers, so
+routers' caches serve a popular film's thumbnails.
+
+At most two reads run, none starts while the video element seeks, and a new stream cancels them. A drag used to seek at
+every move. It now seeks where a mouse is pressed and where the drag ends, and reads ahead where the pointer rests.
