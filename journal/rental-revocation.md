@@ -53,6 +53,11 @@ restore, events that were repeated in another order never took that path, so the
 now revoked under a second marker, and an order's rental has the first ID without one. Reusing the refund marker was rejected, because the
 viewer would lose a rental that was paid for, and its link could not be revoked.
 
+**A replacement marker that never arrived.** It reaches the routers with the next run of the revocation job. A restore before that left the
+rental revoked, because the routers' set could not tell a refund's revocation from an owner's. Delaying the webhook's answer until the marker is
+confirmed does not help: the repeated events still arrive in any order. Deriving the ID from the set of events alone would undo owners' revocations.
+A refund event now sends a third marker before the rental's ID. A rental with that marker is replaced once the refund is assigned to another payment.
+
 **Lost rentals.** Free and voucher rentals first had random IDs, so a voucher that was redeemed again after a restore left a link that nobody
 could revoke. Their IDs are now derived like an order's. An order's ID starts with 32 bits of its title's, so another provider's refund of a
 lost order finds the title in which to revoke it.
@@ -63,7 +68,5 @@ lost order finds the title in which to revoke it.
   merge of viewers exceeds that, the newest rentals wait.
 - A check's answer has 16 bytes for each revoked ID of the title: 240 kB after 15,000 revocations. With 10,000, a voucher's check over loopback took
   12 and 24 ms in two runs (medians of 9, on a loaded machine), against 2 and 4 ms with 5. Sending those 10,000 took 18 and 35 s.
-- A replacement marker reaches the routers with the next run of the revocation job. A restore before that still leaves the order's rental
-  revoked, unless the events are repeated in their first order.
 - A free or voucher rental that a restore has lost has no row to revoke until it is claimed again. 0.3.0 stopped it with the
   title's next revocation, together with the links of all paying viewers of that interval.

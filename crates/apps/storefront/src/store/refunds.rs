@@ -98,9 +98,20 @@ impl Store<'_> {
         let mut payments = self.list_payment_rows(order_id)?;
         payments.retain(|order| order.paid_at.is_some());
         for (order, refunds) in payments.iter().zip(match_refunds(&payments, &events)) {
+            if order.intended_order_id.is_some() {
+                self.replace_refunds(order, refunds)?;
+                continue;
+            }
+            let title_id = order.offer.title_id;
+            let public_id = self.find_order_rental_id(title_id, order_id)?;
+            let was_revoked = self.is_id_revoked(title_id, public_id)?;
             // The refund that ended this rental has turned out to be another payment's.
             if self.replace_refunds(order, refunds)? && order.refund_reason.is_none() {
                 self.replace_order_rental(order)?;
+            } else if !was_revoked && self.is_id_revoked(title_id, public_id)? {
+                self.queue_event_marker(title_id, public_id)?;
+            } else {
+                self.apply_revocation(title_id, public_id)?;
             }
         }
         Ok(())

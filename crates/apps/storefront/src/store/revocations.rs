@@ -27,6 +27,17 @@ fn get_replacement_marker(id: RentalId) -> RentalId {
     RentalId(id.0.map(|byte| byte ^ 0x55))
 }
 
+/// Returns the ID that is revoked before `id` if a provider's refund event ends the rental. Such a
+/// refund can turn out to be another payment's, unlike an owner's revocation.
+pub(super) fn get_event_marker(id: RentalId) -> RentalId {
+    RentalId(id.0.map(|byte| byte.wrapping_add(1)))
+}
+
+/// The inverse of [`get_event_marker`].
+fn strip_event_marker(marker: RentalId) -> RentalId {
+    RentalId(marker.0.map(|byte| byte.wrapping_sub(1)))
+}
+
 /// What a rental's ID is derived from. If a restore loses the rental, its repetition has the same
 /// ID, so a revocation stops the links of both.
 #[derive(Clone, Copy)]
@@ -127,7 +138,7 @@ impl Store<'_> {
         Ok(self.query_rows(sql, parameters, |row| Ok(row.get(0)?))?.pop())
     }
 
-    fn is_id_revoked(&self, title_id: TitleId, id: RentalId) -> ApiResult<bool> {
+    pub(super) fn is_id_revoked(&self, title_id: TitleId, id: RentalId) -> ApiResult<bool> {
         let sql = "SELECT 1 FROM revocations WHERE title_id = ? AND public_id = ?";
         Ok(!self.query_rows(sql, (title_id.to_string(), id.to_string()), |_| Ok(()))?.is_empty())
     }
@@ -140,6 +151,18 @@ impl Store<'_> {
 
     pub(super) fn queue_refund_marker(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
         self.queue_revocation(title_id, get_refund_marker(id))
+    }
+
+    pub(super) fn queue_event_marker(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
+        self.queue_revocation(title_id, get_event_marker(id))
+    }
+
+    /// Returns whether the rental's payment stands, and a refund is assigned to another payment of its order.
+    fn is_refund_reassigned(&self, rental_id: u64) -> ApiResult<bool> {
+        let sql = "SELECT 1 FROM orders JOIN orders AS wrong ON wrong.intended_order_id = orders.id
+            JOIN refunds ON order_id = wrong.id
+            WHERE orders.rental_id = ? AND orders.refunded_at IS NULL";
+        Ok(!self.query_rows(sql, [rental_id], |_| Ok(()))?.is_empty())
     }
 
     /// Queues the revocation of the rental that an order may have had before a restore.
@@ -192,8 +215,17 @@ impl Store<'_> {
     pub(super) fn apply_revocation(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<()> {
         let Some(rental_id) = self.find_rental_id(title_id, public_id)? else { return Ok(()) };
         let is_refund_due = self.is_id_revoked(title_id, get_refund_marker(public_id))?;
+        let has_refund_event = self.is_id_revoked(title_id, get_event_marker(public_id))?;
+        // A restore may have lost the replacement marker before the routers had it.
+        if has_refund_event && self.is_refund_reassigned(rental_id)? {
+            self.queue_revocation(title_id, get_replacement_marker(public_id))?;
+        }
         let is_replaced = self.is_id_revoked(title_id, get_replacement_marker(public_id))?;
-        if !is_refund_due && !is_replaced && !self.is_id_revoked(title_id, public_id)? {
+        if !is_refund_due
+            && !is_replaced
+            && !has_refund_event
+            && !self.is_id_revoked(title_id, public_id)?
+        {
             return Ok(());
         }
         // A rental that is revoked without a marker has lost nothing since, whatever a restore assumed.
@@ -228,7 +260,9 @@ impl Store<'_> {
             self.set_revocation_state(title_id, id, true)?;
         }
         for &id in router_ids.difference(&confirmed_ids) {
-            for id in [id, get_refund_marker(id), get_replacement_marker(id)] {
+            for id in
+                [id, get_refund_marker(id), get_replacement_marker(id), strip_event_marker(id)]
+            {
                 self.apply_revocation(title_id, id)?;
             }
         }
@@ -246,8 +280,8 @@ impl Store<'_> {
         missing_ids.into_iter().try_for_each(|id| self.set_revocation_state(title_id, id, false))
     }
 
-    /// Returns the IDs that revoke `id`, in the order in which the routers must confirm them. A
-    /// refund marker comes first, because it implies its rental's revocation.
+    /// Returns the IDs that revoke `id`, in the order in which the routers must confirm them. Its
+    /// markers come first, because each implies the revocation.
     pub(crate) fn list_revocation_steps(
         &self,
         title_id: TitleId,
@@ -256,7 +290,11 @@ impl Store<'_> {
         let marker = get_refund_marker(id);
         let has_marker =
             self.find_rental_id(title_id, id)?.is_some() && self.is_id_revoked(title_id, marker)?;
-        Ok(if has_marker { vec![marker, id] } else { vec![id] })
+        let event_marker = get_event_marker(id);
+        let has_event_marker = self.is_id_revoked(title_id, event_marker)?;
+        let steps =
+            [has_marker.then_some(marker), has_event_marker.then_some(event_marker), Some(id)];
+        Ok(steps.into_iter().flatten().collect())
     }
 
     /// Returns the unconfirmed revocations of one rental or of all. Those of a title that is deleted

@@ -93,8 +93,8 @@ fn revocation_waits_for_a_suspended_delegation_and_belongs_to_its_rental() {
     assert_eq!(count_pending(None), 0);
     fixture.record_check(0, None);
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 2));
-    // The first rental has ended with a refund due, so its refund marker is queued too.
-    assert_eq!([None, Some(2)].map(count_pending), [3, 1]);
+    // The first rental has ended with a refund due, and by a refund event, so both markers are queued too.
+    assert_eq!([None, Some(2)].map(count_pending), [4, 1]);
 }
 
 #[test]

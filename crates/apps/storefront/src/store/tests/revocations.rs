@@ -4,7 +4,11 @@ use std::collections::BTreeSet;
 
 use blindcast_format::MAX_TICKET_RENTAL_COUNT;
 
-use super::{super::revocations::Origin, backups::create_previous_database, *};
+use super::{
+    super::revocations::{Origin, get_event_marker},
+    backups::create_previous_database,
+    *,
+};
 
 impl Fixture {
     /// Confirms the queued revocations, and returns them.
@@ -109,7 +113,8 @@ fn restored_database_recovers_revocations_and_their_due_refunds_from_the_routers
 fn revocation_is_sent_again_only_on_request_or_if_the_routers_lack_it() {
     let fixture = Fixture::new();
     let payment = fixture.pay_offer("film");
-    let expected = BTreeSet::from_iter(fixture.list_link_rentals(0));
+    let id = fixture.list_link_rentals(0)[0];
+    let expected = BTreeSet::from([id, get_event_marker(id)]);
     fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
     for expected in [&expected, &BTreeSet::new()] {
         fixture.transact(|store| store.refund_order(&payment.order_id));
@@ -121,7 +126,7 @@ fn revocation_is_sent_again_only_on_request_or_if_the_routers_lack_it() {
     assert_eq!(fixture.send_revocations(), expected);
     fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
     assert_eq!(fixture.transact(|store| store.list_pending_revocations(Some(2))), []);
-    assert_eq!(fixture.send_revocations(), expected);
+    assert_eq!(fixture.send_revocations(), [id].into());
 }
 
 #[test]
@@ -299,6 +304,43 @@ fn restore_keeps_the_rental_of_an_order_whose_refund_was_another_payments() {
                 fixture.is_link_revoked(&lost_link) && fixture.is_link_revoked(&link),
                 "{case}"
             );
+        }
+    }
+}
+
+#[test]
+fn restore_before_the_routers_know_of_a_reassigned_refund_keeps_the_paid_rental() {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (repetition, merge_index) in orders.iter().flat_map(|order| [(order, 0), (order, 3)]) {
+        // The routers have the first step of the rental's revocation, or all of them.
+        for (is_revoked_by_owner, step_count) in [(false, 1), (false, 2), (true, 1)] {
+            let fixture = Fixture::new();
+            let payment = fixture.pay_offer("film");
+            let id = fixture.list_link_rentals(0)[0];
+            fixture.save_backup();
+            fixture.transact(|store| match is_revoked_by_owner {
+                true => store.revoke_rental(TITLE_ID, 1).map(drop),
+                false => store.refund_order(&payment.order_id),
+            });
+            let steps = fixture.transact(|store| store.list_revocation_steps(TITLE_ID, id));
+            let router_ids = BTreeSet::from_iter(steps.into_iter().take(step_count));
+            let fixture = fixture.restore_backup();
+            let apply_event = |event_index: &usize| {
+                fixture.transact(|store| match event_index {
+                    0 => store.settle_order(&payment),
+                    1 => store.refund_payment(&payment.order_id, None, None),
+                    _ => store.settle_order(&Payment { amount: Amount(1000), ..payment.clone() }),
+                })
+            };
+            // An owner's revocation stands if the refund never applied to its rental.
+            let repetition = if is_revoked_by_owner { &[2, 1, 0] } else { repetition };
+            repetition[..merge_index].iter().for_each(apply_event);
+            fixture.merge_revocations(&router_ids);
+            repetition[merge_index..].iter().for_each(apply_event);
+            let case = format!("{repetition:?}, {merge_index}, {step_count}");
+            assert_eq!(fixture.list_unlocked(0)[0], !is_revoked_by_owner, "{case}");
+            assert!(is_revoked_by_owner || fixture.list_link_rentals(0) != [id], "{case}");
+            assert_eq!(fixture.list_refund_reasons(), [""; 0], "{case}");
         }
     }
 }
