@@ -28,6 +28,7 @@ fn get_unix_seconds() -> u64 {
 }
 
 /// A browser with its own cookie. It follows no redirect.
+#[derive(Clone)]
 struct Viewer {
     client: Client,
     base_url: Url,
@@ -350,10 +351,7 @@ fn removed_member_changes_nothing_and_rentals_continue_until_refunded() {
     // `member add` undoes this denial, so refunds must wait for that.
     cluster.run_command(&["member", "remove", &key, "--revoke-since=3d"]);
     wait_until("the title is hidden", || viewer.count_titles("") == 0);
-    let path = cluster.storefront.data_dir.join("storefront.sqlite");
-    let sql = "SELECT is_denial_final FROM revisions";
-    let is_final = rusqlite::Connection::open(path).unwrap().query_row(sql, [], |row| row.get(0));
-    assert_eq!(is_final, Ok(false));
+    assert_eq!(cluster.query_number("SELECT count(*) FROM revisions WHERE NOT is_denial_final"), 1);
 }
 
 #[test]
@@ -563,9 +561,7 @@ fn lifts_a_takedown_while_its_database_refuses_writes() {
     assert_eq!(viewer.claim_offer("film", None), 200);
     cluster.run_command(&["catalog", "takedown", title_id]);
     wait_until("the title is hidden", || viewer.count_titles("") == 0);
-    let path = cluster.storefront.data_dir.join("storefront.sqlite");
-    let writer = rusqlite::Connection::open(path).unwrap();
-    writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let _writer = cluster.refuse_writes();
     cluster.run_command(&["catalog", "takedown", title_id, "--lift"]);
     wait_until("the rental plays", || viewer.fetch_link().is_some());
     assert_eq!(viewer.count_titles(""), 0, "the write succeeded");
@@ -643,10 +639,9 @@ fn extends_a_rental_by_a_pause_of_its_process() {
     let (cluster, pause_s) = (Cluster::start(1, 3), 12);
     let (_, viewer) = publish_free_film(&cluster);
     assert_eq!(viewer.claim_offer("film", None), 200);
-    let path = cluster.storefront.data_dir.join("storefront.sqlite");
-    let database = rusqlite::Connection::open(path).unwrap();
-    let sql = "SELECT heartbeat_at IS NOT NULL FROM clock";
-    wait_until("a heartbeat is stored", || database.query_row(sql, [], |row| row.get(0)).unwrap());
+    wait_until("a heartbeat is stored", || {
+        cluster.query_number("SELECT count(heartbeat_at) FROM clock") > 0
+    });
     let fetch_expiry = || viewer.fetch_access()["expires_at"].as_u64().unwrap();
     let expected = fetch_expiry() + pause_s - 1;
     cluster.storefront.send_signal(Signal::STOP);
@@ -693,9 +688,7 @@ fn revocation_stops_one_rental_across_restores() {
     let (mut storefront, mut links) = (restart_storefront(&cluster, &viewer, &[]), Vec::new());
     let restore_backup = |previous: ChildGuard| {
         drop(previous);
-        std::fs::remove_dir_all(directory).unwrap();
-        std::fs::create_dir(directory).unwrap();
-        std::fs::copy(&backup, directory.join("storefront.sqlite")).unwrap();
+        cluster.restore_storefront(&backup);
         let storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
         let is_running = || viewer.client.get(viewer.base_url.clone()).send().is_ok();
         wait_until("the storefront has started", is_running);
@@ -738,9 +731,7 @@ fn restored_storefront_recovers_revocations_without_a_leader() {
     }
     drop(restart_storefront(&cluster, &viewer, &[]));
     cluster.routers[1..].iter().for_each(|router| router.send_signal(Signal::KILL));
-    std::fs::remove_dir_all(directory).unwrap();
-    std::fs::create_dir(directory).unwrap();
-    std::fs::copy(&backup, directory.join("storefront.sqlite")).unwrap();
+    cluster.restore_storefront(&backup);
     let _storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
     wait_until("the storefront has started", || {
         viewer.client.get(viewer.base_url.clone()).send().is_ok()
@@ -753,5 +744,104 @@ fn restored_storefront_recovers_revocations_without_a_leader() {
         assert!(is_seek_refused(&cluster, revoked_link, "revoked"));
         let link = viewer.fetch_link().unwrap();
         cluster.run_command(&["seek", &link, "--time", "9", "-o", "clip.mp4"]);
+    }
+}
+
+/// Starts another instance on the cluster's database. Returns it, and `viewer`'s browser at its address.
+fn start_instance(cluster: &Cluster, viewer: &Viewer, router_url: &str) -> (ChildGuard, Viewer) {
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let options = [
+        format!("--data-dir=instance-{}", address.port()),
+        format!("--listen={address}"),
+        format!("--router={router_url}"),
+        format!("--webhook-secret=whsec_{}", BASE64.encode(&WEBHOOK_KEY)),
+        format!("--checkout-url=http://{address}/pay"),
+    ];
+    assert!(cluster.storefront.database_url.is_some(), "run this test with scripts/with-postgres");
+    let child = ChildGuard(cluster.create_command(&["storefront"]).args(options).spawn().unwrap());
+    let viewer =
+        Viewer { base_url: format!("http://{address}/").parse().unwrap(), ..viewer.clone() };
+    wait_until("the instance has started", || {
+        viewer.client.get(viewer.base_url.clone()).send().is_ok()
+    });
+    (child, viewer)
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn instances_share_purchases_and_a_rental_loses_time_only_while_none_serves_it() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = &*cluster.upload_film().1.title_id;
+    cluster.run_command(&["publish", title_id, "--offer=film=3.50"]);
+    let viewer = Viewer::new(&cluster, title_id);
+    let (second, second_viewer) =
+        start_instance(&cluster, &viewer, cluster.routers[0].url.as_ref().unwrap());
+    // This instance's router accepts connections and never answers.
+    let silent_router = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let router_url = format!("ws://{}", silent_router.local_addr().unwrap());
+    let (_isolated, isolated_viewer) = start_instance(&cluster, &viewer, &router_url);
+    let order = second_viewer.create_order();
+    let event =
+        json!({ "type": "payment.succeeded", "order": order, "amount": "3.50", "currency": "EUR" });
+    for viewer in [&second_viewer, &isolated_viewer] {
+        assert_eq!(viewer.send_event(&WEBHOOK_KEY, get_unix_seconds(), &event), 204);
+    }
+    let link = viewer.fetch_link().unwrap();
+    assert_eq!(second_viewer.fetch_link(), Some(link));
+    let expiry_s = fetch_expiry_s(&cluster, title_id);
+    drop(second);
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    assert!(
+        isolated_viewer.fetch_path("healthz").text().unwrap().contains("cannot reach the routers")
+    );
+    assert_eq!(fetch_expiry_s(&cluster, title_id), expiry_s);
+    assert_eq!(cluster.query_number("SELECT count(outage_at) FROM clock"), 0);
+
+    cluster.storefront.send_signal(Signal::STOP);
+    wait_until("an outage is recorded", || {
+        cluster.query_number("SELECT count(outage_at) FROM clock") > 0
+    });
+    cluster.storefront.send_signal(Signal::CONT);
+    wait_until("the rental is extended", || fetch_expiry_s(&cluster, title_id) >= expiry_s + 10);
+    assert_eq!(cluster.query_number("SELECT count(*) FROM rentals"), 1);
+}
+
+#[test]
+fn explains_damaged_links_and_unknown_addresses() {
+    let cluster = Cluster::start_with(&["--routers=1", "--tabs=3"], &[]);
+    let viewer = Viewer::new(&cluster, "");
+    let pages = cluster.get_path("pages");
+    std::fs::create_dir_all(pages.join("player")).unwrap();
+    ["index.html", "player/index.html"]
+        .iter()
+        .for_each(|name| std::fs::write(pages.join(name), "").unwrap());
+    cluster.storefront.send_signal(Signal::KILL);
+    let mut command =
+        cluster.create_command(&["storefront", "--data-dir=cluster/storefront", "--web-dir=pages"]);
+    let address = format!("--listen=127.0.0.1:{}", viewer.base_url.port().unwrap());
+    let is_running = || viewer.client.get(viewer.base_url.clone()).send().is_ok();
+    wait_until("the storefront has stopped", || !is_running());
+    let _storefront = ChildGuard(command.arg(address).spawn().unwrap());
+    wait_until("the storefront has started", is_running);
+    let fragment = "Ab-_9".repeat(80);
+    for prefix in ["player/%23", "player/", "player%23", "player/index.html%23"] {
+        let response = viewer.fetch_path(&format!("{prefix}{fragment}"));
+        assert_eq!(
+            response.headers()[header::LOCATION],
+            format!("/player/#{fragment}"),
+            "{prefix}"
+        );
+    }
+    for (path, status, expected) in [
+        ("films/2027", 404, "There is no page at this address"),
+        (&"x".repeat(300), 404, "There is no page at this address"),
+        ("api/films", 404, "no such address"),
+        ("api/titles?offset=-1", 400, "This address has an invalid offset"),
+        ("api/titles?query=%00", 200, "titles"),
+    ] {
+        let response = viewer.fetch_path(path);
+        assert_eq!(response.status(), status, "{path}");
+        let text = response.text().unwrap();
+        assert!(text.contains(expected), "{path}: {text}");
     }
 }

@@ -26,16 +26,16 @@ impl LinkProof {
         title_id: TitleId,
         latest_rental_id: u64,
         earliest_expiry_s: u64,
-    ) -> ApiResult<Self> {
+    ) -> Self {
         let numbers = [latest_rental_id, earliest_expiry_s].map(u64::to_le_bytes);
         let message = [&viewer.0[..], &title_id.0, numbers.as_flattened()].concat();
-        let mac = store.compute_mac("blindcast v1 link proof", &message)?;
-        Ok(Self { latest_rental_id, earliest_expiry_s, mac })
+        let mac = store.compute_mac("blindcast v1 link proof", &message);
+        Self { latest_rental_id, earliest_expiry_s, mac }
     }
 
-    fn is_valid(self, store: &Store, viewer: ViewerId, title_id: TitleId) -> ApiResult<bool> {
+    fn is_valid(self, store: &Store, viewer: ViewerId, title_id: TitleId) -> bool {
         let Self { latest_rental_id, earliest_expiry_s, mac } = self;
-        Ok(Self::create(store, viewer, title_id, latest_rental_id, earliest_expiry_s)?.mac == mac)
+        Self::create(store, viewer, title_id, latest_rental_id, earliest_expiry_s).mac == mac
     }
 
     fn covers_rental(self, rental: &Rental) -> bool {
@@ -130,10 +130,7 @@ pub(crate) fn issue_access(
         let grace_s = options.grace.map_or(duration_ms.div_ceil(1000), |grace| grace.as_secs());
         Ok(rental.expires_at.saturating_add(grace_s))
     };
-    let proof = match options.proof {
-        Some(proof) if proof.is_valid(store, viewer, title_id)? => Some(proof),
-        _ => None,
-    };
+    let proof = options.proof.filter(|proof| proof.is_valid(store, viewer, title_id));
     let (mut usable_rentals, mut ended_rentals) = (Vec::new(), Vec::new());
     for rental in &rentals {
         let is_playing = proof.is_some_and(|proof| proof.covers_rental(rental));
@@ -171,5 +168,5 @@ pub(crate) fn issue_access(
     let expiry_s = usable_rentals.iter().map(|rental| rental.expires_at).min();
     let proof = (latest_id.zip(expiry_s))
         .map(|(id, expiry_s)| LinkProof::create(store, viewer, title_id, id, expiry_s));
-    Ok(Access { link: link.transpose()?, proof: proof.transpose()?, versions, ended_rentals })
+    Ok(Access { link: link.transpose()?, proof, versions, ended_rentals })
 }

@@ -68,6 +68,24 @@ pub(crate) fn get_unix_seconds() -> u64 {
     blindcast_native::get_wall_time().to_unix_seconds()
 }
 
+pub(crate) fn get_unix_milliseconds() -> u64 {
+    blindcast_native::get_wall_time().0 / 1000
+}
+
+/// Returns the Unix times of a calendar month in UTC, such as `2027-01`.
+pub(crate) fn parse_month(text: &str) -> Result<std::ops::Range<u64>, &'static str> {
+    const ERROR: &str = "expected a month such as 2027-01";
+    let parse_day = |day| humantime::parse_rfc3339(&format!("{text}-{day:02}T00:00:00Z")).ok();
+    let start = parse_day(1).and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+    let day_count = (28..=31).rfind(|day| parse_day(*day).is_some()).ok_or(ERROR)?;
+    let start_s = start.ok_or(ERROR)?.as_secs();
+    Ok(start_s..start_s + day_count * 86_400)
+}
+
+pub(crate) fn format_month(time_s: u64) -> String {
+    format_time(time_s)[.."2027-01".len()].into()
+}
+
 /// Formats a Unix time as RFC 3339, which ends with the year 9999.
 pub(crate) fn format_time(time_s: u64) -> String {
     const YEAR_10000_S: u64 = 253_402_300_800;
@@ -91,6 +109,13 @@ mod tests {
     fn formats_times_on_both_sides_of_the_year_10000() {
         let texts = [253_402_300_799, 253_402_300_800].map(format_time);
         assert_eq!(texts, ["9999-12-31T23:59:59Z", "after 9999"]);
+    }
+
+    #[test]
+    fn months_have_their_own_lengths() {
+        let count_days = |text| parse_month(text).map(|times_s| times_s.count() / 86_400).ok();
+        let day_counts = ["2027-02", "2028-02", "2027-04", "2027-12", "2027-13"].map(count_days);
+        assert_eq!(day_counts, [Some(28), Some(29), Some(30), Some(31), None]);
     }
 
     #[test]

@@ -27,11 +27,10 @@ use tokio::{
 };
 
 use crate::{
-    clock::get_unix_seconds,
     error::{ApiError, ApiResult},
     revision::{Revision, RevisionId},
     state::{Status, Storefront},
-    store::{DATA_LOSS_REASON, StoredTitle, TitleDenial},
+    store::{DATA_LOSS_REASON, Store, StoredTitle, TitleDenial},
 };
 
 /// Age up to which the routers' answer about a title serves requests that spend nothing.
@@ -240,10 +239,11 @@ impl Storefront {
                 self.start_outage(start_s).await?;
             }
             None if is_resuming => {
-                self.database.transact(|store| store.end_outage()).await?;
+                let end_outage = |store: &Store| store.end_outage().map(|()| store.now_s);
+                let end_s = self.database.transact(end_outage).await?;
                 let mut status = self.lock_status();
                 status.is_outage_ended = true;
-                status.failed_reads.restart_runs(get_unix_seconds());
+                status.failed_reads.restart_runs(end_s);
             }
             _ => {}
         }
@@ -253,12 +253,17 @@ impl Storefront {
     async fn start_outage(&self, start_s: u64) -> ApiResult<()> {
         // If the write fails, the heartbeat's age still shows the outage.
         self.lock_status().is_outage_ended = false;
-        let file = self.database.get_heartbeat_file();
+        let (file, instance) = (self.database.get_heartbeat_file(), self.instance);
         let record = self.database.transact(move |store| {
+            // Rentals lose nothing while another instance serves them.
+            let other_s = store.get_other_service_time(instance)?;
+            if other_s > start_s && store.now_s < other_s + MIN_OUTAGE_DURATION.as_secs() {
+                return Ok(());
+            }
             if let Err(error) = file.record_outage_time(store.now_s) {
                 tracing::debug!("{error:#}");
             }
-            store.start_outage(start_s)
+            store.start_outage(start_s.max(other_s))
         });
         record.await
     }
@@ -346,36 +351,45 @@ impl Storefront {
         read.await
     }
 
-    /// Returns the title with an answer that the routers gave at most `max_age` before this call.
-    /// Concurrent callers share one question.
+    /// Like `check_title`, and returns the title.
     pub(crate) async fn refresh_title(
         &self,
         title_id: TitleId,
         max_age: Duration,
     ) -> ApiResult<StoredTitle> {
+        self.check_title(title_id, max_age).await?;
+        self.read_title(title_id).await
+    }
+
+    /// Records an answer that the routers gave at most `max_age` before this call. Concurrent
+    /// callers share one question.
+    pub(crate) async fn check_title(&self, title_id: TitleId, max_age: Duration) -> ApiResult<()> {
         let start = Instant::now();
-        let title = self.read_title(title_id).await?;
+        if !self.lock_status().check_times.contains_key(&title_id) {
+            // An unknown ID must not take memory.
+            self.read_title(title_id).await?;
+        }
         let check_time = self.lock_status().check_times.entry(title_id).or_default().clone();
         let mut check_time = match check_time.try_lock() {
             Ok(guard) => guard,
-            Err(_) if !max_age.is_zero() => return Ok(title),
+            Err(_) if !max_age.is_zero() => return Ok(()),
             Err(_) => check_time.lock().await,
         };
         if check_time.is_some_and(|time| time + max_age > start) {
-            drop(check_time);
-            return self.read_title(title_id).await;
+            return Ok(());
         }
-        let (question_time, question_s) = (Instant::now(), get_unix_seconds());
+        let question_time = Instant::now();
         let read_revisions = self.database.transact(move |store| {
             let ids = store.list_revisions_in_use(title_id)?.into_iter();
             let list_lost_scopes = |id| match store.get_denial(id)? {
                 Some(_) => Ok(BTreeSet::from([Scope::Film])),
                 None => store.list_lost_scopes(id),
             };
-            ids.map(|id| Ok((id, store.get_revision(id)?, list_lost_scopes(id)?)))
-                .collect::<ApiResult<Vec<_>>>()
+            let revisions = ids.map(|id| Ok((id, store.get_revision(id)?, list_lost_scopes(id)?)));
+            Ok((revisions.collect::<ApiResult<Vec<_>>>()?, store.now_s))
         });
-        let revisions = read_revisions.await?;
+        let (revisions, question_s) = read_revisions.await?;
+        let question = (Instant::now(), question_s);
         let questions = (revisions.iter()).map(|(id, revision, lost_scopes)| {
             self.ask_routers((title_id, *id), revision, lost_scopes)
         });
@@ -414,33 +428,38 @@ impl Storefront {
             let key = (title_id, revision_id);
             let has_failed = matches!(answer, Ok(Answer::Undelivered(_)) | Err(_));
             if let Ok(answer) = answer {
-                self.record_answer(key, answer, question_s).await?;
+                self.record_answer(key, answer, question).await?;
             }
             result = result.and(self.record_read(key, has_failed).await);
         }
         if result.is_ok() {
-            result = self.track_outage(error, (question_time, question_s), is_resuming).await;
+            result = self.track_outage(error, question, is_resuming).await;
         }
         match result {
             Ok(()) | Err(ApiError::Storage(_)) => {}
             Err(error) => return Err(error),
         }
         *check_time = Some(question_time);
-        self.read_title(title_id).await
+        Ok(())
     }
 
     /// Starts or ends the outage of a revision's reads. If the database refuses that, the next
     /// check repeats the write.
     async fn record_read(&self, key: (TitleId, RevisionId), has_failed: bool) -> ApiResult<()> {
         let outage = self.lock_status().failed_reads.find_unsaved_outage(key);
+        let instance = self.instance;
         let record = self.database.transact(move |store| {
             if let Some(outage) = &outage {
-                store.start_read_outage(key.0, key.1, outage.start)?;
+                // Reads decide only while no instance reaches the leader.
+                let start_s = outage.start.max(store.get_other_confirmation_time(instance)?);
+                if start_s + MIN_OUTAGE_DURATION.as_secs() <= outage.end {
+                    store.start_read_outage(key.0, key.1, start_s)?;
+                }
             }
             if has_failed {
                 return Ok(());
             }
-            store.end_read_outage(key.1, outage.map_or(store.now_s, |outage| outage.end))
+            store.end_read_outage(key.1, outage.as_ref().map_or(store.now_s, |outage| outage.end))
         });
         record.await.map(|()| self.lock_status().failed_reads.mark_outage_saved(key))
     }
@@ -449,15 +468,23 @@ impl Storefront {
         &self,
         key: (TitleId, RevisionId),
         answer: Answer,
-        question_s: u64,
+        (question_time, question_s): (Instant, u64),
     ) -> ApiResult<()> {
         match answer {
             Answer::Current(TitleStatus { denial, revoked_rentals }) => {
                 let whole_denial = denial.as_ref().filter(|denial| denial.scopes.is_none());
                 let reason = whole_denial.map(|denial| denial.reason.clone());
+                self.lock_status().confirmed_s = question_s;
                 let record = self.database.transact(move |store| {
+                    // After a pause of this instance, another may have recorded a later answer.
+                    if question_time.elapsed() >= MIN_OUTAGE_DURATION {
+                        return Err(ApiError::Busy);
+                    }
                     // The end of a loss must not extend a rental that was revoked during it.
-                    revoked_rentals.map(|ids| store.merge_revocations(key.0, &ids)).transpose()?;
+                    revoked_rentals
+                        .as_ref()
+                        .map(|ids| store.merge_revocations(key.0, ids))
+                        .transpose()?;
                     store.record_check(key.0, key.1, denial.as_ref(), question_s)
                 });
                 // On a full disk viewers still play, and the next check repeats the write.
@@ -466,6 +493,7 @@ impl Storefront {
                     Err(ApiError::Storage(_)) => {
                         self.lock_status().unsaved_denials.insert(key, reason)
                     }
+                    Err(ApiError::Busy) if question_time.elapsed() >= MIN_OUTAGE_DURATION => None,
                     Err(error) => return Err(error),
                 };
             }
@@ -514,7 +542,7 @@ impl Storefront {
         let request = Request::RevokeRental { rental, delegation };
         if let Err(error) = self.send_delegate_request(&revision, request).await {
             // A final denial suspends the title's revocations.
-            self.refresh_title(title, CHECK_VALIDITY).await?;
+            self.check_title(title, CHECK_VALIDITY).await?;
             return Err(error);
         }
         self.database.transact(move |store| store.set_revocation_state(title, rental, true)).await

@@ -5,7 +5,6 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use rusqlite::ErrorCode;
 use serde::{Deserialize, Serialize};
 
 /// Why a viewer's money or voucher was not taken.
@@ -58,6 +57,9 @@ pub(crate) enum ApiError {
     ClusterUnreachable(String),
     #[error("The storefront is busy. Try again in a moment.")]
     Busy,
+    /// A concurrent transaction has aborted this one, which is then repeated.
+    #[error("The storefront is busy. Try again in a moment.")]
+    Serialization(String),
     #[error("The storefront cannot use its database: {0}")]
     Storage(String),
     #[error("The payment provider failed: {0}")]
@@ -82,23 +84,6 @@ impl ApiError {
     }
 }
 
-impl From<rusqlite::Error> for ApiError {
-    fn from(error: rusqlite::Error) -> Self {
-        match error.sqlite_error_code() {
-            Some(
-                ErrorCode::DiskFull
-                | ErrorCode::SystemIoFailure
-                | ErrorCode::ReadOnly
-                | ErrorCode::CannotOpen
-                | ErrorCode::DatabaseBusy
-                | ErrorCode::DatabaseCorrupt
-                | ErrorCode::NotADatabase,
-            ) => Self::Storage(error.to_string()),
-            _ => Self::internal(error),
-        }
-    }
-}
-
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = match &self {
@@ -108,9 +93,10 @@ impl IntoResponse for ApiError {
             Self::PaymentRequired => StatusCode::PAYMENT_REQUIRED,
             Self::Withdrawn(_) => StatusCode::GONE,
             Self::Conflict(_) | Self::StaleListing => StatusCode::CONFLICT,
-            Self::ClusterUnreachable(_) | Self::Busy | Self::Storage(_) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::ClusterUnreachable(_)
+            | Self::Busy
+            | Self::Serialization(_)
+            | Self::Storage(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Provider(_) | Self::ProviderObjectMissing(_) => StatusCode::BAD_GATEWAY,
             Self::Internal(cause) => {
                 tracing::error!(cause, "a storefront request failed");

@@ -35,6 +35,10 @@ pub enum Command {
     Storefront(Box<server::ServerOptions>),
     /// Save a verified copy of the storefront's database, on its machine
     StorefrontBackup(backup::BackupOptions),
+    /// Replace the storefronts' PostgreSQL database by a backup, on one of their machines
+    StorefrontRestore(backup::RestoreOptions),
+    /// Move a stopped storefront's SQLite database to PostgreSQL, on its machine
+    StorefrontMove(backup::MoveOptions),
     /// Offer a title in the storefront, or change the named parts of its listing
     Publish(commands::PublishOptions),
     /// Withdraw a title's offers; current rentals continue
@@ -51,6 +55,8 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
     let report = match command {
         Command::Storefront(options) => return server::run_server(*options, config_path),
         Command::StorefrontBackup(options) => backup::create_backup(options)?,
+        Command::StorefrontRestore(options) => backup::restore_backup(options)?,
+        Command::StorefrontMove(options) => backup::move_storefront(options)?,
         Command::Publish(options) => commands::publish_title(options, config_path)?,
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,

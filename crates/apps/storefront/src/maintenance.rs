@@ -3,15 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use blindcast_format::TitleId;
-use futures_util::{StreamExt, TryFutureExt, future::join_all, stream};
-use tokio::time::{Instant, sleep};
+use futures_util::{StreamExt, future::join_all, stream};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
 use crate::{
     clock::{ClockLag, ClockSample, get_unix_seconds},
     cluster::{CHECK_VALIDITY, MAX_CONCURRENT_REQUEST_COUNT, MIN_OUTAGE_DURATION},
-    error::ApiResult,
+    error::{ApiError, ApiResult},
     poster::PosterSize,
     state::Storefront,
+    store::Store,
 };
 
 /// Pause between runs of a job. A run of the availability check covers one title.
@@ -29,6 +33,12 @@ const RECONCILIATION_INTERVAL_S: u64 = 3600;
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// Seconds after which another instance takes over the job of one that has died.
+const JOB_LEASE_S: u64 = 15;
+
+/// Seconds within which all instances have seen a step of the clock.
+const CORRECTION_LEASE_S: u64 = 30;
 
 /// Logs a failure once, however often it repeats.
 async fn repeat_job(
@@ -51,33 +61,79 @@ async fn repeat_job(
 
 async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()> {
     let read_sample = storefront.database.transact(move |store| {
-        let (wall_s, monotonic_s) = (get_unix_seconds(), start.elapsed().as_secs());
+        let (wall_s, monotonic_s) = (store.now_s, start.elapsed().as_secs());
         Ok(ClockSample { wall_s, monotonic_s, latest_rental_id: store.get_latest_rental_id()? })
     });
     let sample = read_sample.await?;
     let lag = storefront.lock_status().clock.record_sample(sample);
     let Some(ClockLag { lag_s, previous_rental_id, end_s }) = lag else { return Ok(()) };
-    storefront
-        .database
-        .transact(move |store| store.correct_rental_times(previous_rental_id, end_s, lag_s))
-        .await
+    let instance = storefront.instance;
+    // Every instance sees the step of the database's clock, and the first corrects it.
+    let correct_times =
+        move |store: &Store| match store.acquire_lease("clock", instance, CORRECTION_LEASE_S)? {
+            true => store.correct_rental_times(previous_rental_id, end_s, lag_s),
+            false => Ok(()),
+        };
+    storefront.database.transact(correct_times).await
 }
 
 /// `last_read` is when this job last reached the database. A long gap, as in a paused process,
 /// stops the heartbeats until a check has compensated it.
 async fn record_heartbeat(storefront: &Storefront, last_read: &mut Instant) -> ApiResult<()> {
-    let database = &storefront.database;
-    let (time, time_s) = database.transact(|store| Ok((Instant::now(), store.now_s))).await?;
-    let is_serving = {
+    let (database, instance) = (&storefront.database, storefront.instance);
+    let read_clock = |store: &Store| Ok((Instant::now(), store.now_s, store.has_outage()?));
+    let (time, time_s, has_outage) = database.transact(read_clock).await?;
+    let (is_serving, confirmed_s) = {
         let mut status = storefront.lock_status();
-        status.is_outage_ended &= time - std::mem::replace(last_read, time) < MIN_OUTAGE_DURATION;
-        status.is_outage_ended && status.first_failure.is_none()
+        // The outage may be one that another instance has recorded.
+        status.is_outage_ended &=
+            time - std::mem::replace(last_read, time) < MIN_OUTAGE_DURATION && !has_outage;
+        (status.is_outage_ended && status.first_failure.is_none(), status.confirmed_s)
     };
     if !is_serving {
         return Ok(());
     }
-    let file = database.get_heartbeat_file();
-    database.transact(move |store| store.record_heartbeat(&file, time_s)).await
+    let record = move |store: &Store| {
+        store.record_heartbeat(time_s).and_then(|()| store.record_service(instance, confirmed_s))
+    };
+    let result = database.transact(record).await;
+    let (file, other_handle) = (database.get_heartbeat_file(), database.get_heartbeat_file());
+    let update =
+        database.transact(move |store| store.read_heartbeat_update(&other_handle, time_s)).await?;
+    spawn_blocking(move || file.save_update(update)).await.map_err(ApiError::internal)?;
+    result
+}
+
+/// Runs `job` when no other instance runs the job `name`. An instance that loses its lease, as in a
+/// pause, stops the job at its next renewal, so each of the job's steps must be idempotent.
+async fn run_with_lease(
+    storefront: &Storefront,
+    name: &'static str,
+    job: impl Future<Output = ApiResult<()>>,
+) -> ApiResult<()> {
+    let (database, instance) = (&storefront.database, storefront.instance);
+    if !database.is_shared() || storefront.stripe.is_none() {
+        return job.await;
+    }
+    let acquire_lease =
+        || database.transact(move |store| store.acquire_lease(name, instance, JOB_LEASE_S));
+    while !acquire_lease().await? {
+        sleep(JOB_INTERVAL).await;
+    }
+    let renew_lease = async {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            if !acquire_lease().await? {
+                return Err(ApiError::Busy);
+            }
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        result = renew_lease => result,
+        result = job => result,
+    };
+    result.and(database.transact(move |store| store.release_lease(name, instance)).await)
 }
 
 /// Scales the posters of an earlier release, those of the front page first.
@@ -93,9 +149,14 @@ async fn scale_posters(storefront: &Storefront) {
 
 /// Checks the titles whose paid rentals have ended after `start_s`, and returns the next start.
 /// A later denial then refunds none that played to its end.
-async fn check_ended_rentals(storefront: &Storefront, start_s: u64) -> ApiResult<u64> {
-    let list_titles = (storefront.database)
-        .transact(move |store| Ok((store.list_titles_with_ended_rentals(start_s)?, store.now_s)));
+async fn check_ended_rentals(storefront: &Storefront, start_s: Option<u64>) -> ApiResult<u64> {
+    let list_titles = (storefront.database).transact(move |store| {
+        Ok((
+            store
+                .list_titles_with_ended_rentals(start_s.unwrap_or(store.now_s.saturating_sub(2)))?,
+            store.now_s,
+        ))
+    });
     let (title_ids, end_s) = list_titles.await?;
     check_titles(storefront, title_ids).await.map(|()| end_s)
 }
@@ -106,7 +167,7 @@ async fn check_titles(
     title_ids: impl IntoIterator<Item = TitleId>,
 ) -> ApiResult<()> {
     let checks = stream::iter(title_ids)
-        .map(|title_id| storefront.refresh_title(title_id, Duration::ZERO).map_ok(drop))
+        .map(|title_id| storefront.check_title(title_id, Duration::ZERO))
         .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
     checks.collect::<Vec<_>>().await.into_iter().collect()
 }
@@ -115,8 +176,8 @@ async fn check_titles(
 /// so the rate of the other checks bounds their number.
 async fn repeat_failed_reads(storefront: &Storefront) -> ApiResult<()> {
     let title_ids = storefront.lock_status().failed_reads.list_undecided_titles();
-    let checks = title_ids.into_iter().map(|id| storefront.refresh_title(id, Duration::ZERO));
-    join_all(checks).await.into_iter().try_for_each(|result| result.map(drop))
+    let checks = title_ids.into_iter().map(|id| storefront.check_title(id, Duration::ZERO));
+    join_all(checks).await.into_iter().collect()
 }
 
 /// While any read fails, checks every other title that can lose time by the same fault.
@@ -158,7 +219,9 @@ async fn repeat_reconciliation(storefront: &Storefront) {
     let mut first_failure = None;
     loop {
         let start_s = get_unix_seconds();
-        let error = storefront.reconcile_payments().await.err();
+        let error = run_with_lease(storefront, "reconciliation", storefront.reconcile_payments())
+            .await
+            .err();
         if let (Some(error), None) = (&error, first_failure) {
             tracing::warn!(?error, "cannot reconcile the orders with Stripe");
         }
@@ -176,7 +239,7 @@ async fn repeat_reconciliation(storefront: &Storefront) {
 /// Never returns.
 pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
     let (start, database) = (Instant::now(), &storefront.database);
-    let (mut cursor, mut expiry_cursor_s, mut last_read) = (None, get_unix_seconds(), start);
+    let (mut cursor, mut expiry_cursor_s, mut last_read) = (None, None, start);
     tokio::join!(
         scale_posters(&storefront),
         repeat_job("clock", JOB_INTERVAL, async || monitor_clock(&storefront, start).await),
@@ -186,22 +249,34 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
         )
         .await),
         repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations(None).await),
-        repeat_job("refund", REFUND_INTERVAL, async || storefront.send_refunds().await),
+        repeat_job("refund", REFUND_INTERVAL, async || run_with_lease(
+            &storefront,
+            "refund",
+            storefront.send_refunds()
+        )
+        .await),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
         repeat_job("expiry", JOB_INTERVAL, async || {
-            expiry_cursor_s = check_ended_rentals(&storefront, expiry_cursor_s).await?;
+            expiry_cursor_s = Some(check_ended_rentals(&storefront, expiry_cursor_s).await?);
             Ok(())
         }),
         repeat_job("failed reads", JOB_INTERVAL, async || repeat_failed_reads(&storefront).await),
         repeat_job("rented titles", JOB_INTERVAL, async || check_rented_titles(&storefront).await),
         repeat_job("pruning", PRUNE_INTERVAL, async || {
-            database.transact(|store| store.prune_rows(PRUNE_INTERVAL.as_secs())).await
+            let (instance, interval_s) = (storefront.instance, PRUNE_INTERVAL.as_secs());
+            // Each run adds to the uptime, which concurrent instances must count once.
+            let prune_rows =
+                move |store: &Store| match store.acquire_lease("pruning", instance, interval_s)? {
+                    true => store.prune_rows(interval_s),
+                    false => Ok(()),
+                };
+            database.transact(prune_rows).await
         }),
         repeat_job("availability", JOB_INTERVAL, async || {
             cursor = database.transact(move |store| store.find_next_title(cursor)).await?;
             let Some(title_id) = cursor else { return Ok(()) };
-            storefront.refresh_title(title_id, CHECK_VALIDITY).await.map(drop)
+            storefront.check_title(title_id, CHECK_VALIDITY).await
         }),
     );
 }

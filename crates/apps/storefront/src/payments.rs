@@ -35,8 +35,8 @@ impl Storefront {
         let result = stripe.create_session(&payment, terms, key, description).await;
         let session_id = result.as_ref().ok().map(|session| session.id.clone());
         let is_test = stripe.is_test;
-        let record_result = self.database.transact(move |store| match session_id {
-            Some(id) => record_session(store, &payment.order_id, &id, is_test),
+        let record_result = self.database.transact(move |store| match &session_id {
+            Some(id) => record_session(store, &payment.order_id, id, is_test),
             None => store.cancel_order(&payment.order_id),
         });
         record_result.await?;
@@ -79,14 +79,14 @@ impl Storefront {
         let order_id = payment.order_id.clone();
         let title_id =
             self.database.transact(move |store| store.get_order_title(&order_id)).await?;
-        self.refresh_title(title_id, Duration::ZERO).await?;
+        self.check_title(title_id, Duration::ZERO).await?;
         let settle_order = self.database.transact(move |store| {
             let Some(Checkout { state: SessionState::Paid { payment_intent }, changed_at, .. }) =
-                checkout
+                &checkout
             else {
                 return store.settle_order(&payment);
             };
-            store.set_provider_ids(&payment.order_id, None, Some(&payment_intent))?;
+            store.set_provider_ids(&payment.order_id, None, Some(payment_intent))?;
             store.settle_order(&payment)?;
             store.set_payment_time(&payment.order_id, changed_at.unwrap_or(store.now_s))
         });

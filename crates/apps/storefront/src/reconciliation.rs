@@ -3,10 +3,10 @@
 use blindcast_listing::Amount;
 
 use crate::{
-    clock::get_unix_seconds,
     error::{ApiError, ApiResult},
     payments::record_session,
     state::Storefront,
+    store::Store,
     stripe::{Checkout, OrderEvent, SessionState, Stripe, StripeRefund},
 };
 
@@ -37,8 +37,8 @@ impl Storefront {
             OrderEvent::Checkout(checkout) => self.apply_checkout(stripe, *checkout).await,
             OrderEvent::Refunds { payment_intent, order_id } => {
                 let intent = payment_intent.clone();
-                let find_order = self.database.transact(move |store| match order_id {
-                    Some(id) => Ok(store.find_order(&id)?.map(|_| id)),
+                let find_order = self.database.transact(move |store| match &order_id {
+                    Some(id) => Ok(store.find_order(id)?.map(|_| id.clone())),
                     None => store.find_stripe_order(&intent),
                 });
                 if let Some(order_id) = find_order.await? {
@@ -67,18 +67,18 @@ impl Storefront {
             if state == SessionState::Abandoned {
                 return store.cancel_order(order_id).map(|()| Lookup::Known { is_paid: false });
             }
-            let lookup = match (store.find_order(order_id)?, origin) {
+            let lookup = match (store.find_order(order_id)?, &origin) {
                 (Some(order), _) => Lookup::Known { is_paid: order.paid_at.is_some() },
                 (None, None) if matches!(state, SessionState::Paid { .. }) => {
                     return Err(ApiError::NotFound("order"));
                 }
                 (None, Some((key, terms)))
-                    if key == store.signing_key.get_public_key().to_string() =>
+                    if *key == store.signing_key.get_public_key().to_string() =>
                 {
-                    let mut is_recorded = store.recreate_order(&terms, &payment)?;
+                    let mut is_recorded = store.recreate_order(terms, &payment)?;
                     if !is_recorded && let SessionState::Paid { payment_intent } = &state {
                         is_recorded =
-                            store.record_unfulfillable_payment(&terms, &payment, payment_intent)?;
+                            store.record_unfulfillable_payment(terms, &payment, payment_intent)?;
                     }
                     if !is_recorded {
                         if matches!(state, SessionState::Paid { .. }) {
@@ -148,10 +148,23 @@ impl Storefront {
         order_id: String,
         payment_intent: &str,
     ) -> ApiResult<bool> {
-        let _guard = stripe.refund_lock.lock().await;
-        let refunds = stripe.list_refunds(("payment_intent", payment_intent)).await?;
-        let list: Vec<_> = refunds.iter().map(StripeRefund::to_listed_refund).collect();
-        self.database.transact(move |store| store.record_refund_list(&order_id, &list)).await
+        loop {
+            let id = order_id.clone();
+            let read_version = move |store: &Store| Ok(store.get_order(&id)?.refund_list_version);
+            let version = self.database.transact(read_version.clone()).await?;
+            let refunds = stripe.list_refunds(("payment_intent", payment_intent)).await?;
+            let list: Vec<_> = refunds.iter().map(StripeRefund::to_listed_refund).collect();
+            let id = order_id.clone();
+            // A list that has been stored meanwhile may be newer than this one.
+            let record_list = self.database.transact(move |store| {
+                (read_version(store)? == version)
+                    .then(|| store.record_refund_list(&id, &list))
+                    .transpose()
+            });
+            if let Some(is_pending) = record_list.await? {
+                return Ok(is_pending);
+            }
+        }
     }
 
     /// Requests the due refunds and follows the pending ones. Each is due until it has succeeded.
@@ -194,7 +207,8 @@ impl Storefront {
             }
             return Ok(());
         };
-        let (database, end_s) = (&self.database, get_unix_seconds());
+        let database = &self.database;
+        let end_s = database.transact(|store| Ok(store.now_s)).await?;
         let mut result = Ok(());
         for order in database.transact(|store| store.list_stripe_orders()).await? {
             let update_order = async {

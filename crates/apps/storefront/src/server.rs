@@ -17,23 +17,27 @@ use crate::{
     maintenance::run_maintenance,
     metrics::Metrics,
     state::Storefront,
-    store::Database,
+    store::{Database, DatabaseOptions, InstanceId},
     stripe::Stripe,
 };
 
-/// Transactions run one at a time, so more threads would not answer more requests.
-const WORKER_THREAD_COUNT: usize = 2;
+/// More threads for HTTP would only wait for the database.
+const MAX_WORKER_THREAD_COUNT: usize = 4;
 
-/// Threads for database transactions, which run one at a time, and for reading pages.
-const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+/// Threads for database transactions, of which at most 12 run at a time, and for reading pages.
+const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 
 #[derive(clap::Args)]
 pub struct ServerOptions {
-    /// Directory of the database, which holds title keys
-    #[arg(long, value_name = "DIR")]
-    data_dir: PathBuf,
+    #[command(flatten)]
+    database: DatabaseOptions,
     /// Address for plain HTTP; put a TLS reverse proxy in front of it
-    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8090")]
+    #[arg(
+        long,
+        value_name = "ADDRESS",
+        env = "BLINDCAST_STOREFRONT_ADDRESS",
+        default_value = "127.0.0.1:8090"
+    )]
     listen: SocketAddr,
     /// Address that serves /metrics, without authentication [default: none]
     #[arg(long, value_name = "ADDRESS", env = "BLINDCAST_METRICS_ADDRESS")]
@@ -85,7 +89,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         root_secret: None,
         ..ClientConfig::load_with_routers(config_path, options.router_urls)?
     };
-    client_config.state.directory = Some(options.data_dir.join("client-state"));
+    client_config.state.directory = Some(options.database.data_dir.join("client-state"));
     if let Some(directory) = &options.web_dir {
         ensure!(
             directory.join("index.html").is_file(),
@@ -106,7 +110,8 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         _ => None,
     };
     let storefront = Arc::new(Storefront {
-        database: Database::open(&options.data_dir)?,
+        database: Database::open(&options.database)?,
+        instance: InstanceId::generate(),
         client_config,
         router_session: Default::default(),
         is_https: options.public_url.is_some_and(|url| url.scheme() == "https"),
@@ -119,11 +124,15 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         status: Default::default(),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(WORKER_THREAD_COUNT)
+        .worker_threads(
+            std::thread::available_parallelism()
+                .map_or(1, usize::from)
+                .min(MAX_WORKER_THREAD_COUNT),
+        )
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let metrics = Metrics::new(storefront.clone(), options.data_dir)?;
+    let metrics = Metrics::new(storefront.clone(), options.database.data_dir)?;
     runtime.block_on(serve_requests(
         storefront,
         options.listen,

@@ -12,12 +12,17 @@ use blindcast_format::TitleId;
 use reqwest::Url;
 
 use crate::{
-    clock::ClockMonitor, failed_reads::FailedReads, revision::RevisionId, store::Database,
-    stripe::Stripe, webhook::WebhookSecret,
+    clock::ClockMonitor,
+    failed_reads::FailedReads,
+    revision::RevisionId,
+    store::{Database, InstanceId},
+    stripe::Stripe,
+    webhook::WebhookSecret,
 };
 
 pub(crate) struct Storefront {
     pub(crate) database: Database,
+    pub(crate) instance: InstanceId,
     pub(crate) client_config: ClientConfig,
     pub(crate) router_session: SharedSession,
     pub(crate) is_https: bool,
@@ -41,6 +46,8 @@ pub(crate) struct Status {
     pub(crate) first_failure: Option<(Instant, u64)>,
     /// Whether the database is known to record no outage, and to lack no downtime.
     pub(crate) is_outage_ended: bool,
+    /// When the latest question that the routers' leader answered started, by the database's clock.
+    pub(crate) confirmed_s: u64,
     /// Answers that the database lacks, because it refused them or they may be outdated.
     pub(crate) unsaved_denials: BTreeMap<(TitleId, RevisionId), Option<String>>,
     pub(crate) failed_reads: FailedReads,

@@ -1,6 +1,6 @@
 //! The `statement` command: what each member has earned in a month.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::collections::BTreeMap;
 
 use blindcast_format::PublicKey;
 use serde::Serialize;
@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::{
     error::ApiResult,
     owner::commands::{Report, format_unsettled_items},
-    store::{Database, Order, Payment, Store, Totals},
+    store::{Database, DatabaseOptions, Order, Payment, Store, Totals},
 };
 
 const COLUMNS: [&str; 10] = [
@@ -30,17 +30,15 @@ pub struct StatementOptions {
     /// Calendar month in UTC, such as 2027-01
     #[arg(value_parser = parse_month)]
     month: String,
-    /// The storefront's data directory; the storefront may be running
-    #[arg(long, value_name = "DIR")]
-    data_dir: PathBuf,
+    #[command(flatten)]
+    database: DatabaseOptions,
     /// Public key of one member [default: all members]
     #[arg(long, value_name = "KEY", value_parser = PublicKey::from_checked_text)]
     member: Option<PublicKey>,
 }
 
 fn parse_month(text: &str) -> Result<String, &'static str> {
-    let start = humantime::parse_rfc3339(&format!("{text}-01T00:00:00Z"));
-    start.map(|_| text.to_owned()).map_err(|_| "expected a month such as 2027-01")
+    crate::clock::parse_month(text).map(|_| text.to_owned())
 }
 
 /// The fields are in the order of [`COLUMNS`].
@@ -131,7 +129,7 @@ pub(crate) fn describe_due_refund(order: Order) -> Value {
 }
 
 pub(crate) fn create_statement(options: StatementOptions) -> anyhow::Result<Report> {
-    let (rows, mut json) = Database::read_snapshot(&options.data_dir, |store| {
+    let (rows, mut json) = Database::read_snapshot(&options.database, |store| {
         // Nobody can run `rentals` for the titles of a removed member.
         let refunds =
             Vec::from_iter(store.list_due_refunds(None)?.into_iter().map(describe_due_refund));

@@ -7,7 +7,6 @@ use blindcast_listing::Amount;
 use reqwest::{Client, RequestBuilder, Url};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
-use tokio::sync::Mutex;
 
 use crate::{
     error::{ApiError, ApiResult},
@@ -172,8 +171,6 @@ pub(crate) struct Stripe {
     pub(crate) webhook_secret: WebhookSecret,
     /// Whether the API key is one of test mode, which cannot see the objects of live mode.
     pub(crate) is_test: bool,
-    /// Held from reading a payment's refunds until they are stored, so no older list is stored last.
-    pub(crate) refund_lock: Mutex<()>,
     http: Client,
     api_url: Url,
     api_key: String,
@@ -193,7 +190,6 @@ impl Stripe {
         Ok(Self {
             webhook_secret: WebhookSecret::from_stripe_text(webhook_secret)?,
             is_test: api_key.split('_').nth(1) == Some("test"),
-            refund_lock: Mutex::default(),
             http: builder.build()?,
             api_url: api_url.join("/v1/")?,
             api_key: api_key.trim().into(),

@@ -11,7 +11,11 @@ use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{ChildGuard, Film, create_command, wait_until};
+use super::{
+    ChildGuard, Film, create_command,
+    database::{URL_VARIABLE, create_schema},
+    wait_until,
+};
 
 /// One process of `cluster.json`.
 #[derive(Clone, Debug, Deserialize)]
@@ -23,6 +27,9 @@ pub(crate) struct Node {
     pub(crate) url: Option<String>,
     pub(crate) log: PathBuf,
     pub(crate) command: Vec<String>,
+    /// Only a storefront on PostgreSQL has one.
+    #[serde(skip)]
+    pub(crate) database_url: Option<String>,
 }
 
 impl Node {
@@ -34,6 +41,7 @@ impl Node {
     pub(crate) fn create_restart_command(&self) -> Command {
         let log = fs::OpenOptions::new().append(true).open(&self.log).unwrap();
         let mut command = create_command();
+        command.envs(self.database_url.iter().map(|url| (URL_VARIABLE, url)));
         command.args(&self.command[1..]).stdout(Stdio::null()).stderr(log);
         command
     }
@@ -81,6 +89,8 @@ impl Cluster {
     fn start_in(directory: TempDir, arguments: &[&str], environment: &[(&str, &str)]) -> Self {
         let mut command = create_command();
         command.current_dir(&directory).args(["cluster", "--data-dir=cluster"]).args(arguments);
+        let database_url = create_schema(directory.path());
+        command.envs(database_url.iter().map(|url| (URL_VARIABLE, url)));
         command.envs(environment.iter().copied()).stdout(Stdio::null());
         let log_path = directory.path().join("cluster.log");
         let log = fs::File::create(&log_path).unwrap();
@@ -93,7 +103,7 @@ impl Cluster {
         });
         let Description { routers, tabs, storefront } =
             serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
-        Self { routers, tabs, storefront, process, directory }
+        Self { routers, tabs, storefront: Node { database_url, ..storefront }, process, directory }
     }
 
     /// Kills every node with SIGKILL, and starts a cluster on the same directories.
@@ -120,6 +130,7 @@ impl Cluster {
     pub(crate) fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = create_command();
         command.current_dir(&self.directory).env("BLINDCAST_CONFIG", self.get_config_path());
+        command.envs(self.storefront.database_url.iter().map(|url| (URL_VARIABLE, url)));
         command.arg("--json").args(arguments);
         command
     }

@@ -3,6 +3,7 @@
 #![allow(dead_code, unused_imports, reason = "each test binary uses a part of this module")]
 
 mod cluster;
+mod database;
 mod film;
 mod process;
 

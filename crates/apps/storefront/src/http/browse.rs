@@ -41,15 +41,13 @@ pub(super) struct TitleSummary {
 
 impl From<&StoredTitle> for TitleSummary {
     fn from(title: &StoredTitle) -> Self {
-        let StoredTitle { id, listing, published_at, .. } = title;
+        let StoredTitle { id, listing, changed_at, .. } = title;
         let offers = listing.offers.iter().filter(|offer| offer.scope.is_playable());
         Self {
             id: *id,
             name: listing.name.clone(),
             filmmaker: listing.filmmaker.clone(),
-            poster_url: title
-                .has_poster
-                .then(|| format!("/api/titles/{id}/poster?v={published_at}")),
+            poster_url: title.has_poster.then(|| format!("/api/titles/{id}/poster?v={changed_at}")),
             lowest_price: listing.format_price(offers.map(|offer| offer.price).min().flatten()),
         }
     }
@@ -98,7 +96,7 @@ pub(super) async fn get_title(
     let database = storefront.database.clone();
     let read_title = database.transact(move |store| {
         if title.denial.is_some() {
-            let (viewer, _) = identify_viewer(&storefront, jar);
+            let (viewer, _) = identify_viewer(&storefront, jar.clone());
             let denials = storefront.list_unsaved_denials(title.id);
             issue_available_access(store, viewer, title.id, Default::default(), &denials)?;
             title.is_listed = false;

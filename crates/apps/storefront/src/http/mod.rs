@@ -2,6 +2,7 @@
 
 mod browse;
 mod extract;
+mod fallback;
 mod health;
 mod listener;
 mod owner;
@@ -71,7 +72,13 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
     };
     let router = match web_directory {
         Some(directory) => router
-            .fallback_service(ServeDir::new(&directory).precompressed_br().precompressed_gzip())
+            .fallback_service(
+                Router::new()
+                    .fallback_service(
+                        ServeDir::new(&directory).precompressed_br().precompressed_gzip(),
+                    )
+                    .layer(middleware::from_fn(fallback::explain_missing_page)),
+            )
             .layer(middleware::map_response_with_state(
                 directory,
                 player_policy::add_player_policy,
@@ -100,7 +107,14 @@ async fn convert_api_errors(request: Request, next: Next) -> Response {
     let (mut parts, body) = response.into_parts();
     let text = to_bytes(body, MAX_BODY_LENGTH).await.unwrap_or_default();
     let text = String::from_utf8_lossy(&text);
-    let cause = if text.is_empty() { parts.status.to_string() } else { text.into() };
+    let parameter = text
+        .strip_prefix("Failed to deserialize query string: ")
+        .and_then(|rest| rest.split_once(':'));
+    let cause = match parameter {
+        Some((name, _)) => format!("This address has an invalid {name}. Copy all of it again."),
+        None if text.is_empty() => parts.status.to_string(),
+        None => text.into(),
+    };
     parts.headers.remove(header::CONTENT_TYPE);
     parts.headers.remove(header::CONTENT_LENGTH);
     (parts, Json(json!({ "error": cause }))).into_response()
@@ -130,10 +144,14 @@ async fn add_headers(mut response: Response) -> Response {
 
 async fn get_config(State(storefront): SharedState) -> Json<Value> {
     // A player with a link needs only the routers, so it works without the database.
-    let public_key = storefront.database.transact(|store| Ok(store.signing_key.get_public_key()));
+    let read_key = || storefront.database.transact(|store| Ok(store.signing_key.get_public_key()));
+    let public_key = match storefront.database.find_public_key() {
+        None => read_key().await.ok(),
+        known => known,
+    };
     Json(json!({
         "router_urls": storefront.client_config.list_router_urls(),
-        "public_key": public_key.await.ok(),
+        "public_key": public_key,
     }))
 }
 

@@ -72,15 +72,19 @@ pub(super) async fn handle_request(
         _ => None,
     };
     let state = storefront.clone();
-    let apply_request = storefront.database.transact(move |store| {
+    let is_publication = matches!(action, Action::Publish(_));
+    let apply_request = move |store: &Store| {
         authorize_request(store)?;
         if !action.is_read_only() {
             store.record_nonce(nonce)?;
         }
-        let reply = apply_action(&state, store, title_id, action, is_restoration)?;
+        let reply = apply_action(&state, store, title_id, action.clone(), is_restoration)?;
         store.add_scaled_posters(title_id, &scaled_posters).map(|()| reply)
-    });
-    let mut reply = apply_request.await?;
+    };
+    let mut reply = match is_publication {
+        true => storefront.database.transact_exclusively(apply_request).await?,
+        false => storefront.database.transact(apply_request).await?,
+    };
     if let Some(denial) = denial {
         reply["denial"] = json!(denial);
     }

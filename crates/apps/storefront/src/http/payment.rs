@@ -88,7 +88,7 @@ async fn create_checkout(
         let payment = store.create_order(viewer, &offer)?;
         let root = revision.issuer.header.get_root().to_string();
         let rental_period_s = title.listing.rental_period_s;
-        let terms = OrderTerms { viewer, offer, root, rental_period_s };
+        let terms = OrderTerms { viewer, offer: offer.clone(), root, rental_period_s };
         Ok((payment, terms, format!("{} ({label})", title.listing.name)))
     });
     let (payment, terms, description) = create_order.await?;

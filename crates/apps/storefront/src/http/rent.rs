@@ -70,7 +70,7 @@ pub(super) async fn get_access(
 ) -> ViewerResponse {
     let title_id = parse_id(&title_id, "title")?;
     let (viewer, jar) = identify_viewer(&storefront, jar);
-    storefront.refresh_title(title_id, CHECK_VALIDITY).await?;
+    storefront.check_title(title_id, CHECK_VALIDITY).await?;
     let unsaved_denials = storefront.list_unsaved_denials(title_id);
     let options = AccessOptions {
         grace: storefront.grace,
@@ -143,7 +143,6 @@ fn describe_access(
     let included = store.list_included_subtitles(&current_rentals, current_id)?.into_iter();
     let ended = access.ended_rentals.iter().map(|rental| describe_rental(store, rental));
     let pending = store.list_pending_orders(viewer, title_id)?;
-    let refunds = store.list_due_refunds(Some(title_id))?;
     let claims = access.link.as_ref().map(|(link, _)| link.ticket.get_unverified_claims());
     Ok(json!({
         "link": access.link.as_ref().map(|(link, _)| link.to_fragment()),
@@ -158,7 +157,7 @@ fn describe_access(
         "versions": versions,
         "ended_rentals": ended.collect::<ApiResult<Vec<_>>>()?,
         "pending_offers": pending.iter().map(|order| order.offer.to_string()).collect::<Vec<_>>(),
-        "is_refund_due": refunds.iter().any(|order| order.viewer == viewer),
+        "is_refund_due": store.has_due_refund(viewer, title_id)?,
     }))
 }
 

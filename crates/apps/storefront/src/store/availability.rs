@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use blindcast_format::TitleId;
 use blindcast_listing::Scope;
 
-use super::transaction::{Store, parse_column};
+use super::{transaction::Store, values::parse_column};
 use crate::{error::ApiResult, revision::RevisionId};
 
 /// The reason for unreadable data.
@@ -22,7 +22,7 @@ pub(super) const LOSS_START_SQL: &str = "SELECT min(denied_at) FROM (
     SELECT denied_at FROM revisions WHERE id = rentals.revision_id
     UNION ALL SELECT denied_at FROM scope_losses
         WHERE (revision_id, scope) = (rentals.revision_id, rentals.scope)
-)";
+) AS losses";
 
 /// Why a title does not play, by an answer that is known to be current.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,14 +41,15 @@ impl Store<'_> {
             OR EXISTS (SELECT 1 FROM rentals
                 WHERE title_id = ?1 AND revision_id = revisions.id AND NOT is_revoked
                 AND expires_at > iif(denial IS NULL, min(available_at, ?3), ?3))
-            OR id IN (SELECT revision_id FROM orders WHERE title_id = ?1 AND paid_at IS NULL))";
+            OR EXISTS (SELECT 1 FROM orders WHERE title_id = ?1 AND revision_id = revisions.id AND paid_at IS NULL))
+            ORDER BY id";
         let parameters = (id.to_string(), self.get_title(id)?.revision_id, self.now_s);
-        self.query_rows(sql, parameters, |row| Ok(row.get(0)?))
+        self.query_rows(sql, parameters, |row| row.get(0))
     }
 
     pub(crate) fn get_denial(&self, revision_id: RevisionId) -> ApiResult<Option<String>> {
         let sql = "SELECT denial FROM revisions WHERE id = ?";
-        Ok(self.query_rows(sql, [revision_id], |row| Ok(row.get(0)?))?.pop().flatten())
+        Ok(self.query_rows(sql, [revision_id], |row| row.get(0))?.pop().flatten())
     }
 
     pub(crate) fn list_lost_scopes(&self, revision_id: RevisionId) -> ApiResult<BTreeSet<Scope>> {
@@ -59,8 +60,7 @@ impl Store<'_> {
     }
 
     pub(crate) fn is_scope_lost(&self, revision_id: RevisionId, scope: &Scope) -> ApiResult<bool> {
-        let sql = "SELECT 1 FROM scope_losses WHERE revision_id = ? AND scope = ?";
-        Ok(!self.query_rows(sql, (revision_id, scope.to_string()), |_| Ok(()))?.is_empty())
+        Ok(self.list_lost_scopes(revision_id)?.contains(scope))
     }
 
     /// Returns whether neither the revision nor its `scope` is known not to play.
@@ -98,7 +98,7 @@ impl Store<'_> {
                 self.execute(sql, (denial.is_final, revision_id)).map(drop)
             }
             None => {
-                let sql = "UPDATE revisions SET available_at = ?1 WHERE id = ?2 AND EXISTS (
+                let sql = "UPDATE revisions SET available_at = ?1 WHERE id = ?2 AND available_at != ?1 AND EXISTS (
                     SELECT 1 FROM rentals
                     WHERE title_id = ?3 AND revision_id = ?2 AND expires_at > min(available_at, ?1))";
                 self.execute(sql, (question_s, revision_id, id.to_string())).map(drop)
@@ -123,7 +123,7 @@ impl Store<'_> {
                 "INSERT INTO scope_losses SELECT id, ?2, min(coalesce(denied_at, ?3), available_at)
                 FROM revisions WHERE id = ?1 RETURNING denied_at";
             let parameters = (revision_id, &scope, self.now_s);
-            let start_s = self.transaction.query_row(sql, parameters, |row| row.get(0))?;
+            let start_s = self.query_value(sql, parameters)?;
             self.set_unavailability_refunds(id, revision_id, Some(&scope), start_s, true)?;
         }
         // The revision's loss ends first, so that no time is compensated for both it and a scope.
@@ -165,7 +165,7 @@ impl Store<'_> {
         revision_id: RevisionId,
         denial: Option<&str>,
     ) -> ApiResult<()> {
-        let sql = "UPDATE revisions SET denial = ?1, is_denial_final = 0,
+        let sql = "UPDATE revisions SET denial = ?1, is_denial_final = FALSE,
             denied_at = coalesce(denied_at, iif(?1 IS NULL, NULL, ?2)) WHERE id = ?3";
         self.execute(sql, (denial, self.now_s, revision_id))?;
         self.update_title_denial(id)?;
@@ -181,9 +181,7 @@ impl Store<'_> {
         let sql = "UPDATE scope_losses SET denied_at = ?2
             WHERE revision_id = ?1 AND denied_at > ?2 RETURNING scope";
         if let Some(start_s) = self.get_loss_start(revision_id, None)? {
-            for scope in
-                self.query_rows(sql, (revision_id, start_s), |row| Ok(row.get::<_, String>(0)?))?
-            {
+            for scope in self.query_rows(sql, (revision_id, start_s), |row| row.get::<String>(0))? {
                 self.set_unavailability_refunds(id, revision_id, Some(&scope), start_s, true)?;
             }
         }
@@ -202,7 +200,7 @@ impl Store<'_> {
             "SELECT min(({LOSS_START_SQL}), ?) FROM (SELECT ? AS revision_id, ? AS scope) AS rentals"
         );
         Ok(self
-            .query_rows(&sql, (self.now_s, revision_id, scope), |row| Ok(row.get(0)?))?
+            .query_rows(&sql, (self.now_s, revision_id, scope), |row| row.get(0))?
             .pop()
             .flatten())
     }
@@ -229,10 +227,11 @@ impl Store<'_> {
                 SELECT first_id, max(0, ?1 - max(?2, start_s)) AS lost_s FROM (
                     SELECT coalesce(first_rental_id, id) AS first_id, min(starts_at) AS start_s,
                         revision_id, scope
-                    FROM rentals WHERE title_id = ?3 AND NOT is_revoked AND expires_at > ?1 GROUP BY 1
-                ) WHERE revision_id = ?4 AND coalesce(scope = ?5,
+                    FROM rentals WHERE title_id = ?3 AND NOT is_revoked AND expires_at > ?1 
+                    GROUP BY 1, revision_id, scope
+                ) AS chains WHERE revision_id = ?4 AND coalesce(scope = ?5,
                     scope NOT IN (SELECT scope FROM scope_losses WHERE revision_id = ?4))
-            ) WHERE title_id = ?3 AND NOT is_revoked AND expires_at > ?1
+            ) AS losses WHERE title_id = ?3 AND NOT is_revoked AND expires_at > ?1
             AND coalesce(first_rental_id, id) = first_id";
         let sequence = self.advance_loss_sequence()?;
         self.execute(sql, (end_s, denied_at, id.to_string(), revision_id, scope, sequence))
@@ -278,14 +277,16 @@ impl Store<'_> {
         self.execute(sql, [start_s]).map(drop)
     }
 
+    pub(crate) fn has_outage(&self) -> ApiResult<bool> {
+        self.query_value("SELECT outage_at IS NOT NULL FROM clock", ())
+    }
+
     /// Compensates the rentals that overlap the outage, if there was one.
     pub(crate) fn end_outage(&self) -> ApiResult<()> {
-        let sql = "SELECT outage_at FROM clock";
-        let start_s: Option<u64> = self.transaction.query_row(sql, [], |row| row.get(0))?;
-        if start_s.is_none() {
+        if !self.has_outage()? {
             return Ok(());
         }
-        self.execute("UPDATE clock SET outage_at = NULL", [])?;
+        self.execute("UPDATE clock SET outage_at = NULL", ())?;
         self.end_finished_outages(self.now_s)
     }
 
@@ -297,7 +298,7 @@ impl Store<'_> {
         start_s: u64,
     ) -> ApiResult<()> {
         let sql =
-            "UPDATE revisions SET has_read_outage = 1, denied_at = min(coalesce(denied_at, ?2), ?2)
+            "UPDATE revisions SET has_read_outage = TRUE, denied_at = min(coalesce(denied_at, ?2), ?2)
             WHERE id = ?1 AND NOT has_read_outage";
         match self.execute(sql, (revision_id, start_s))? {
             0 => Ok(()),
@@ -307,7 +308,7 @@ impl Store<'_> {
 
     /// Writes nothing unless `revision_id` has an outage of its reads.
     pub(crate) fn end_read_outage(&self, revision_id: RevisionId, end_s: u64) -> ApiResult<()> {
-        let sql = "UPDATE revisions SET has_read_outage = 0 WHERE id = ? AND has_read_outage";
+        let sql = "UPDATE revisions SET has_read_outage = FALSE WHERE id = ? AND has_read_outage";
         match self.execute(sql, [revision_id])? {
             0 => Ok(()),
             _ => self.end_finished_outages(end_s),
@@ -321,7 +322,7 @@ impl Store<'_> {
                 AND revision_id = revisions.id AND expires_at > available_at
             ))), 0) FROM revisions WHERE denial IS NULL AND denied_at IS NOT NULL
             AND NOT has_read_outage AND (SELECT outage_at IS NULL FROM clock)";
-        let revisions: Vec<(_, _, u64)> = self.query_rows(sql, [], |row| {
+        let revisions: Vec<(_, _, u64)> = self.query_rows(sql, (), |row| {
             Ok((parse_column(row, "title_id")?, row.get(1)?, row.get(2)?))
         })?;
         for (id, revision_id, unchecked_s) in revisions {

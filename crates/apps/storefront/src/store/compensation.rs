@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use super::{
     availability::LOSS_START_SQL,
     heartbeat::{HeartbeatFile, ServicePeriod},
-    transaction::{Store, parse_column},
+    transaction::Store,
+    values::parse_column,
 };
 use crate::{error::ApiResult, revision::RevisionId};
 
@@ -135,7 +136,7 @@ impl Store<'_> {
                 tag: row.get("record_tag")?,
                 total: read_compensation("extension_s", "delay_s")?,
                 is_interrupted: row.get("is_interrupted")?,
-                denied_at: row.get::<_, Option<u64>>("denied_at")?.filter(|at| *at < expiry_s),
+                denied_at: row.get::<Option<u64>>("denied_at")?.filter(|at| *at < expiry_s),
                 is_revoked: row.get("is_revoked")?,
                 restored_at: row.get("restored_at")?,
                 restored: read_compensation("restored_extension_s", "restored_delay_s")?,
@@ -261,7 +262,7 @@ impl Store<'_> {
     fn restart_losses(&self, end_s: u64, denials: &BTreeMap<RevisionScope, u64>) -> ApiResult<()> {
         for sql in [
             "UPDATE revisions SET denied_at = iif(denial IS NULL, NULL, ?1), available_at = ?1,
-                has_read_outage = 0",
+                has_read_outage = FALSE",
             "UPDATE scope_losses SET denied_at = ?1",
             "UPDATE clock SET heartbeat_at = ?1, outage_at = NULL",
         ] {
@@ -271,15 +272,16 @@ impl Store<'_> {
         // that of the rental's scope, and the next check ends it if the backup's revision plays.
         for ((revision_id, scope), start_s) in denials {
             self.execute(
-                "REPLACE INTO scope_losses VALUES (?, ?, ?)",
+                "INSERT INTO scope_losses VALUES (?1, ?2, ?3)
+                ON CONFLICT (revision_id, scope) DO UPDATE SET denied_at = ?3",
                 (revision_id, scope, start_s),
             )?;
         }
         let sql = format!(
             "SELECT DISTINCT title_id, revision_id, scope, ({LOSS_START_SQL}) AS denied_at
-            FROM rentals WHERE expires_at > denied_at"
+            FROM rentals WHERE expires_at > ({LOSS_START_SQL})"
         );
-        let losses = self.query_rows(&sql, [], |row| {
+        let losses = self.query_rows(&sql, (), |row| {
             let scope: String = row.get("scope")?;
             Ok((
                 parse_column(row, "title_id")?,

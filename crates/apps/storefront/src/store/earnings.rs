@@ -1,11 +1,13 @@
 //! Payments and refunds by calendar month, in UTC.
 
+use std::{cmp::Reverse, collections::BTreeMap};
+
 use blindcast_format::TitleId;
 use blindcast_listing::Amount;
 
-use super::transaction::{Store, parse_column};
+use super::{transaction::Store, values::parse_column};
 use crate::{
-    clock::format_time,
+    clock::{format_month, format_time, parse_month},
     error::{ApiError, ApiResult},
 };
 
@@ -44,9 +46,11 @@ pub(crate) struct Earnings {
 impl Store<'_> {
     /// Fails if `month` has ended and Stripe may have payments or refunds of it that are not recorded.
     pub(crate) fn check_month_completion(&self, month: &str) -> ApiResult<()> {
-        let sql = "SELECT reconciled_at FROM clock
-            WHERE unixepoch(?1 || '-01', '+1 month') BETWEEN reconciled_at + 1 AND ?2";
-        match self.query_rows(sql, (month, self.now_s), |row| Ok(row.get(0)?))?.pop() {
+        let end_s = parse_month(month).map_err(ApiError::invalid)?.end;
+        match self
+            .find_reconciliation_time()?
+            .filter(|time_s| (time_s + 1..=self.now_s).contains(&end_s))
+        {
             None => Ok(()),
             Some(time_s) => Err(ApiError::Invalid(format!(
                 "the statement of {month} may be incomplete, because the orders were last compared \
@@ -62,12 +66,15 @@ impl Store<'_> {
         title_id: Option<TitleId>,
         month: Option<&str>,
     ) -> ApiResult<Vec<Earnings>> {
+        let times_s =
+            month.map_or(Ok(0..i64::MAX as u64), parse_month).map_err(ApiError::invalid)?;
         let condition = if title_id.is_some() { "title_id = ?1" } else { "?1 IS NULL" };
         let sql = format!(
-            "SELECT title_id, strftime('%Y-%m', time, 'unixepoch') AS month, currency,
-                sum(gross > 0) AS payment_count, sum(gross) AS gross, sum(refunded) AS refunded
+            "SELECT title_id, time_s / 86400 * 86400 AS day_s, currency,
+                count(*) FILTER (WHERE gross > 0) AS payment_count,
+                CAST(sum(gross) AS BIGINT) AS gross, CAST(sum(refunded) AS BIGINT) AS refunded
             FROM (
-                SELECT title_id, currency, paid_at AS time, amount AS gross, 0 AS refunded
+                SELECT title_id, currency, paid_at AS time_s, amount AS gross, 0 AS refunded
                 FROM orders WHERE paid_at IS NOT NULL AND NOT is_test AND {condition}
                 UNION ALL
                 SELECT title_id, currency, max(paid_at, refunds.created_at), 0, refunds.amount
@@ -75,25 +82,27 @@ impl Store<'_> {
                 WHERE paid_at IS NOT NULL AND NOT is_test AND {condition}
                 UNION ALL
                 SELECT title_id, currency,
-                    max(paid_at, failed_refunds.created_at, iif(sign < 0, failed_at, 0)),
+                    max(max(paid_at, failed_refunds.created_at), iif(sign < 0, failed_at, 0)),
                     0, sign * failed_refunds.amount
-                FROM orders JOIN failed_refunds ON id = order_id, (SELECT 1 AS sign UNION SELECT -1)
+                FROM orders JOIN failed_refunds ON id = order_id, (SELECT 1 AS sign UNION SELECT -1) AS signs
                 WHERE paid_at IS NOT NULL AND NOT is_test AND {condition}
-            ) WHERE ?2 IS NULL
-                OR (time >= unixepoch(?2 || '-01') AND time < unixepoch(?2 || '-01', '+1 month'))
-            GROUP BY month, title_id, currency ORDER BY month DESC"
+            ) AS entries WHERE time_s >= ?2 AND time_s < ?3 GROUP BY day_s, title_id, currency"
         );
-        self.query_rows(&sql, (title_id.map(|id| id.to_string()), month), |row| {
-            Ok(Earnings {
-                title_id: parse_column(row, "title_id")?,
-                month: row.get("month")?,
-                currency: row.get("currency")?,
-                totals: Totals {
-                    payment_count: row.get("payment_count")?,
-                    gross: row.get("gross")?,
-                    refunded: row.get("refunded")?,
-                },
-            })
-        })
+        let mut months = BTreeMap::<_, Totals>::new();
+        let parameters = (title_id.map(|id| id.to_string()), times_s.start, times_s.end);
+        self.query_rows(&sql, parameters, |row| {
+            let month = Reverse(format_month(row.get("day_s")?));
+            let key = (month, parse_column(row, "title_id")?, row.get("currency")?);
+            months.entry(key).or_default().add_totals(Totals {
+                payment_count: row.get("payment_count")?,
+                gross: row.get("gross")?,
+                refunded: row.get("refunded")?,
+            });
+            Ok(())
+        })?;
+        let earnings = months.into_iter().map(|((Reverse(month), title_id, currency), totals)| {
+            Earnings { title_id, month, currency, totals }
+        });
+        Ok(earnings.collect())
     }
 }

@@ -7,6 +7,8 @@
 //! The file is an array of records. The first is a [`Heartbeat`], and the one at a rental's
 //! `record_index` is its [`RentalRecord`]. A restore starts a new file and keeps the old ones, so
 //! each file describes one period of service. See [`super::compensation`] for their use.
+//!
+//! Each instance of a shared database has a complete file of its own.
 
 use std::{
     fs::{self, File, OpenOptions},
@@ -19,7 +21,6 @@ use blindcast_process::files::{read_json, write_json};
 
 use super::{
     compensation::{Compensation, RentalRecord},
-    database::Database,
     transaction::Store,
 };
 use crate::error::{ApiError, ApiResult};
@@ -125,18 +126,18 @@ impl ServicePeriod {
     }
 }
 
+/// A heartbeat, and the rentals that have changed since the file's previous one.
+pub(crate) struct HeartbeatUpdate {
+    heartbeat: Heartbeat,
+    records: Vec<(u64, RentalRecord)>,
+}
+
 #[derive(Clone)]
 pub(crate) struct HeartbeatFile(PathBuf);
 
-impl Database {
-    pub(crate) fn get_heartbeat_file(&self) -> HeartbeatFile {
-        HeartbeatFile::for_database(&self.path)
-    }
-}
-
 impl HeartbeatFile {
-    pub(super) fn for_database(path: &Path) -> Self {
-        Self(path.with_file_name(FILE_NAME))
+    pub(super) fn in_directory(directory: &Path) -> Self {
+        Self(directory.join(FILE_NAME))
     }
 
     pub(super) fn exists(&self) -> bool {
@@ -157,6 +158,26 @@ impl HeartbeatFile {
 
     fn read_heartbeat(&self) -> Option<Heartbeat> {
         Heartbeat::read_from(&File::open(&self.0).ok()?)
+    }
+
+    /// Saves what a committed transaction has read.
+    pub(crate) fn save_update(&self, HeartbeatUpdate { heartbeat, records }: HeartbeatUpdate) {
+        let save = || {
+            match self.read_heartbeat() {
+                // Another instance has completed a restore.
+                Some(previous) if previous.restoration_id != heartbeat.restoration_id => {
+                    self.rotate_file()?;
+                }
+                Some(_) => {}
+                // A restore has started a new file since the transaction.
+                None if heartbeat.saved_sequence > 0 => return Ok(()),
+                None => {}
+            }
+            self.write_heartbeat(heartbeat, &records)
+        };
+        if let Err(error) = save() {
+            tracing::debug!(%error, path = ?self.0, "cannot write the heartbeat");
+        }
     }
 
     /// The heartbeat is written even if the `compensations`, which may need disk space, are not.
@@ -196,25 +217,34 @@ impl HeartbeatFile {
 }
 
 impl Store<'_> {
-    /// Records that the storefront ran and the routers answered at `time_s`. `file` keeps that
-    /// time even if the transaction fails.
-    pub(crate) fn record_heartbeat(&self, file: &HeartbeatFile, time_s: u64) -> ApiResult<()> {
-        let saved_sequence = file.read_heartbeat().map_or(0, |previous| previous.saved_sequence);
-        let rentals = self.list_rental_states(saved_sequence)?.into_iter();
-        let compensations = Vec::from_iter(rentals.map(|rental| (rental.index, rental.record)));
-        let heartbeat = Heartbeat { time_s, saved_sequence, ..self.read_clock()? };
-        if let Err(error) = file.write_heartbeat(heartbeat, &compensations) {
-            tracing::debug!(%error, path = ?file.0, "cannot write the heartbeat");
-        }
+    /// Records that the storefront ran and the routers answered at `time_s`.
+    pub(crate) fn record_heartbeat(&self, time_s: u64) -> ApiResult<()> {
+        self.advance_loss_sequence()?;
         self.set_heartbeat(time_s)
+    }
+
+    /// Returns what `file` needs to record service at `time_s`, even if the database cannot.
+    pub(crate) fn read_heartbeat_update(
+        &self,
+        file: &HeartbeatFile,
+        time_s: u64,
+    ) -> ApiResult<HeartbeatUpdate> {
+        let stored = self.read_clock()?;
+        let previous = file
+            .read_heartbeat()
+            .filter(|previous| previous.restoration_id == stored.restoration_id);
+        let saved_sequence = previous.map_or(0, |previous| previous.saved_sequence);
+        let rentals = self.list_rental_states(saved_sequence)?.into_iter();
+        let records = Vec::from_iter(rentals.map(|rental| (rental.index, rental.record)));
+        Ok(HeartbeatUpdate { heartbeat: Heartbeat { time_s, saved_sequence, ..stored }, records })
     }
 
     fn read_clock(&self) -> ApiResult<Heartbeat> {
         let sql = "SELECT loss_sequence, coalesce(heartbeat_at, 0), restoration_id FROM clock";
-        let (loss_sequence, time_s, restoration_id) =
-            self.transaction.query_row(sql, [], |row| row.try_into())?;
-        let saved_sequence = loss_sequence;
-        Ok(Heartbeat { loss_sequence, saved_sequence, time_s, restoration_id })
+        self.query_row(sql, (), |row| {
+            let (loss_sequence, time_s, restoration_id) = (row.get(0)?, row.get(1)?, row.get(2)?);
+            Ok(Heartbeat { loss_sequence, saved_sequence: loss_sequence, time_s, restoration_id })
+        })
     }
 
     fn set_heartbeat(&self, time_s: u64) -> ApiResult<()> {
@@ -224,22 +254,24 @@ impl Store<'_> {
     /// Returns the `loss_sequence` for rentals that the next heartbeat must copy to the file.
     pub(super) fn advance_loss_sequence(&self) -> ApiResult<u64> {
         let sql = "UPDATE clock SET loss_sequence = loss_sequence + 1 RETURNING loss_sequence";
-        Ok(self.transaction.query_row(sql, [], |row| row.get(0))?)
+        self.query_value(sql, ())
     }
 
-    pub(super) fn allocate_record_index(&self) -> ApiResult<u64> {
-        let sql = "UPDATE clock SET latest_record_index = latest_record_index + 1
-            RETURNING latest_record_index";
-        Ok(self.transaction.query_row(sql, [], |row| row.get(0))?)
+    /// Like `advance_loss_sequence`, but leaves the advance to the next heartbeat, so that concurrent
+    /// purchases do not conflict.
+    pub(super) fn get_next_loss_sequence(&self) -> ApiResult<u64> {
+        Ok(self.read_clock()?.loss_sequence + 1)
     }
 
     /// Returns whether `file` has changes that the database lacks, as a restored copy does.
     pub(super) fn is_behind_file(&self, file: &HeartbeatFile) -> ApiResult<bool> {
+        let Some(heartbeat) = file.read_heartbeat() else { return Ok(false) };
         let stored = self.read_clock()?;
-        Ok(file.read_heartbeat().is_some_and(|heartbeat| {
-            heartbeat.restoration_id != stored.restoration_id
-                || heartbeat.loss_sequence > stored.loss_sequence
-        }))
+        if heartbeat.restoration_id == stored.restoration_id {
+            return Ok(heartbeat.loss_sequence > stored.loss_sequence);
+        }
+        // Another instance may have completed a restore since the file's last heartbeat.
+        Ok(self.list_lost_intervals()?.iter().all(|interval| interval.end_at < heartbeat.time_s))
     }
 
     /// Starts a new file for a restored database. Returns the database's latest heartbeat, or 0,
@@ -270,7 +302,7 @@ impl Store<'_> {
         min_duration_s: u64,
     ) -> ApiResult<()> {
         let sql = "SELECT heartbeat_at FROM clock";
-        let stored_s: Option<u64> = self.transaction.query_row(sql, [], |row| row.get(0))?;
+        let stored_s: Option<u64> = self.query_value(sql, ())?;
         match stored_s.max(file.read_heartbeat().map(|heartbeat| heartbeat.time_s)) {
             Some(start_s) if self.now_s.saturating_sub(start_s) >= min_duration_s => {
                 self.start_outage(start_s)?;

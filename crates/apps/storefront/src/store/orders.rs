@@ -2,14 +2,11 @@
 //!
 //! Events may repeat and may arrive in any order. A payment yields either one rental or a refund.
 
+use super::values::Row;
 use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::{Amount, Listing, OfferId};
-use rusqlite::Row;
 
-use super::{
-    transaction::{Store, parse_column},
-    viewers::ViewerId,
-};
+use super::{transaction::Store, values::parse_column, viewers::ViewerId};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::RevisionId,
@@ -44,6 +41,7 @@ pub(crate) struct Order {
     pub(super) rental_id: Option<u64>,
     pub(crate) paid_at: Option<u64>,
     pub(super) refunded_at: Option<u64>,
+    pub(crate) refund_list_version: u64,
 }
 
 /// What Stripe keeps with a payment, so that an order that a restore has lost can be recreated.
@@ -78,6 +76,7 @@ impl Order {
             rental_id: row.get("rental_id")?,
             paid_at: row.get("paid_at")?,
             refunded_at: row.get("refunded_at")?,
+            refund_list_version: row.get("refund_list_version")?,
         })
     }
 }
@@ -166,7 +165,7 @@ impl Store<'_> {
         if self.find_order(order_id)?.is_some() {
             return Ok(());
         }
-        let sql = "SELECT id FROM titles WHERE substr(id, 1, ?1) = substr(?2, 1, ?1)";
+        let sql = "SELECT id FROM titles WHERE substr(id, 1, CAST(?1 AS INTEGER)) = substr(?2, 1, CAST(?1 AS INTEGER))";
         let title_ids =
             self.query_rows(sql, (TITLE_PREFIX_LENGTH, order_id), |row| parse_column(row, "id"))?;
         title_ids.into_iter().try_for_each(|id| self.revoke_unrecorded_rental(id, order_id))
@@ -193,7 +192,7 @@ impl Store<'_> {
     ) -> ApiResult<Vec<Order>> {
         let sql = "SELECT * FROM orders WHERE viewer = ? AND title_id = ?
             AND (created_at > ? OR session_id IS NOT NULL)
-            AND paid_at IS NULL AND refunded_at IS NULL AND NOT is_canceled";
+            AND paid_at IS NULL AND refunded_at IS NULL AND is_canceled = 0";
         let start_s = self.now_s as i64 - PENDING_DURATION_S as i64;
         let parameters = (self.resolve_viewer(viewer)?.0, title_id.to_string(), start_s);
         self.query_rows(sql, parameters, Order::from_row)
@@ -207,7 +206,7 @@ impl Store<'_> {
     }
 
     pub(crate) fn mark_test_order(&self, order_id: &str) -> ApiResult<()> {
-        self.execute("UPDATE orders SET is_test = 1 WHERE id = ?", [order_id]).map(drop)
+        self.execute("UPDATE orders SET is_test = TRUE WHERE id = ?", [order_id]).map(drop)
     }
 
     /// Moves a payment to the time at which the provider received it.
@@ -244,7 +243,7 @@ impl Store<'_> {
         Ok(self.query_rows("SELECT * FROM orders WHERE id = ?", [order_id], Order::from_row)?.pop())
     }
 
-    pub(super) fn get_order(&self, order_id: &str) -> ApiResult<Order> {
+    pub(crate) fn get_order(&self, order_id: &str) -> ApiResult<Order> {
         self.find_order(order_id)?.ok_or(ApiError::NotFound("order"))
     }
 
@@ -324,10 +323,19 @@ impl Store<'_> {
         self.cancel_order(order_id)
     }
 
+    pub(crate) fn has_due_refund(&self, viewer: ViewerId, title_id: TitleId) -> ApiResult<bool> {
+        let sql = "SELECT title_id FROM orders
+            WHERE viewer = ? AND refund_reason IS NOT NULL AND refunded_at IS NULL AND NOT is_test";
+        let ids = self.query_rows(sql, [self.resolve_viewer(viewer)?.0], |row| {
+            parse_column(row, "title_id")
+        })?;
+        Ok(ids.contains(&title_id))
+    }
+
     /// Returns the payments that must be returned, for one title or for all.
     pub(crate) fn list_due_refunds(&self, title_id: Option<TitleId>) -> ApiResult<Vec<Order>> {
         let sql = "SELECT * FROM orders WHERE refund_reason IS NOT NULL AND refunded_at IS NULL
-            AND NOT is_test AND (?1 IS NULL OR title_id = ?1) ORDER BY paid_at";
+            AND NOT is_test AND (?1 IS NULL OR title_id = ?1) ORDER BY paid_at, rental_id, id";
         self.query_rows(sql, [title_id.map(|id| id.to_string())], Order::from_row)
     }
 }

@@ -2,10 +2,7 @@
 
 use blindcast_format::TitleId;
 
-use super::{
-    database::Database,
-    transaction::{Store, parse_column},
-};
+use super::{database::Database, transaction::Store, values::parse_column};
 use crate::{
     error::{ApiError, ApiResult},
     poster::{PosterSize, ScaledPoster, acquire_scaler},
@@ -41,17 +38,19 @@ impl Store<'_> {
         let sql = "SELECT id FROM titles WHERE is_listed AND denial IS NULL
             AND id IN (SELECT title_id FROM posters) AND id NOT IN (SELECT title_id FROM scaled_posters)
             ORDER BY published_at DESC";
-        self.query_rows(sql, [], |row| parse_column(row, "id"))
+        self.query_rows(sql, (), |row| parse_column(row, "id"))
     }
 
     pub(crate) fn set_poster(&self, id: TitleId, image: &[u8]) -> ApiResult<()> {
         self.execute("DELETE FROM scaled_posters WHERE title_id = ?", [id.to_string()])?;
-        self.execute("REPLACE INTO posters VALUES (?, ?)", (id.to_string(), image)).map(drop)
+        let sql =
+            "INSERT INTO posters VALUES (?1, ?2) ON CONFLICT (title_id) DO UPDATE SET image = ?2";
+        self.execute(sql, (id.to_string(), image)).map(drop)
     }
 
     pub(crate) fn get_poster(&self, id: TitleId) -> ApiResult<Vec<u8>> {
         let sql = "SELECT image FROM posters JOIN titles ON id = title_id WHERE id = ? AND denial IS NULL";
-        let mut images = self.query_rows(sql, [id.to_string()], |row| Ok(row.get(0)?))?;
+        let mut images = self.query_rows(sql, [id.to_string()], |row| row.get(0))?;
         images.pop().ok_or(ApiError::NotFound("poster"))
     }
 
@@ -62,8 +61,8 @@ impl Store<'_> {
         posters: &[ScaledPoster],
     ) -> ApiResult<()> {
         posters.iter().try_for_each(|(size, image)| {
-            let sql = "INSERT OR IGNORE INTO scaled_posters VALUES (?, ?, ?)";
-            self.execute(sql, (id.to_string(), size.get_name(), image)).map(drop)
+            let sql = "INSERT INTO scaled_posters VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
+            self.execute(sql, (id.to_string(), size.get_name(), &image[..])).map(drop)
         })
     }
 
@@ -74,6 +73,6 @@ impl Store<'_> {
     ) -> ApiResult<Option<Vec<u8>>> {
         let sql = "SELECT image FROM scaled_posters JOIN titles ON id = title_id
             WHERE id = ? AND size = ? AND denial IS NULL";
-        Ok(self.query_rows(sql, (id.to_string(), size.get_name()), |row| Ok(row.get(0)?))?.pop())
+        Ok(self.query_rows(sql, (id.to_string(), size.get_name()), |row| row.get(0))?.pop())
     }
 }

@@ -75,7 +75,7 @@ impl Store<'_> {
         currency: Option<&str>,
     ) -> ApiResult<()> {
         self.get_order(order_id)?;
-        let sql = "INSERT OR IGNORE INTO refund_events VALUES (?, ?, upper(?), ?)";
+        let sql = "INSERT INTO refund_events VALUES (?, ?, upper(?), ?) ON CONFLICT DO NOTHING";
         self.execute(sql, (order_id, amount.map(|amount| amount.0), currency, self.now_s))?;
         self.cancel_order(order_id)?;
         self.apply_refund_events(order_id)
@@ -89,7 +89,7 @@ impl Store<'_> {
                 WHERE order_id = ?1 AND amount = event.amount AND currency IS NOT NULL
             )) ORDER BY amount NULLS LAST, currency NULLS LAST";
         let events = self.query_rows(sql, [order_id], |row| {
-            let amount = row.get::<_, Option<u64>>(0)?.map(Amount);
+            let amount = row.get::<Option<u64>>(0)?.map(Amount);
             Ok(RefundEvent { amount, currency: row.get(1)?, created_at: row.get(2)? })
         })?;
         if events.is_empty() {
@@ -155,27 +155,27 @@ impl Store<'_> {
     }
 
     /// Books a credit for each recorded refund that is now among `failed`, because the month of its
-    /// debit may have been paid out.
+    /// debit may have been paid out. The caller then replaces the recorded refunds.
     fn reverse_failed_refunds(
         &self,
         order_id: &str,
         succeeded: &[Refund],
         failed: &[Refund],
     ) -> ApiResult<()> {
-        let sql = "SELECT rowid, created_at, amount FROM refunds
-            WHERE order_id IN (SELECT id FROM orders WHERE id = ?1 OR intended_order_id = ?1)";
-        let rows: Vec<(i64, Refund)> = self.query_rows(sql, [order_id], |row| {
+        let sql = "SELECT order_id, created_at, amount FROM refunds
+            WHERE order_id IN (SELECT id FROM orders WHERE id = ?1 OR intended_order_id = ?1)
+            ORDER BY created_at, amount";
+        let rows: Vec<(String, Refund)> = self.query_rows(sql, [order_id], |row| {
             Ok((row.get(0)?, Refund { created_at: row.get(1)?, amount: Amount(row.get(2)?) }))
         })?;
         let mut unmatched = succeeded.to_vec();
-        for (row_id, refund) in rows {
+        for (id, refund) in rows {
             // Rows of schema version 3 have their event's time, so only the amounts are compared.
             if let Some(index) = unmatched.iter().position(|other| *other == refund) {
                 unmatched.swap_remove(index);
             } else if failed.iter().any(|other| other.amount == refund.amount) {
-                let sql = "INSERT INTO failed_refunds SELECT *, ? FROM refunds WHERE rowid = ?";
-                self.execute(sql, (self.now_s, row_id))?;
-                self.execute("DELETE FROM refunds WHERE rowid = ?", [row_id])?;
+                let sql = "INSERT INTO failed_refunds VALUES (?, ?, ?, ?)";
+                self.execute(sql, (&id, refund.amount.0, refund.created_at, self.now_s))?;
             }
         }
         Ok(())
@@ -196,20 +196,25 @@ impl Store<'_> {
                 RefundState::Succeeded => {
                     let sql = "UPDATE delayed_refunds SET succeeded_at = coalesce(succeeded_at, ?)
                         WHERE refund_id = ? RETURNING succeeded_at";
-                    let time_s =
-                        self.query_rows(sql, (self.now_s, id), |row| Ok(row.get(0)?))?.pop();
+                    let time_s = self.query_rows(sql, (self.now_s, id), |row| row.get(0))?.pop();
                     let created_at = time_s.unwrap_or(refund.created_at);
                     succeeded.push(Refund { created_at, ..*refund });
                 }
                 // A refund that has succeeded can require an action again.
                 RefundState::Pending => {
-                    self.execute("REPLACE INTO delayed_refunds VALUES (?, NULL)", [id])?;
+                    let sql = "INSERT INTO delayed_refunds VALUES (?, NULL)
+                        ON CONFLICT (refund_id) DO UPDATE SET succeeded_at = NULL";
+                    self.execute(sql, [id])?;
                     is_pending = true;
                     unsuccessful.push(*refund);
                 }
                 RefundState::Failed => unsuccessful.push(*refund),
             }
         }
+        self.execute(
+            "UPDATE orders SET refund_list_version = refund_list_version + 1 WHERE id = ?",
+            [order_id],
+        )?;
         self.reverse_failed_refunds(order_id, &succeeded, &unsuccessful)?;
         self.set_stripe_refunds(order_id, succeeded, is_pending).map(|()| is_pending)
     }
@@ -248,7 +253,7 @@ impl Store<'_> {
                 OR is_denial_final OR max(({LOSS_START_SQL}), rentals.created_at) + ?3 <= ?2)"
         );
         let parameters = (order_id, self.now_s, MAX_REFUND_DELAY_S);
-        Ok(self.transaction.query_row(&sql, parameters, |row| row.get(0))?)
+        self.query_value(&sql, parameters)
     }
 
     /// Returns the order ID and payment intent of each Stripe payment whose refund is to be sent or
@@ -259,7 +264,7 @@ impl Store<'_> {
                 WHERE refund_reason IS NOT NULL AND refunded_at IS NULL
                 UNION SELECT id, payment_intent, is_test, has_unsettled_refunds FROM orders
                 WHERE has_unsettled_refunds
-            ) WHERE payment_intent IS NOT NULL AND is_test = ? ORDER BY has_unsettled_refunds";
+            ) AS candidates WHERE payment_intent IS NOT NULL AND is_test = ? ORDER BY has_unsettled_refunds, id";
         let rows = self.query_rows(sql, [is_test], |row| {
             let order_id: String = row.get(0)?;
             let is_included = row.get(3)? || self.is_refund_sendable(&order_id)?;
@@ -269,7 +274,8 @@ impl Store<'_> {
     }
 
     pub(crate) fn find_stripe_order(&self, payment_intent: &str) -> ApiResult<Option<String>> {
-        let sql = "SELECT id FROM orders WHERE payment_intent = ?";
-        Ok(self.query_rows(sql, [payment_intent], |row| Ok(row.get(0)?))?.pop())
+        let sql =
+            "SELECT id FROM orders WHERE payment_intent = ? ORDER BY intended_order_id NULLS FIRST";
+        Ok(self.query_rows(sql, [payment_intent], |row| row.get(0))?.pop())
     }
 }

@@ -1,14 +1,11 @@
 //! Rentals and their extensions.
 
+use super::values::Row;
 use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::{OfferId, Scope};
-use rusqlite::Row;
 use serde::Serialize;
 
-use super::{
-    transaction::{Store, parse_column},
-    viewers::ViewerId,
-};
+use super::{transaction::Store, values::parse_column, viewers::ViewerId};
 use crate::{error::ApiResult, revision::RevisionId};
 
 /// Rentals in one listing for an owner or a viewer.
@@ -50,7 +47,7 @@ impl Rental {
         let id = row.get("id")?;
         Ok(Self {
             id,
-            first_rental_id: row.get::<_, Option<u64>>("first_rental_id")?.unwrap_or(id),
+            first_rental_id: row.get::<Option<u64>>("first_rental_id")?.unwrap_or(id),
             title_id: parse_column(row, "title_id")?,
             scope: parse_column(row, "scope")?,
             source: row.get("source")?,
@@ -91,7 +88,7 @@ impl Store<'_> {
     pub(crate) fn count_paid_rentals(&self, title_id: TitleId) -> ApiResult<u64> {
         let sql = "SELECT count(*) FROM rentals
             WHERE title_id = ? AND source != 'free' AND NOT is_revoked AND expires_at > ?";
-        Ok(self.transaction.query_row(sql, (title_id.to_string(), self.now_s), |row| row.get(0))?)
+        self.query_value(sql, (title_id.to_string(), self.now_s))
     }
 
     pub(crate) fn list_active_rentals(
@@ -167,11 +164,11 @@ impl Store<'_> {
         // The current second has partly passed, so the period counts from the next one.
         let start_s = previous.as_ref().map_or(self.now_s + 1, |rental| rental.expires_at);
         let (title_id, scope) = (offer.title_id.to_string(), offer.scope.to_string());
-        self.execute(
+        self.query_value(
             "INSERT INTO rentals
                 (viewer, title_id, scope, revision_id, source, created_at, expires_at, public_id,
                     first_rental_id, starts_at, loss_sequence, record_index, record_tag, subtitle_sequence)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING id",
             (
                 self.resolve_viewer(viewer)?.0,
                 title_id,
@@ -183,19 +180,18 @@ impl Store<'_> {
                 public_id.to_string(),
                 previous.map(|rental| rental.first_rental_id),
                 start_s,
-                self.advance_loss_sequence()?,
-                self.allocate_record_index()?,
+                self.get_next_loss_sequence()?,
+                self.connection.allocate_record_index()?,
                 rand::random::<u64>() >> 1,
                 self.get_subtitle_sequence()?,
             ),
-        )?;
-        Ok(self.transaction.last_insert_rowid())
+        )
     }
 
     /// Returns the ID of the newest rental, or 0.
     pub(crate) fn get_latest_rental_id(&self) -> ApiResult<u64> {
         let sql = "SELECT coalesce(max(id), 0) FROM rentals";
-        Ok(self.transaction.query_row(sql, [], |row| row.get(0))?)
+        self.query_value(sql, ())
     }
 
     /// Adds `lag_s` to the rentals after `previous_id` that started while the clock was that much
@@ -214,6 +210,6 @@ impl Store<'_> {
 
     pub(crate) fn is_rental_refunded(&self, rental_id: u64) -> ApiResult<bool> {
         let sql = "SELECT count(refunded_at) > 0 FROM orders WHERE rental_id = ?";
-        Ok(self.transaction.query_row(sql, [rental_id], |row| row.get(0))?)
+        self.query_value(sql, [rental_id])
     }
 }

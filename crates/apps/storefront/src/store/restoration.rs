@@ -1,10 +1,12 @@
 //! What a database needs after it has been restored from a backup.
 
-use blindcast_native::get_wall_time;
 use serde::Serialize;
 
 use super::{heartbeat::HeartbeatFile, transaction::Store, upgrade::Upgrade};
-use crate::{clock::format_interval_start, error::ApiResult};
+use crate::{
+    clock::{format_interval_start, format_month, get_unix_milliseconds},
+    error::ApiResult,
+};
 
 /// Takes the place of `clock.backup_at` in a backup of a schema version before 4.
 pub(crate) const CREATE_BACKUP_TIME_SQL: &str =
@@ -22,7 +24,7 @@ impl Store<'_> {
     /// Marks a database that has just been migrated as a backup if `is_backup`. Its time is in
     /// `backup_time` if this release made it.
     pub(super) fn mark_migrated_backup(&self, is_backup: bool) -> ApiResult<()> {
-        self.transaction.execute_batch(CREATE_BACKUP_TIME_SQL)?;
+        self.execute(CREATE_BACKUP_TIME_SQL, ())?;
         if is_backup {
             // An earlier release that has run on a restored backup has kept the outdated table.
             let sql = "UPDATE clock SET heartbeat_at =
@@ -31,16 +33,16 @@ impl Store<'_> {
             self.execute(sql, [change_s])?;
             self.execute("UPDATE clock SET backup_at = coalesce(heartbeat_at, ?)", [change_s])?;
         }
-        Ok(self.transaction.execute_batch("DROP TABLE backup_time")?)
+        self.execute("DROP TABLE backup_time", ()).map(drop)
     }
 
     /// Returns a time up to which the database is known to have all changes.
     pub(super) fn get_latest_change_time(&self) -> ApiResult<u64> {
         let sql = "SELECT coalesce(max(time_s), 0) FROM (
-            SELECT heartbeat_at AS time_s FROM clock UNION ALL SELECT published_at FROM titles
+            SELECT heartbeat_at AS time_s FROM clock UNION ALL SELECT changed_at FROM titles
             UNION ALL SELECT created_at FROM rentals UNION ALL SELECT created_at FROM orders
-        )";
-        Ok(self.transaction.query_row(sql, [], |row| row.get(0))?)
+        ) AS changes";
+        self.query_value(sql, ())
     }
 
     /// Does nothing unless the database is a backup, a copy that is older than `file`, or that of
@@ -50,8 +52,7 @@ impl Store<'_> {
         file: &HeartbeatFile,
         upgrade: Option<&Upgrade>,
     ) -> ApiResult<()> {
-        let read_time = |row: &rusqlite::Row| row.get::<_, Option<u64>>(0);
-        let backup_at = self.transaction.query_row("SELECT backup_at FROM clock", [], read_time)?;
+        let backup_at: Option<u64> = self.query_value("SELECT backup_at FROM clock", ())?;
         let is_repeated = upgrade.is_some_and(|upgrade| upgrade.is_repeated || file.exists());
         let is_live = upgrade.is_some_and(|upgrade| upgrade.is_after_rollback);
         let mut start_s = match backup_at {
@@ -70,49 +71,50 @@ impl Store<'_> {
             end = crate::clock::format_time(self.now_s),
             "the database is a restored backup: reconcile the payments and refunds of this interval"
         );
-        self.execute("INSERT INTO lost_intervals VALUES (NULL, ?, ?)", (start_s, self.now_s))?;
-        self.execute("UPDATE clock SET backup_at = NULL", [])?;
+        let sql =
+            "INSERT INTO lost_intervals SELECT coalesce(max(id), 0) + 1, ?, ? FROM lost_intervals";
+        self.execute(sql, (start_s, self.now_s))?;
+        self.execute("UPDATE clock SET backup_at = NULL", ())?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.
-        let sql = "INSERT INTO sqlite_sequence SELECT 'rentals', 0
-            WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = 'rentals')";
-        self.execute(sql, [])?;
-        let sql = "UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = 'rentals'";
-        self.execute(sql, [get_wall_time().0 / 1000])?;
-        let sql = "UPDATE orders SET has_unsettled_refunds = 1 WHERE payment_intent IS NOT NULL
+        self.connection.skip_rental_ids(get_unix_milliseconds())?;
+        let sql = "UPDATE orders SET has_unsettled_refunds = TRUE WHERE payment_intent IS NOT NULL
             AND rental_id IN (SELECT id FROM rentals WHERE NOT is_revoked AND expires_at > ?)";
         self.execute(sql, [self.now_s]).map(drop)
     }
 
     pub(crate) fn list_lost_intervals(&self) -> ApiResult<Vec<LostInterval>> {
-        self.query_rows("SELECT start_at, end_at FROM lost_intervals", [], |row| {
+        self.query_rows("SELECT start_at, end_at FROM lost_intervals ORDER BY id", (), |row| {
             Ok(LostInterval { start_at: row.get(0)?, end_at: row.get(1)? })
         })
     }
 
     /// Returns whether a restore has lost changes of a later calendar month than that of `time_s`.
     pub(crate) fn has_lost_later_month(&self, time_s: u64) -> ApiResult<bool> {
-        let sql = "SELECT count(*) > 0 FROM lost_intervals
-            WHERE end_at >= unixepoch(?, 'unixepoch', 'start of month', '+1 month')";
-        Ok(self.transaction.query_row(sql, [time_s], |row| row.get(0))?)
+        let is_later =
+            |interval: &LostInterval| format_month(interval.end_at) > format_month(time_s);
+        Ok(self.list_lost_intervals()?.iter().any(is_later))
     }
 
     /// Returns the time up to which the orders are known to include all that Stripe lists.
     pub(crate) fn get_reconciliation_time(&self) -> ApiResult<u64> {
-        // Each change of a listing advances its `published_at`.
+        // Putting a title on sale again advances its `published_at`.
         let sql = "SELECT min(?1, coalesce(reconciled_at, (SELECT min(time_s) FROM (
             SELECT published_at AS time_s FROM titles UNION ALL SELECT created_at FROM orders
-        )), ?1)) FROM clock";
-        Ok(self.transaction.query_row(sql, [self.now_s], |row| row.get(0))?)
+        ) AS changes), ?1)) FROM clock";
+        self.query_value(sql, [self.now_s])
     }
 
     /// Returns `None` before the first reconciliation.
     pub(crate) fn find_reconciliation_time(&self) -> ApiResult<Option<u64>> {
-        Ok(self.transaction.query_row("SELECT reconciled_at FROM clock", [], |row| row.get(0))?)
+        self.query_value("SELECT reconciled_at FROM clock", ())
     }
 
     pub(crate) fn set_reconciliation_time(&self, time_s: Option<u64>) -> ApiResult<()> {
-        self.execute("UPDATE clock SET reconciled_at = ?1 WHERE reconciled_at IS NOT ?1", [time_s])
-            .map(drop)
+        self.execute(
+            "UPDATE clock SET reconciled_at = ?1 WHERE reconciled_at IS DISTINCT FROM ?1",
+            [time_s],
+        )
+        .map(drop)
     }
 }

@@ -8,10 +8,7 @@ use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::OfferId;
 
 use super::{
-    orders::Order,
-    rentals::Rental,
-    transaction::{Store, parse_column},
-    viewers::ViewerId,
+    orders::Order, rentals::Rental, transaction::Store, values::parse_column, viewers::ViewerId,
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -49,13 +46,13 @@ pub(super) enum Origin<'a> {
 }
 
 impl Store<'_> {
-    fn derive_public_id(&self, context: &str, message: &[u8]) -> ApiResult<RentalId> {
-        let mac = self.compute_mac(context, message)?;
-        Ok(RentalId(*mac.as_bytes().first_chunk().expect("a MAC is longer than a rental ID")))
+    fn derive_public_id(&self, context: &str, message: &[u8]) -> RentalId {
+        let mac = self.compute_mac(context, message);
+        RentalId(*mac.as_bytes().first_chunk().expect("a MAC is longer than a rental ID"))
     }
 
     /// `index` counts the earlier rentals of `origin`.
-    pub(super) fn derive_rental_id(&self, origin: Origin, index: u64) -> ApiResult<RentalId> {
+    pub(super) fn derive_rental_id(&self, origin: Origin, index: u64) -> RentalId {
         let (context, name) = match origin {
             Origin::Order(id) => ("blindcast v1 rental ID of an order", id.into()),
             Origin::Voucher(hash) => ("blindcast v1 rental ID of a voucher", hash.into()),
@@ -75,7 +72,7 @@ impl Store<'_> {
     ) -> ApiResult<RentalId> {
         let mut index = 0;
         loop {
-            let id = self.derive_rental_id(origin, index)?;
+            let id = self.derive_rental_id(origin, index);
             if !self.is_id_revoked(title_id, id)? && self.find_rental_id(title_id, id)?.is_none() {
                 return Ok(id);
             }
@@ -91,7 +88,7 @@ impl Store<'_> {
     ) -> ApiResult<RentalId> {
         let mut index = 0;
         loop {
-            let id = self.derive_rental_id(Origin::Order(order_id), index)?;
+            let id = self.derive_rental_id(Origin::Order(order_id), index);
             if !self.is_id_revoked(title_id, get_replacement_marker(id))? {
                 return Ok(id);
             }
@@ -104,7 +101,7 @@ impl Store<'_> {
         let (title_id, order_id) = (order.offer.title_id, &order.payment.order_id);
         let unused_id = self.find_unused_rental_id(title_id, Origin::Order(order_id))?;
         for index in 0.. {
-            match self.derive_rental_id(Origin::Order(order_id), index)? {
+            match self.derive_rental_id(Origin::Order(order_id), index) {
                 id if id == unused_id => break,
                 id => self.queue_revocation(title_id, get_replacement_marker(id))?,
             }
@@ -117,14 +114,14 @@ impl Store<'_> {
         let sql = "SELECT rentals.id, record_tag, orders.id FROM rentals
             LEFT JOIN orders ON rental_id = rentals.id WHERE public_id IS NULL";
         let rows: Vec<(u64, u64, Option<String>)> =
-            self.query_rows(sql, [], |row| Ok(row.try_into()?))?;
+            self.query_rows(sql, (), |row| Ok((row.get(0)?, row.get(1)?, row.get(2)?)))?;
         for (id, tag, order_id) in rows {
             let public_id = match order_id {
-                Some(order_id) => self.derive_rental_id(Origin::Order(&order_id), 0)?,
+                Some(order_id) => self.derive_rental_id(Origin::Order(&order_id), 0),
                 None => self.derive_public_id(
                     "blindcast v1 rental ID of a migrated row",
                     [id, tag].map(u64::to_le_bytes).as_flattened(),
-                )?,
+                ),
             };
             let sql = "UPDATE rentals SET public_id = ? WHERE id = ?";
             self.execute(sql, (public_id.to_string(), id))?;
@@ -135,7 +132,7 @@ impl Store<'_> {
     fn find_rental_id(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<Option<u64>> {
         let sql = "SELECT id FROM rentals WHERE public_id = ? AND title_id = ?";
         let parameters = (public_id.to_string(), title_id.to_string());
-        Ok(self.query_rows(sql, parameters, |row| Ok(row.get(0)?))?.pop())
+        Ok(self.query_rows(sql, parameters, |row| row.get(0))?.pop())
     }
 
     pub(super) fn is_id_revoked(&self, title_id: TitleId, id: RentalId) -> ApiResult<bool> {
@@ -145,7 +142,7 @@ impl Store<'_> {
 
     /// Does nothing if the set has `id`.
     fn queue_revocation(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
-        let sql = "INSERT OR IGNORE INTO revocations VALUES (?, ?, 0)";
+        let sql = "INSERT INTO revocations VALUES (?, ?, FALSE) ON CONFLICT DO NOTHING";
         self.execute(sql, (title_id.to_string(), id.to_string())).map(drop)
     }
 
@@ -180,7 +177,8 @@ impl Store<'_> {
         id: RentalId,
         is_confirmed: bool,
     ) -> ApiResult<()> {
-        let sql = "REPLACE INTO revocations VALUES (?, ?, ?)";
+        let sql = "INSERT INTO revocations VALUES (?1, ?2, ?3)
+            ON CONFLICT (title_id, public_id) DO UPDATE SET is_confirmed = ?3";
         self.execute(sql, (title_id.to_string(), id.to_string(), is_confirmed)).map(drop)
     }
 
@@ -198,7 +196,7 @@ impl Store<'_> {
         if rental.is_active(self.now_s) {
             self.shorten_extensions(viewer, &rental)?;
         }
-        let sql = "UPDATE rentals SET is_revoked = 1, loss_sequence = ? WHERE id = ?";
+        let sql = "UPDATE rentals SET is_revoked = TRUE, loss_sequence = ? WHERE id = ?";
         self.execute(sql, (self.advance_loss_sequence()?, rental.id))?;
         if is_interrupted {
             self.queue_refund_marker(title_id, rental.public_id)?;
@@ -230,7 +228,7 @@ impl Store<'_> {
         }
         // A rental that is revoked without a marker has lost nothing since, whatever a restore assumed.
         let sql = "SELECT is_revoked FROM rentals WHERE id = ?";
-        let is_revoked: bool = self.transaction.query_row(sql, [rental_id], |row| row.get(0))?;
+        let is_revoked: bool = self.query_value(sql, [rental_id])?;
         if is_refund_due || !is_revoked {
             self.set_interruption(rental_id, is_refund_due)?;
         }
@@ -305,9 +303,10 @@ impl Store<'_> {
     ) -> ApiResult<Vec<(TitleId, RentalId)>> {
         let sql = "SELECT pending.title_id, public_id
             FROM revocations AS pending INDEXED BY unconfirmed_revocations
-            CROSS JOIN titles ON titles.id = pending.title_id JOIN revisions ON revisions.id = revision_id
-            WHERE NOT is_confirmed AND NOT is_denial_final
-            AND (?1 IS NULL OR public_id = (SELECT public_id FROM rentals WHERE id = ?1))";
+            CROSS JOIN titles JOIN revisions ON revisions.id = revision_id
+            WHERE titles.id = pending.title_id AND NOT is_confirmed AND NOT is_denial_final
+            AND (?1 IS NULL OR public_id = (SELECT public_id FROM rentals WHERE id = ?1))
+            ORDER BY pending.title_id, public_id";
         self.query_rows(sql, [rental_id], |row| {
             Ok((parse_column(row, "title_id")?, parse_column(row, "public_id")?))
         })

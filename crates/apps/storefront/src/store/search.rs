@@ -1,10 +1,12 @@
-//! Full-text search of listings.
+//! Search of listings.
 
+use blindcast_listing::Listing;
 use deunicode::deunicode;
 
 use super::{
     titles::StoredTitle,
-    transaction::{Store, parse_column},
+    transaction::Store,
+    values::{Parameters, parse_column},
 };
 use crate::error::ApiResult;
 
@@ -22,27 +24,32 @@ fn normalize_text(text: &str, apostrophe: &str) -> String {
 fn create_index_text(text: &str) -> String {
     let mut forms = vec![normalize_text(text, ""), normalize_text(text, " ")];
     forms.dedup();
-    forms.join("\n")
+    format!(" {} ", forms.join(" "))
+}
+
+fn convert_to_lowercase(text: &str) -> String {
+    text.to_lowercase().replace('\0', " ")
 }
 
 impl Store<'_> {
-    pub(super) fn index_title(&self, title: &StoredTitle) -> ApiResult<()> {
-        let listing = &title.listing;
-        let [name, filmmaker, description] = [
-            &listing.name,
-            &listing.filmmaker,
-            &format!("{}\n{}", listing.description, listing.credits),
-        ]
-        .map(|text| create_index_text(text));
-        let sql =
-            "REPLACE INTO search_index (rowid, name, filmmaker, description) VALUES (?, ?, ?, ?)";
-        self.execute(sql, (title.revision_id, name, filmmaker, description)).map(drop)
+    pub(super) fn index_title(
+        &self,
+        StoredTitle { id, listing, .. }: &StoredTitle,
+    ) -> ApiResult<()> {
+        let Listing { name, filmmaker, description, credits, .. } = listing;
+        let original = convert_to_lowercase(&format!("{name}\n{description}"));
+        let all_words = format!("{name}\n{filmmaker}\n{description}\n{credits}");
+        let [name, filmmaker, all_words] =
+            [name, filmmaker, &all_words].map(|text| create_index_text(text));
+        let sql = "INSERT INTO search_words VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT (title_id)
+            DO UPDATE SET name = ?2, filmmaker = ?3, all_words = ?4, original = ?5";
+        self.execute(sql, (id.to_string(), name, filmmaker, all_words, original)).map(drop)
     }
 
     /// Returns the available titles that match `query`, best first and otherwise newest first.
     ///
-    /// Whole words of a name rank first, then prefixes in a name, then prefixes anywhere. A plain
-    /// substring ranks last, and serves scripts that have no spaces between words.
+    /// Whole words of a name rank first, then prefixes in a name, in a filmmaker's and anywhere.
+    /// A plain substring ranks last, and serves scripts that have no spaces between words.
     pub(crate) fn search_titles(
         &self,
         query: &str,
@@ -56,25 +63,31 @@ impl Store<'_> {
                 .query_rows(sql, (limit, offset), |row| self.get_title(parse_column(row, "id")?));
         }
         let text = normalize_text(query, "");
-        let [words, prefixes] = ["", "*"].map(|suffix| -> String {
-            text.split(' ')
-                .take(MAX_QUERY_WORD_COUNT)
-                .map(|word| format!("\"{word}\"{suffix} "))
-                .collect()
-        });
-        let sql = "
-            WITH matches AS MATERIALIZED (
-                SELECT rowid AS revision_id, bm25(search_index, 10, 5, 1) AS score, length(name) AS name_length
-                FROM search_index(?2)
-            )
-            SELECT id FROM titles LEFT JOIN matches USING (revision_id)
-            WHERE is_listed AND denial IS NULL AND (score IS NOT NULL OR instr(search_text, ?3))
-            ORDER BY
-                iif(revision_id IN (SELECT rowid FROM search_index WHERE name MATCH ?1), name_length, NULL) NULLS LAST,
-                revision_id IN (SELECT rowid FROM search_index WHERE name MATCH ?2) DESC,
-                score NULLS LAST, published_at DESC, id
-            LIMIT ?4 OFFSET ?5";
-        let parameters = (words, prefixes, query.trim().to_lowercase(), limit, offset);
-        self.query_rows(sql, parameters, |row| self.get_title(parse_column(row, "id")?))
+        let words = text.split(' ').take(MAX_QUERY_WORD_COUNT);
+        let texts = [convert_to_lowercase(query.trim())]
+            .into_iter()
+            .chain(words.map(|word| format!(" {word}")));
+        let texts = Vec::from_iter(texts);
+        // Is true if `column` has each word as a prefix, or followed by `suffix`.
+        let match_words = |column: &str, suffix: &str| {
+            let conditions = (2..=texts.len()).map(|number| {
+                format!("(?{number} != ' ' AND instr({column}, ?{number} || '{suffix}') > 0)")
+            });
+            Vec::from_iter(conditions).join(" AND ")
+        };
+        let [whole_name, name, names, anywhere] =
+            [("name", " "), ("name", ""), ("name || filmmaker", ""), ("all_words", "")]
+                .map(|(column, suffix)| match_words(column, suffix));
+        let sql = format!(
+            "SELECT id FROM titles JOIN search_words ON title_id = id
+            WHERE is_listed AND denial IS NULL AND ({anywhere} OR instr(original, ?1) > 0)
+            ORDER BY iif({whole_name}, length(name), NULL) NULLS LAST, ({name}) DESC, ({names}) DESC,
+                ({anywhere}) DESC, published_at DESC, id
+            LIMIT ? OFFSET ?"
+        );
+        let mut arguments = texts.into_arguments()?;
+        arguments.push(&limit)?;
+        arguments.push(&offset)?;
+        self.query_rows(&sql, arguments, |row| self.get_title(parse_column(row, "id")?))
     }
 }

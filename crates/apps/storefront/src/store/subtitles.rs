@@ -8,25 +8,27 @@ use std::collections::BTreeSet;
 use blindcast_format::TitleId;
 use blindcast_listing::{Listing, Scope};
 
-use super::{
-    rentals::Rental,
-    transaction::{Store, parse_column},
-};
+use super::{rentals::Rental, transaction::Store, values::parse_column};
 use crate::{error::ApiResult, revision::RevisionId};
 
 impl Store<'_> {
     /// Must precede the replacement of the `previous` listing.
     pub(super) fn record_free_subtitles(&self, id: TitleId, previous: &Listing) -> ApiResult<()> {
         previous.list_free_subtitles().try_for_each(|scope| {
-            let sql = "REPLACE INTO former_free_subtitles VALUES (NULL, ?, ?)";
-            self.execute(sql, (id.to_string(), scope.to_string())).map(drop)
+            let sql = "INSERT INTO former_free_subtitles VALUES (?1, ?2, ?3)
+                ON CONFLICT (title_id, scope) DO UPDATE SET sequence = ?1";
+            self.execute(
+                sql,
+                (self.get_subtitle_sequence()? + 1, id.to_string(), scope.to_string()),
+            )
+            .map(drop)
         })
     }
 
     /// Returns the `subtitle_sequence` of an order or a rental that is created now.
     pub(super) fn get_subtitle_sequence(&self) -> ApiResult<u64> {
         let sql = "SELECT coalesce(max(sequence), 0) FROM former_free_subtitles";
-        Ok(self.transaction.query_row(sql, [], |row| row.get(0))?)
+        self.query_value(sql, ())
     }
 
     /// Returns the tracks of `revision_id` that any of `rentals` includes, except unreadable ones.

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use super::values::Row;
 use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{Listing, ListingChanges, Offer, Scope};
-use rusqlite::Row;
 
-use super::transaction::{Store, parse_column};
+use super::{transaction::Store, values::parse_column};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::{Revision, RevisionId},
@@ -21,7 +21,7 @@ pub(crate) struct StoredTitle {
     pub(crate) is_listed: bool,
     pub(crate) has_poster: bool,
     pub(crate) denial: Option<String>,
-    pub(crate) published_at: u64,
+    pub(crate) changed_at: u64,
 }
 
 impl StoredTitle {
@@ -34,7 +34,7 @@ impl StoredTitle {
             is_listed: row.get("is_listed")?,
             has_poster: row.get("has_poster")?,
             denial: row.get("denial")?,
-            published_at: row.get("published_at")?,
+            changed_at: row.get("changed_at")?,
         })
     }
 
@@ -74,7 +74,7 @@ impl Store<'_> {
         root: &str,
     ) -> ApiResult<Option<RevisionId>> {
         let sql = "SELECT id FROM revisions WHERE title_id = ? AND NOT is_deleted ORDER BY id DESC";
-        for id in self.query_rows(sql, [title_id.to_string()], |row| Ok(row.get(0)?))? {
+        for id in self.query_rows(sql, [title_id.to_string()], |row| row.get(0))? {
             if self.get_revision(id)?.issuer.header.get_root().to_string() == root {
                 return Ok(Some(id));
             }
@@ -83,28 +83,25 @@ impl Store<'_> {
     }
 
     pub(crate) fn get_revision(&self, id: RevisionId) -> ApiResult<Arc<Revision>> {
-        if let Some(revision) = self.revision_cache.borrow().get(&id) {
-            return Ok(revision.clone());
-        }
-        let delegated = self.read_delegated_title(id)?;
-        let revision = Arc::new(Revision::open(&delegated, self.signing_key)?);
-        self.revision_cache.borrow_mut().insert(id, revision.clone());
-        Ok(revision)
+        let mut tags =
+            self.query_rows("SELECT tag FROM revisions WHERE id = ?", [id], |row| row.get(0))?;
+        self.revision_cache.get_or_open(tags.pop().ok_or(ApiError::NotFound("revision"))?, || {
+            Revision::open(&self.read_delegated_title(id)?, self.signing_key)
+        })
     }
 
     /// Stores a revision that the routers have just accepted, and moves to it the rentals and
     /// orders that lose nothing by that.
     fn add_revision(&self, title_id: TitleId, delegated: &DelegatedTitle) -> ApiResult<RevisionId> {
-        let sql = "INSERT INTO revisions (title_id, delegated_title, available_at)
-            VALUES (?, ?, ?) RETURNING id";
-        let id = self.transaction.query_row(
+        let sql = "INSERT INTO revisions (id, title_id, delegated_title, available_at, tag)
+            SELECT coalesce(max(id), 0) + 1, ?, ?, ?, ? FROM revisions RETURNING id";
+        let id = self.query_value(
             sql,
-            (title_id.to_string(), delegated.to_text(), self.now_s),
-            |row| row.get(0),
+            (title_id.to_string(), delegated.to_text(), self.now_s, rand::random::<i64>()),
         )?;
         let revision = self.get_revision(id)?;
         let sql = "SELECT revision_id, scope FROM rentals WHERE title_id = ?1
-            UNION SELECT revision_id, scope FROM orders WHERE title_id = ?1";
+            UNION SELECT revision_id, scope FROM orders WHERE title_id = ?1 ORDER BY 1, 2";
         let groups: Vec<(RevisionId, Scope)> =
             self.query_rows(sql, [title_id.to_string()], |row| {
                 Ok((row.get("revision_id")?, parse_column(row, "scope")?))
@@ -141,8 +138,8 @@ impl Store<'_> {
 
     /// Records that the title was deleted, so that none of its revisions is deliverable.
     fn retire_revisions(&self, title_id: TitleId) -> ApiResult<()> {
-        let sql = "UPDATE revisions SET is_deleted = 1 WHERE title_id = ? RETURNING id";
-        for id in self.query_rows(sql, [title_id.to_string()], |row| Ok(row.get(0)?))? {
+        let sql = "UPDATE revisions SET is_deleted = TRUE WHERE title_id = ? RETURNING id";
+        for id in self.query_rows(sql, [title_id.to_string()], |row| row.get(0))? {
             self.start_loss(id)?;
             self.set_denial(title_id, id, Some("its owner has deleted it"))?;
         }
@@ -151,11 +148,9 @@ impl Store<'_> {
 
     /// Ends the rentals that could not move to `revision_id`. Their refunds stay due.
     fn revoke_retired_rentals(&self, title_id: TitleId, revision_id: RevisionId) -> ApiResult<()> {
-        let sql =
-            "SELECT id FROM rentals WHERE title_id = ? AND revision_id != ? AND expires_at > ?";
-        let ids = self.query_rows(sql, (title_id.to_string(), revision_id, self.now_s), |row| {
-            Ok(row.get(0)?)
-        })?;
+        let sql = "SELECT id FROM rentals WHERE title_id = ? AND revision_id != ? AND expires_at > ? ORDER BY id";
+        let ids = self
+            .query_rows(sql, (title_id.to_string(), revision_id, self.now_s), |row| row.get(0))?;
         ids.into_iter().try_for_each(|id| self.revoke_rental(title_id, id).map(drop))
     }
 
@@ -166,9 +161,7 @@ impl Store<'_> {
     ) -> ApiResult<bool> {
         let sql = "SELECT coalesce(titles.denial, revisions.denial) IS NULL AND NOT is_deleted
             FROM titles, revisions WHERE titles.id = ? AND revisions.id = ?";
-        Ok(self
-            .transaction
-            .query_row(sql, (title_id.to_string(), revision_id), |row| row.get(0))?)
+        self.query_value(sql, (title_id.to_string(), revision_id))
     }
 
     /// Applies `changes` and lists the title, which the routers have just accepted.
@@ -202,38 +195,37 @@ impl Store<'_> {
     }
 
     fn save_title(&self, id: TitleId, revision_id: RevisionId, listing: &Listing) -> ApiResult<()> {
-        let search_text = format!("{}\n{}", listing.name, listing.description).to_lowercase();
         let listing = serde_json::to_string(listing).map_err(ApiError::internal)?;
-        let sql =
-            "DELETE FROM search_index WHERE rowid = (SELECT revision_id FROM titles WHERE id = ?)";
-        self.execute(sql, [id.to_string()])?;
+        // A change of a title that is on sale keeps its position in the catalog.
         self.execute(
-            "INSERT INTO titles (id, revision_id, listing, search_text, is_listed, published_at)
-                VALUES (?1, ?2, ?3, ?4, 1, ?5) ON CONFLICT DO UPDATE SET
-                revision_id = ?2, listing = ?3, search_text = ?4, is_listed = 1, published_at = ?5",
-            (id.to_string(), revision_id, listing, search_text, self.now_s),
+            "INSERT INTO titles (id, revision_id, listing, is_listed, published_at, changed_at)
+                VALUES (?1, ?2, ?3, TRUE, ?4, ?4) ON CONFLICT (id) DO UPDATE SET
+                revision_id = ?2, listing = ?3, is_listed = TRUE, changed_at = ?4,
+                published_at = iif(titles.is_listed, titles.published_at, ?4)",
+            (id.to_string(), revision_id, listing, self.now_s),
         )?;
         self.set_denial(id, revision_id, None)?;
         self.index_title(&self.get_title(id)?)
     }
 
     pub(crate) fn unlist_title(&self, id: TitleId) -> ApiResult<()> {
-        self.execute("UPDATE titles SET is_listed = 0 WHERE id = ?", [id.to_string()]).map(drop)
+        self.execute("UPDATE titles SET is_listed = FALSE WHERE id = ?", [id.to_string()]).map(drop)
     }
 
     pub(crate) fn find_title(&self, id: TitleId) -> ApiResult<Option<StoredTitle>> {
-        let sql =
-            "SELECT *, id IN (SELECT title_id FROM posters) AS has_poster FROM titles WHERE id = ?";
+        let sql = "SELECT *, EXISTS (SELECT 1 FROM posters WHERE title_id = id) AS has_poster FROM titles WHERE id = ?";
         Ok(self.query_rows(sql, [id.to_string()], StoredTitle::from_row)?.pop())
     }
 
     /// Returns a hash of the listing, the revision on sale and whether the title is listed.
     pub(crate) fn find_listing_version(&self, id: TitleId) -> ApiResult<Option<String>> {
-        let sql = "SELECT json_array(revision_id, is_listed, published_at, listing)
-            FROM titles WHERE id = ?";
-        let mut rows =
-            self.query_rows(sql, [id.to_string()], |row| Ok(row.get::<_, String>(0)?))?;
-        Ok(rows.pop().map(|text| blake3::hash(text.as_bytes()).to_hex()[..32].into()))
+        Ok(self.find_title(id)?.map(
+            |StoredTitle { revision_id, is_listed, changed_at, listing, .. }| {
+                let text =
+                    serde_json::json!([revision_id, is_listed, changed_at, listing]).to_string();
+                blake3::hash(text.as_bytes()).to_hex()[..32].into()
+            },
+        ))
     }
 
     pub(crate) fn get_title(&self, id: TitleId) -> ApiResult<StoredTitle> {

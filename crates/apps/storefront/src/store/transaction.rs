@@ -1,78 +1,164 @@
 //! One transaction, on which the other modules define their queries.
+//!
+//! Each query is written once, with SQLite's placeholders, in SQL that both databases accept.
+//! `migrations/postgres.sql` defines the scalar functions that only SQLite has built in.
 
-use std::{cell::RefCell, collections::BTreeMap, str::FromStr, sync::Arc};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    rc::Rc,
+    sync::{Arc, Mutex, PoisonError},
+};
 
 use blindcast_format::SigningKey;
-use rusqlite::{Row, Transaction};
+use rusqlite::types::FromSql;
 
+use super::values::{Arguments, Parameters, Row, Value};
 use crate::{
     error::{ApiError, ApiResult},
-    revision::{Revision, RevisionId},
+    revision::Revision,
 };
 
 /// Seconds of uptime for which unpaid orders, expired free rentals and request nonces are kept.
 pub(super) const RETENTION_S: u64 = 90 * 24 * 3600;
 
+/// A feature film's revision takes about 100 kB.
+const CACHED_REVISION_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+
+/// What the two databases do differently within a transaction.
+pub(super) trait Connection {
+    fn execute(&self, sql: &str, arguments: &Arguments) -> ApiResult<usize>;
+
+    fn query(&self, sql: &str, arguments: &Arguments) -> ApiResult<Vec<Row>>;
+
+    /// Returns a `record_index` that no rental has. Concurrent calls do not conflict.
+    fn allocate_record_index(&self) -> ApiResult<u64>;
+
+    /// Makes the IDs of later rentals greater than `id`.
+    fn skip_rental_ids(&self, id: u64) -> ApiResult<()>;
+}
+
+/// The storefront's secret, which never changes within a database.
+pub(super) struct Identity {
+    pub(super) seed: [u8; 32],
+    pub(super) signing_key: SigningKey,
+}
+
+impl Identity {
+    pub(super) fn read_from(connection: &dyn Connection) -> ApiResult<Self> {
+        let row = connection.query("SELECT seed FROM identity", &Arguments::default())?.pop();
+        let seed = row.ok_or_else(|| ApiError::Storage("it has no key".into()))?.get(0)?;
+        Ok(Self { seed, signing_key: SigningKey::from_seed(&seed) })
+    }
+}
+
+/// The revisions that have been verified and decrypted, by `revisions.tag`.
+pub(super) struct RevisionCache(Mutex<lru::LruCache<i64, Arc<Revision>>>);
+
+impl Default for RevisionCache {
+    fn default() -> Self {
+        Self(Mutex::new(lru::LruCache::new(CACHED_REVISION_COUNT)))
+    }
+}
+
+impl RevisionCache {
+    pub(super) fn get_or_open(
+        &self,
+        tag: i64,
+        open_revision: impl FnOnce() -> ApiResult<Revision>,
+    ) -> ApiResult<Arc<Revision>> {
+        let lock_cache = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(revision) = lock_cache().get(&tag) {
+            return Ok(revision.clone());
+        }
+        let revision = Arc::new(open_revision()?);
+        lock_cache().put(tag, revision.clone());
+        Ok(revision)
+    }
+}
+
+type QueryResults = BTreeMap<(String, Vec<Value>), Rc<[Row]>>;
+
 /// The database during one transaction.
 pub(crate) struct Store<'a> {
-    pub(super) transaction: Transaction<'a>,
+    pub(super) connection: &'a dyn Connection,
+    seed: &'a [u8; 32],
     /// The key to which owners delegate.
     pub(crate) signing_key: &'a SigningKey,
+    /// The database's clock at the start of the transaction, which all instances share.
     pub(crate) now_s: u64,
-    /// Whether an earlier transaction has had a storage error since the last successful write.
-    pub(super) has_failed: bool,
-    /// The revisions that this transaction has verified and decrypted.
-    pub(super) revision_cache: RefCell<BTreeMap<RevisionId, Arc<Revision>>>,
+    pub(super) revision_cache: &'a RevisionCache,
+    /// The results of the reads since the last write. A repeated read costs no round trip.
+    results: RefCell<QueryResults>,
 }
 
 impl<'a> Store<'a> {
     pub(super) fn new(
-        transaction: Transaction<'a>,
-        signing_key: &'a SigningKey,
-        now_s: u64,
+        connection: &'a dyn Connection,
+        identity: &'a Identity,
+        revision_cache: &'a RevisionCache,
+        now_ms: u64,
     ) -> Self {
-        Self {
-            transaction,
-            signing_key,
-            now_s,
-            has_failed: false,
-            revision_cache: RefCell::default(),
+        let (Identity { seed, signing_key }, results) = (identity, RefCell::default());
+        Self { connection, seed, signing_key, now_s: now_ms / 1000, revision_cache, results }
+    }
+
+    /// Returns the number of changed rows.
+    pub(super) fn execute(&self, sql: &str, parameters: impl Parameters) -> ApiResult<usize> {
+        self.results.borrow_mut().clear();
+        self.connection.execute(sql, &parameters.into_arguments()?)
+    }
+
+    fn fetch_rows(&self, sql: &str, arguments: Arguments) -> ApiResult<Rc<[Row]>> {
+        if !sql.starts_with("SELECT") {
+            self.results.borrow_mut().clear();
+            return self.connection.query(sql, &arguments).map(Rc::from);
         }
-    }
-
-    /// Commits if `operation` succeeds.
-    pub(super) fn run_operation<T>(
-        self,
-        operation: impl FnOnce(&Store) -> ApiResult<T>,
-    ) -> ApiResult<T> {
-        let value = operation(&self)?;
-        self.transaction.commit()?;
-        Ok(value)
-    }
-
-    pub(super) fn execute(&self, sql: &str, parameters: impl rusqlite::Params) -> ApiResult<usize> {
-        Ok(self.transaction.prepare_cached(sql)?.execute(parameters)?)
+        let key = (sql.to_owned(), arguments.values.clone());
+        if let Some(rows) = self.results.borrow().get(&key) {
+            return Ok(rows.clone());
+        }
+        let rows = Rc::from(self.connection.query(sql, &arguments)?);
+        self.results.borrow_mut().insert(key, Rc::clone(&rows));
+        Ok(rows)
     }
 
     pub(super) fn query_rows<T>(
         &self,
         sql: &str,
-        parameters: impl rusqlite::Params,
+        parameters: impl Parameters,
         convert_row: impl FnMut(&Row) -> ApiResult<T>,
     ) -> ApiResult<Vec<T>> {
-        self.transaction.prepare_cached(sql)?.query_and_then(parameters, convert_row)?.collect()
+        self.fetch_rows(sql, parameters.into_arguments()?)?.iter().map(convert_row).collect()
     }
 
-    pub(crate) fn compute_mac(&self, context: &str, message: &[u8]) -> ApiResult<blake3::Hash> {
-        let sql = "SELECT seed FROM identity";
-        let seed: [u8; 32] = self.transaction.query_row(sql, [], |row| row.get(0))?;
-        Ok(blake3::keyed_hash(&blake3::derive_key(context, &seed), message))
+    /// Converts the result of a query that always has one row.
+    pub(super) fn query_row<T>(
+        &self,
+        sql: &str,
+        parameters: impl Parameters,
+        convert_row: impl FnMut(&Row) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        (self.query_rows(sql, parameters, convert_row)?.pop())
+            .ok_or_else(|| ApiError::Internal(format!("the query has no result: {sql}")))
+    }
+
+    pub(super) fn query_value<T: FromSql>(
+        &self,
+        sql: &str,
+        parameters: impl Parameters,
+    ) -> ApiResult<T> {
+        self.query_row(sql, parameters, |row| row.get(0))
+    }
+
+    pub(crate) fn compute_mac(&self, context: &str, message: &[u8]) -> blake3::Hash {
+        blake3::keyed_hash(&blake3::derive_key(context, self.seed), message)
     }
 
     pub(crate) fn record_nonce(&self, nonce: [u8; 16]) -> ApiResult<()> {
-        match self
-            .execute("INSERT OR IGNORE INTO nonces VALUES (?, ?, NULL)", (nonce, self.now_s))?
-        {
+        let sql = "INSERT INTO nonces VALUES (?, ?, NULL) ON CONFLICT DO NOTHING";
+        match self.execute(sql, (nonce, self.now_s))? {
             0 => Err(ApiError::Forbidden("the request has been sent before".into())),
             _ => Ok(()),
         }
@@ -81,22 +167,22 @@ impl<'a> Store<'a> {
     /// Adds `elapsed_s` to the uptime, and deletes old rows of the kinds that cost nothing to create.
     pub(crate) fn prune_rows(&self, elapsed_s: u64) -> ApiResult<()> {
         self.execute("UPDATE clock SET uptime_s = uptime_s + ?", [elapsed_s])?;
-        let is_expired = format!("source = 'free' AND expires_at < {}", self.now_s);
+        self.execute("DELETE FROM instances WHERE served_at < ?", [self.now_s as i64 - 86_400])?;
         for (table, is_obsolete) in [
-            ("nonces", "TRUE"),
-            ("orders", "paid_at IS NULL AND refunded_at IS NULL"),
-            ("rentals", &is_expired),
+            ("nonces", "?1 IS NOT NULL"),
+            ("orders", "?1 IS NOT NULL AND paid_at IS NULL AND refunded_at IS NULL"),
+            ("rentals", "source = 'free' AND expires_at < ?1"),
         ] {
-            self.transaction.execute_batch(&format!(
+            let sql = format!(
                 "UPDATE {table} SET obsolete_since = iif({is_obsolete}, uptime_s, NULL) FROM clock
-                    WHERE ({is_obsolete}) = (obsolete_since IS NULL);
-                DELETE FROM {table} WHERE obsolete_since <= (SELECT uptime_s FROM clock) - {RETENTION_S}"
-            ))?;
+                WHERE ({is_obsolete}) = (obsolete_since IS NULL)"
+            );
+            self.execute(&sql, [self.now_s])?;
+            let sql = format!(
+                "DELETE FROM {table} WHERE obsolete_since <= (SELECT uptime_s FROM clock) - ?"
+            );
+            self.execute(&sql, [RETENTION_S])?;
         }
         Ok(())
     }
-}
-
-pub(super) fn parse_column<T: FromStr<Err: ToString>>(row: &Row, name: &str) -> ApiResult<T> {
-    row.get::<_, String>(name)?.parse().map_err(ApiError::internal)
 }

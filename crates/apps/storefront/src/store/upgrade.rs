@@ -75,7 +75,7 @@ impl Upgrade {
     pub(super) fn update_record(&mut self, store: &Store) -> ApiResult<()> {
         let sql = "SELECT uptime_s, backup_at IS NULL FROM clock";
         let (uptime_s, is_wal): (u64, bool) =
-            store.transaction.query_row(sql, [], |row| row.try_into())?;
+            store.query_row(sql, (), |row| Ok((row.get(0)?, row.get(1)?)))?;
         let changed_at = store.get_latest_change_time()?;
         let is_newer = uptime_s > self.record.uptime_s || changed_at > self.record.changed_at;
         self.is_after_rollback |= self.is_repeated && is_wal && is_newer;

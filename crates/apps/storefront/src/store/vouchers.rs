@@ -5,9 +5,7 @@ use blindcast_listing::{OfferId, Scope};
 use data_encoding::BASE32_NOPAD;
 
 use super::{
-    revocations::Origin,
-    titles::StoredTitle,
-    transaction::{Store, parse_column},
+    revocations::Origin, titles::StoredTitle, transaction::Store, values::parse_column,
     viewers::ViewerId,
 };
 use crate::error::{ApiError, ApiResult, Conflict};
@@ -54,7 +52,7 @@ impl Store<'_> {
         let (code_hash, viewer) = (hash_voucher_code(code), self.resolve_viewer(viewer)?);
         let sql = "SELECT vouchers.title_id, vouchers.scope,
                 rental_id IS NOT NULL AND NOT (is_returned AND (is_revoked OR expires_at <= ?3)) AS is_used,
-                coalesce(viewer = ?2 AND expires_at > ?3 AND NOT is_revoked, 0) AS is_repeated
+                coalesce(viewer = ?2 AND expires_at > ?3 AND NOT is_revoked, FALSE) AS is_repeated
             FROM vouchers LEFT JOIN rentals ON id = rental_id WHERE code_hash = ?1";
         let mut vouchers = self.query_rows(sql, (code_hash, viewer.0, self.now_s), |row| {
             let (title_id, scope) = (parse_column(row, "title_id")?, parse_column(row, "scope")?);
@@ -84,7 +82,8 @@ impl Store<'_> {
                 let id = self.find_unused_rental_id(offer.title_id, Origin::Voucher(&code_hash))?;
                 let rental_id =
                     self.add_rental(viewer, offer, revision_id, "voucher", period_s, id)?;
-                let sql = "UPDATE vouchers SET rental_id = ?, is_returned = 0 WHERE code_hash = ?";
+                let sql =
+                    "UPDATE vouchers SET rental_id = ?, is_returned = FALSE WHERE code_hash = ?";
                 self.execute(sql, (rental_id, code_hash)).map(drop)
             }
         }
@@ -94,7 +93,7 @@ impl Store<'_> {
     pub(crate) fn count_returned_vouchers(&self, title_id: TitleId) -> ApiResult<u64> {
         let sql = "SELECT count(*) FROM rentals JOIN vouchers ON id = rental_id
             WHERE rentals.title_id = ? AND is_returned";
-        Ok(self.transaction.query_row(sql, [title_id.to_string()], |row| row.get(0))?)
+        self.query_value(sql, [title_id.to_string()])
     }
 
     /// Returns a new code of 80 random bits, such as `K7QD-M2XA-PLR4-WZ6T`.

@@ -207,11 +207,22 @@ fn rental_of_a_lost_revision_unlocks_nothing_in_another() {
     }
 }
 
+impl Database {
+    /// Acts as the heartbeat job. An error as `result` fails its write to the database.
+    pub(super) fn record_heartbeat(&self, now_s: u64, result: ApiResult<()>) {
+        if result.is_ok() {
+            self.transact_at(now_s, |store| store.record_heartbeat(now_s)).unwrap();
+        }
+        let file = self.get_heartbeat_file();
+        file.save_update(
+            self.transact_at(now_s, |store| store.read_heartbeat_update(&file, now_s)).unwrap(),
+        );
+    }
+}
+
 impl Fixture {
     pub(super) fn record_heartbeat(&self, now_s: u64, result: ApiResult<()>) {
-        let file = self.database.get_heartbeat_file();
-        let record = |store: &Store| store.record_heartbeat(&file, now_s).and(result);
-        let _ = self.database.transact_at(now_s, record);
+        self.database.record_heartbeat(now_s, result);
     }
 
     /// Acts as the first check that the routers answer after a start.
@@ -432,7 +443,7 @@ impl Fixture {
 
     fn list_interruptions(&self) -> Vec<bool> {
         let sql = "SELECT is_interrupted FROM rentals ORDER BY id";
-        self.transact(|store| store.query_rows(sql, [], |row| Ok(row.get(0)?)))
+        self.transact(|store| store.query_rows(sql, (), |row| row.get(0)))
     }
 }
 
@@ -647,7 +658,7 @@ fn catalog_price_excludes_offers_whose_data_is_lost() {
     let changes = change_offers("film=3.50 chapter:1=2.00 chapter:2=1.00");
     fixture
         .database
-        .transact_at(0, |store| store.publish_title(TITLE_ID, None, changes, false))
+        .transact_at(0, |store| store.publish_title(TITLE_ID, None, changes.clone(), false))
         .unwrap();
     for (lost_segments, expected) in [(&[][..], "1.00"), (&[(0, 1)], "2.00")] {
         if !lost_segments.is_empty() {

@@ -9,8 +9,10 @@ use super::*;
 use crate::backup::{BackupOptions, create_backup};
 
 fn run_backup(data_dir: &Path, output: &Path) -> Result<(), String> {
-    let options = BackupOptions { data_dir: data_dir.into(), output: output.into() };
-    create_backup(options).map(drop).map_err(|error| format!("{error:#}"))
+    let database = DatabaseOptions { data_dir: data_dir.into(), database_url: None };
+    create_backup(BackupOptions { database, output: output.into() })
+        .map(drop)
+        .map_err(|error| format!("{error:#}"))
 }
 
 impl Fixture {
@@ -19,16 +21,24 @@ impl Fixture {
     }
 
     pub(super) fn save_backup(&self) {
-        run_backup(&self.get_path("data"), &self.get_path("backup")).unwrap();
+        create_backup(BackupOptions {
+            database: self.get_options("data"),
+            output: self.get_path("backup"),
+        })
+        .unwrap();
     }
 
     /// Stops the storefront, runs the manual's commands, and starts it again.
     pub(super) fn restore_backup(self) -> Self {
-        let Self { database, directory } = self;
+        let (options, Self { database, directory, schema }) = (self.get_options("data"), self);
         drop(database);
-        let output = run_restore_commands(directory.path(), "backup");
-        assert!(output.stdout == b"stop\nstart\n" && output.stderr.is_empty(), "{output:?}");
-        Self { database: Database::open(&directory.path().join("data")).unwrap(), directory }
+        if schema.is_some() {
+            restore_database(&options, &directory.path().join("backup")).unwrap();
+        } else {
+            let output = run_restore_commands(directory.path(), "backup");
+            assert!(output.stdout == b"stop\nstart\n" && output.stderr.is_empty(), "{output:?}");
+        }
+        Self { database: Database::open(&options).unwrap(), directory, schema }
     }
 }
 
@@ -59,7 +69,7 @@ fn documented_restore_creates_the_data_directory_of_a_new_machine() {
 
 #[test]
 fn documented_restore_of_a_missing_backup_moves_and_starts_nothing() {
-    let Fixture { database, directory } = Fixture::new();
+    let Fixture { database, directory, .. } = Fixture::create_in_sqlite();
     drop(database);
     let output = run_restore_commands(directory.path(), "missing");
     assert!(!output.status.success() && output.stdout == b"stop\n", "{output:?}");
@@ -75,7 +85,7 @@ fn backup_is_replaced_neither_by_an_empty_database_nor_by_another_storefront() {
     fs::create_dir(&empty).unwrap();
     fs::write(empty.join(FILE_NAME), []).unwrap();
     assert!(run_backup(&empty, &output).unwrap_err().contains("is empty or damaged"));
-    let other = Fixture::new();
+    let other = Fixture::create_in_sqlite();
     assert!(run_backup(&other.get_path("data"), &output).unwrap_err().contains("another key"));
     assert!(fs::read(&output).unwrap() == expected);
     fixture.save_backup();
@@ -83,17 +93,17 @@ fn backup_is_replaced_neither_by_an_empty_database_nor_by_another_storefront() {
 
 #[test]
 fn restart_creates_no_database_in_place_of_a_missing_or_empty_one() {
-    let Fixture { database, directory } = Fixture::new();
+    let Fixture { database, directory, .. } = Fixture::create_in_sqlite();
     drop(database);
     let (data_path, moved_path) = (directory.path().join("data"), directory.path().join("moved"));
     let path = data_path.join(FILE_NAME);
     fs::rename(&path, &moved_path).unwrap();
-    let database = Database::open(&data_path).unwrap();
+    let database = open_sqlite(&data_path).unwrap();
     let read_title = || database.transact_at(0, |store| store.get_title(TITLE_ID)).map(drop);
     assert!(matches!(read_title(), Err(ApiError::Storage(_))) && !path.exists());
     fs::write(&path, []).unwrap();
     assert!(matches!(read_title(), Err(ApiError::Storage(_))));
-    assert!(Database::open(&data_path).is_err());
+    assert!(open_sqlite(&data_path).is_err());
     fs::rename(&moved_path, &path).unwrap();
     assert_eq!(read_title(), Ok(()));
 }
@@ -122,10 +132,15 @@ fn statement_neither_migrates_the_database_nor_waits_for_a_writer() {
     connection.execute_batch(include_str!("../migrations/1.sql")).unwrap();
     let sql = "PRAGMA user_version = 1; INSERT INTO identity VALUES (zeroblob(32))";
     connection.execute_batch(sql).unwrap();
-    let read_rows = |path: &Path| {
-        Database::read_snapshot(path, |store| crate::statement::list_rows(store, "1970-01", None))
+    let read_rows = |options: DatabaseOptions| {
+        Database::read_snapshot(&options, |store| {
+            crate::statement::list_rows(store, "1970-01", None)
+        })
     };
-    let error = read_rows(directory.path()).map(drop).unwrap_err();
+    let error =
+        read_rows(DatabaseOptions { data_dir: directory.path().into(), database_url: None })
+            .map(drop)
+            .unwrap_err();
     assert!(format!("{error:#}").contains("storefront first"), "{error:#}");
     assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(1));
 
@@ -133,7 +148,7 @@ fn statement_neither_migrates_the_database_nor_waits_for_a_writer() {
     fixture.pay_offer("film");
     fixture.transact(|store| {
         store.record_nonce([1; 16])?;
-        assert_eq!(read_rows(&fixture.get_path("data")).unwrap().len(), 2);
+        assert_eq!(read_rows(fixture.get_options("data")).unwrap().len(), 2);
         Ok(())
     });
 }
@@ -182,7 +197,7 @@ impl Fixture {
         create_previous_database(&backup, "NULL", &rows.concat()).execute_batch(sql).unwrap();
         fs::create_dir(&data).unwrap();
         fs::copy(backup, data.join(FILE_NAME)).unwrap();
-        Self { database: Database::open(&data).unwrap(), directory }
+        Self { database: open_sqlite(&data).unwrap(), directory, schema: None }
     }
 
     /// Like `upgrade_database` 1,000 s ago, with a heartbeat 10 s later. Also returns its `start_s`.
@@ -343,7 +358,7 @@ fn migration_repairs_orphaned_purchases_and_a_denial_without_a_start() {
     create_previous_database(&directory.path().join(FILE_NAME), "'deleted'", &rows)
         .execute_batch(&format!("INSERT INTO viewer_aliases VALUES (x'{alias}', x'{viewer}')"))
         .unwrap();
-    let fixture = Fixture { database: Database::open(directory.path()).unwrap(), directory };
+    let fixture = Fixture::open_directory(directory);
     assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
     let later_s = crate::clock::get_unix_seconds() + 50;
     fixture.database.transact_at(later_s, |store| store.set_denial(TITLE_ID, 1, None)).unwrap();
@@ -405,7 +420,7 @@ fn backup_of_an_earlier_release_names_its_lost_interval_and_its_live_database_do
         [(live, &[][..]), (new_backup, &[true]), (old_backup, &[false]), (rolled_back, &[])]
     {
         for _ in 0..2 {
-            let database = Database::open(path.parent().unwrap()).unwrap();
+            let database = open_sqlite(path.parent().unwrap()).unwrap();
             let intervals = database.transact_at(0, |store| store.list_lost_intervals()).unwrap();
             let actual = Vec::from_iter(intervals.iter().map(|lost| lost.start_at >= start_s));
             assert_eq!(actual, expected, "{path:?}");

@@ -128,7 +128,7 @@ impl History {
         self.transact(|store| self.check_statement(store)).unwrap();
     }
 
-    fn transact<T>(&self, operation: impl FnOnce(&Store) -> ApiResult<T>) -> ApiResult<T> {
+    fn transact<T>(&self, operation: impl FnMut(&Store) -> ApiResult<T>) -> ApiResult<T> {
         self.fixture.database.transact_at(self.now_s, operation)
     }
 
@@ -236,10 +236,12 @@ impl History {
                 let denial = self.routers.find_denial(&*store.get_revision(id)?);
                 store.record_check(TITLE_ID, id, denial.as_ref(), store.now_s)?;
             }
-            store.end_outage()?;
-            store.record_heartbeat(&file, store.now_s)
+            store.end_outage()
         };
         self.transact(check).unwrap();
+        if !self.routers.is_down {
+            self.fixture.record_heartbeat(self.now_s, Ok(()));
+        }
         self.is_outage_ended = !self.routers.is_down;
     }
 
@@ -442,9 +444,10 @@ fn restore_keeps_each_rentals_compensation_and_partial_losses_conserve_payments(
     // The extension of each rental, and whether it is due a refund if it has ended.
     let list_compensations = |history: &History| -> BTreeMap<u64, (u64, bool)> {
         let sql = "SELECT id, extension_s, expires_at <= ? AND id IN (
-                SELECT rental_id FROM orders WHERE refund_reason = 'unavailable' AND rental_id NOT NULL
+                SELECT rental_id FROM orders WHERE refund_reason = 'unavailable' AND rental_id IS NOT NULL
             ) FROM rentals WHERE NOT is_revoked";
-        let read_row = |row: &rusqlite::Row| Ok((row.get(0)?, (row.get(1)?, row.get(2)?)));
+        let read_row =
+            |row: &super::super::values::Row| Ok((row.get(0)?, (row.get(1)?, row.get(2)?)));
         let rows = history.transact(|store| store.query_rows(sql, [store.now_s], read_row));
         rows.unwrap().into_iter().collect()
     };

@@ -37,21 +37,26 @@ fn issues_links_while_writes_fail_and_reports_the_cause_until_one_succeeds() {
     let check_health = || runtime.block_on(fixture.database.check_health());
     let set_read_only = |is_read_only: bool| {
         fixture.transact(|store| {
-            Ok(store.transaction.pragma_update(None, "query_only", is_read_only)?)
+            let sql = match fixture.schema {
+                None => format!("PRAGMA query_only = {is_read_only}"),
+                Some(_) => format!("SET default_transaction_read_only = {is_read_only}"),
+            };
+            store.execute(&sql, ())
         });
     };
     fixture.pay_offer("film");
     set_read_only(true);
     assert!(matches!(fixture.claim_offer(0, VIEWER, "chapter:2", None), Err(ApiError::Storage(_))));
     assert_eq!(fixture.list_unlocked(0), [true, true, false]);
-    assert!(check_health().unwrap_err().to_string().contains("readonly"));
+    set_read_only(true);
+    assert!(check_health().unwrap_err().to_string().replace('-', "").contains("readonly"));
     set_read_only(false);
     assert_eq!(check_health(), Ok(()));
 }
 
 #[test]
 fn writes_nothing_while_its_directory_is_replaced_by_an_empty_one() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::create_in_sqlite();
     let [path, detached_path] =
         ["data", "detached"].map(|name| fixture.directory.path().join(name));
     let payment = fixture.create_order("film").unwrap();
@@ -86,7 +91,7 @@ fn migrates_an_open_order_and_the_tickets_of_version_1() {
         INSERT INTO orders VALUES ('a', x'{viewer}', '{TITLE_ID}', 'film', 350, 'JPY', 100, 0, NULL, 0);"
     );
     connection.execute_batch(&rows).unwrap();
-    let fixture = Fixture { database: Database::open(directory.path()).unwrap(), directory };
+    let fixture = Fixture::open_directory(directory);
     let listing = fixture.transact(|store| store.search_titles("ete", 0, 1)).remove(0).listing;
     assert_eq!(
         listing.offers.iter().map(|offer| offer.price).collect::<Vec<_>>(),

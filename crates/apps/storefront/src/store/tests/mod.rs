@@ -3,6 +3,7 @@
 mod availability;
 mod backups;
 mod conservation;
+mod databases;
 mod faults;
 mod outages;
 mod payments;
@@ -22,6 +23,7 @@ use blindcast_keys::{DelegatedTitle, RootSecret};
 use blindcast_listing::{Amount, ListingChanges, OfferId};
 use blindcast_title::{Chapter, Metadata, Track, TrackKind};
 
+use self::databases::{TestSchema, open_sqlite};
 use super::{transaction::RETENTION_S, *};
 use crate::{
     access::{Access, AccessOptions, issue_access, issue_available_access},
@@ -37,6 +39,8 @@ const GRACE_S: u64 = 30;
 struct Fixture {
     database: Database,
     directory: tempfile::TempDir,
+    /// `None` for SQLite.
+    schema: Option<TestSchema>,
 }
 
 fn parse_offer(scope: &str) -> OfferId {
@@ -126,15 +130,21 @@ impl Store<'_> {
 
 impl Fixture {
     fn new() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let fixture =
-            Self { database: Database::open(&directory.path().join("data")).unwrap(), directory };
+        Self::create_empty(TestSchema::create()).publish_first_revision()
+    }
+
+    /// For the faults of a file, and for the databases of earlier releases.
+    fn create_in_sqlite() -> Self {
+        Self::create_empty(None).publish_first_revision()
+    }
+
+    fn publish_first_revision(self) -> Self {
         let changes = ListingChanges {
             rental_period: Some(Duration::from_secs(PERIOD_S)),
             ..change_offers("film=3.50 chapter:2=free subtitle:fr=1")
         };
-        fixture.publish_revision(0, ["Act 1", "Act 2"], "subtitle:fr", changes).unwrap();
-        fixture
+        self.publish_revision(0, ["Act 1", "Act 2"], "subtitle:fr", changes).unwrap();
+        self
     }
 
     fn publish_revision(
@@ -148,12 +158,13 @@ impl Fixture {
             let title = create_title(store.signing_key, cut, chapter_titles, subtitle);
             let is_restoration =
                 store.find_title(TITLE_ID)?.is_some_and(|title| title.denial.is_some());
-            store.publish_title(TITLE_ID, Some(&title), changes, is_restoration)
+            store.publish_title(TITLE_ID, Some(&title), changes.clone(), is_restoration)
         })
     }
 
     fn change_listing(&self, changes: ListingChanges) -> ApiResult<()> {
-        self.database.transact_at(0, |store| store.publish_title(TITLE_ID, None, changes, false))
+        self.database
+            .transact_at(0, |store| store.publish_title(TITLE_ID, None, changes.clone(), false))
     }
 
     fn set_denial(&self, denial: Option<&str>) {
@@ -177,7 +188,7 @@ impl Fixture {
         orders.into_iter().filter_map(|order| order.refund_reason).collect()
     }
 
-    fn transact<T>(&self, operation: impl FnOnce(&Store) -> ApiResult<T>) -> T {
+    fn transact<T>(&self, operation: impl FnMut(&Store) -> ApiResult<T>) -> T {
         self.database.transact_at(0, operation).unwrap()
     }
 

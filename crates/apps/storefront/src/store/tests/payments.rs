@@ -196,7 +196,7 @@ fn first_reconciliation_includes_the_orders_from_before_a_republication() {
     let offer = parse_offer("film");
     fixture.database.transact_at(100, |store| store.create_order(VIEWER, &offer)).unwrap();
     let start_s = fixture.database.transact_at(9000, |store| {
-        store.execute("UPDATE titles SET published_at = 8000", [])?;
+        store.execute("UPDATE titles SET published_at = 8000", ())?;
         store.get_reconciliation_time()
     });
     assert_eq!(start_s, Ok(100));

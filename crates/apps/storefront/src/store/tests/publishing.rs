@@ -113,7 +113,12 @@ fn search_ignores_accents_case_apostrophes_and_word_order_and_ranks_names_first(
         };
         let publish = |store: &Store| {
             let title = create_title(store.signing_key, 0, ["", ""], "subtitle:fr");
-            store.publish_title(TitleId([10 + index as u8; 16]), Some(&title), changes, false)
+            store.publish_title(
+                TitleId([10 + index as u8; 16]),
+                Some(&title),
+                changes.clone(),
+                false,
+            )
         };
         fixture.database.transact_at(1 + index as u64, publish).unwrap();
     }

@@ -65,7 +65,7 @@ fn stripe_refund_that_fails_after_its_success_is_due() {
     let fixture = Fixture::new();
     let Payment { order_id, amount, .. } = fixture.pay_offer("film");
     for refunds in [vec![Refund { created_at: 0, amount }], Vec::new()] {
-        fixture.transact(|store| store.set_stripe_refunds(&order_id, refunds, false));
+        fixture.transact(|store| store.set_stripe_refunds(&order_id, refunds.clone(), false));
     }
     assert_eq!(fixture.list_refund_reasons(), ["failed refund"]);
 }
@@ -126,8 +126,8 @@ fn only_succeeded_refunds_count_and_no_change_of_state_alters_an_ended_month() {
     }
 }
 
-#[tokio::test]
-async fn every_reconciliation_finds_the_failure_of_an_old_refund() {
+#[test]
+fn every_reconciliation_finds_the_failure_of_an_old_refund() {
     use std::{
         collections::BTreeMap,
         sync::{Arc, Mutex},
@@ -156,13 +156,15 @@ async fn every_reconciliation_finds_the_failure_of_an_old_refund() {
     };
     let routes = (axum::Router::new().route("/v1/refunds", get(list_refunds)))
         .fallback(async || Json(json!({ "data": [], "has_more": false })));
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let url: reqwest::Url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
-    tokio::spawn(axum::serve(listener, routes).into_future());
+    runtime.spawn(axum::serve(listener, routes).into_future());
     let stripe =
         crate::stripe::Stripe::new(url.clone(), "sk_live_mock", &format!("whsec_{:032}", 0), url);
     let storefront = crate::state::Storefront {
         database: fixture.database.clone(),
+        instance: InstanceId::generate(),
         client_config: Default::default(),
         router_session: Default::default(),
         is_https: false,
@@ -176,7 +178,7 @@ async fn every_reconciliation_finds_the_failure_of_an_old_refund() {
     };
     for (status, expected) in [("succeeded", &[][..]), ("failed", &["failed refund"])] {
         *refund_status.lock().unwrap() = status;
-        storefront.reconcile_payments().await.unwrap();
+        runtime.block_on(storefront.reconcile_payments()).unwrap();
         assert_eq!(fixture.list_refund_reasons(), expected);
     }
 }

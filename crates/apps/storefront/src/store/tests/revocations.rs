@@ -38,7 +38,7 @@ impl Fixture {
             ))
             .unwrap();
         std::fs::write(directory.path().join("heartbeat"), []).unwrap();
-        Self { database: Database::open(directory.path()).unwrap(), directory }
+        Self::open_directory(directory)
     }
 }
 
@@ -148,7 +148,7 @@ fn upgrade_gives_rentals_reproducible_ids_and_keeps_only_unconfirmed_revocations
         assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), interval_count);
         assert!(!fixture.is_link_revoked(&expected));
         assert_eq!(
-            fixture.transact(|store| store.derive_rental_id(Origin::Order("a"), 0)),
+            fixture.transact(|store| Ok(store.derive_rental_id(Origin::Order("a"), 0))),
             expected[1]
         );
     }
@@ -161,7 +161,7 @@ fn link_names_no_more_rentals_than_routers_accept() {
     let first_id = fixture.list_link_rentals(0)[0];
     let sql = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION SELECT n + 1 FROM numbers WHERE n < ?)
         INSERT INTO rentals (viewer, title_id, scope, revision_id, source, created_at, expires_at, public_id)
-        SELECT viewer, title_id, scope, revision_id, source, created_at, expires_at, printf('%032x', n)
+        SELECT viewer, title_id, scope, revision_id, source, created_at, expires_at, substr('00000000000000000000000000000000' || n, length('' || n) + 1)
         FROM numbers, rentals WHERE id = 1";
     fixture.transact(|store| store.execute(sql, [MAX_TICKET_RENTAL_COUNT]));
     let ids = fixture.list_link_rentals(0);

@@ -93,8 +93,7 @@ fn new_subtitle_track_gets_the_price_that_the_owner_chose_for_the_others() {
         ("en", "subtitles=none", "", ""),
         ("", "subtitles=1", "", "en=1 fr=1"),
     ] {
-        let directory = tempfile::tempdir().unwrap();
-        let fixture = Fixture { database: Database::open(directory.path()).unwrap(), directory };
+        let fixture = Fixture::create_empty(TestSchema::create());
         fixture.publish_languages(languages, &format!("film=3 {offers}"));
         assert_eq!(fixture.describe_subtitle_offers(), expected_first, "{offers}");
         fixture.publish_languages("en fr", "");
@@ -110,8 +109,7 @@ fn subtitle_track_keeps_its_price_across_a_revision_that_lacks_it() {
         ("subtitles=free subtitle:en=none", "de=0"),
         ("subtitles=1 subtitle:en=free", "de=1 en=0"),
     ] {
-        let directory = tempfile::tempdir().unwrap();
-        let fixture = Fixture { database: Database::open(directory.path()).unwrap(), directory };
+        let fixture = Fixture::create_empty(TestSchema::create());
         fixture.publish_languages("en", &format!("film=3 {offers}"));
         for languages in ["", "de", "de en"] {
             fixture.publish_languages(languages, "");

@@ -1,0 +1,54 @@
+//! What the instances of one database know about each other.
+
+use super::transaction::Store;
+use crate::error::ApiResult;
+
+/// Random for each process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct InstanceId(i64);
+
+impl InstanceId {
+    pub(crate) fn generate() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl Store<'_> {
+    /// Records that `instance` serves rentals. The routers' leader last answered it at `confirmed_s`.
+    pub(crate) fn record_service(&self, instance: InstanceId, confirmed_s: u64) -> ApiResult<()> {
+        let sql = "INSERT INTO instances VALUES (?1, ?2, ?3)
+            ON CONFLICT (id) DO UPDATE SET served_at = ?2, confirmed_at = ?3";
+        self.execute(sql, (instance.0, self.now_s, confirmed_s)).map(drop)
+    }
+
+    /// Returns the latest time at which another instance had an answer from any router, or 0.
+    pub(crate) fn get_other_service_time(&self, instance: InstanceId) -> ApiResult<u64> {
+        let sql =
+            "SELECT coalesce(max(served_at), 0) FROM instances WHERE id != ? AND served_at <= ?";
+        self.query_value(sql, (instance.0, self.now_s))
+    }
+
+    /// Returns the latest time at which another instance had an answer from the leader, or 0.
+    pub(crate) fn get_other_confirmation_time(&self, instance: InstanceId) -> ApiResult<u64> {
+        let sql = "SELECT coalesce(max(confirmed_at), 0) FROM instances WHERE id != ? AND confirmed_at <= ?";
+        self.query_value(sql, (instance.0, self.now_s))
+    }
+
+    /// Takes or renews the lease `name`. Returns false if another instance has done so within
+    /// `duration_s`. A step of the clock in either direction ends a lease.
+    pub(crate) fn acquire_lease(
+        &self,
+        name: &str,
+        holder: InstanceId,
+        duration_s: u64,
+    ) -> ApiResult<bool> {
+        let sql = "INSERT INTO leases VALUES (?1, ?2, ?3) ON CONFLICT (name)
+            DO UPDATE SET holder = ?2, renewed_at = ?3
+            WHERE leases.holder = ?2 OR abs(leases.renewed_at - ?3) >= ?4";
+        Ok(self.execute(sql, (name, holder.0, self.now_s, duration_s))? > 0)
+    }
+
+    pub(crate) fn release_lease(&self, name: &str, holder: InstanceId) -> ApiResult<()> {
+        self.execute("DELETE FROM leases WHERE name = ? AND holder = ?", (name, holder.0)).map(drop)
+    }
+}

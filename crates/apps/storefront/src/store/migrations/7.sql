@@ -1,0 +1,75 @@
+-- Unlike an ID, it names the same revision in every copy of the database, so a cache can use it.
+ALTER TABLE revisions ADD tag INTEGER NOT NULL DEFAULT 0;
+UPDATE revisions SET tag = random();
+
+-- A title's texts for searches. `Store::index_title` fills it for existing titles.
+DROP TABLE search_index;
+ALTER TABLE titles DROP search_text;
+CREATE TABLE search_words (
+    title_id TEXT PRIMARY KEY,
+    -- ASCII words, with a space before and after each.
+    name TEXT NOT NULL,
+    filmmaker TEXT NOT NULL,
+    all_words TEXT NOT NULL,
+    -- Lower-case name and description.
+    original TEXT NOT NULL
+) STRICT;
+
+-- When the listing last changed. `published_at` is when the title was last put on sale.
+ALTER TABLE titles ADD changed_at INTEGER NOT NULL DEFAULT 0;
+UPDATE titles SET changed_at = published_at;
+
+-- Counts the stored lists of the payment's refunds, so that no instance stores an older list last.
+ALTER TABLE orders ADD refund_list_version INTEGER NOT NULL DEFAULT 0;
+
+-- When each process last served rentals, and last had an answer from the routers' leader.
+CREATE TABLE instances (
+    id INTEGER PRIMARY KEY,
+    served_at INTEGER NOT NULL,
+    confirmed_at INTEGER NOT NULL
+) STRICT;
+
+-- Background jobs that one instance runs at a time.
+CREATE TABLE leases (name TEXT PRIMARY KEY, holder INTEGER NOT NULL, renewed_at INTEGER NOT NULL) STRICT;
+
+-- No link has been issued, so `starts_at` is the latest start. The wait is a part of `delay_s`.
+ALTER TABLE rentals ADD is_waiting INTEGER NOT NULL DEFAULT 0;
+
+-- Scheduled premieres. Only the latest of a title can be ahead or running.
+CREATE TABLE showings (
+    -- Random, so that an order that Stripe restores names no other showing.
+    id INTEGER PRIMARY KEY,
+    title_id TEXT NOT NULL,
+    starts_at INTEGER NOT NULL,
+    duration_s INTEGER NOT NULL,
+    time_zone TEXT NOT NULL,
+    -- NULL for no limit.
+    seat_count INTEGER,
+    release_key BLOB NOT NULL,
+    -- Counts its moves, for calendars.
+    move_count INTEGER NOT NULL DEFAULT 0,
+    is_canceled INTEGER NOT NULL DEFAULT 0
+) STRICT;
+CREATE INDEX showings_by_title ON showings (title_id, starts_at);
+CREATE INDEX showings_by_start ON showings (starts_at);
+ALTER TABLE rentals ADD showing_id INTEGER;
+ALTER TABLE orders ADD showing_id INTEGER;
+
+-- One row for each seat of a showing with a limit.
+CREATE TABLE seats (
+    showing_id INTEGER NOT NULL,
+    number INTEGER NOT NULL,
+    -- 0 if it is free, the end of a checkout's hold, or 2^62 if it is sold.
+    free_at INTEGER NOT NULL DEFAULT 0,
+    order_id TEXT,
+    -- A keyed hash of the address from which the order holds it.
+    address BLOB,
+    rental_id INTEGER,
+    PRIMARY KEY (showing_id, number)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX seats_by_time ON seats (showing_id, free_at, number);
+CREATE INDEX seats_by_order ON seats (order_id) WHERE order_id IS NOT NULL;
+CREATE INDEX seats_by_address ON seats (address) WHERE address IS NOT NULL;
+CREATE INDEX seats_by_rental ON seats (rental_id) WHERE rental_id IS NOT NULL;
+
+CREATE INDEX due_refunds_by_viewer ON orders (viewer) WHERE refund_reason IS NOT NULL AND refunded_at IS NULL;

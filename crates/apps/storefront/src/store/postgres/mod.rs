@@ -1,0 +1,221 @@
+//! A PostgreSQL database that any number of instances share.
+//!
+//! Transactions are serializable, and are repeated after a conflict. Each holds a shared lock, so
+//! one that keeps losing can take that lock exclusively, and then cannot lose again.
+
+mod session;
+mod url;
+
+use std::{
+    sync::{Mutex, MutexGuard, PoisonError},
+    thread::sleep,
+    time::Duration,
+};
+
+use anyhow::Context;
+pub(super) use session::Session;
+pub(super) use url::DatabaseUrl;
+
+use super::{
+    database::Locking,
+    heartbeat::HeartbeatFile,
+    sqlite::SCHEMA_VERSION,
+    transaction::{Connection, Identity, RevisionCache, Store},
+    values::Parameters,
+};
+use crate::error::{ApiError, ApiResult};
+
+/// Per instance. PostgreSQL's default of 100 connections then serves seven instances and a backup.
+pub(super) const MAX_CONNECTION_COUNT: usize = 12;
+
+/// Conflicts after which a transaction takes the exclusive lock.
+const MAX_OPTIMISTIC_ATTEMPT_COUNT: u32 = 6;
+
+/// The upper bound of the random delay before a repetition, for each conflict so far.
+const RETRY_DELAY: Duration = Duration::from_millis(4);
+
+/// Advisory locks. Each instance's connections share the first, so a restore can tell that none runs.
+pub(super) const INSTANCE_LOCK: &str =
+    "hashtext('blindcast instances'), hashtext(current_schema())";
+const SCHEMA_LOCK: &str = "hashtext('blindcast schema'), hashtext(current_schema())";
+
+/// A paused or disconnected instance must not keep its locks, for which the others would wait.
+const INSTANCE_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s';
+    SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 2; SET tcp_keepalives_count = 5";
+
+const CLOCK_SQL: &str = "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
+
+struct Instance {
+    session: Session,
+    identity: Identity,
+}
+
+pub(super) struct Postgres {
+    url: DatabaseUrl,
+    heartbeat_file: HeartbeatFile,
+    idle_connections: Mutex<Vec<Instance>>,
+}
+
+impl Session {
+    /// Runs `statements`, and returns the database's clock after them.
+    fn read_clock_after(&self, statements: &str) -> ApiResult<u64> {
+        let time_ms = self.run_batch(&format!("{statements}; {CLOCK_SQL}"))?;
+        time_ms.unwrap_or_default().parse().map_err(ApiError::internal)
+    }
+
+    /// The lock precedes the first query, which takes the snapshot.
+    fn begin_transaction(&self, locking: Locking) -> ApiResult<u64> {
+        self.read_clock_after(match locking {
+            Locking::Optimistic => {
+                "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN ROW SHARE MODE"
+            }
+            Locking::Exclusive => {
+                "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN EXCLUSIVE MODE"
+            }
+        })
+    }
+
+    /// Starts a transaction that no other creation of tables runs beside. Returns whether they exist.
+    pub(super) fn begin_schema_change(&self) -> ApiResult<bool> {
+        self.run_batch(&format!("BEGIN; SELECT pg_advisory_xact_lock({SCHEMA_LOCK})"))?;
+        self.has_tables()
+    }
+
+    fn has_tables(&self) -> ApiResult<bool> {
+        let sql = "SELECT 1 FROM pg_tables WHERE (schemaname, tablename) = (current_schema(), 'schema_version')";
+        Ok(self.run_batch(sql)?.is_some())
+    }
+
+    pub(super) fn create_tables(&self) -> ApiResult<()> {
+        self.run_batch(include_str!("../migrations/postgres.sql"))?;
+        self.execute("INSERT INTO schema_version VALUES (?)", &[SCHEMA_VERSION].into_arguments()?)
+            .map(drop)
+    }
+
+    pub(super) fn check_version(&self) -> ApiResult<()> {
+        if !self.has_tables()? {
+            let cause =
+                "it has no tables: run `blindcast storefront-restore`, or `storefront-move`";
+            return Err(ApiError::Storage(cause.into()));
+        }
+        match self.run_batch("SELECT version FROM schema_version")?.unwrap_or_default() {
+            version if version == SCHEMA_VERSION.to_string() => Ok(()),
+            version => Err(ApiError::Storage(format!(
+                "unsupported schema version {version}: expected {SCHEMA_VERSION}"
+            ))),
+        }
+    }
+}
+
+impl Postgres {
+    /// Creates the tables only if `is_new`. Only then must the server be reachable.
+    pub(super) fn open(
+        url: DatabaseUrl,
+        heartbeat_file: HeartbeatFile,
+        is_new: bool,
+    ) -> anyhow::Result<Self> {
+        let postgres = Self { url, heartbeat_file, idle_connections: Mutex::default() };
+        if is_new {
+            let session = Session::connect(&postgres.url)?;
+            if !session.begin_schema_change()? {
+                session.create_tables()?;
+                let seed = [rand::random::<[u8; 32]>()].into_arguments()?;
+                session.execute("INSERT INTO identity VALUES (?)", &seed)?;
+                session.run_batch("INSERT INTO clock DEFAULT VALUES; COMMIT")?;
+            }
+        }
+        match postgres.connect() {
+            Ok(connection) => postgres.lock_idle_connections().push(connection),
+            Err(error) if is_new => return Err(error.into()),
+            Err(error) => tracing::error!("{error}"),
+        }
+        Ok(postgres)
+    }
+
+    pub(super) fn read_snapshot<T>(
+        url: &DatabaseUrl,
+        operation: impl FnOnce(&Store) -> ApiResult<T>,
+    ) -> anyhow::Result<T> {
+        let read = || {
+            let session = Session::connect(url)?;
+            // The snapshot is what a crash at this time would leave, and waits for no writer.
+            let now_ms = session.read_clock_after(
+                "SET enable_seqscan = on; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
+            )?;
+            session.check_version()?;
+            let (identity, cache) = (Identity::read_from(&session)?, RevisionCache::default());
+            operation(&Store::new(&session, &identity, &cache, now_ms))
+        };
+        read().context("cannot read the PostgreSQL database")
+    }
+
+    fn lock_idle_connections(&self) -> MutexGuard<'_, Vec<Instance>> {
+        self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// PostgreSQL's own restores and failovers end all connections, so each new one checks for them.
+    fn connect(&self) -> ApiResult<Instance> {
+        let session = Session::connect(&self.url)?;
+        session.run_batch(&format!(
+            "{INSTANCE_SETTINGS}; SELECT pg_advisory_lock_shared({INSTANCE_LOCK})"
+        ))?;
+        session.check_version()?;
+        let (identity, cache) = (Identity::read_from(&session)?, RevisionCache::default());
+        if Store::new(&session, &identity, &cache, 0).is_behind_file(&self.heartbeat_file)? {
+            session.run_batch("SET idle_in_transaction_session_timeout = '10min'")?;
+            let now_ms = session.begin_transaction(Locking::Exclusive)?;
+            let store = Store::new(&session, &identity, &cache, now_ms);
+            store.complete_restoration(&self.heartbeat_file, None)?;
+            session.run_batch(&format!("COMMIT; {INSTANCE_SETTINGS}"))?;
+        }
+        Ok(Instance { session, identity })
+    }
+
+    /// Returns a connection with a new transaction, and the database's clock.
+    fn begin_transaction(&self, locking: Locking) -> ApiResult<(Instance, u64)> {
+        let idle = self.lock_idle_connections().pop();
+        if let Some(connection) = idle {
+            match connection.session.begin_transaction(locking) {
+                Ok(now_ms) => return Ok((connection, now_ms)),
+                // The server may have restarted since the connections' last use.
+                Err(_) => self.lock_idle_connections().clear(),
+            }
+        }
+        let connection = self.connect()?;
+        connection.session.begin_transaction(locking).map(|now_ms| (connection, now_ms))
+    }
+
+    /// If the connection fails during the commit, the error does not say whether that took effect.
+    pub(super) fn transact<T>(
+        &self,
+        cache: &RevisionCache,
+        locking: Locking,
+        now_ms: Option<u64>,
+        mut operation: impl FnMut(&Store) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        let mut conflict_count = 0;
+        loop {
+            let is_starved = conflict_count >= MAX_OPTIMISTIC_ATTEMPT_COUNT;
+            let locking = if is_starved { Locking::Exclusive } else { locking };
+            let (connection, clock_ms) = self.begin_transaction(locking)?;
+            let Instance { session, identity } = &connection;
+            let result =
+                operation(&Store::new(session, identity, cache, now_ms.unwrap_or(clock_ms)))
+                    .and_then(|value| session.run_batch("COMMIT").map(|_| value));
+            let is_reusable = match &result {
+                Ok(_) => true,
+                Err(ApiError::Storage(_)) => false,
+                Err(_) => session.run_batch("ROLLBACK").is_ok(),
+            };
+            self.lock_idle_connections().extend(is_reusable.then_some(connection));
+            match result {
+                Err(ApiError::Serialization(cause)) if locking == Locking::Optimistic => {
+                    conflict_count += 1;
+                    tracing::debug!(cause, conflict_count, "repeating a transaction");
+                    sleep((RETRY_DELAY * conflict_count).mul_f64(rand::random()));
+                }
+                result => return result,
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! One connection to PostgreSQL, with blocking calls.
+
+use std::{cell::RefCell, collections::HashMap, error::Error, sync::Arc, time::Duration};
+
+use bytes::BytesMut;
+use tokio::{runtime::Runtime, time::timeout};
+use tokio_postgres::{
+    Client, SimpleQueryMessage, Statement,
+    error::SqlState,
+    types::{FromSql, IsNull, ToSql, Type, to_sql_checked},
+};
+
+use super::DatabaseUrl;
+use crate::{
+    error::{ApiError, ApiResult},
+    store::{
+        transaction::Connection,
+        values::{Arguments, Parameters, Row, Value},
+    },
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Ends a connection whose peer's machine has died.
+const NETWORK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Ends a query to a server that has stopped. Covers an update of all rentals.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// - A confirmed purchase is on disk, whatever the server's default is.
+/// - A sequential scan of a table that is still small would conflict with every write to it, and a
+///   prepared statement would keep that plan when a premiere has filled the table.
+const SESSION_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off;
+    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+
+type ConversionResult<T> = Result<T, Box<dyn Error + Sync + Send>>;
+
+impl ToSql for Value {
+    fn to_sql(&self, sql_type: &Type, output: &mut BytesMut) -> ConversionResult<IsNull> {
+        match self {
+            Self::Null => Ok(IsNull::Yes),
+            Self::Integer(number) if *sql_type == Type::BOOL => {
+                (*number != 0).to_sql(sql_type, output)
+            }
+            Self::Integer(number) => number.to_sql_checked(sql_type, output),
+            Self::Text(text) => text.to_sql_checked(sql_type, output),
+            Self::Bytes(bytes) => bytes.to_sql_checked(sql_type, output),
+        }
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    to_sql_checked!();
+}
+
+impl FromSql<'_> for Value {
+    fn from_sql(sql_type: &Type, bytes: &[u8]) -> ConversionResult<Self> {
+        Ok(match *sql_type {
+            Type::BOOL => Self::Integer(bool::from_sql(sql_type, bytes)?.into()),
+            Type::INT4 => Self::Integer(i32::from_sql(sql_type, bytes)?.into()),
+            Type::INT8 => Self::Integer(i64::from_sql(sql_type, bytes)?),
+            Type::TEXT => Self::Text(String::from_sql(sql_type, bytes)?),
+            Type::BYTEA => Self::Bytes(bytes.into()),
+            _ => return Err(format!("unsupported column type {sql_type}").into()),
+        })
+    }
+
+    fn from_sql_null(_: &Type) -> ConversionResult<Self> {
+        Ok(Self::Null)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+}
+
+fn convert_error(error: tokio_postgres::Error) -> ApiError {
+    let code = error.code().cloned();
+    let cause = match error.as_db_error() {
+        Some(error) => error.message().into(),
+        None => format!("{:#}", anyhow::Error::new(error)),
+    };
+    match code {
+        // Without a concurrent transaction, no query inserts a key that exists.
+        Some(
+            SqlState::T_R_SERIALIZATION_FAILURE
+            | SqlState::T_R_DEADLOCK_DETECTED
+            | SqlState::UNIQUE_VIOLATION,
+        ) => ApiError::Serialization(cause),
+        Some(SqlState::UNDEFINED_TABLE | SqlState::INSUFFICIENT_PRIVILEGE) => {
+            ApiError::Storage(cause)
+        }
+        // Errors in data, constraints and syntax.
+        Some(code) if ["22", "23", "42"].contains(&&code.code()[..2]) => ApiError::Internal(cause),
+        _ => ApiError::Storage(cause),
+    }
+}
+
+/// Numbers the placeholders as SQLite does, and removes its index hints.
+fn translate_query(sql: &str) -> String {
+    let (mut parts, mut max_number) = (sql.split('?'), 0);
+    let mut text = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        let rest = part.trim_start_matches(|character: char| character.is_ascii_digit());
+        let number = part[..part.len() - rest.len()].parse().unwrap_or(max_number + 1);
+        max_number = max_number.max(number);
+        text += &format!("${number}{rest}");
+    }
+    let mut parts = text.split("INDEXED BY ");
+    let start = parts.next().unwrap_or_default();
+    let tails =
+        parts.map(|part| part.trim_start_matches(|character: char| !character.is_whitespace()));
+    [start].into_iter().chain(tails).collect()
+}
+
+type PreparedQuery = (Statement, Arc<[String]>);
+
+pub(in crate::store) struct Session {
+    client: Client,
+    /// Drives the connection during each call. `None` only in `drop`.
+    runtime: Option<Runtime>,
+    queries: RefCell<HashMap<(String, Vec<Type>), PreparedQuery>>,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // Dropping a runtime blocks, which is an error within another runtime.
+        self.runtime.take().map(Runtime::shutdown_background);
+    }
+}
+
+impl Session {
+    pub(in crate::store) fn connect(DatabaseUrl { config, tls }: &DatabaseUrl) -> ApiResult<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.map_err(|error| ApiError::Storage(error.to_string()))?;
+        let mut config = config.clone();
+        config.connect_timeout(CONNECT_TIMEOUT).tcp_user_timeout(NETWORK_TIMEOUT);
+        config.keepalives_idle(CONNECT_TIMEOUT).keepalives_interval(Duration::from_secs(1));
+        let connect_timeout = CONNECT_TIMEOUT * (config.get_hosts().len() as u32 + 1);
+        let (client, connection) =
+            wait_for(&runtime, connect_timeout, config.connect(tls.clone()))?;
+        runtime.spawn(connection);
+        let session = Self { client, runtime: Some(runtime), queries: RefCell::default() };
+        session.run_batch(SESSION_SETTINGS).map(|_| session)
+    }
+
+    fn wait_for<T>(
+        &self,
+        request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+    ) -> ApiResult<T> {
+        wait_for(self.runtime.as_ref().expect("the session is open"), QUERY_TIMEOUT, request)
+    }
+
+    /// Runs statements in one round trip. Returns the first value of the last row, if any.
+    pub(in crate::store) fn run_batch(&self, sql: &str) -> ApiResult<Option<String>> {
+        let messages = self.wait_for(self.client.simple_query(sql))?;
+        Ok(messages.iter().rev().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
+            _ => None,
+        }))
+    }
+
+    fn prepare_query(&self, sql: &str, types: &[Type]) -> ApiResult<PreparedQuery> {
+        let key = (sql.to_owned(), types.to_vec());
+        if let Some(query) = self.queries.borrow().get(&key) {
+            return Ok(query.clone());
+        }
+        let statement = self.wait_for(self.client.prepare_typed(&translate_query(sql), types));
+        let statement = statement.map_err(|error| match error {
+            ApiError::Internal(cause) => ApiError::Internal(format!("{cause}: {sql}")),
+            error => error,
+        })?;
+        let columns = statement.columns().iter().map(|column| column.name().into()).collect();
+        let query = (statement, columns);
+        self.queries.borrow_mut().insert(key, query.clone());
+        Ok(query)
+    }
+}
+
+fn wait_for<T>(
+    runtime: &Runtime,
+    duration: Duration,
+    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> ApiResult<T> {
+    (runtime.block_on(async { timeout(duration, request).await }))
+        .map_err(|_| ApiError::Storage(format!("PostgreSQL has not answered within {duration:?}")))?
+        .map_err(convert_error)
+}
+
+impl Connection for Session {
+    fn execute(&self, sql: &str, Arguments { values, types }: &Arguments) -> ApiResult<usize> {
+        let (statement, _) = self.prepare_query(sql, types)?;
+        Ok(self.wait_for(self.client.execute_raw(&statement, values))? as usize)
+    }
+
+    fn query(&self, sql: &str, Arguments { values, types }: &Arguments) -> ApiResult<Vec<Row>> {
+        let (statement, columns) = self.prepare_query(sql, types)?;
+        let values = Vec::from_iter(values.iter().map(|value| value as &(dyn ToSql + Sync)));
+        let convert_row = |row: tokio_postgres::Row| {
+            let values = (0..row.len()).map(|index| row.try_get(index).map_err(ApiError::internal));
+            Ok(Row { values: values.collect::<ApiResult<_>>()?, columns: columns.clone() })
+        };
+        self.wait_for(self.client.query(&statement, &values))?
+            .into_iter()
+            .map(convert_row)
+            .collect()
+    }
+
+    fn allocate_record_index(&self) -> ApiResult<u64> {
+        self.query("SELECT nextval('record_indices')", &Arguments::default())?[0].get(0)
+    }
+
+    fn skip_rental_ids(&self, id: u64) -> ApiResult<()> {
+        let sql = "SELECT setval('rental_ids', max(last_value, ?)) FROM rental_ids";
+        self.query(sql, &[id].into_arguments()?).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn numbers_placeholders_and_removes_index_hints() {
+        let sql = "SELECT ?, ?12, ?2, ? FROM a INDEXED BY b\nWHERE ?";
+        assert_eq!(super::translate_query(sql), "SELECT $1, $12, $2, $13 FROM a \nWHERE $14");
+    }
+}

@@ -1,0 +1,43 @@
+# Storefront instances on PostgreSQL
+
+## Problem
+
+The storefront was one process with one lock. It refused a third of 15,000 viewers in a minute, because each transaction verified and decrypted
+the revision again, and its machine's death stopped all new viewers. The rules of money are about 150 synchronous queries, with tests in virtual time.
+
+## The library
+
+These were compared by reasoning, not by measurement.
+
+| Option | Outcome |
+| --- | --- |
+| `sqlx` with its `Any` driver | Makes every rule and test asynchronous, and still leaves the dialects to the caller |
+| Diesel or SeaQuery | Rewrites each query in a builder, including the `UPDATE ... FROM` of the compensations, which neither expresses for both |
+| **`rusqlite` and `tokio-postgres` under one trait of four methods** | The queries stay SQL text. PostgreSQL gets SQLite's `min`, `max`, `iif` and `instr` as inlined functions |
+
+`least` and `greatest` ignore NULL, and the loss of a rental depends on `min` being NULL. Months are computed in Rust. FTS5 had no counterpart,
+and each search already scanned every title for a substring, so both databases now scan normalized words; a rank by field replaced BM25.
+A backup is a SQLite file with either database, so one generic copy serves the backup, the restore and the move, and old backups need no second set of migrations.
+
+## Concurrency
+
+One lock for all writers would allow one purchase per 25 round trips and a flush. Transactions are therefore serializable and optimistic, with these changes:
+
+- Each rental advanced two counters in the row `clock`, so all purchases would conflict. Its record's index is now a sequence. Its `loss_sequence` is
+  that of an open batch, which the next heartbeat closes. The heartbeat file is written after the commit, so it is never ahead of the database.
+- Every transaction takes a shared table lock before its snapshot. After six conflicts it takes that lock exclusively, so a compensation of 30,000 rentals
+  cannot starve. An advisory lock would not do: its `SELECT` takes the snapshot before it waits.
+- Sequential scans are off, because a scan of a small table conflicts with every insert, and a prepared statement keeps its plan.
+- A transaction remembers its reads until its next write. The rules ask for the title and the viewer's alias many times.
+- Verified revisions are cached by a random tag in their row. An ID would name another revision after a rollback or a restore.
+
+## What was one process's memory
+
+| State | Now |
+| --- | --- |
+| The mutex around Stripe's list of refunds | A version in the order's row: a list is stored only if none was stored since it was requested |
+| "No router answers me" | An outage starts no earlier than the last heartbeat of any other instance. Failed reads count only since another last reached the leader |
+| Refunds, reconciliation, pruning, clock corrections | Lease rows. A session's advisory lock would stay with a paused process |
+| The heartbeat file | Each instance writes a complete one. A table would be rolled back by PostgreSQL's own restores |
+
+A backup's snapshot was first `DEFERRABLE`. It then waited for a writer, which the test of `statement` showed. A plain snapshot is what a crash would leave.
