@@ -364,6 +364,7 @@ fn answers_with_more_idle_connections_than_file_descriptors_and_logs_no_secret()
     wait_until("the storefront has stopped", || !is_running());
     let (log_path, webhook_key) = (cluster.get_path("trace.log"), BASE64.encode(&WEBHOOK_KEY));
     let mut command = std::process::Command::new("prlimit");
+    command.envs(cluster.storefront.database_url.iter().map(|url| ("BLINDCAST_DATABASE_URL", url)));
     command.arg("--nofile=128").args(&cluster.storefront.command).arg("--log=trace");
     command.arg(format!("--webhook-secret=whsec_{webhook_key}"));
     let _storefront =
@@ -379,6 +380,8 @@ fn answers_with_more_idle_connections_than_file_descriptors_and_logs_no_secret()
     let link = viewer.fetch_link().unwrap();
     let log = std::fs::read_to_string(log_path).unwrap();
     assert!(log.contains("the storefront is listening"));
+    // The database driver logs the parameters of queries, which include title keys.
+    assert!(!log.contains("Text(") && !log.contains("Bytes("));
     for secret in [code, &link, &webhook_key, viewer.cookie.split_once('=').unwrap().1] {
         assert!(!log.contains(secret), "{secret}");
     }

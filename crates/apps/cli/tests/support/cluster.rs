@@ -101,9 +101,10 @@ impl Cluster {
             assert!(!has_ended, "the cluster ended: {}", fs::read_to_string(&log_path).unwrap());
             path.exists()
         });
-        let Description { routers, tabs, storefront } =
+        let Description { routers, tabs, mut storefront } =
             serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
-        Self { routers, tabs, storefront: Node { database_url, ..storefront }, process, directory }
+        storefront.database_url = database_url;
+        Self { routers, tabs, storefront, process, directory }
     }
 
     /// Kills every node with SIGKILL, and starts a cluster on the same directories.

@@ -83,7 +83,7 @@ impl Connection for rusqlite::Connection {
 
     fn query(&self, sql: &str, arguments: &Arguments) -> ApiResult<Vec<Row>> {
         let mut statement = self.prepare_cached(sql)?;
-        let columns = Arc::<[_]>::from_iter(statement.column_names().into_iter().map(String::from));
+        let columns = Arc::<[_]>::from_iter(statement.column_names().map(String::from));
         let convert_row = |row: &rusqlite::Row| {
             let values = (0..columns.len()).map(|index| convert_value(row.get_ref(index)?));
             Ok(Row { values: values.collect::<ApiResult<_>>()?, columns: columns.clone() })

@@ -7,13 +7,20 @@ use tokio_postgres::types::Type;
 
 use crate::error::{ApiError, ApiResult};
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Value {
     Null,
     /// Booleans are 0 and 1.
     Integer(i64),
     Text(String),
     Bytes(Vec<u8>),
+}
+
+/// The PostgreSQL driver logs parameters, which include title keys.
+impl std::fmt::Debug for Value {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("redacted")
+    }
 }
 
 impl Value {

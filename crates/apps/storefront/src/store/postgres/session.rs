@@ -127,7 +127,7 @@ pub(in crate::store) struct Session {
 impl Drop for Session {
     fn drop(&mut self) {
         // Dropping a runtime blocks, which is an error within another runtime.
-        self.runtime.take().map(Runtime::shutdown_background);
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 

@@ -82,8 +82,10 @@ impl Fixture {
     }
 }
 
-/// Returns each table's rows as sets of named values.
-fn read_tables(database: &Database) -> Vec<(&'static str, BTreeSet<BTreeSet<(String, Value)>>)> {
+/// Rows as sets of named values.
+type Table = BTreeSet<BTreeSet<(String, Value)>>;
+
+fn read_tables(database: &Database) -> Vec<(&'static str, Table)> {
     let read_table = |store: &Store, table| {
         let rows = store.query_rows(&format!("SELECT * FROM {table}"), (), |row| {
             Ok(BTreeSet::from_iter(row.columns.iter().cloned().zip(row.values.iter().cloned())))
