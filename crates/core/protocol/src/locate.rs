@@ -140,7 +140,7 @@ pub struct PushOrder {
     pub priority: Priority,
     /// The first units, which playback needs in order to start.
     pub urgent_count: u32,
-    /// Time by which the push yields to those of viewers that have no other path.
+    /// Time by which the other units yield to the pushes of viewers that have no other path.
     pub slack: Duration,
 }
 
@@ -209,6 +209,8 @@ pub struct Locate {
     pub layout: Option<SeekLayout>,
     /// The reader's other router, which may send a part of the push.
     pub other_router: Option<RouterId>,
+    /// The highest payload rate that the reader has measured.
+    pub downlink_bytes_per_s: Option<u32>,
     /// Time for which the reader has already waited, for example to connect.
     pub elapsed: Duration,
     /// The router forwards these to the sources that are neither connected nor failed.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindcast_format::{BlockRange, PackRef, Slice};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{PeerAddress, Priority, RequestId, Timestamp, capability::SignedCapability};
@@ -15,6 +16,9 @@ pub const MAX_READ_BLOCK_COUNT: u32 = 512;
 
 /// Servers shorten a longer `Read::deadline` to this, so that no read waits until it times out.
 pub const MAX_READ_DEADLINE: Duration = Duration::from_secs(3);
+
+/// Bytes in one flight of a [`Probe`].
+pub const MAX_PROBE_LENGTH: u32 = 256 * 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TransferMessage {
@@ -45,6 +49,19 @@ pub enum TransferMessage {
         request: RequestId,
         blocks: BlockRange,
     },
+    Probe(Probe),
+}
+
+/// A flight of padding, which warms up a viewer's session and measures its downlink.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Probe {
+    /// From a viewer that has opened a title and has read nothing. A router may ignore it.
+    Request {
+        byte_count: u32,
+    },
+    /// From the router, directly before `End`.
+    Start,
+    End(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ pub use endpoint::{
     list_seek_units,
 };
 pub use fetch::{
-    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, INITIAL_WINDOW, Path, PathRole,
+    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Forecast, Path, PathRole,
     SourceFault, UNIT_BLOCK_COUNT,
 };
 pub use paths::SourceSet;

@@ -11,7 +11,7 @@ use blindcast_protocol::{
     mesh::MeshMessage,
     session::SessionMessage,
     storage::{StorageMessage, TabMessage},
-    transfer::TransferMessage,
+    transfer::{Probe, TransferMessage},
 };
 use serde::{Deserialize, Serialize};
 
@@ -126,6 +126,7 @@ fn classify_message(message: &Message) -> (WorkKind, f64) {
 fn get_payload_kib(message: &Message) -> f64 {
     let length = match message {
         Message::Session(SessionMessage::Padding(bytes))
+        | Message::Transfer(TransferMessage::Probe(Probe::End(bytes)))
         | Message::Storage(StorageMessage::FromTab(TabMessage::Padding(bytes))) => bytes.len(),
         _ => message.get_payload_length().unwrap_or(0),
     };

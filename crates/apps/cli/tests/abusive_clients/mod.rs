@@ -110,6 +110,7 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
         urgent_percent: None,
         layout: None,
         other_router: None,
+        downlink_bytes_per_s: None,
         elapsed: Default::default(),
         connected_peers: Vec::new(),
         failed_peers: Vec::new(),

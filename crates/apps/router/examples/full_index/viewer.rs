@@ -97,6 +97,7 @@ impl LoadViewer {
             urgent_percent: (is_seek && self.get_delivery() == Delivery::Push).then_some(0),
             layout: None,
             other_router: None,
+            downlink_bytes_per_s: None,
             elapsed: Default::default(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),

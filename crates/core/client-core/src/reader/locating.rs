@@ -16,15 +16,10 @@ const SEEK_HEDGE_MARGIN: Duration = Duration::from_millis(20);
 /// Interval between further requests, and the hedge margin of other reads.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Minimum downlink rate at which a push is split between two routers. One session saturates a
-/// slower downlink within three round trips, so a second would only add packet loss.
-const MIN_SPLIT_PUSH_BYTES_PER_S: f64 = 1e6;
-
 impl Reader {
     /// Sends the read's next request, alternating between the routers.
     pub(crate) fn send_locate(&mut self, now: Timestamp, read: ReadId) {
-        let is_downlink_slow =
-            self.get_downlink_bytes_per_s().is_some_and(|rate| rate < MIN_SPLIT_PUSH_BYTES_PER_S);
+        let downlink_bytes_per_s = self.get_downlink_bytes_per_s().map(|rate| rate as u32);
         let Some(active) = self.reads.get_mut(&read) else { return };
         let Some(title) = self.titles.get_mut(&active.root) else {
             return self.fail_read(read, Denial::NotOpen.into());
@@ -75,9 +70,11 @@ impl Reader {
             mode: active.options.mode,
             urgent_percent: active.parts.is_empty().then_some(active.options.urgent_percent),
             layout: active.options.layout,
-            other_router: routers.iter().copied().find(|other| {
-                *other != router && active.report.locate_count == 1 && !is_downlink_slow
-            }),
+            other_router: routers
+                .iter()
+                .copied()
+                .find(|other| *other != router && active.report.locate_count == 1),
+            downlink_bytes_per_s,
             elapsed: now - active.started_at,
             offers: active.offers.clone(),
             connected_peers: connected_peers

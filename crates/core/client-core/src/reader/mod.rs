@@ -33,9 +33,6 @@ const PREPARED_OFFER_COUNT: usize = 12;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadId(pub u64);
 
-/// Reads whose best rate is the downlink's. A slow source or an outage lowers only some of them.
-const RATE_SAMPLE_COUNT: usize = 3;
-
 #[derive(Clone, Copy, Debug)]
 pub struct ReadOptions {
     pub mode: ReadMode,
@@ -114,8 +111,6 @@ pub struct Reader {
     endpoint: Endpoint,
     titles: BTreeMap<MerkleRoot, Title>,
     reads: BTreeMap<ReadId, ActiveRead>,
-    /// Bytes per second during the latest reads.
-    rate_samples: VecDeque<f64>,
     last_request: u64,
     /// The time of the latest input or timeout, which are frequent during a seek.
     last_active_at: Timestamp,
@@ -131,7 +126,6 @@ impl Reader {
             endpoint,
             titles: BTreeMap::new(),
             reads: BTreeMap::new(),
-            rate_samples: VecDeque::new(),
             last_request: 0,
             last_active_at: now,
             events: VecDeque::new(),
@@ -142,14 +136,9 @@ impl Reader {
         &self.endpoint
     }
 
-    /// Returns the delivery rate of all paths together, once a read has measured it.
+    /// See [`Endpoint::get_downlink_bytes_per_s`].
     pub fn get_downlink_bytes_per_s(&self) -> Option<f64> {
-        self.rate_samples.iter().copied().reduce(f64::max)
-    }
-
-    fn record_rate(&mut self, bytes_per_s: f64) {
-        self.rate_samples.truncate(RATE_SAMPLE_COUNT - 1);
-        self.rate_samples.push_front(bytes_per_s);
+        self.endpoint.get_downlink_bytes_per_s()
     }
 
     /// Lets a reader that started as relay-only open data channels, and sets whether it shares.

@@ -33,9 +33,6 @@ const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);
 const INTERACTIVE_RETRY_DURATION: Duration = Duration::from_secs(6);
 const DOWNLOAD_RETRY_DURATION: Duration = Duration::from_secs(20);
 
-/// The rate of a shorter read shows only the round-trip time.
-const MIN_RATE_SAMPLE_BYTES: u64 = 64 * 1024;
-
 /// One block range of one pack, and the chunks in it.
 #[derive(Debug)]
 pub(crate) struct Span {
@@ -85,8 +82,6 @@ pub(crate) struct ActiveRead {
     chunks: Vec<Option<VerifiedChunk>>,
     /// Of each chunk of a seek. Empty for other reads.
     pub(crate) progress: Vec<ChunkProgress>,
-    /// What the endpoint had received when the fetches started.
-    earlier_received_bytes: u64,
     pub(crate) last_error: Option<ReadError>,
     pub(crate) report: ReadReport,
 }
@@ -109,7 +104,6 @@ impl ActiveRead {
             root,
             chunks: vec![None; positions.len()],
             progress: vec![ChunkProgress::default(); progress_count],
-            earlier_received_bytes: 0,
             positions,
             options,
             started_at: now,
@@ -163,7 +157,6 @@ impl ActiveRead {
             });
             return Ok(());
         }
-        self.earlier_received_bytes = endpoint.get_totals().received_bytes;
         self.report.located = now - self.started_at;
         for span in self.list_missing_spans(header, located)? {
             let sources = get_sources(&span.pack);
@@ -327,17 +320,6 @@ impl Reader {
         if active.parts.is_empty() {
             let chunks = active.chunks.drain(..).flatten().collect();
             let report = ReadReport { completed: now - active.started_at, ..active.report };
-            // Concurrent reads count too.
-            let received_bytes =
-                self.endpoint.get_totals().received_bytes - active.earlier_received_bytes;
-            // A later first slice has shared the downlink with others, which then complete with it.
-            let latency = (report.first_slice.saturating_sub(report.located))
-                .min(2 * self.endpoint.get_gateway_rtt().unwrap_or_default());
-            let elapsed = report.completed.saturating_sub(report.located);
-            let duration = elapsed.saturating_sub(latency).max(elapsed / 2);
-            if received_bytes >= MIN_RATE_SAMPLE_BYTES && !duration.is_zero() {
-                self.record_rate(received_bytes as f64 / duration.as_secs_f64());
-            }
             self.report_seek_latency(now, read);
             self.remove_read(read);
             self.events.push_back(ReaderEvent::ReadCompleted { read, chunks, report });

@@ -6,7 +6,9 @@ use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
     ConnectionId, Priority, Timestamp,
     locate::{LocateMessage, RouterLoad},
-    transfer::{EchoReply, MAX_READ_DEADLINE, Read, ReadOrigin, RefusalReason, TransferMessage},
+    transfer::{
+        EchoReply, MAX_READ_DEADLINE, Probe, Read, ReadOrigin, RefusalReason, TransferMessage,
+    },
 };
 use blindcast_router_membership::{RelayBucket, Session, TokenBucket};
 
@@ -47,6 +49,9 @@ impl Delivery {
         if let TransferMessage::Echo { sent_at } = message {
             let reply = EchoReply { sent_at, remote_time: context.now, has_spare_capacity: false };
             return context.network.send_control(connection, TransferMessage::EchoReply(reply));
+        }
+        if let TransferMessage::Probe(Probe::Request { byte_count }) = message {
+            return self.session_warm_up.request_flight(connection, byte_count);
         }
         if let TransferMessage::Read(read) = &mut message
             && let Err(reason) = self.admit_read(context, connection, read)

@@ -34,13 +34,14 @@ const MAX_LOAD_DEADLINE: Duration = Duration::from_millis(900);
 /// The backlog at which that deadline is half of its maximum.
 const HALF_LOAD_BACKLOG: Duration = Duration::from_millis(40);
 
-/// Backlog above which a viewer whose peers would be late gets no push. The limit is lower if its
-/// channels open soon.
+/// Backlog above which a router is overloaded, so that a seek to the next segment is a rebuffering.
 pub(crate) const MAX_PUSH_BACKLOG: Duration = Duration::from_millis(200);
 
-/// That limit rises by this multiple of the seek's lateness, of which at most `MAX_PUSH_BACKLOG`
-/// counts.
-const LATENESS_WEIGHT: f64 = 2.0;
+/// Backlog at which the playback of viewers without another path starts to stall.
+const STALL_BACKLOG: Duration = Duration::from_millis(600);
+
+/// Weight of one seek in their mean length.
+const SEEK_LENGTH_WEIGHT: f64 = 1.0 / 32.0;
 
 /// A viewer does not relay bytes that new channels deliver by this time.
 const MIN_HEDGE_DEADLINE: Duration = Duration::from_millis(420);
@@ -69,7 +70,7 @@ impl Uplink {
         self.busy_until = now + (self.get_backlog(now) + duration).min(MAX_BACKLOG);
     }
 
-    fn get_send_duration(&self, byte_count: u64) -> Duration {
+    pub(crate) fn get_send_duration(&self, byte_count: u64) -> Duration {
         Duration::from_secs_f64(byte_count as f64 / (PAYLOAD_SHARE * self.bytes_per_s as f64))
     }
 }
@@ -91,6 +92,7 @@ pub(crate) struct EgressBudget {
     /// Totals that decay with `BUDGET_WINDOW`.
     located_bytes: f64,
     sent_bytes: f64,
+    mean_seek_bytes: Option<f64>,
     /// Since the router started.
     sent_control_bytes: u64,
 }
@@ -106,12 +108,18 @@ impl EgressBudget {
             reported_until: Timestamp::default(),
             located_bytes: 0.0,
             sent_bytes: 0.0,
+            mean_seek_bytes: None,
             sent_control_bytes: 0,
         }
     }
 
     pub(crate) fn record_demand(&mut self, byte_count: u64) {
         self.located_bytes += byte_count as f64;
+    }
+
+    pub(crate) fn record_seek(&mut self, byte_count: f64) {
+        let mean = self.mean_seek_bytes.get_or_insert(byte_count);
+        *mean += SEEK_LENGTH_WEIGHT * (byte_count - *mean);
     }
 
     pub(crate) fn record_egress(&mut self, byte_count: usize) {
@@ -184,11 +192,14 @@ impl EgressBudget {
         MAX_BUDGET_DEADLINE.mul_f64(scarcity).max(MAX_LOAD_DEADLINE.mul_f64(load))
     }
 
-    /// Returns the backlog up to which a seek gets a push, if it is late by `lateness` and its channels
-    /// deliver after `first_byte`.
-    pub(crate) fn get_push_limit(&self, lateness: Duration, first_byte: Duration) -> Duration {
-        MAX_PUSH_BACKLOG.mul_f64(saturate_ratio(first_byte, MAX_PUSH_BACKLOG))
-            + lateness.min(MAX_PUSH_BACKLOG).mul_f64(LATENESS_WEIGHT)
+    /// Returns the price of a byte that is sent behind `backlog`, in the squared seconds of a seek's
+    /// cost. A seek of the mean length costs as much as a wait of `get_relay_deadline`. The price has
+    /// no bound as the backlog nears `STALL_BACKLOG`.
+    pub(crate) fn get_price(&self, backlog: Duration) -> f64 {
+        let headroom = 1.0 - backlog.div_duration_f64(STALL_BACKLOG);
+        self.get_relay_deadline(backlog).as_secs_f64().powi(2)
+            / self.mean_seek_bytes.unwrap_or(1.0)
+            / headroom.max(1e-6)
     }
 
     /// Returns `Located::seek_deadline` for a viewer that opens new channels.

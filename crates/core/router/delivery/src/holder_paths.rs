@@ -32,10 +32,18 @@ const HOLDER_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// router then sends a segment in less than a holder's round trip.
 const MIN_CHEAP_MESH_BYTES_PER_S: u64 = 50_000_000;
 
+/// Returns the holders of `pack` that a fill from `origin` chooses among.
+pub(crate) fn list_holders(context: &Context, pack: &PackRef, origin: ReadOrigin) -> Vec<Source> {
+    match origin {
+        ReadOrigin::Relay(_) => Vec::new(),
+        _ => context.network.routers.add_distances(context.directory.get_sources(pack.serial)),
+    }
+}
+
 /// `is_starved` adds the sources of last resort.
 pub(crate) fn build_paths(
     context: &Context,
-    pack: &PackRef,
+    mut holders: Vec<Source>,
     origin: ReadOrigin,
     is_starved: bool,
 ) -> Vec<Path> {
@@ -72,10 +80,6 @@ pub(crate) fn build_paths(
         return Vec::from_iter(create_shortest_path(&source));
     }
     let uplink_bytes_per_s = context.network.get_uplink_bytes_per_s();
-    let mut holders = context.network.routers.add_distances(match origin {
-        ReadOrigin::Holders => context.directory.get_seek_sources(pack.serial),
-        _ => context.directory.get_sources(pack.serial),
-    });
     if !is_starved && holders.iter().any(|holder| !holder.is_fallback) {
         holders.retain(|holder| !holder.is_fallback);
     }

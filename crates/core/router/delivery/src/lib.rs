@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod announce;
+mod archive_budget;
 mod audience;
 mod budget;
 mod chunk_trees;
@@ -19,6 +20,7 @@ mod peer_forecast;
 mod playhead;
 mod probe_targets;
 mod push;
+mod push_cost;
 mod relay;
 mod scenes;
 mod session_warm_up;
@@ -164,7 +166,7 @@ impl Delivery {
                     let load = self.get_load(context.now);
                     self.access.open(context, connection, request, *ticket, needs_header, load);
                     self.notify_premiere(context, connection, root);
-                    self.session_warm_up.record_open(context.now, connection);
+                    self.session_warm_up.record_open(connection);
                 }
                 LocateMessage::Locate(locate) => {
                     if locate.mode != ReadMode::Prepare {
@@ -214,7 +216,7 @@ impl Delivery {
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.relay.handle_timeout(context);
-        self.session_warm_up.handle_timeout(context);
+        self.session_warm_up.handle_timeout(context, self.relay.budget.uplink);
         if self.sweep_at <= context.now {
             self.sweep_at = context.now + SWEEP_INTERVAL;
             self.relay.budget.decay_totals(SWEEP_INTERVAL);

@@ -14,14 +14,11 @@ use blindcast_protocol::{
     signal::{SignalBody, SignalMessage, Source},
 };
 use blindcast_router_membership::Sender;
+use blindcast_transfer::Forecast;
 
 use crate::{
-    Delivery,
-    budget::MAX_PUSH_BACKLOG,
-    chunk_trees::list_tree_requests,
-    context::Context,
-    holder_paths::is_mesh_cheap,
-    peer_forecast::{MAX_HOLDER_CHANNEL_COUNT, predict_slow_start},
+    Delivery, budget::MAX_PUSH_BACKLOG, chunk_trees::list_tree_requests, context::Context,
+    holder_paths::is_mesh_cheap, peer_forecast::MAX_HOLDER_CHANNEL_COUNT,
 };
 
 /// A new channel delivers this much in three round trips, so a further one would gain little.
@@ -66,7 +63,7 @@ impl Delivery {
             context.network.get_nat(connection),
             is_mesh_cheap(context),
         );
-        if locate.mode == ReadMode::Seek {
+        if !located.pushes.is_empty() {
             context.network.pad_reply(connection);
         }
         located.forwarded_offers =
@@ -127,10 +124,8 @@ impl Delivery {
         let spans = list_spans(&chunks);
         let mut packs = Vec::new();
         for &(pack, blocks) in &spans {
-            let holders = context.network.routers.add_distances(match locate.mode {
-                ReadMode::Seek => context.directory.get_seek_sources(pack.serial),
-                _ => context.directory.get_sources(pack.serial),
-            });
+            let mut holders =
+                context.network.routers.add_distances(context.directory.get_sources(pack.serial));
             if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
                 context
                     .directory
@@ -152,6 +147,14 @@ impl Delivery {
                 || is_warming
                 || (locate.mode != ReadMode::Download
                     && self.demand.is_hot(context.now, pack.serial));
+            if locate.mode == ReadMode::Seek && !is_hot {
+                let (archives, byte_count) = (&mut self.relay.archives, count_bytes(&chunks));
+                if let Some(archive) =
+                    archives.add_archive(context, pack.serial, &mut holders, byte_count)
+                {
+                    archives.record_seek(context, &archive, byte_count);
+                }
+            }
             packs.push(PackSources { serial: pack.serial, holders, is_hot });
         }
         let seek_deadline = self.relay.budget.get_hedge_deadline(context.now);
@@ -220,8 +223,10 @@ fn choose_offer_targets(
     // router can then relay it.
     let duration = Duration::from_millis(located.chunks[0].leaf.duration_ms.into());
     let is_distant = holders.iter().all(|(source, _)| {
-        predict_slow_start(source.get_rtt(), segment_bytes as f64)
-            > duration.mul_f64(MAX_SLOW_START_SHARE)
+        let forecast =
+            Forecast::for_new_connections(Duration::ZERO, source.get_rtt(), (1, false), f64::MAX);
+        forecast.predict_arrival_s(segment_bytes as f64)
+            > MAX_SLOW_START_SHARE * duration.as_secs_f64()
     });
     let byte_count = if is_distant || !is_router_fast {
         segment_bytes

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::signal::Source;
-use blindcast_transfer::INITIAL_WINDOW;
+use blindcast_transfer::Forecast;
 
 /// Round trips until a new channel delivers: signaling, ICE, two for DTLS, SCTP and the read.
 const SETUP_RTT_COUNT: u32 = 6;
@@ -14,8 +14,7 @@ const FILL_RTT_COUNT: u32 = 2;
 /// Channels that a seek opens to one holder.
 pub(crate) const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
 
-/// A seek's lateness is the time that the viewer has waited, or that by which peers would exceed
-/// this duration, which leaves a margin below the limit of 2 s.
+/// Time in which peers must deliver a seek. It leaves a margin below the limit of 2 s.
 pub(crate) const MAX_PEER_DURATION: Duration = Duration::from_millis(1400);
 
 #[derive(Clone, Copy)]
@@ -24,55 +23,40 @@ pub(crate) struct ViewerPath {
     pub(crate) rtt: Duration,
     /// Without prepared offers, STUN and signaling each cost another round trip.
     pub(crate) has_offers: bool,
+    pub(crate) downlink_bytes_per_s: f64,
 }
 
-/// Times count from the viewer's request.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct PeerForecast {
-    pub(crate) first_byte: Duration,
-    rtt: Duration,
+/// Times count from the viewer's request. Returns `None` without a holder.
+pub(crate) fn forecast_holders(viewer: ViewerPath, holders: &[Source]) -> Option<Forecast> {
+    // The viewer balances its reads over them.
+    let total_rtt: Duration = holders.iter().map(Source::get_rtt).sum();
+    let mean_rtt = total_rtt.checked_div(holders.len() as u32)?;
+    let channel_count = MAX_HOLDER_CHANNEL_COUNT as usize * holders.len();
+    Some(forecast_channels(viewer, holders, mean_rtt, SETUP_RTT_COUNT, channel_count))
+}
+
+/// Returns `None` without a cache.
+pub(crate) fn forecast_lanes(viewer: ViewerPath, caches: &[Source]) -> Option<Forecast> {
+    // Each has its own units, so the slowest one decides.
+    let max_rtt = caches.iter().map(Source::get_rtt).max()?;
+    Some(forecast_channels(viewer, caches, max_rtt, SETUP_RTT_COUNT + FILL_RTT_COUNT, caches.len()))
+}
+
+fn forecast_channels(
+    viewer: ViewerPath,
+    sources: &[Source],
+    source_rtt: Duration,
+    rtt_count: u32,
     channel_count: usize,
-    bytes_per_s: u64,
-}
-
-/// Returns the time from the first to the last of `byte_count` bytes on a connection in slow start.
-pub(crate) fn predict_slow_start(rtt: Duration, byte_count: f64) -> Duration {
-    rtt.mul_f64((byte_count / INITIAL_WINDOW).max(1.0).log2())
-}
-
-impl PeerForecast {
-    /// Returns `None` without a holder. The viewer balances its reads over them.
-    pub(crate) fn for_holders(viewer: ViewerPath, holders: &[Source]) -> Option<Self> {
-        let total_rtt: Duration = holders.iter().map(Source::get_rtt).sum();
-        let mean_rtt = total_rtt.checked_div(holders.len() as u32)?;
-        Some(Self::new(viewer, holders, mean_rtt, MAX_HOLDER_CHANNEL_COUNT as usize))
-    }
-
-    /// Returns `None` without a cache. Each has its own units, so the slowest one decides.
-    pub(crate) fn for_lanes(viewer: ViewerPath, caches: &[Source]) -> Option<Self> {
-        let forecast = Self::new(viewer, caches, caches.iter().map(Source::get_rtt).max()?, 1);
-        Some(Self { first_byte: forecast.first_byte + FILL_RTT_COUNT * forecast.rtt, ..forecast })
-    }
-
-    fn new(
-        viewer: ViewerPath,
-        sources: &[Source],
-        source_rtt: Duration,
-        channels_per_source: usize,
-    ) -> Self {
-        let rtt = viewer.rtt + source_rtt;
-        let offer_delay = if viewer.has_offers { Duration::ZERO } else { 2 * viewer.rtt };
-        Self {
-            first_byte: offer_delay + SETUP_RTT_COUNT * rtt,
-            rtt,
-            channel_count: channels_per_source * sources.len(),
-            bytes_per_s: sources.iter().map(Source::get_payload_bytes_per_s).sum(),
-        }
-    }
-
-    pub(crate) fn predict_completion(&self, byte_count: f64) -> Duration {
-        let slow_start = predict_slow_start(self.rtt, byte_count / self.channel_count as f64);
-        self.first_byte
-            + slow_start.max(Duration::from_secs_f64(byte_count / self.bytes_per_s as f64))
-    }
+) -> Forecast {
+    let rtt = viewer.rtt + source_rtt;
+    let offer_delay = if viewer.has_offers { Duration::ZERO } else { 2 * viewer.rtt };
+    let uplinks: u64 = sources.iter().map(Source::get_payload_bytes_per_s).sum();
+    let bytes_per_s = viewer.downlink_bytes_per_s.min(uplinks as f64);
+    Forecast::for_new_connections(
+        offer_delay + rtt_count * rtt,
+        rtt,
+        (channel_count, true),
+        bytes_per_s,
+    )
 }

@@ -1,31 +1,30 @@
 //! Sends the start of a seek, or all of it, behind the reply to its request.
 //!
 //! A new data channel needs about nine round trips for a segment, while the viewer and the holders
-//! already have sessions. A push divides its units between the viewer's two routers. It covers what
-//! plays until channels deliver, or the whole seek if peers would be late: a length between those
-//! gains little, because the handshakes dominate (journal/egress-scheduling.md).
+//! already have sessions. A push divides its units between the viewer's two routers, and `push_cost`
+//! decides its length.
 
 use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PeerId};
 use blindcast_protocol::{
-    ConnectionId, RequestId, RouterId,
+    ConnectionId, RequestId, RouterId, Timestamp,
     locate::{Locate, LocateMessage, Located, PackSources, Push, PushOrder, list_block_ranges},
+    nat::NatProfile,
     signal::Source,
-    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
+    transfer::{MAX_READ_BLOCK_COUNT, MAX_READ_DEADLINE, Read, ReadOrigin, TransferMessage},
 };
-use blindcast_transfer::{SendOrder, UNIT_BLOCK_COUNT, list_seek_units};
+use blindcast_transfer::{Forecast, SendOrder, UNIT_BLOCK_COUNT, list_seek_units};
 
 use crate::{
     Delivery,
-    budget::{MAX_IDLE_BACKLOG, Uplink},
+    budget::{PAYLOAD_SHARE, Uplink},
     context::Context,
     holder_paths::REMOTE_PATH_DIVISOR,
     hot::has_connected_lanes,
-    peer_forecast::{MAX_PEER_DURATION, PeerForecast, ViewerPath, predict_slow_start},
+    peer_forecast::{ViewerPath, forecast_holders, forecast_lanes},
+    push_cost::{Prefix, SeekCost},
 };
-
-const UNIT_LENGTH: f64 = (UNIT_BLOCK_COUNT * BLOCK_LENGTH) as f64;
 
 /// Time from a seek's request at which the start of its push is due.
 pub(crate) const START_DEADLINE: Duration = Duration::from_millis(150);
@@ -33,92 +32,82 @@ pub(crate) const START_DEADLINE: Duration = Duration::from_millis(150);
 /// The same for the remainder.
 pub(crate) const PUSH_DEADLINE: Duration = Duration::from_millis(400);
 
-/// Added to both if data channels could take over, less the time that the viewer has waited.
+/// Added to that if data channels could take over, less the time that the viewer has waited.
 const PUSH_SLACK: Duration = Duration::from_millis(300);
 
 /// The least share of a seek that its first frame needs: the audio and a key frame.
 const FIRST_FRAME_SHARE: f64 = 0.2;
 
+/// Initial windows that a push starts with, because several holders send on a warmed-up session.
+const WARM_WINDOW_COUNT: usize = 3;
+
+/// A seek of at most this many bytes is all start, like a segment of a small rendition.
+const MIN_START_BYTES: f64 = 288.0 * 1024.0;
+
+/// Downlink rate from which two routers share a push. One session fills a slower link within three
+/// round trips, so a second would only add packet loss.
+const MIN_SPLIT_BYTES_PER_S: f64 = 1e6;
+
 /// One of the viewer's routers, and its part of a push.
 #[derive(Clone, Copy, Debug)]
 struct PushSender {
     router: RouterId,
-    backlog: Duration,
-    /// From the router that plans the push.
-    distance: Duration,
-    /// Until it has the first blocks.
-    fill_delay: Duration,
-    /// The lower of its uplink and the rate at which it obtains the blocks.
-    bytes_per_s: f64,
+    uplink: Uplink,
+    /// Of its blocks on an idle uplink, from the reply.
+    forecast: Forecast,
     assigned_bytes: f64,
 }
 
 impl PushSender {
-    fn new(context: &Context, router: RouterId, uplink: Uplink, sources: &PackSources) -> Self {
-        let holders = sources
-            .holders
-            .iter()
+    /// `holders` are empty if the router has the blocks in memory.
+    fn new(
+        context: &Context,
+        (router, uplink): (RouterId, Uplink),
+        viewer: ViewerPath,
+        holders: &[Source],
+    ) -> Self {
+        let local = (holders.iter())
             .filter(|holder| !holder.is_fallback && holder.address.uses_router(router));
-        let supply = holders.map(Source::get_payload_bytes_per_s).sum::<u64>()
-            + uplink.bytes_per_s.div_ceil(REMOTE_PATH_DIVISOR);
-        let mut sender = Self {
-            router,
-            fill_delay: sources.holders.iter().map(Source::get_rtt).min().unwrap_or_default(),
-            backlog: uplink.get_backlog(context.now),
-            distance: context.network.routers.get_router_rtt(router),
-            bytes_per_s: uplink.bytes_per_s.min(supply) as f64,
-            assigned_bytes: 0.0,
-        };
-        if sources.is_hot {
-            sender.set_cached(uplink);
-        }
-        sender
-    }
-
-    fn set_cached(&mut self, uplink: Uplink) {
-        (self.fill_delay, self.bytes_per_s) = (Duration::ZERO, uplink.bytes_per_s as f64);
+        let supply = local.map(Source::get_payload_bytes_per_s).sum::<u64>()
+            + uplink.bytes_per_s.div_ceil(if holders.is_empty() { 1 } else { REMOTE_PATH_DIVISOR });
+        let fill_delay = holders.iter().map(Source::get_rtt).min().unwrap_or_default();
+        let distance = context.network.routers.get_router_rtt(router);
+        // The slower of the sessions of the holders and of the viewer sets the pace.
+        let rtt = fill_delay.max(viewer.rtt + distance);
+        let bytes_per_s = (PAYLOAD_SHARE * uplink.bytes_per_s as f64).min(supply as f64);
+        let forecast = Forecast::for_new_connections(
+            distance + fill_delay,
+            rtt,
+            (WARM_WINDOW_COUNT, false),
+            bytes_per_s,
+        );
+        Self { router, uplink, forecast, assigned_bytes: 0.0 }
     }
 
     /// Returns when `added_bytes` after the assigned ones would reach the viewer, after the reply.
-    fn predict_arrival(&self, viewer_rtt: Duration, added_bytes: f64) -> Duration {
-        let byte_count = self.assigned_bytes + added_bytes;
-        let transfer = self.backlog + Duration::from_secs_f64(byte_count / self.bytes_per_s);
-        // The slower of the sessions of the holders and of the viewer sets the pace.
-        let slow_start =
-            predict_slow_start(self.fill_delay.max(viewer_rtt + self.distance), byte_count);
-        self.distance + self.fill_delay + transfer.max(slow_start)
+    fn predict_arrival_s(&self, now: Timestamp, added_bytes: f64) -> f64 {
+        self.uplink.get_backlog(now).as_secs_f64()
+            + self.forecast.predict_arrival_s(self.assigned_bytes + added_bytes)
     }
 }
 
-/// Gives `unit` to the sender that would deliver it first, and returns that router.
-fn assign_unit(senders: &mut [PushSender], viewer_rtt: Duration, unit: BlockRange) -> RouterId {
-    let byte_count = f64::from(unit.len() * BLOCK_LENGTH);
-    let sender =
-        senders.iter_mut().min_by_key(|sender| sender.predict_arrival(viewer_rtt, byte_count));
-    let sender = sender.expect("the planning router is a sender");
-    sender.assigned_bytes += byte_count;
-    sender.router
+fn count_unit_bytes(unit: &BlockRange) -> f64 {
+    f64::from(unit.len() * BLOCK_LENGTH)
 }
 
 /// Returns `None` if the viewer depends on the routers for the pack of `sources`.
 fn forecast_peers(
-    context: &Context,
-    connection: ConnectionId,
+    viewer: ViewerPath,
+    nat: NatProfile,
     locate: &Locate,
     located: &Located,
     sources: &PackSources,
-) -> Option<PeerForecast> {
-    let (rtt, nat) =
-        (context.network.get_session_rtt(connection), context.network.get_nat(connection));
-    let viewer = ViewerPath { rtt, has_offers: !locate.offers.is_empty() };
+) -> Option<Forecast> {
     if sources.is_hot {
-        return PeerForecast::for_lanes(
-            viewer,
-            &Vec::from_iter(located.lanes.iter().flatten().copied()),
-        );
+        return forecast_lanes(viewer, &Vec::from_iter(located.lanes.iter().flatten().copied()));
     }
     let holders = sources.holders.iter().filter(|holder| locate.can_connect(nat, holder));
-    PeerForecast::for_holders(viewer, &Vec::from_iter(holders.copied()))
+    forecast_holders(viewer, &Vec::from_iter(holders.copied()))
 }
 
 impl Delivery {
@@ -147,65 +136,60 @@ impl Delivery {
                 (pack, list_seek_units(&located.chunks, locate.layout, pack, blocks))
             })
             .collect();
-        let total_count: usize = unit_lists.iter().map(|(_, units)| units.len()).sum();
-
-        let peers = forecast_peers(context, connection, locate, located, sources);
-        let viewer_rtt = context.network.get_session_rtt(connection);
-        let mut senders = self.list_senders(context, locate, sources);
-        // A second sender competes for the holders' uplinks and the viewer's downlink, which delays
-        // the first units. It gains only if this router's own uplink is slow (journal/browser-seek.md).
-        let egress_s =
-            total_count as f64 * UNIT_LENGTH / self.relay.budget.uplink.bytes_per_s as f64;
-        if senders[0].backlog.as_secs_f64() + egress_s < viewer_rtt.as_secs_f64() / 2.0 {
-            senders.truncate(1);
-        }
-        if unit_lists.iter().all(|(pack, units)| self.relay.proxy.has_cached(*pack, units)) {
-            senders[0].set_cached(self.relay.budget.uplink);
-        }
-        let urgent_count =
-            (self.get_urgent_share(locate, located, peers) * total_count as f64).ceil() as usize;
-        let backlog =
-            senders.iter().map(|sender| sender.backlog).sum::<Duration>() / senders.len() as u32;
-        let remaining_bytes = (total_count - urgent_count) as f64 * UNIT_LENGTH;
-        let completion = peers
-            .map(|peers| locate.elapsed.saturating_add(peers.predict_completion(remaining_bytes)));
-        let excess = completion.unwrap_or_default().saturating_sub(MAX_PEER_DURATION);
-        let lateness = locate.elapsed.max(excess);
-        let pushed_count = match peers {
-            None => total_count,
-            // Peers are in time, so the push would only delay the viewers that have no other path.
-            Some(_) if excess.is_zero() && backlog > MAX_IDLE_BACKLOG => 0,
-            // Playback that has no other path would stall.
-            Some(peers)
-                if backlog > self.relay.budget.get_push_limit(lateness, peers.first_byte) =>
-            {
-                0
-            }
-            Some(_) if completion > Some(self.relay.budget.get_relay_deadline(backlog)) => {
-                total_count
-            }
-            Some(_) => urgent_count,
+        let lengths =
+            Vec::from_iter(unit_lists.iter().flat_map(|(_, units)| units).map(count_unit_bytes));
+        let total_bytes: f64 = lengths.iter().sum();
+        self.relay.budget.record_seek(total_bytes);
+        let path = ViewerPath {
+            rtt: context.network.get_session_rtt(connection),
+            has_offers: !locate.offers.is_empty(),
+            downlink_bytes_per_s: locate
+                .downlink_bytes_per_s
+                .map_or(f64::MAX, |rate| rate.max(1).into()),
         };
-        if pushed_count < total_count {
-            // The viewer must not relay what the router has just declined to push.
-            located.seek_deadline = located.seek_deadline.max(completion.unwrap_or_default());
+        let is_cached =
+            unit_lists.iter().all(|(pack, units)| self.relay.proxy.has_cached(*pack, units));
+        let senders = self.list_senders(context, locate, path, sources, is_cached, total_bytes);
+        let (routers, prefixes) = self.assign_units(context.now, locate, path, &senders, &lengths);
+
+        let share = (f64::from(locate.urgent_percent.unwrap_or(0)) / 100.0).max(FIRST_FRAME_SHARE);
+        let start_bytes =
+            if total_bytes <= MIN_START_BYTES { total_bytes } else { share * total_bytes };
+        let start_count =
+            prefixes.partition_point(|prefix| prefix.byte_count < start_bytes).min(routers.len());
+        let duration_ms = located.chunks.iter().map(|chunk| chunk.leaf.duration_ms).max();
+        let media_duration = Duration::from_millis(duration_ms.unwrap_or(0).into());
+        let nat = context.network.get_nat(connection);
+        let peers = forecast_peers(path, nat, locate, located, sources);
+        let mut pushed_count = routers.len();
+        if let Some(peers) = peers {
+            let (elapsed, start) = (locate.elapsed.min(MAX_READ_DEADLINE), prefixes[start_count]);
+            let cost = SeekCost { peers, elapsed, total_bytes, start, media_duration };
+            pushed_count = cost.choose_prefix(&prefixes);
+            if pushed_count < lengths.len() {
+                // The viewer must not relay what the router has just declined to push.
+                let completion_s = cost.predict_completion_s(prefixes[pushed_count]);
+                located.seek_deadline =
+                    located.seek_deadline.max(Duration::from_secs_f64(completion_s));
+            }
         }
-        let routers: Vec<_> = (unit_lists.iter().flat_map(|(_, units)| units))
-            .take(pushed_count.min((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize))
-            .map(|unit| assign_unit(&mut senders, viewer_rtt, *unit))
-            .collect();
         tracing::debug!(
             now = context.now.0,
             ?viewer,
-            total_count,
-            urgent_count,
+            total_bytes,
+            start_count,
             pushed_count,
-            ?completion,
             ?peers,
             ?senders,
             "planned a push"
         );
-
+        let routers = &routers[..pushed_count];
+        // The units that play before the remainder is due.
+        let bridge_bytes =
+            total_bytes * (PUSH_DEADLINE - START_DEADLINE).div_duration_f64(media_duration);
+        let urgent_count = prefixes[1..].partition_point(|prefix| {
+            prefix.byte_count <= prefixes[start_count].byte_count + bridge_bytes
+        });
         let slack = peers.map_or(Duration::ZERO, |_| PUSH_SLACK.saturating_sub(locate.elapsed));
         let priority = located.capability.get_unverified().grant.priority;
         let mut orders = Vec::new();
@@ -220,13 +204,15 @@ impl Delivery {
                 if units.is_empty() {
                     continue;
                 }
+                let byte_count = units.iter().map(count_unit_bytes).sum();
+                let expected_s = sender.predict_arrival_s(context.now, byte_count);
                 let push = Push {
                     router: sender.router,
                     request: allocate_push_request(context),
                     pack,
                     units,
                     origin: if is_hot { ReadOrigin::Upstream } else { ReadOrigin::Holders },
-                    expected_duration: sender.predict_arrival(viewer_rtt, 0.0),
+                    expected_duration: Duration::from_secs_f64(expected_s),
                 };
                 let urgent_count = indices.partition_point(|index| *index < urgent_count) as u32;
                 orders.push(PushOrder { viewer, push, priority, urgent_count, slack });
@@ -240,29 +226,60 @@ impl Delivery {
         &self,
         context: &Context,
         locate: &Locate,
+        viewer: ViewerPath,
         sources: &PackSources,
+        is_cached: bool,
+        total_bytes: f64,
     ) -> Vec<PushSender> {
         let budget = &self.relay.budget;
+        let get_holders = |is_cached| if is_cached { &[][..] } else { &sources.holders };
+        let own = (context.network.get_router_id(), budget.uplink);
+        let own = PushSender::new(context, own, viewer, get_holders(is_cached || sources.is_hot));
+        // A second sender competes for the holders' uplinks and the viewer's downlink, which delays
+        // the first units. It gains only if this router's own uplink is slow (journal/browser-seek.md).
+        let egress_s = budget.uplink.get_backlog(context.now).as_secs_f64()
+            + total_bytes / budget.uplink.bytes_per_s as f64;
         let other = (locate.other_router)
+            .filter(|_| egress_s >= viewer.rtt.as_secs_f64() / 2.0)
+            .filter(|_| viewer.downlink_bytes_per_s >= MIN_SPLIT_BYTES_PER_S)
             .filter(|router| context.network.routers.get_router_connection(*router).is_some())
-            .and_then(|router| Some((router, *budget.remote_uplinks.get(&router)?)));
-        let uplinks = [(context.network.get_router_id(), budget.uplink)].into_iter().chain(other);
-        uplinks.map(|(router, uplink)| PushSender::new(context, router, uplink, sources)).collect()
+            .and_then(|router| Some((router, *budget.remote_uplinks.get(&router)?)))
+            .map(|other| PushSender::new(context, other, viewer, get_holders(sources.is_hot)));
+        [own].into_iter().chain(other).collect()
     }
 
-    /// Returns the share of a seek that has its first frame and plays until `peers` deliver.
-    fn get_urgent_share(
+    /// Gives each unit to the sender that would deliver it first. Returns those routers, and the push
+    /// of each length from zero units on.
+    fn assign_units(
         &self,
+        now: Timestamp,
         locate: &Locate,
-        located: &Located,
-        peers: Option<PeerForecast>,
-    ) -> f64 {
-        let first_frame_share =
-            (f64::from(locate.urgent_percent.unwrap_or(0)) / 100.0).max(FIRST_FRAME_SHARE);
-        let duration_ms = located.chunks.iter().map(|chunk| chunk.leaf.duration_ms).max();
-        let duration = Duration::from_millis(duration_ms.unwrap_or(0).max(1).into());
-        let wait = peers.map_or(PUSH_DEADLINE, |peers| peers.first_byte);
-        (first_frame_share + wait.div_duration_f64(duration)).min(1.0)
+        viewer: ViewerPath,
+        senders: &[PushSender],
+        lengths: &[f64],
+    ) -> (Vec<RouterId>, Vec<Prefix>) {
+        let mut senders = senders.to_vec();
+        let reply_s = (locate.elapsed.min(MAX_READ_DEADLINE) + viewer.rtt).as_secs_f64();
+        let (mut routers, mut prefixes, mut prefix) =
+            (Vec::new(), vec![Prefix::default()], Prefix::default());
+        for &length in lengths.iter().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize) {
+            let arrivals =
+                senders.iter_mut().map(|sender| (sender.predict_arrival_s(now, length), sender));
+            let (arrival_s, sender) = (arrivals.min_by(|left, right| left.0.total_cmp(&right.0)))
+                .expect("the planning router is a sender");
+            sender.assigned_bytes += length;
+            let backlog = sender.uplink.get_backlog(now);
+            // Deadlines put a start ahead of about half of the backlog.
+            let transfer_s = arrival_s - backlog.as_secs_f64() / 2.0;
+            prefix.byte_count += length;
+            prefix.arrival_s =
+                reply_s + transfer_s.max(prefix.byte_count / viewer.downlink_bytes_per_s);
+            let own_duration = sender.uplink.get_send_duration(sender.assigned_bytes as u64);
+            prefix.price += length * self.relay.budget.get_price(backlog + own_duration / 2);
+            routers.push(sender.router);
+            prefixes.push(prefix);
+        }
+        (routers, prefixes)
     }
 
     /// Serves `order`, or passes it to the router that it names.
@@ -293,9 +310,9 @@ impl Delivery {
         match self.admit_session_read(context, connection, &mut read) {
             Ok(()) => {
                 self.reserve_egress(context, &read);
-                let deadline = read.deadline.map(|deadline| {
-                    context.now + order.slack + deadline.saturating_sub(remainder_delay)
-                });
+                let deadline = (read.deadline)
+                    .map(|deadline| context.now + deadline.saturating_sub(remainder_delay));
+                let remainder_delay = remainder_delay + order.slack;
                 self.relay.push_blocks(
                     context,
                     connection,

@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
-    ConnectionId, Message, Outbox, Output, Timestamp,
+    ConnectionId, Message, Outbox, Output, Priority, Timestamp,
     transfer::{MAX_READ_DEADLINE, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use blindcast_router_membership::RouterConfig;
 use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy, SendOrder};
 
 use crate::{
+    archive_budget::ArchiveBudget,
     budget::EgressBudget,
     context::Context,
-    holder_paths::{LOOPBACK, build_paths, is_mesh_cheap, reserve_mesh_paths},
+    holder_paths::{LOOPBACK, build_paths, is_mesh_cheap, list_holders, reserve_mesh_paths},
 };
 
 /// A fill that makes no progress for this long fails. Its reader usually cancels it earlier.
@@ -25,8 +27,8 @@ pub(crate) struct Relay {
     pub(crate) proxy: Proxy,
     fetcher: Fetcher,
     outbox: Outbox,
-
     pub(crate) budget: EgressBudget,
+    pub(crate) archives: ArchiveBudget,
     pub(crate) viewer_bytes: u64,
     pub(crate) repair_bytes: u64,
 }
@@ -38,7 +40,7 @@ impl Relay {
             fetcher: Fetcher::default(),
             outbox: Outbox::default(),
             budget: EgressBudget::new(config.relay_share, config.get_uplink_bytes_per_s()),
-
+            archives: ArchiveBudget::default(),
             viewer_bytes: 0,
             repair_bytes: 0,
         }
@@ -141,7 +143,13 @@ impl Relay {
                 // Caches may join the fill of a reader with a full buffer.
                 upstream.deadline = Some(context.now);
             }
-            let mut paths = build_paths(context, &upstream.pack, origin, false);
+            let mut holders = list_holders(context, &upstream.pack, origin);
+            if origin == ReadOrigin::Holders && upstream.priority <= Priority::Seek {
+                let block_count: u32 = upstream.units.iter().map(|unit| unit.len()).sum();
+                let (serial, byte_count) = (upstream.pack.serial, block_count * BLOCK_LENGTH);
+                self.archives.add_archive(context, serial, &mut holders, byte_count.into());
+            }
+            let mut paths = build_paths(context, holders, origin, false);
             if origin == ReadOrigin::Holders && !is_mesh_cheap(context) {
                 reserve_mesh_paths(
                     upstream.deadline.unwrap_or(context.now + MAX_READ_DEADLINE),
@@ -204,7 +212,7 @@ impl Relay {
                 self.fetcher.add_paths(
                     context.now,
                     fetch,
-                    build_paths(context, &pack, origin, true),
+                    build_paths(context, list_holders(context, &pack, origin), origin, true),
                     &mut self.outbox,
                 );
                 if !self.fetcher.has_path(fetch) || idle_duration >= FILL_TIMEOUT {
@@ -219,7 +227,8 @@ impl Relay {
                 else {
                     return;
                 };
-                let mut paths = build_paths(context, &pack, origin, true);
+                let mut paths =
+                    build_paths(context, list_holders(context, &pack, origin), origin, true);
                 // Every unit of a hot fill has an owner already, so the new paths take any late one.
                 paths.iter_mut().for_each(|path| path.affinity = None);
                 reserve_mesh_paths(context.now + LATE_FILL_DURATION, &mut paths);

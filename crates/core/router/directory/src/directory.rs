@@ -3,10 +3,7 @@
 //! Only a tab's gateway changes its entry. A registration with a higher counter changes the
 //! gateway, so replicas converge in whatever order they receive different gateways' streams.
 
-use std::{
-    collections::{BTreeSet, hash_map::Entry},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeSet, hash_map::Entry};
 
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
@@ -172,14 +169,9 @@ impl Directory {
 
     /// Returns the counted holders, fastest first, and then the other candidates.
     ///
-    /// An archive is no fallback if the holders' uplinks sum to less than its own, which is first
-    /// limited to `archive_kbit_s`. If there are too many, `seed` decides which are left out.
-    pub fn get_sources(
-        &self,
-        serial: PackSerial,
-        archive_kbit_s: RangeInclusive<u64>,
-        seed: u64,
-    ) -> Vec<Source> {
+    /// An archive is no fallback if the holders' uplinks sum to less than `min_kbit_s`. If there are
+    /// too many sources, `seed` decides which are left out.
+    pub fn get_sources(&self, serial: PackSerial, min_kbit_s: u64, seed: u64) -> Vec<Source> {
         let mut holders: Vec<_> = self.list_holders(serial).collect();
         let mut excluded: Vec<_> = self.list_excluded(serial).map(|(record, _)| record).collect();
         if holders.len() + excluded.len() > MAX_SOURCE_COUNT {
@@ -195,11 +187,9 @@ impl Directory {
             .map(|record| Source { is_fallback: true, ..create_source(record) });
         let direct = holders.iter().filter(|record| record.is_counted() && record.is_direct);
         let sum_kbit_s: u64 = direct.map(|record| u64::from(record.uplink_kbit_s)).sum();
-        let (min_kbit_s, max_kbit_s) = archive_kbit_s.into_inner();
         let describe_holder = |record: &TabRecord| {
-            let is_faster =
-                sum_kbit_s < u64::from(record.uplink_kbit_s).min(max_kbit_s).max(min_kbit_s);
-            let is_fallback = !(record.is_counted() || (is_faster && record.is_reliable()));
+            let is_needed = sum_kbit_s < min_kbit_s && record.is_reliable();
+            let is_fallback = !(record.is_counted() || is_needed);
             Source { is_fallback, ..create_source(record) }
         };
         holders.into_iter().map(describe_holder).chain(excluded).collect()
@@ -517,13 +507,12 @@ mod tests {
             let record = create_record(is_archive.into(), 0, mbit_s, is_archive);
             directory.register_tab(&record, &[serial]);
         }
-        !directory.get_sources(serial, 24_000..=80_000, 0)[1].is_fallback
+        !directory.get_sources(serial, 24_000, 0)[1].is_fallback
     }
 
     #[test]
-    fn archive_joins_very_slow_holders_and_moderate_ones_that_it_outruns() {
-        assert!(is_archive_read(10, 5) && is_archive_read(60, 250));
-        assert!(!is_archive_read(60, 50) && !is_archive_read(100, 250));
+    fn archive_joins_only_slow_holders() {
+        assert!(is_archive_read(10, 5) && !is_archive_read(60, 250));
     }
 
     #[test]
@@ -534,7 +523,7 @@ mod tests {
         fast_tabs.chain(others).for_each(|record| directory.register_tab(&record, &[serial]));
         let mut listed = BTreeSet::new();
         for seed in 0..50 {
-            let sources = directory.get_sources(serial, 0..=0, seed);
+            let sources = directory.get_sources(serial, 0, seed);
             let numbers = Vec::from_iter(sources.iter().map(|source| source.address.id.0[0]));
             assert!(
                 numbers.len() == MAX_SOURCE_COUNT && numbers.ends_with(&[20, 21]),

@@ -7,8 +7,8 @@ pub trait SourceDirectory {
     /// Returns the counted holders, fastest first, and then the fallback sources.
     fn get_sources(&self, serial: PackSerial) -> Vec<Source>;
 
-    /// Like [`Self::get_sources`], but an archive is no fallback if it would shorten a seek.
-    fn get_seek_sources(&self, serial: PackSerial) -> Vec<Source>;
+    /// Returns whether `peer` is a responsive, trusted archive whose copy of the pack is not excluded.
+    fn is_intact_archive(&self, peer: PeerId, serial: PackSerial) -> bool;
 
     /// Returns this gateway's tabs that may cache hot packs: counted, and known to be direct.
     fn list_cache_tabs(&self) -> Box<dyn Iterator<Item = Source> + '_>;

@@ -35,10 +35,6 @@ use crate::{
 /// (journal/archive-tier.md).
 const MIN_PLAYBACK_KBIT_S: u64 = 24_000;
 
-/// The same for a seek in a pack with three replicas, if the archive is faster. A segment of 1 MB
-/// takes 100 ms at this rate.
-const MIN_SEEK_KBIT_S: u64 = 80_000;
-
 pub struct Environment<'a> {
     pub now: Timestamp,
     pub network: &'a mut Network,
@@ -534,19 +530,13 @@ impl Storage {
 
 impl SourceDirectory for Storage {
     fn get_sources(&self, serial: PackSerial) -> Vec<Source> {
-        let min_kbit_s = MIN_PLAYBACK_KBIT_S;
-        self.shared.directory.get_sources(serial, min_kbit_s..=min_kbit_s, self.next_scan.0)
+        self.shared.directory.get_sources(serial, MIN_PLAYBACK_KBIT_S, self.next_scan.0)
     }
 
-    fn get_seek_sources(&self, serial: PackSerial) -> Vec<Source> {
-        // The holders of a pack that lacks a replica are probably busy with repair.
-        let is_degraded = usize::from(self.get_pack_health(serial).replica_count) < REPLICA_COUNT;
-        let max_kbit_s = if is_degraded { u64::MAX } else { MIN_SEEK_KBIT_S };
-        self.shared.directory.get_sources(
-            serial,
-            MIN_PLAYBACK_KBIT_S..=max_kbit_s,
-            self.next_scan.0,
-        )
+    fn is_intact_archive(&self, peer: PeerId, serial: PackSerial) -> bool {
+        self.shared.directory.get_tab(peer).is_some_and(|tab| {
+            tab.record.is_archive && tab.record.is_reliable() && tab.packs.contains(&serial)
+        })
     }
 
     fn list_cache_tabs(&self) -> Box<dyn Iterator<Item = Source> + '_> {

@@ -182,6 +182,7 @@ impl Fixture {
             urgent_percent: None,
             layout: None,
             other_router: None,
+            downlink_bytes_per_s: None,
             elapsed: Default::default(),
             offers: Vec::new(),
             connected_peers: Vec::new(),

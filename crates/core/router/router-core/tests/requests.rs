@@ -158,6 +158,7 @@ fn create_locate(fixture: &Fixture) -> LocateMessage {
         urgent_percent: None,
         layout: None,
         other_router: None,
+        downlink_bytes_per_s: None,
         elapsed: Default::default(),
         offers,
         connected_peers,

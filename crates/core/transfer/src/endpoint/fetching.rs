@@ -245,6 +245,7 @@ impl Endpoint {
         deadline: Option<Timestamp>,
         slices: Vec<VerifiedSlice>,
     ) -> FetchId {
+        self.warm_up.record_fetch();
         let pack = spec.pack;
         // A new channel needs three round trips for a whole unit, so a cold seek reads single blocks.
         if spec.priority == Priority::Seek && !sources.is_hot {

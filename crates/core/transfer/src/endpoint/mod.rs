@@ -5,6 +5,7 @@ mod fetching;
 mod pacing;
 mod seeking;
 mod serving;
+mod warm_up;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -27,7 +28,7 @@ use blindcast_protocol::{
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
-use self::fetching::ActiveFetch;
+use self::{fetching::ActiveFetch, warm_up::WarmUp};
 use crate::{
     FetchId, FetchReport, Fetcher, Proxy, ReadAuthorizer,
     access_link::AccessLink,
@@ -174,6 +175,7 @@ pub struct Endpoint {
     next_queue_sample: Timestamp,
     retained_blocks: RetainedBlocks,
     fetcher: Fetcher,
+    warm_up: WarmUp,
     proxy: Proxy,
     authorizer: ReadAuthorizer,
     clocks: ReportedClocks,
@@ -212,6 +214,7 @@ impl Endpoint {
             next_queue_sample: now,
             retained_blocks: RetainedBlocks::default(),
             fetcher: Fetcher::new(config.role == Role::Client),
+            warm_up: WarmUp::default(),
             proxy: Proxy::new(PEER_CACHE_CAPACITY),
             authorizer: ReadAuthorizer::default(),
             clocks: ReportedClocks::default(),
@@ -288,6 +291,12 @@ impl Endpoint {
     /// Returns the load in the latest reply of `router`, unless that is outdated.
     pub fn get_router_load(&self, now: Timestamp, router: RouterId) -> Option<RouterLoad> {
         self.sessions.list().iter().find(|session| session.router == router)?.get_load(now)
+    }
+
+    /// Returns the highest payload rate that a viewer's downlink has lately delivered, of blocks or of
+    /// the padding that precedes its first read. It is only a lower bound for a fast link.
+    pub fn get_downlink_bytes_per_s(&self) -> Option<f64> {
+        self.fetcher.downlink.as_ref()?.get_measured_bytes_per_s()
     }
 
     /// Returns why the latest session or connection attempt ended, for error messages.
@@ -441,6 +450,18 @@ impl Endpoint {
                     TransferMessage::EchoReply(reply) => {
                         self.handle_echo_reply(now, connection, reply)
                     }
+                    TransferMessage::Probe(probe) => {
+                        if let Some(downlink) = &mut self.fetcher.downlink {
+                            let (sessions, outbox) = (&self.sessions, &mut self.outbox);
+                            self.warm_up.handle_probe(
+                                now,
+                                (connection, probe),
+                                sessions,
+                                downlink,
+                                outbox,
+                            );
+                        }
+                    }
                     reply => {
                         if let TransferMessage::Data { slice, .. } = &reply {
                             self.totals.received_bytes += slice.payload.len() as u64;
@@ -480,6 +501,9 @@ impl Endpoint {
                 self.set_parent(now, parent)
             }
             (message, Some(router)) => {
+                if matches!(message, Message::Locate(LocateMessage::Opened { .. })) {
+                    self.warm_up.record_open(now, connection);
+                }
                 self.events.push_back(EndpointEvent::Message { router, message })
             }
             (_, None) => {}
@@ -510,6 +534,7 @@ impl Endpoint {
     fn remove_connection(&mut self, now: Timestamp, connection: ConnectionId) {
         self.dialer.remove_connection(now, connection);
         self.authorizer.remove_connection(connection);
+        self.warm_up.remove_connection(connection);
         self.cancel_reads(connection, None);
         self.fetcher.handle_connection_closed(now, connection, &mut self.outbox);
     }
@@ -610,6 +635,7 @@ impl Node for Endpoint {
             self.send_to_gateway(Priority::Control, LocateMessage::FindProbeTargets);
         }
         self.send_due_echo(now);
+        self.warm_up.handle_timeout(now, &mut self.outbox);
         self.fetcher.handle_timeout(now, &mut self.outbox);
         self.process_changes(now);
     }
@@ -642,6 +668,7 @@ impl Node for Endpoint {
             self.dialer.reachability.poll_timeout(),
             self.dialer.nat.poll_timeout(),
             self.fetcher.poll_timeout(),
+            self.warm_up.poll_timeout(),
             self.access_link.poll_timeout(),
             self.retained_blocks.expires_at,
         ];

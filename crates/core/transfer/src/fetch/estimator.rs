@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Bytes that a sender may send in its first round trip (RFC 6928). It gives the rate of a path
 /// until the first delivery.
-pub const INITIAL_WINDOW: f64 = 14_600.0;
+pub(crate) const INITIAL_WINDOW: f64 = 14_600.0;
 
 /// Growth of a congestion window per round trip of slow start. SCTP adds one packet for each
 /// acknowledgement, which covers two (RFC 9260, sections 6.2 and 7.2.1).
@@ -30,14 +30,15 @@ const SCHEDULING_DELAY_S: f64 = 0.025;
 pub(super) const CLOCK_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// When the next bytes of a path arrive. Times are seconds from now.
-pub(super) struct Forecast {
+#[derive(Clone, Copy, Debug)]
+pub struct Forecast {
     pub(super) start_s: f64,
     pub(super) bytes_per_s: f64,
     pub(super) slow_start: Option<SlowStart>,
 }
 
 /// A sender whose rate grows by `growth` in each `rtt_s`, up to `max_bytes_per_s`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct SlowStart {
     rtt_s: f64,
     growth: f64,
@@ -45,7 +46,24 @@ pub(super) struct SlowStart {
 }
 
 impl Forecast {
-    pub(super) fn predict_arrival_s(&self, byte_count: f64) -> f64 {
+    /// Forecasts `connection_count` connections in slow start, whose first byte arrives after `start`.
+    /// Together they reach at most `max_bytes_per_s`.
+    pub fn for_new_connections(
+        start: Duration,
+        rtt: Duration,
+        (connection_count, is_channel): (usize, bool),
+        max_bytes_per_s: f64,
+    ) -> Self {
+        let rtt_s = rtt.max(CLOCK_RESOLUTION).as_secs_f64();
+        let growth = if is_channel { SCTP_GROWTH } else { TCP_GROWTH };
+        Self {
+            start_s: start.as_secs_f64(),
+            bytes_per_s: max_bytes_per_s.min(connection_count as f64 * INITIAL_WINDOW / rtt_s),
+            slow_start: Some(SlowStart { rtt_s, growth, max_bytes_per_s }),
+        }
+    }
+
+    pub fn predict_arrival_s(&self, byte_count: f64) -> f64 {
         let duration_s = byte_count / self.bytes_per_s;
         let Some(SlowStart { rtt_s, growth, max_bytes_per_s }) = self.slow_start else {
             return self.start_s + duration_s;

@@ -17,13 +17,13 @@ use blindcast_protocol::{
 
 use super::{
     config::FetchConfig,
+    downlink::{Downlink, DownlinkQueue},
     estimator::PathEstimator,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
     path::{Path, PathRole, PathState},
     schedule::{PlanInput, PlannedRequest, plan_requests},
     spec::{FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, create_request_id},
     units::Units,
-    window::{Downlink, ReceiveWindow},
 };
 
 /// Delay before the next request to a server whose refusal may be temporary.
@@ -245,7 +245,7 @@ impl Job {
         now: Timestamp,
         path_index: usize,
         slice: Slice,
-        window: Option<&mut ReceiveWindow>,
+        window: Option<&mut Downlink>,
         outbox: &mut Outbox,
         events: &mut VecDeque<FetchEvent>,
     ) {
@@ -418,7 +418,7 @@ impl Job {
     pub(super) fn advance(
         &mut self,
         now: Timestamp,
-        window: Option<&mut ReceiveWindow>,
+        window: Option<&mut Downlink>,
         pacer: &mut RequestPacer,
         has_turn: bool,
         outbox: &mut Outbox,
@@ -485,8 +485,8 @@ impl Job {
         pacer.replace_outstanding(&mut self.repair_bytes, current);
     }
 
-    fn update_window(&mut self, now: Timestamp, window: Option<&mut ReceiveWindow>) -> Downlink {
-        window.map_or(Downlink::UNLIMITED, |window| {
+    fn update_window(&mut self, now: Timestamp, window: Option<&mut Downlink>) -> DownlinkQueue {
+        window.map_or(DownlinkQueue::UNLIMITED, |window| {
             let queued_bytes = self.count_queued_bytes();
             window.replace_outstanding(now, &mut self.window_bytes, queued_bytes)
         })
@@ -506,7 +506,7 @@ impl Job {
     fn choose_requests(
         &mut self,
         now: Timestamp,
-        downlink: Downlink,
+        downlink: DownlinkQueue,
         pacer: &mut RequestPacer,
         has_turn: bool,
     ) -> Vec<PlannedRequest> {

@@ -1,6 +1,7 @@
 //! Fetches block ranges over several paths at once and verifies every slice.
 
 mod config;
+mod downlink;
 mod estimator;
 mod job;
 mod pacer;
@@ -8,7 +9,6 @@ mod path;
 mod schedule;
 mod spec;
 mod units;
-mod window;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -29,12 +29,12 @@ use self::{
     job::Job,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
     spec::PATH_INDEX_BIT_COUNT,
-    window::ReceiveWindow,
 };
 
-pub use self::estimator::INITIAL_WINDOW;
-pub(crate) use self::pacer::RequestLimits;
+pub(crate) use self::estimator::INITIAL_WINDOW;
+pub(crate) use self::{downlink::Downlink, pacer::RequestLimits};
 pub use self::{
+    estimator::Forecast,
     path::{Affinity, Path, PathRole},
     spec::{FetchEvent, FetchId, FetchReport, FetchSpec, UNIT_BLOCK_COUNT},
 };
@@ -55,7 +55,7 @@ pub struct Fetcher {
     estimators: FxHashMap<ConnectionId, Vec<(ReadOrigin, PathEstimator)>>,
     events: VecDeque<FetchEvent>,
     /// `None` in routers and tabs, whose concurrent fetches are unrelated.
-    window: Option<ReceiveWindow>,
+    pub(crate) downlink: Option<Downlink>,
     pacer: RequestPacer,
     /// The fetches that wait for the pacer: by priority, then in the order of arrival.
     paced: BTreeSet<(Priority, Timestamp, FetchId)>,
@@ -68,7 +68,7 @@ pub struct Fetcher {
 
 impl Fetcher {
     pub fn new(is_viewer: bool) -> Self {
-        Self { window: is_viewer.then(ReceiveWindow::default), ..Self::default() }
+        Self { downlink: is_viewer.then(Downlink::default), ..Self::default() }
     }
 
     pub fn start(
@@ -189,7 +189,7 @@ impl Fetcher {
 
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
         if let Some(mut job) = self.jobs.remove(&fetch) {
-            self.window.iter_mut().for_each(|window| window.remove_outstanding(job.window_bytes));
+            self.downlink.iter_mut().for_each(|window| window.remove_outstanding(job.window_bytes));
             self.pacer.replace_outstanding(&mut job.repair_bytes, OutstandingBytes::default());
             job.get_pacer_entry().map(|entry| self.paced.remove(&entry));
             for (path, estimator) in job.list_estimators() {
@@ -256,7 +256,7 @@ impl Fetcher {
         if fetch.0 > self.last_fetch {
             let is_short = !matches!(&reply, TransferMessage::Data { slice, .. }
                 if slice.payload.len() > (UNIT_BLOCK_COUNT * BLOCK_LENGTH) as usize);
-            if is_short && self.window.is_some() {
+            if is_short && self.downlink.is_some() {
                 self.early_replies.truncate(MAX_EARLY_REPLY_COUNT - 1);
                 self.early_replies.push_front(((connection, request), reply));
             }
@@ -268,7 +268,7 @@ impl Fetcher {
         }
         match reply {
             TransferMessage::Data { slice, .. } => {
-                let window = self.window.as_mut();
+                let window = self.downlink.as_mut();
                 job.handle_slice(now, path_index, slice, window, outbox, &mut self.events);
             }
             TransferMessage::Refuse { reason, .. } => {
@@ -353,7 +353,7 @@ impl Fetcher {
         let has_turn = first_paced
             .is_none_or(|(priority, _, first)| first == fetch || job.priority < priority);
         let (previous_tick_at, previous_entry) = (job.tick_at, job.get_pacer_entry());
-        let window = self.window.as_mut();
+        let window = self.downlink.as_mut();
         job.advance(now, window, &mut self.pacer, has_turn, outbox, &mut self.events);
         if job.get_pacer_entry() != previous_entry {
             previous_entry.map(|entry| self.paced.remove(&entry));

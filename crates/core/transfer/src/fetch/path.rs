@@ -6,10 +6,10 @@ use blindcast_format::{BlockRange, PeerId};
 use blindcast_protocol::{ConnectionId, RequestId, Timestamp, transfer::ReadOrigin};
 
 use super::{
+    downlink::DownlinkQueue,
     estimator::{Forecast, PathEstimator},
     spec::UNIT_BLOCK_COUNT,
     units::Units,
-    window::Downlink,
 };
 
 /// Assigns to a path the units whose index modulo `period` is in `residues`.
@@ -275,7 +275,7 @@ impl PathState {
         &mut self,
         now: Timestamp,
         fetch_silence: Duration,
-        downlink: Downlink,
+        downlink: DownlinkQueue,
         tolerance: Duration,
     ) {
         let late_at =

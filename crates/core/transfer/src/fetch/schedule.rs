@@ -15,10 +15,10 @@ use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
 
 use super::{
     config::FetchConfig,
+    downlink::DownlinkQueue,
     estimator::Forecast,
     path::{PathRole, PathState},
     units::{Unit, Units},
-    window::Downlink,
 };
 
 /// `Busy` replies after which a path gets no optional request.
@@ -41,7 +41,7 @@ pub(super) struct PlanInput<'a> {
     pub(super) config: &'a FetchConfig,
     pub(super) units: &'a Units,
     pub(super) paths: &'a [PathState],
-    pub(super) downlink: Downlink,
+    pub(super) downlink: DownlinkQueue,
     /// The fetch is a seek that has had a `FetchEvent::Starved` after its first slice.
     pub(super) has_starved: bool,
     /// For a viewer's seek that has passed its deadline, the time after which a unit is late.

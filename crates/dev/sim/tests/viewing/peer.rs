@@ -60,6 +60,7 @@ impl Peer {
             urgent_percent: None,
             layout: None,
             other_router: None,
+            downlink_bytes_per_s: None,
             elapsed: Default::default(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),

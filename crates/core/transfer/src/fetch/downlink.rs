@@ -1,9 +1,8 @@
-//! Distinguishes a viewer's full downlink from slow sources.
+//! A viewer's downlink: its rate, and the queue of requested bytes.
 //!
-//! On a full downlink every path is late, and a duplicate request delays all other units. The window
-//! assumes that the downlink is only as fast as the highest rate that it has delivered. Bytes count
-//! as late, and are requested again, only after such a link would have delivered them
-//! (journal/slow-downlink.md). First requests are not limited, so a low estimate corrects itself.
+//! On a full downlink every path is late, and a duplicate request delays all other units. The link is
+//! assumed to be only as fast as the highest rate that it has delivered. Bytes count as late only after
+//! such a link would have delivered them (journal/slow-downlink.md).
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -11,14 +10,19 @@ use blindcast_protocol::Timestamp;
 
 use super::estimator::CLOCK_RESOLUTION;
 
-/// Payload rate of the slowest downlink that plays a default upload. It is assumed until a higher
-/// one is measured.
-const MIN_BYTES_PER_S: f64 = 150_000.0;
+/// Payload rate that is assumed until one is measured: that of a link that plays a default upload.
+const INITIAL_BYTES_PER_S: f64 = 150_000.0;
+
+/// Payload rate of the slowest supported downlink. Lower measurements come from slow sources.
+const MIN_BYTES_PER_S: f64 = 50_000.0;
 
 /// Share of its highest rate that a full downlink is assumed to sustain, given its packet losses.
 const SUSTAINED_RATIO: f64 = 0.8;
 
-/// Transfer time after which a new maximum of the rate is started. The latest two count.
+/// Time for which requested bytes may wait at the downlink.
+const MAX_QUEUE_DURATION: Duration = Duration::from_millis(200);
+
+/// Time of slow deliveries after which a new maximum of the rate is started. The latest two count.
 const RATE_PERIOD: Duration = Duration::from_secs(2);
 
 /// Deliveries that one sample of the rate can cover.
@@ -26,13 +30,13 @@ const MAX_DELIVERY_COUNT: usize = 64;
 
 /// The assumed link at one time.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Downlink {
+pub(super) struct DownlinkQueue {
     pub(super) bytes_per_s: f64,
     /// Seconds for which the outstanding bytes keep it busy.
     pub(super) backlog_s: f64,
 }
 
-impl Downlink {
+impl DownlinkQueue {
     pub(super) const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, backlog_s: 0.0 };
 
     pub(super) fn get_transfer_duration(self, byte_count: f64) -> Duration {
@@ -41,7 +45,7 @@ impl Downlink {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct ReceiveWindow {
+pub(crate) struct Downlink {
     /// The request time and the length of the latest slices, the newest first.
     deliveries: VecDeque<(Timestamp, u32)>,
     delivered_at: Timestamp,
@@ -54,9 +58,26 @@ pub(super) struct ReceiveWindow {
     outstanding_bytes: u64,
 }
 
-impl ReceiveWindow {
+impl Downlink {
+    /// Returns the highest recent rate. It is a lower bound unless the link has been full.
+    pub(crate) fn get_measured_bytes_per_s(&self) -> Option<f64> {
+        let rate = self.max_rates[0].max(self.max_rates[1]);
+        (rate > 0.0).then_some(rate.max(MIN_BYTES_PER_S))
+    }
+
     fn get_bytes_per_s(&self) -> f64 {
-        (SUSTAINED_RATIO * self.max_rates[0].max(self.max_rates[1])).max(MIN_BYTES_PER_S)
+        self.get_measured_bytes_per_s().map_or(INITIAL_BYTES_PER_S, |rate| SUSTAINED_RATIO * rate)
+    }
+
+    /// Returns the bytes in flight that keep the link full, for requests whose round trip is `rtt`.
+    pub(crate) fn get_window_bytes(&self, rtt: Duration) -> f64 {
+        self.get_bytes_per_s() * (4 * rtt + MAX_QUEUE_DURATION).as_secs_f64()
+    }
+
+    pub(crate) fn record_rate(&mut self, byte_count: u32, duration: Duration) {
+        // A browser's clock is coarse.
+        let rate = f64::from(byte_count) / (duration + CLOCK_RESOLUTION).as_secs_f64();
+        self.max_rates[0] = self.max_rates[0].max(rate);
     }
 
     /// Replaces `counted_bytes`, which is one fetch's part of the outstanding bytes.
@@ -65,7 +86,7 @@ impl ReceiveWindow {
         now: Timestamp,
         counted_bytes: &mut u64,
         byte_count: u64,
-    ) -> Downlink {
+    ) -> DownlinkQueue {
         let previous_bytes = std::mem::replace(counted_bytes, byte_count);
         self.outstanding_bytes = self.outstanding_bytes + byte_count - previous_bytes;
         let bytes_per_s = self.get_bytes_per_s();
@@ -74,7 +95,7 @@ impl ReceiveWindow {
         self.backlog_bytes = ((self.backlog_bytes - drained_bytes).max(0.0) + added_bytes)
             .min(self.outstanding_bytes as f64);
         self.updated_at = now;
-        Downlink { bytes_per_s, backlog_s: self.backlog_bytes / bytes_per_s }
+        DownlinkQueue { bytes_per_s, backlog_s: self.backlog_bytes / bytes_per_s }
     }
 
     pub(super) fn remove_outstanding(&mut self, counted_bytes: u64) {
@@ -93,7 +114,11 @@ impl ReceiveWindow {
         min_latency: Duration,
         byte_count: u32,
     ) {
-        self.period_duration += now - sent_at.max(self.delivered_at);
+        let latency = now - sent_at;
+        // Short reads never reach the link's rate, so only a slice that has waited contradicts it.
+        if latency > 2 * min_latency + MAX_QUEUE_DURATION {
+            self.period_duration += now - sent_at.max(self.delivered_at);
+        }
         self.delivered_at = now;
         if self.period_duration >= RATE_PERIOD {
             (self.max_rates, self.period_duration) = ([0.0, self.max_rates[0]], Duration::ZERO);
@@ -102,11 +127,8 @@ impl ReceiveWindow {
         self.deliveries.push_front((sent_at, byte_count));
         let sampled = self.deliveries.iter().filter(|delivery| delivery.0 >= sent_at);
         let sampled_bytes: u32 = sampled.map(|delivery| delivery.1).sum();
-        let latency = now - sent_at;
-        // `min_latency` is an estimate, and a browser's clock is coarse.
-        let duration = latency.saturating_sub(min_latency).max(latency / 2) + CLOCK_RESOLUTION;
-        self.max_rates[0] =
-            self.max_rates[0].max(f64::from(sampled_bytes) / duration.as_secs_f64());
+        // `min_latency` is an estimate.
+        self.record_rate(sampled_bytes, latency.saturating_sub(min_latency).max(latency / 2));
     }
 }
 
@@ -121,7 +143,7 @@ mod tests {
     }
 
     /// Delivers `unit_count` units together, `duration_ms` after their request at `start_ms`.
-    fn deliver_burst(window: &mut ReceiveWindow, start_ms: u64, duration_ms: u64, unit_count: u32) {
+    fn deliver_burst(window: &mut Downlink, start_ms: u64, duration_ms: u64, unit_count: u32) {
         for _ in 0..unit_count {
             let (sent_at, now) = (get_time(start_ms), get_time(start_ms + duration_ms));
             window.record_delivery(now, sent_at, Duration::ZERO, UNIT_BYTES);
@@ -130,7 +152,7 @@ mod tests {
 
     #[test]
     fn slices_that_complete_together_do_not_overstate_the_rate() {
-        let mut window = ReceiveWindow::default();
+        let mut window = Downlink::default();
         deliver_burst(&mut window, 0, 1000, 15);
         deliver_burst(&mut window, 900, 100, 1);
         let ratio = window.get_bytes_per_s() / f64::from(16 * UNIT_BYTES);
@@ -139,7 +161,7 @@ mod tests {
 
     #[test]
     fn rate_survives_idleness_and_follows_a_slower_link() {
-        let mut window = ReceiveWindow::default();
+        let mut window = Downlink::default();
         deliver_burst(&mut window, 0, 100, 32);
         deliver_burst(&mut window, 600_000, 1000, 8);
         assert!(window.get_bytes_per_s() > 8e6);
@@ -149,10 +171,10 @@ mod tests {
 
     #[test]
     fn bytes_of_a_silent_path_leave_the_backlog_at_the_measured_rate() {
-        let (mut window, mut counted_bytes) = (ReceiveWindow::default(), 0);
+        let (mut window, mut counted_bytes) = (Downlink::default(), 0);
         let backlogs_s = [0, 500, 2000].map(|ms| {
             window
-                .replace_outstanding(get_time(ms), &mut counted_bytes, MIN_BYTES_PER_S as u64)
+                .replace_outstanding(get_time(ms), &mut counted_bytes, INITIAL_BYTES_PER_S as u64)
                 .backlog_s
         });
         assert_eq!(backlogs_s, [1.0, 0.5, 0.0]);
