@@ -153,6 +153,10 @@ impl RateController {
         self.upward_probe.map_or(share * self.capacity, |probe| probe.rate)
     }
 
+    pub(super) fn is_probing(&self) -> bool {
+        self.upward_probe.is_some()
+    }
+
     /// The link may change while no transfer observes it.
     pub(super) fn reset_probes(&mut self) {
         (self.seek_bytes, self.upward_probe, self.suspected_capacity) = (0, None, None);

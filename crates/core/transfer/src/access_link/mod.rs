@@ -246,7 +246,10 @@ impl AccessLink {
         let connections = self.delays.iter().map(|(connection, _)| *connection);
         let connection = connections
             .min_by_key(|connection| self.last_echo.is_some_and(|(last, _)| last == *connection));
-        let is_active = std::mem::take(&mut self.has_transfer) || self.is_uplink_saturated();
+        // At a low rate, one step of a probe can pass without a request or a frame.
+        let is_probing = self.controllers.as_ref().is_some_and(|[uplink, _]| uplink.is_probing());
+        let is_active =
+            std::mem::take(&mut self.has_transfer) || self.is_uplink_saturated() || is_probing;
         let Some(connection) = connection.filter(|_| is_active) else {
             // The link may change while no transfer observes it.
             (self.interval_start, self.relay_window) = (None, RelayWindow::default());
