@@ -43,6 +43,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Limiting a viewer's bytes in flight](downlink-limit.md)
 - [Playback on a 1.5 Mbit/s downlink](slow-downlink.md)
 - [Popular scenes in routers](scene-cache.md)
+- [The rendition in which a seek starts](start-rendition.md)
+- [Segments of one second](segment-duration.md)
 - [The timeline of a seek in Chromium](browser-seek.md)
 - [The player on hls.js](browser-player.md)
 - [The player's Media Source pipeline](media-source.md)

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use blindcast_format::{Leaf, Payload, SegmentIndex, TrackIndex};
+use blindcast_format::{BLOCK_LENGTH, Leaf, Payload, SegmentIndex, TrackIndex};
 use blindcast_keys::GrantError;
 use blindcast_packaging::{
     PackagingError,
@@ -11,11 +11,14 @@ use blindcast_packaging::{
 use blindcast_protocol::{Timestamp, seek_layout::SeekLayout};
 use blindcast_title::OpenTitle;
 
-use super::{policy::DECODER_LEAD, writer::ChunkWriter};
-use crate::reader::{ReadId, ReadOptions, ReadReport};
+use super::{adaptation::SegmentTiming, tracks::Variant, writer::ChunkWriter};
+use crate::reader::{ReadId, ReadOptions, ReadProgress, ReadReport};
 
 /// Minimum duration of a rate sample. A shorter one is dominated by slow start and reordering.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Bytes that a running read is assumed to have received in slices that are not yet whole.
+const PARTIAL_SLICE_BYTES: u32 = 2 * BLOCK_LENGTH;
 
 /// A failure that no retry can fix.
 #[derive(Debug, thiserror::Error)]
@@ -35,65 +38,64 @@ pub(super) enum LoadState {
 
 pub(super) struct TrackLoad<W> {
     pub(super) track: TrackIndex,
-    /// Bytes of ciphertext. It is estimated from the peak bit rate until the first part arrives.
-    length: usize,
-    /// The share of those bytes that the read leaves out.
-    skipped_share: f64,
     pub(super) writer: W,
 }
 
 pub(super) struct Load<W> {
     pub(super) segment: SegmentIndex,
+    pub(super) variant: Variant,
     pub(super) tracks: Vec<TrackLoad<W>>,
     pub(super) state: LoadState,
     /// The read may leave out frames before this film time.
     pub(super) valid_from: Duration,
+    /// Bytes of the video chunk, once a part of it has arrived.
+    pub(super) video_length: Option<u32>,
+    /// The bits that the read fetches. It is an estimate until the chunks are located.
+    bit_count: f64,
+    received_bits: f64,
+    /// The part of `received_bits` that samples of the throughput have counted.
+    sampled_bits: f64,
     started_at: Timestamp,
     /// A read may use all of this time, so its rate until then says nothing about the downlink.
-    deadline: Option<Duration>,
-    first_part_at: Option<Timestamp>,
+    pub(super) deadline: Option<Duration>,
+    /// The time and `received_bits` from which the read has had the whole link.
+    checkpoint: Option<(Timestamp, f64)>,
 }
 
 impl<W: ChunkWriter> Load<W> {
-    /// `tracks` has each track's estimated length.
+    /// `bit_count` is the expected length of the read.
     pub(super) fn new(
         now: Timestamp,
         segment: SegmentIndex,
-        tracks: impl Iterator<Item = (TrackIndex, usize)>,
+        variant: Variant,
+        bit_count: f64,
     ) -> Self {
-        let tracks = tracks
-            .map(|(track, length)| TrackLoad {
-                track,
-                length,
-                skipped_share: 0.0,
-                writer: W::default(),
-            })
-            .collect();
-        let state = LoadState::Waiting { until: now };
+        let tracks = variant.iter_tracks().map(|track| TrackLoad { track, writer: W::default() });
         Self {
             segment,
-            tracks,
-            state,
+            variant,
+            tracks: tracks.collect(),
+            state: LoadState::Waiting { until: now },
             valid_from: Duration::ZERO,
+            video_length: None,
+            bit_count,
+            received_bits: 0.0,
+            sampled_bits: 0.0,
             started_at: now,
             deadline: None,
-            first_part_at: None,
+            checkpoint: None,
         }
-    }
-
-    pub(super) fn iter_tracks(&self) -> impl Iterator<Item = TrackIndex> {
-        self.tracks.iter().map(|load| load.track)
     }
 
     /// Narrows a seek's `options` to what playback from `times.start` needs, with the frames of `times`
     /// first. They are fractions of the segment's duration.
     pub(super) fn apply_layout(
-        &mut self,
+        &self,
         title: &OpenTitle,
         times: Range<f64>,
         options: &mut ReadOptions,
     ) {
-        for (chunk_index, load) in (0..).zip(&mut self.tracks) {
+        for (chunk_index, load) in (0..).zip(&self.tracks) {
             let initialization = title.decrypt_initialization(load.track).ok();
             let index = initialization.and_then(|bytes| SeekIndex::parse(&bytes));
             let Some(SeekShares { urgent: [head, tail], skipped }) =
@@ -101,8 +103,8 @@ impl<W: ChunkWriter> Load<W> {
             else {
                 continue;
             };
-            load.skipped_share = skipped.end - skipped.start;
-            let urgent_share = (head.end + tail.end - tail.start) / (1.0 - load.skipped_share);
+            let skipped_share = skipped.end - skipped.start;
+            let urgent_share = (head.end + tail.end - tail.start) / (1.0 - skipped_share);
             options.urgent_percent = (100.0 * urgent_share).ceil() as u8;
             let scale_share = |share: f64| share * f64::from(u16::MAX);
             options.layout = Some(SeekLayout {
@@ -115,66 +117,85 @@ impl<W: ChunkWriter> Load<W> {
     }
 
     pub(super) fn set_read(&mut self, now: Timestamp, read: ReadId, deadline: Option<Duration>) {
-        self.deadline = deadline;
-        (self.state, self.started_at, self.first_part_at) = (LoadState::Reading(read), now, None);
+        (self.deadline, self.received_bits, self.sampled_bits) = (deadline, 0.0, 0.0);
+        (self.state, self.started_at, self.checkpoint) = (LoadState::Reading(read), now, None);
     }
 
     /// Passes verified ciphertext at `offset` to the writer of its track.
     pub(super) fn push_part(
         &mut self,
-        now: Timestamp,
         title: &OpenTitle,
         leaf: &Leaf,
         offset: usize,
         payload: &Payload,
     ) -> Result<(), MediaError> {
-        self.first_part_at.get_or_insert(now);
         let load = (self.tracks.iter_mut().find(|load| load.track == leaf.track))
             .ok_or(GrantError::UnknownTrack(leaf.track))?;
-        load.length = leaf.length as usize;
+        if Some(leaf.track) == self.variant.video {
+            self.video_length = Some(leaf.length);
+        }
         load.writer.push_part(title, leaf, offset, payload)
     }
 
-    pub(super) fn is_within_deadline(&self, now: Timestamp) -> bool {
-        self.deadline.is_some_and(|deadline| now - self.started_at <= deadline + DECODER_LEAD)
+    pub(super) fn set_progress(&mut self, progress: ReadProgress) {
+        self.bit_count = 8.0 * progress.total_bytes as f64;
+        self.received_bits = 8.0 * progress.received_bytes as f64;
     }
 
-    pub(super) fn count_bits(&self) -> f64 {
-        self.tracks.iter().map(|load| 8.0 * load.length as f64 * (1.0 - load.skipped_share)).sum()
+    /// Returns whether the latest read is a seek's, whose parts can be played as they arrive.
+    pub(super) fn is_progressive(&self) -> bool {
+        self.deadline.is_none()
     }
 
-    pub(super) fn count_received_bits(&self) -> f64 {
+    pub(super) fn complete_read(&mut self, report: ReadReport) {
+        self.state = LoadState::Complete(report);
+        self.received_bits = self.count_written_bits();
+    }
+
+    /// Returns the bits that have arrived since the previous call.
+    pub(super) fn take_unsampled_bits(&mut self) -> f64 {
+        let sampled_bits = std::mem::replace(&mut self.sampled_bits, self.received_bits);
+        (self.received_bits - sampled_bits).max(0.0)
+    }
+
+    /// Returns the bits that the writers have taken.
+    pub(super) fn count_written_bits(&self) -> f64 {
         self.tracks.iter().map(|load| 8.0 * load.writer.get_received_length() as f64).sum()
     }
 
-    /// Returns whether the rest will have arrived by the time that a new read delivers anything.
-    pub(super) fn is_ending(&self, now: Timestamp) -> bool {
-        let ratio = self.count_received_bits() / self.count_bits();
-        self.first_part_at.is_some_and(|first| {
-            ratio >= 0.25
-                && (now - first).mul_f64((1.0 / ratio - 1.0).max(0.0)) <= first - self.started_at
+    pub(super) fn count_missing_bits(&self) -> f64 {
+        match self.state {
+            LoadState::Complete(_) => 0.0,
+            _ => self.bit_count - self.received_bits,
+        }
+    }
+
+    /// Returns whether the read is delivering, and lacks less than `bit_count`.
+    pub(super) fn is_ending(&self, bit_count: f64) -> bool {
+        self.received_bits > 0.0 && self.count_missing_bits() < bit_count
+    }
+
+    /// Returns the rate of a running read since its deadline, or for a seek since `latency`. It is
+    /// infinite while that is too short to tell.
+    pub(super) fn measure_bit_s(&mut self, now: Timestamp, latency: Duration) -> Option<f64> {
+        let due_at = self.started_at + self.deadline.unwrap_or(latency);
+        if now < due_at || !matches!(self.state, LoadState::Reading(_)) {
+            return None;
+        }
+        let (start, start_bits) = *self.checkpoint.get_or_insert((now, self.received_bits));
+        let bit_count = self.received_bits - start_bits + f64::from(8 * PARTIAL_SLICE_BYTES);
+        Some(match now - start {
+            elapsed if elapsed < MIN_RATE_INTERVAL => f64::INFINITY,
+            elapsed => bit_count / elapsed.as_secs_f64(),
         })
     }
 
-    /// Returns the rate since the first part.
-    pub(super) fn measure_progress_bit_s(&self, now: Timestamp) -> Option<f64> {
-        compute_bit_s(self.count_received_bits(), now - self.first_part_at?)
+    /// Returns the seconds for which playback waits if the read continues at `bit_s`.
+    pub(super) fn predict_stall_s(&self, timing: SegmentTiming, bit_s: f64) -> f64 {
+        if self.is_progressive() {
+            return timing.predict_progressive_stall_s(self.bit_count, self.received_bits, bit_s);
+        }
+        let end_s = self.count_missing_bits() / bit_s;
+        timing.predict_stall_s(end_s, end_s)
     }
-
-    /// Returns the rate of a running read that is too slow for a segment that plays for `duration`.
-    /// It is an upper bound if the read reports no progress.
-    pub(super) fn measure_slow_bit_s(&self, now: Timestamp, duration: Duration) -> Option<f64> {
-        let bit_s = match self.first_part_at {
-            Some(_) => self.measure_progress_bit_s(now)?,
-            None => compute_bit_s(self.count_bits(), now - self.started_at)?,
-        };
-        let is_slow =
-            !self.is_within_deadline(now) && bit_s * duration.as_secs_f64() < self.count_bits();
-        let is_reading = matches!(self.state, LoadState::Reading(_));
-        (is_reading && is_slow).then_some(bit_s)
-    }
-}
-
-fn compute_bit_s(bit_count: f64, elapsed: Duration) -> Option<f64> {
-    (elapsed >= MIN_RATE_INTERVAL).then(|| bit_count / elapsed.as_secs_f64())
 }

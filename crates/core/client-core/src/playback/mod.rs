@@ -1,5 +1,6 @@
 //! Turns a [`Reader`](crate::reader::Reader)'s verified ciphertext into Media Source appends.
 
+mod adaptation;
 mod conditions;
 mod events;
 mod fragments;
@@ -10,6 +11,7 @@ mod source;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod throughput;
 mod tracks;
 mod writer;
 

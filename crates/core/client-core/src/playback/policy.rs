@@ -1,4 +1,4 @@
-//! When a player reads its next segment, how urgently, and in which rendition.
+//! When a player reads its next segment, and how urgently.
 
 use std::time::Duration;
 
@@ -27,11 +27,14 @@ pub struct PlaybackPolicy {
     pub initial_buffer_duration: Duration,
     /// The same for an idle player, whose reads all pass through routers. Default: 1 s.
     pub idle_buffer_duration: Duration,
-    /// The downlink that is assumed until a read has measured it. Default: 3 Mbit/s.
-    pub initial_bit_s: f64,
-    /// The share of the downlink that a rendition's peak may take while the buffer is empty. It
-    /// rises to 1 as the buffer fills. Default: 0.7.
+    /// The rate of an earlier download, such as the page's, if there was one. Default: none.
+    pub initial_bit_s: Option<f64>,
+    /// The share of the throughput that a rendition may take for the player to move up to it.
+    /// Default: 0.8.
     pub downlink_share: f64,
+    /// A seek starts in the best rendition whose segment is predicted within this time, or else in
+    /// the smallest. Default: 100 ms.
+    pub start_budget: Duration,
 }
 
 impl Default for PlaybackPolicy {
@@ -40,8 +43,9 @@ impl Default for PlaybackPolicy {
             buffer_duration: Duration::from_secs(30),
             initial_buffer_duration: Duration::from_secs(4),
             idle_buffer_duration: Duration::from_secs(1),
-            initial_bit_s: 3e6,
-            downlink_share: 0.7,
+            initial_bit_s: None,
+            downlink_share: 0.8,
+            start_budget: Duration::from_millis(100),
         }
     }
 }
@@ -70,19 +74,11 @@ impl PlaybackPolicy {
         duration: Duration,
         transfer_duration: Duration,
     ) -> ReadOptions {
-        match lead.checked_sub(2 * DECODER_LEAD + transfer_duration) {
-            // Half of the slack remains for a retry.
-            Some(slack) => ReadOptions {
-                deadline: Some(transfer_duration + slack / 2),
-                ..ReadOptions::new(ReadMode::Playback)
-            },
-            None => Self::plan_seek(Duration::ZERO, duration),
+        if lead < 2 * DECODER_LEAD + transfer_duration {
+            return Self::plan_seek(Duration::ZERO, duration);
         }
-    }
-
-    /// Returns the highest peak bit rate for a segment that starts `lead` after the playhead.
-    pub(super) fn get_budget_bit_s(&self, downlink_bit_s: f64, lead: Duration) -> f64 {
-        let fill_ratio = lead.div_duration_f64(self.buffer_duration).min(1.0);
-        downlink_bit_s * (self.downlink_share + (1.0 - self.downlink_share) * fill_ratio)
+        // Where channels are slower than playback, routers fill the buffer to three segments.
+        let deadline = Some(transfer_duration.max(lead / 3));
+        ReadOptions { deadline, ..ReadOptions::new(ReadMode::Playback) }
     }
 }

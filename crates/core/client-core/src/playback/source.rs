@@ -1,5 +1,7 @@
 //! Starts and cancels the reads of a stream's loads.
 
+use std::time::Duration;
+
 use blindcast_format::MerkleRoot;
 use blindcast_protocol::Timestamp;
 use blindcast_title::OpenTitle;
@@ -8,7 +10,7 @@ use super::{
     load::{Load, LoadState},
     writer::ChunkWriter,
 };
-use crate::reader::{ChunkPosition, ReadId, ReadOptions, Reader};
+use crate::reader::{ChunkPosition, ReadId, ReadOptions, ReadProgress, Reader};
 
 /// The part of [`Reader`] that a stream uses.
 pub trait ChunkSource {
@@ -24,7 +26,12 @@ pub trait ChunkSource {
     fn abort_read(&mut self, _now: Timestamp, read: ReadId) {
         self.cancel_read(read);
     }
+    /// Returns `None` until the read's chunks are located.
+    fn get_progress(&self, read: ReadId) -> Option<ReadProgress>;
+    /// Returns the rate that the link has shown, which may be less than its capacity.
     fn get_downlink_bit_s(&self) -> Option<f64>;
+    /// Returns the round-trip time to the nearest router.
+    fn get_rtt(&self) -> Duration;
 }
 
 impl ChunkSource for Reader {
@@ -46,8 +53,16 @@ impl ChunkSource for Reader {
         self.abort(now, read);
     }
 
+    fn get_progress(&self, read: ReadId) -> Option<ReadProgress> {
+        self.get_read_progress(read)
+    }
+
     fn get_downlink_bit_s(&self) -> Option<f64> {
         self.get_downlink_bytes_per_s().map(|bytes_per_s| 8.0 * bytes_per_s)
+    }
+
+    fn get_rtt(&self) -> Duration {
+        self.get_endpoint().get_gateway_rtt().unwrap_or_default()
     }
 }
 
@@ -58,7 +73,7 @@ pub(super) fn start_read(
     load: &mut Load<impl ChunkWriter>,
     options: ReadOptions,
 ) {
-    let chunks: Vec<_> = load.iter_tracks().map(|track| (track, load.segment)).collect();
+    let chunks: Vec<_> = load.variant.iter_tracks().map(|track| (track, load.segment)).collect();
     load.set_read(
         now,
         source.start_read(now, title.get_header().get_root(), &chunks, options),

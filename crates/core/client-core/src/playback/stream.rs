@@ -4,6 +4,8 @@
 //! It calls [`Stream::update_playhead`] several times per second, which also runs the timeouts,
 //! and drains [`Stream::poll_event`] after every call.
 
+mod replacement;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
@@ -15,15 +17,17 @@ use blindcast_protocol::Timestamp;
 use blindcast_title::OpenTitle;
 
 use super::{
+    adaptation::{Adaptation, SegmentTiming},
     conditions::PlayerConditions,
     events::{StreamEvent, StreamRequest},
     load::{Load, LoadState, MediaError},
     policy::{DECODER_LEAD, PlaybackPolicy, PlayerState},
     source::{ChunkSource, cancel_reads, start_read},
-    tracks::sum_bit_s,
+    throughput::ReadSample,
+    tracks::Variant,
     writer::{ChunkWriter, MediaSourceWriter, WriteContext},
 };
-use crate::reader::{ReadMode, ReadOptions, ReaderEvent};
+use crate::reader::{ReadMode, ReaderEvent};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -36,11 +40,8 @@ const UPGRADE_LEAD: Duration = Duration::from_secs(3);
 /// Least time between two upgrades. It doubles with each, which bounds the bytes read twice.
 const UPGRADE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The reader's estimate is the best of this many reads, so a slow read limits it for as many.
-const ESTIMATE_READ_COUNT: u32 = 3;
-
 pub struct Stream<W: ChunkWriter = MediaSourceWriter> {
-    policy: PlaybackPolicy,
+    adaptation: Adaptation,
     title: OpenTitle,
     request: StreamRequest,
     playhead: Duration,
@@ -53,16 +54,12 @@ pub struct Stream<W: ChunkWriter = MediaSourceWriter> {
     /// Consecutive segments that are not completely appended. Only the first has output.
     loads: VecDeque<Load<W>>,
     prefetched: Option<Load<W>>,
-    /// The peak bit rate of each appended segment from the playhead on.
-    appended_bit_s: BTreeMap<SegmentIndex, f64>,
+    /// Whether `prefetched` is a better variant of the segment at a stopped playhead.
+    is_replacing_start: bool,
+    /// The variant of each appended segment from the playhead on.
+    appended_variants: BTreeMap<SegmentIndex, Variant>,
     /// The audio and the video track whose initialization segments were appended last.
     initialized_tracks: [Option<TrackIndex>; 2],
-    /// The rate of a slow read, and the number of further reads to which it applies.
-    downlink_limit: (f64, u32),
-    /// The estimate before the latest reads, for as long as they meet their deadlines.
-    retained_bit_s: f64,
-    /// The time that the read of the first segment took.
-    seek_duration: Duration,
     upgrade_at: Timestamp,
     upgrade_interval: Duration,
     has_error: bool,
@@ -72,7 +69,7 @@ pub struct Stream<W: ChunkWriter = MediaSourceWriter> {
 impl<W: ChunkWriter> Stream<W> {
     pub fn new(policy: PlaybackPolicy, title: OpenTitle) -> Self {
         Self {
-            policy,
+            adaptation: Adaptation::new(policy),
             title,
             request: StreamRequest::default(),
             playhead: Duration::ZERO,
@@ -82,11 +79,9 @@ impl<W: ChunkWriter> Stream<W> {
             unread_segments: 0..0,
             loads: VecDeque::new(),
             prefetched: None,
-            appended_bit_s: BTreeMap::new(),
+            is_replacing_start: false,
+            appended_variants: BTreeMap::new(),
             initialized_tracks: [None; 2],
-            downlink_limit: (0.0, 0),
-            retained_bit_s: 0.0,
-            seek_duration: Duration::ZERO,
             upgrade_at: Timestamp::default(),
             upgrade_interval: UPGRADE_INTERVAL,
             has_error: false,
@@ -118,14 +113,21 @@ impl<W: ChunkWriter> Stream<W> {
         (self.playhead, self.read_ahead, self.request) = (request.start, Duration::ZERO, request);
         // A restart can come when playback has reached the end.
         let first = first.min(SegmentIndex(end.0.saturating_sub(1)));
-        let tracks = self.choose_tracks(source, first, Duration::ZERO);
+        self.approach_downlink(source);
+        let variants = self.list_variants(first);
+        let mut new_load = self.create_load(now, first, self.choose_start(first));
         let valid_from = self.get_valid_from(self.request.start);
+        new_load.valid_from = valid_from;
         let is_reusable = |load: &Load<W>| {
+            let is_sooner = load.count_missing_bits() <= new_load.count_missing_bits();
             load.segment == first
                 && load.valid_from <= valid_from
-                && load.iter_tracks().eq(tracks.iter().copied())
+                && load.is_progressive()
+                && variants.contains(&load.variant)
+                && (is_sooner || load.variant == new_load.variant)
         };
-        let running = self.loads.iter().position(is_reusable);
+        let running = (self.loads.iter())
+            .position(|load| matches!(load.state, LoadState::Reading(_)) && is_reusable(load));
         let reused = (running.and_then(|index| self.loads.remove(index)))
             .or_else(|| self.prefetched.take_if(|load| is_reusable(load)));
         for load in self.loads.drain(..) {
@@ -133,18 +135,21 @@ impl<W: ChunkWriter> Stream<W> {
                 source.abort_read(now, read);
             }
         }
+        if !(self.is_replacing_start && reused.is_some()) {
+            self.upgrade_at = now;
+        }
         self.stop(source);
         self.unread_segments = first.0..end.0;
-        if let Some(mut load) = reused {
+        if self.unread_segments.next().is_some() {
+            let mut load = reused.unwrap_or(new_load);
             load.tracks.iter_mut().for_each(|track| track.writer.rewind());
             self.loads.push_back(load);
-            self.unread_segments.start += 1;
         }
         self.advance_loads(now, source);
     }
 
     pub fn stop(&mut self, source: &mut impl ChunkSource) {
-        self.loads.extend(self.prefetched.take());
+        self.cancel_prefetch(source);
         self.discard_segments(source, SegmentIndex(0));
         (self.unread_segments, self.initialized_tracks, self.has_error) = (0..0, [None; 2], false);
         self.events.clear();
@@ -162,12 +167,27 @@ impl<W: ChunkWriter> Stream<W> {
             self.loads.iter().chain(&self.prefetched).any(|load| load.segment == segment);
         let is_starving = self.loads.front().is_some_and(|load| self.is_imminent(load.segment));
         if !is_loading && !is_starving {
-            let mut load = self.create_load(now, source, segment, Duration::ZERO);
-            load.valid_from = self.get_valid_from(time.saturating_sub(PREFETCH_MARGIN));
-            let options = self.plan_read(source, &mut load, time);
-            start_read(now, source, &self.title, &mut load, options);
-            cancel_reads(source, self.prefetched.replace(load));
+            self.start_prefetch(now, source, time, self.choose_start(segment));
         }
+    }
+
+    fn start_prefetch(
+        &mut self,
+        now: Timestamp,
+        source: &mut impl ChunkSource,
+        time: Duration,
+        variant: Variant,
+    ) {
+        self.cancel_prefetch(source);
+        let mut load = self.create_load(now, self.find_segment(time), variant);
+        load.valid_from = self.get_valid_from(time.saturating_sub(PREFETCH_MARGIN));
+        self.start_load(now, source, &mut load, time);
+        self.prefetched = Some(load);
+    }
+
+    fn cancel_prefetch(&mut self, source: &mut impl ChunkSource) {
+        cancel_reads(source, self.prefetched.take());
+        self.is_replacing_start = false;
     }
 
     pub fn update_playhead(
@@ -178,7 +198,10 @@ impl<W: ChunkWriter> Stream<W> {
         state: PlayerState,
     ) {
         (self.playhead, self.state) = (playhead, state);
-        self.appended_bit_s = self.appended_bit_s.split_off(&self.find_segment(playhead));
+        self.appended_variants = self.appended_variants.split_off(&self.find_segment(playhead));
+        if self.is_replacing_start && state == PlayerState::Playing {
+            self.cancel_prefetch(source);
+        }
         self.upgrade_buffer(now, source);
         self.advance_loads(now, source);
     }
@@ -190,13 +213,18 @@ impl<W: ChunkWriter> Stream<W> {
         source: &mut impl ChunkSource,
         event: &ReaderEvent,
     ) {
-        match self.update_load(now, event) {
+        match self.update_load(now, source, event) {
             Ok(()) => self.advance_loads(now, source),
             Err(error) => self.stop_with_event(source, StreamEvent::Failed(error)),
         }
     }
 
-    fn update_load(&mut self, now: Timestamp, event: &ReaderEvent) -> Result<(), MediaError> {
+    fn update_load(
+        &mut self,
+        now: Timestamp,
+        source: &impl ChunkSource,
+        event: &ReaderEvent,
+    ) -> Result<(), MediaError> {
         let (ReaderEvent::ReadProgressed { read, .. }
         | ReaderEvent::ReadCompleted { read, .. }
         | ReaderEvent::ReadFailed { read, .. }) = event
@@ -205,6 +233,8 @@ impl<W: ChunkWriter> Stream<W> {
         };
         let has_read = |load: &Load<W>| load.state == LoadState::Reading(*read);
         let is_first = self.loads.front().is_some_and(has_read);
+        let is_replacement =
+            self.is_replacing_start && self.prefetched.as_ref().is_some_and(has_read);
         let Some(load) =
             self.loads.iter_mut().chain(&mut self.prefetched).find(|load| has_read(load))
         else {
@@ -214,20 +244,30 @@ impl<W: ChunkWriter> Stream<W> {
         match event {
             ReaderEvent::ReadProgressed { part, .. } => {
                 let offset = part.get_offset() as usize;
-                load.push_part(now, &self.title, part.get_leaf(), offset, part.get_payload())?;
-                // Parts are released in order, so a read seems slow until its late unit arrives.
-                let bit_s = load.measure_progress_bit_s(now).unwrap_or(0.0);
-                self.downlink_limit.0 = self.downlink_limit.0.max(bit_s);
+                load.push_part(&self.title, part.get_leaf(), offset, part.get_payload())?;
             }
             ReaderEvent::ReadCompleted { chunks, report, .. } => {
                 for chunk in chunks {
-                    load.push_part(now, &self.title, chunk.get_leaf(), 0, chunk.get_payload())?;
+                    load.push_part(&self.title, chunk.get_leaf(), 0, chunk.get_payload())?;
                 }
-                load.state = LoadState::Complete(*report);
-                if !load.is_within_deadline(now) {
-                    self.retained_bit_s = 0.0;
+                load.complete_read(*report);
+                if let Some(length) = load.video_length {
+                    let times = get_times(&self.title, load.segment);
+                    let bit_s = f64::from(length) * 8.0 / (times.end - times.start).as_secs_f64();
+                    self.adaptation.record_segment(&load.variant, bit_s);
                 }
-                self.downlink_limit.1 = self.downlink_limit.1.saturating_sub(1);
+                let (deadline, segment, bits) =
+                    (load.deadline, load.segment.0, load.count_written_bits());
+                let loads = self.loads.iter_mut().chain(&mut self.prefetched);
+                let bit_count = loads.map(Load::take_unsampled_bits).sum();
+                let sample =
+                    ReadSample { bit_count, report: *report, rtt: source.get_rtt(), deadline };
+                if deadline.is_some_and(|deadline| report.completed <= deadline) {
+                    self.approach_downlink(source);
+                }
+                self.adaptation.throughput.record_read(now, sample);
+                tracing::debug!(now = now.0, segment, bits, ?report, throughput = ?self.adaptation.throughput, "completed a read");
+                self.events.extend(is_replacement.then_some(StreamEvent::RestartRequired));
             }
             ReaderEvent::ReadFailed { error, .. } => {
                 load.state = LoadState::Waiting { until: now + RETRY_DELAY };
@@ -242,9 +282,22 @@ impl<W: ChunkWriter> Stream<W> {
         Ok(())
     }
 
+    fn approach_downlink(&mut self, source: &impl ChunkSource) {
+        if let Some(bit_s) = source.get_downlink_bit_s() {
+            self.adaptation.throughput.approach_downlink(bit_s);
+        }
+    }
+
     fn advance_loads(&mut self, now: Timestamp, source: &mut impl ChunkSource) {
         if let Err(error) = self.append_samples() {
             return self.stop_with_event(source, StreamEvent::Failed(error));
+        }
+        for load in self.loads.iter_mut().chain(&mut self.prefetched) {
+            if let LoadState::Reading(read) = load.state
+                && let Some(progress) = source.get_progress(read)
+            {
+                load.set_progress(progress);
+            }
         }
         self.abandon_slow_load(now, source);
         let segment = SegmentIndex(self.unread_segments.start);
@@ -253,60 +306,54 @@ impl<W: ChunkWriter> Stream<W> {
             lead <= DECODER_LEAD
         } else {
             let played = self.playhead.saturating_sub(self.request.start);
-            self.read_ahead = self.read_ahead.max(self.policy.get_read_ahead(self.state, played));
-            let bit_s = self.get_previous_bit_s(segment).unwrap_or(0.0);
+            self.read_ahead =
+                self.read_ahead.max(self.adaptation.policy.get_read_ahead(self.state, played));
+            let previous = self.find_previous_variant(segment).unwrap_or_default();
+            let bit_s = previous.get_peak_bit_s();
             lead <= self.conditions.adjust_read_ahead(self.read_ahead, played, bit_s)
         };
+        // The next read delivers nothing for a round trip. Until a seek is complete, none may compete.
+        let is_seeking = segment.0 == self.find_segment(self.request.start).0 + 1;
+        let overlap_s = source.get_rtt().as_secs_f64() * if is_seeking { 1.0 } else { 3.0 };
+        let overlap_bits = overlap_s * self.adaptation.throughput.get_bit_s().unwrap_or(0.0);
         let is_downlink_free =
-            self.loads.len() < 2 && self.loads.iter().all(|load| load.is_ending(now));
+            self.loads.len() < 2 && self.loads.iter().all(|load| load.is_ending(overlap_bits));
         let is_yielding = !self.is_imminent(segment)
             && (self.prefetched.as_ref())
                 .is_some_and(|load| matches!(load.state, LoadState::Reading(_)));
         if is_due && !is_yielding && is_downlink_free && self.unread_segments.next().is_some() {
-            let mut load = self.create_load(now, source, segment, lead);
+            let mut load =
+                self.create_load(now, segment, self.choose_variant(&self.adaptation, segment));
             load.valid_from = self.get_valid_from(self.request.start);
             self.loads.push_back(load);
         }
         let mut loads = std::mem::take(&mut self.loads);
         for load in &mut loads {
             if matches!(load.state, LoadState::Waiting { until } if until <= now) {
-                self.retained_bit_s =
-                    self.retained_bit_s.max(source.get_downlink_bit_s().unwrap_or(0.0));
-                let options = self.plan_read(source, load, self.playhead);
-                start_read(now, source, &self.title, load, options);
+                self.start_load(now, source, load, self.playhead);
             }
         }
         self.loads = loads;
     }
 
-    fn plan_read(
+    fn start_load(
         &self,
-        source: &impl ChunkSource,
+        now: Timestamp,
+        source: &mut impl ChunkSource,
         load: &mut Load<W>,
         playhead: Duration,
-    ) -> ReadOptions {
-        let times = self.get_times(load.segment);
-        let duration = times.end - times.start;
-        let transfer_s = load.count_bits() / self.get_downlink_bit_s(source).max(1.0);
-        // New channels take about twice as long as the routers did for the seek.
-        let min_lead = duration.min(2 * (DECODER_LEAD + self.seek_duration));
-        let mut options = match playhead.checked_sub(times.start) {
-            Some(offset) => PlaybackPolicy::plan_seek(offset, duration),
-            None if times.start - playhead < min_lead => {
-                PlaybackPolicy::plan_seek(Duration::ZERO, duration)
-            }
-            None => PlaybackPolicy::plan_read(
-                (times.start - playhead).div_f64(self.conditions.get_speedup()),
-                duration,
-                Duration::from_secs_f64(transfer_s),
-            ),
-        };
+    ) {
+        let timing = self.get_timing(load.segment, playhead);
+        let is_best = self.list_variants(load.segment).last() == Some(&load.variant);
+        let mut options = self.adaptation.plan_read(now, &load.variant, timing, is_best);
         if options.mode == ReadMode::Seek {
-            let [start, end] = [load.valid_from, playhead.max(times.start) + DECODER_LEAD]
-                .map(|time| time.saturating_sub(times.start).div_duration_f64(duration));
+            let skipped = load.valid_from.saturating_sub(self.get_times(load.segment).start);
+            let [start, end] = [skipped, timing.offset + DECODER_LEAD]
+                .map(|time| time.div_duration_f64(timing.duration));
             load.apply_layout(&self.title, start..end, &mut options);
         }
-        options
+        tracing::debug!(now = now.0, segment = load.segment.0, variant = load.variant.video_bit_s, ?timing, deadline = ?options.deadline, "started a read");
+        start_read(now, source, &self.title, load, options);
     }
 
     /// Returns the time before which frames may be left out of a seek to `target`.
@@ -337,10 +384,9 @@ impl<W: ChunkWriter> Stream<W> {
                 break;
             }
             if load.segment == first_segment {
-                self.seek_duration = report.completed;
                 self.events.push_back(StreamEvent::SeekCompleted(report));
             }
-            self.appended_bit_s.insert(load.segment, sum_bit_s(&self.title, load.iter_tracks()));
+            self.appended_variants.insert(load.segment, load.variant);
             self.loads.pop_front();
             if self.loads.is_empty() && self.unread_segments.is_empty() {
                 self.events.push_back(StreamEvent::Ended);
@@ -349,57 +395,9 @@ impl<W: ChunkWriter> Stream<W> {
         Ok(())
     }
 
-    /// Replaces the load that the playhead waits for, if a smaller rendition would arrive sooner.
-    fn abandon_slow_load(&mut self, now: Timestamp, source: &mut impl ChunkSource) {
-        let Some(load) = self.loads.front() else { return };
-        let (segment, times) = (load.segment, self.get_times(load.segment));
-        let Some(bit_s) = load.measure_slow_bit_s(now, times.end - times.start) else { return };
-        self.downlink_limit = (bit_s, ESTIMATE_READ_COUNT);
-        let replacement = self.create_load(now, source, segment, self.get_lead(segment));
-        if self.is_imminent(segment)
-            && !replacement.iter_tracks().eq(load.iter_tracks())
-            && replacement.count_bits() < load.count_bits() - load.count_received_bits()
-        {
-            self.replace_segments(source, segment);
-        }
-    }
-
-    /// Replaces buffered segments if the downlink allows a rendition of twice their bit rate.
-    fn upgrade_buffer(&mut self, now: Timestamp, source: &mut impl ChunkSource) {
-        let is_inferior = |(segment, bit_s): &(&SegmentIndex, &f64)| {
-            let tracks = self.choose_tracks(source, **segment, Duration::ZERO);
-            (self.state != PlayerState::Playing || self.get_lead(**segment) >= UPGRADE_LEAD)
-                && sum_bit_s(&self.title, tracks) > 2.0 * **bit_s
-        };
-        if self.upgrade_at <= now
-            && let Some((&segment, _)) = self.appended_bit_s.iter().find(is_inferior)
-        {
-            if now - self.upgrade_at > self.policy.buffer_duration {
-                self.upgrade_interval = UPGRADE_INTERVAL;
-            }
-            self.upgrade_at = now + self.upgrade_interval;
-            self.upgrade_interval *= 2;
-            self.replace_segments(source, segment);
-        }
-    }
-
-    fn replace_segments(&mut self, source: &mut impl ChunkSource, first: SegmentIndex) {
-        let is_untouched = (self.loads.front())
-            .is_some_and(|load| load.segment == first && load.count_received_bits() == 0.0);
-        // A decoder that has read a part of a segment skips that segment's replacement.
-        if self.is_imminent(first) && !is_untouched {
-            self.stop_with_event(source, StreamEvent::RestartRequired);
-        } else {
-            self.discard_segments(source, first);
-            if !is_untouched {
-                self.events.push_back(StreamEvent::Remove { start: self.get_times(first).start });
-            }
-        }
-    }
-
     fn discard_segments(&mut self, source: &mut impl ChunkSource, first: SegmentIndex) {
         cancel_reads(source, self.loads.drain(..));
-        self.appended_bit_s.split_off(&first);
+        self.appended_variants.split_off(&first);
         self.unread_segments.start = first.0;
     }
 
@@ -408,63 +406,39 @@ impl<W: ChunkWriter> Stream<W> {
         self.events.push_back(event);
     }
 
-    fn create_load(
-        &self,
-        now: Timestamp,
-        source: &impl ChunkSource,
-        segment: SegmentIndex,
-        lead: Duration,
-    ) -> Load<W> {
-        let times = self.get_times(segment);
-        let duration_s = (times.end - times.start).as_secs_f64();
-        let add_length =
-            |track| (track, (sum_bit_s(&self.title, [track]) * duration_s / 8.0) as usize);
-        Load::new(
-            now,
-            segment,
-            self.choose_tracks(source, segment, lead).into_iter().map(add_length),
-        )
+    fn create_load(&self, now: Timestamp, segment: SegmentIndex, variant: Variant) -> Load<W> {
+        let duration = self.get_timing(segment, self.playhead).duration;
+        Load::new(now, segment, variant, self.adaptation.predict_bits(&variant, duration))
     }
 
-    fn choose_tracks(
-        &self,
-        source: &impl ChunkSource,
-        segment: SegmentIndex,
-        lead: Duration,
-    ) -> Vec<TrackIndex> {
-        let downlink_bit_s = self.get_downlink_bit_s(source) / self.conditions.get_speedup();
-        let budget_bit_s = self.policy.get_budget_bit_s(downlink_bit_s, lead);
-        let budget_bit_s = match self.get_previous_bit_s(segment) {
-            _ if self.request.is_preview => 0.0,
-            // A switch to a larger rendition must also fit in the time that the buffer leaves.
-            Some(previous_bit_s) if !lead.is_zero() => {
-                let times = self.get_times(segment);
-                let ratio =
-                    lead.saturating_sub(2 * DECODER_LEAD).div_duration_f64(times.end - times.start);
-                budget_bit_s.min(previous_bit_s.max(ratio * budget_bit_s))
-            }
-            _ => budget_bit_s,
-        };
-        self.request.tracks.choose_tracks(&self.title, segment, budget_bit_s)
+    /// Returns the variants that the request allows for `segment`, the worst first.
+    fn list_variants(&self, segment: SegmentIndex) -> Vec<Variant> {
+        let mut variants = self.request.tracks.list_variants(&self.title, segment);
+        if self.request.is_preview {
+            variants.truncate(1);
+        }
+        variants
     }
 
-    /// Returns the peak bit rate in which the segment before `segment` is buffered or being read.
-    fn get_previous_bit_s(&self, segment: SegmentIndex) -> Option<f64> {
+    fn choose_start(&self, segment: SegmentIndex) -> Variant {
+        let duration = self.get_timing(segment, self.playhead).duration;
+        self.adaptation.choose_start(&self.list_variants(segment), duration)
+    }
+
+    fn choose_variant(&self, adaptation: &Adaptation, segment: SegmentIndex) -> Variant {
+        let mut timing = self.get_timing(segment, self.playhead);
+        if self.state != PlayerState::Playing {
+            timing.lead += UPGRADE_LEAD;
+        }
+        let previous = self.find_previous_variant(segment);
+        adaptation.choose_variant(&self.list_variants(segment), timing, previous)
+    }
+
+    /// Returns the variant in which the segment before `segment` is buffered or being read.
+    fn find_previous_variant(&self, segment: SegmentIndex) -> Option<Variant> {
         let previous = SegmentIndex(segment.0.checked_sub(1)?);
         let load = self.loads.iter().find(|load| load.segment == previous);
-        load.map(|load| sum_bit_s(&self.title, load.iter_tracks()))
-            .or_else(|| self.appended_bit_s.get(&previous).copied())
-    }
-
-    fn get_downlink_bit_s(&self, source: &impl ChunkSource) -> f64 {
-        let estimate = source
-            .get_downlink_bit_s()
-            .unwrap_or(self.policy.initial_bit_s)
-            .max(self.retained_bit_s);
-        match self.downlink_limit {
-            (limit, 1..) => estimate.min(limit),
-            _ => estimate,
-        }
+        load.map(|load| load.variant).or_else(|| self.appended_variants.get(&previous).copied())
     }
 
     /// Returns the segment count for a time at or past the end.
@@ -476,8 +450,18 @@ impl<W: ChunkWriter> Stream<W> {
     }
 
     fn get_times(&self, segment: SegmentIndex) -> Range<Duration> {
-        let times_ms = self.title.get_metadata().timeline.get_times_ms(segment.0..segment.0 + 1);
-        Duration::from_millis(times_ms.start)..Duration::from_millis(times_ms.end)
+        get_times(&self.title, segment)
+    }
+
+    fn get_timing(&self, segment: SegmentIndex, playhead: Duration) -> SegmentTiming {
+        let Range { start, end } = self.get_times(segment);
+        let (lead, offset) = (start.saturating_sub(playhead), playhead.saturating_sub(start));
+        SegmentTiming {
+            duration: end - start,
+            lead,
+            offset,
+            speedup: self.conditions.get_speedup(),
+        }
     }
 
     fn get_lead(&self, segment: SegmentIndex) -> Duration {
@@ -488,4 +472,9 @@ impl<W: ChunkWriter> Stream<W> {
     fn is_imminent(&self, segment: SegmentIndex) -> bool {
         self.get_lead(segment) < 4 * DECODER_LEAD
     }
+}
+
+fn get_times(title: &OpenTitle, segment: SegmentIndex) -> Range<Duration> {
+    let times_ms = title.get_metadata().timeline.get_times_ms(segment.0..segment.0 + 1);
+    Duration::from_millis(times_ms.start)..Duration::from_millis(times_ms.end)
 }

@@ -1,5 +1,7 @@
 //! Streams of an encrypted title, over a chunk source with a settable rate.
 
+mod adaptation;
+
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use blindcast_format::{
@@ -17,7 +19,7 @@ use blindcast_title::{Chapter, Metadata, OpenTitle, Track, TrackKind};
 
 use super::*;
 use crate::reader::{
-    ChunkPosition, ReadError, ReadId, ReadMode, ReadOptions, ReadReport, ReaderEvent,
+    ChunkPosition, ReadError, ReadId, ReadMode, ReadOptions, ReadProgress, ReadReport, ReaderEvent,
 };
 
 const SEGMENT_COUNT: u32 = 30;
@@ -87,6 +89,12 @@ struct Source {
     skipped_ranges: Vec<Range<u32>>,
     /// Running reads, and the offset that each has reached.
     reads: VecDeque<(ReadId, u32)>,
+    /// When each read started, and its deadline.
+    starts: Vec<(Timestamp, Option<Duration>)>,
+    /// Time until a read delivers anything.
+    latency: Duration,
+    /// The rate of a read that need not be faster for its deadline.
+    channel_bit_s: f64,
     bit_s: f64,
     available_bits: f64,
     measured_bit_s: Option<f64>,
@@ -95,7 +103,7 @@ struct Source {
 impl ChunkSource for Source {
     fn start_read(
         &mut self,
-        _: Timestamp,
+        now: Timestamp,
         _: MerkleRoot,
         chunks: &[ChunkPosition],
         options: ReadOptions,
@@ -105,6 +113,7 @@ impl ChunkSource for Source {
         let length = self.manifest.get_leaf(chunks[0].0, chunks[0].1).unwrap().length;
         let ranges = options.layout.map(|layout| layout.get_byte_ranges(length));
         self.skipped_ranges.push(ranges.map_or(0..0, |[head, tail]| head.end..tail.start));
+        self.starts.push((now, options.deadline));
         self.reads.push_back((read, 0));
         read
     }
@@ -113,33 +122,55 @@ impl ChunkSource for Source {
         self.reads.retain(|(other, _)| *other != read);
     }
 
+    fn get_progress(&self, read: ReadId) -> Option<ReadProgress> {
+        let (_, offset) = *self.reads.iter().find(|(other, _)| *other == read)?;
+        let ((track, segment), _) = self.requests[read.0 as usize];
+        let total_bytes = self.manifest.get_leaf(track, segment)?.length.into();
+        Some(ReadProgress { received_bytes: offset.into(), total_bytes })
+    }
+
+    fn get_rtt(&self) -> Duration {
+        self.latency / 2
+    }
+
     fn get_downlink_bit_s(&self) -> Option<f64> {
         self.measured_bit_s
     }
 }
 
 impl Source {
-    fn poll_event(&mut self) -> Option<ReaderEvent> {
+    fn poll_event(&mut self, now: Timestamp) -> Option<ReaderEvent> {
         loop {
             let (read, offset) = *self.reads.front()?;
             let ((track, segment), mode) = self.requests[read.0 as usize];
             let leaf = self.manifest.get_leaf(track, segment).unwrap();
             let payload =
                 &self.ciphertexts[(u32::from(track.0) * SEGMENT_COUNT + segment.0) as usize];
+            let (started_at, deadline) = self.starts[read.0 as usize];
             let skipped = &self.skipped_ranges[read.0 as usize];
             let offset = if offset == skipped.start { skipped.end } else { offset };
             if offset == leaf.length {
                 self.reads.pop_front();
-                self.measured_bit_s = Some(self.bit_s);
                 let chunk = leaf.verify_chunk(payload.clone()).unwrap();
                 let chunks = Vec::from_iter(skipped.is_empty().then_some(chunk));
                 return Some(ReaderEvent::ReadCompleted {
                     read,
                     chunks,
-                    report: ReadReport::default(),
+                    report: ReadReport {
+                        located: self.latency / 2,
+                        first_slice: self.latency,
+                        completed: now - started_at,
+                        ..ReadReport::default()
+                    },
                 });
             }
             let end = leaf.length.min(offset + BLOCK_LENGTH);
+            let channel_duration =
+                Duration::from_secs_f64(8.0 * f64::from(end) / self.channel_bit_s);
+            let relay_duration = deadline.unwrap_or_default() * end / leaf.length;
+            if now < started_at + self.latency.max(channel_duration.min(relay_duration)) {
+                return None;
+            }
             self.available_bits = Some(self.available_bits - f64::from(8 * (end - offset)))
                 .filter(|bits| *bits >= 0.0)?;
             self.reads[0].1 = end;
@@ -158,6 +189,7 @@ struct Player {
     now: Timestamp,
     playhead: Duration,
     state: PlayerState,
+    tracks: TrackSelection,
     /// The appended samples and their tracks.
     buffer: Vec<(u16, Sample)>,
     other_events: Vec<StreamEvent>,
@@ -258,6 +290,9 @@ impl Player {
                 requests: Vec::new(),
                 skipped_ranges: Vec::new(),
                 reads: VecDeque::new(),
+                starts: Vec::new(),
+                latency: STEP,
+                channel_bit_s: f64::INFINITY,
                 bit_s,
                 available_bits: 0.0,
                 measured_bit_s: None,
@@ -265,15 +300,23 @@ impl Player {
             now: Timestamp::default(),
             playhead: Duration::ZERO,
             state: PlayerState::Playing,
+            tracks: TrackSelection::default(),
             buffer: Vec::new(),
             other_events: Vec::new(),
         }
     }
 
+    /// Selects the first track, as a viewer may.
+    fn with_fixed_quality(mut self) -> Self {
+        self.tracks.video = Some(TrackIndex(0));
+        self
+    }
+
     fn seek_to(&mut self, time_ms: u64, rewrites_preroll: bool) {
         self.playhead = Duration::from_millis(time_ms);
         let (start, end) = (self.playhead, Duration::from_secs(2) * SEGMENT_COUNT);
-        let request = StreamRequest { start, end, rewrites_preroll, ..StreamRequest::default() };
+        let tracks = self.tracks.clone();
+        let request = StreamRequest { start, end, tracks, rewrites_preroll, is_preview: false };
         self.buffer.clear();
         self.stream.start(self.now, &mut self.source, request);
     }
@@ -283,10 +326,15 @@ impl Player {
         let end = self.now + Duration::from_millis(duration_ms);
         while self.now < end {
             self.now += STEP;
-            let unused_bits = self.source.available_bits.min(f64::from(8 * BLOCK_LENGTH));
+            // An idle link saves nothing up for the next read.
+            let is_busy = self.source.reads.front().is_some_and(|(read, _)| {
+                self.source.starts[read.0 as usize].0 + self.source.latency < self.now
+            });
+            let max_unused_bits = f64::from(8 * BLOCK_LENGTH * u32::from(is_busy));
+            let unused_bits = self.source.available_bits.min(max_unused_bits);
             self.source.available_bits = unused_bits + self.source.bit_s * STEP.as_secs_f64();
             self.stream.update_playhead(self.now, &mut self.source, self.playhead, self.state);
-            while let Some(event) = self.source.poll_event() {
+            while let Some(event) = self.source.poll_event(self.now) {
                 self.stream.handle_event(self.now, &mut self.source, &event);
             }
             while let Some(event) = self.stream.poll_event() {
@@ -326,7 +374,7 @@ impl Player {
 
 #[test]
 fn appends_frames_before_their_segment_is_whole_and_reads_no_further_than_its_buffer() {
-    let mut player = Player::new(4e6, Epoch(0));
+    let mut player = Player::new(4e6, Epoch(0)).with_fixed_quality();
     player.state = PlayerState::Idle;
     player.seek_to(0, false);
     player.advance_time(200);
@@ -366,7 +414,8 @@ fn reordered_segment_gives_the_same_samples_with_or_without_a_correct_index() {
     for (time_ms, rewrites_preroll) in [(2000, true), (3050, true), (3990, true), (3500, false)] {
         let [plain, reordered, misindexed] = [0, 2, 3].map(|disposable_count| {
             let mut player =
-                Player::with_seek_index(40e6, Epoch(0), LARGE_RENDITIONS, disposable_count);
+                Player::with_seek_index(40e6, Epoch(0), LARGE_RENDITIONS, disposable_count)
+                    .with_fixed_quality();
             player.seek_to(time_ms, rewrites_preroll);
             player.advance_time(500);
             player
@@ -381,7 +430,8 @@ fn reordered_segment_gives_the_same_samples_with_or_without_a_correct_index() {
 
 #[test]
 fn earlier_seek_does_not_reuse_a_read_that_skips_its_frames() {
-    let mut player = Player::with_seek_index(4e6, Epoch(0), LARGE_RENDITIONS, 2);
+    let mut player =
+        Player::with_seek_index(4e6, Epoch(0), LARGE_RENDITIONS, 2).with_fixed_quality();
     player.seek_to(3900, true);
     player.seek_to(2000, true);
     assert_eq!(Vec::from(player.source.reads), [(ReadId(1), 0)]);
@@ -398,7 +448,7 @@ fn appends_no_frame_under_a_wrong_key() {
 
 #[test]
 fn continues_a_segment_after_a_failed_read() {
-    let mut player = Player::new(4e6, Epoch(0));
+    let mut player = Player::new(4e6, Epoch(0)).with_fixed_quality();
     player.seek_to(0, false);
     player.advance_time(100);
     let (read, _) = player.source.reads.pop_front().unwrap();
@@ -424,33 +474,6 @@ fn reads_a_prefetched_segment_once() {
     player.seek_to(50_500, false);
     player.advance_time(50);
     assert_eq!(player.list_frame_indices(), Vec::from_iter(500..520));
-}
-
-#[test]
-fn abandons_a_rendition_that_is_too_large_and_returns_to_it() {
-    let mut player = Player::new(400e3, Epoch(0));
-    player.state = PlayerState::Paused;
-    player.seek_to(0, false);
-    player.advance_time(2000);
-    assert_eq!(player.list_segment_tracks(), [1]);
-    player.advance_time(20_000);
-    assert_eq!(player.list_segment_tracks(), [1; 16]);
-    (player.source.bit_s, player.playhead) = (8e6, Duration::from_secs(2));
-    player.state = PlayerState::Playing;
-    player.advance_time(5000);
-    assert_eq!(player.list_segment_tracks(), [&[1; 3][..], &[0; 14]].concat());
-    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..340));
-}
-
-#[test]
-fn keeps_its_rendition_while_slow_reads_meet_their_deadlines() {
-    let mut player = Player::new(4e6, Epoch(0));
-    player.seek_to(0, false);
-    player.state = PlayerState::Paused;
-    player.advance_time(2000);
-    player.source.bit_s = 700e3;
-    player.advance_time(30_000);
-    assert_eq!(player.list_segment_tracks(), [0; 16]);
 }
 
 #[test]
@@ -480,18 +503,6 @@ fn undecodable_rendition_is_not_read_even_if_it_is_selected() {
 }
 
 #[test]
-fn switches_up_only_when_the_larger_segment_fits_in_the_buffered_time() {
-    for (bit_s, expected_tracks) in [(1.2e6, [1, 1, 0]), (4e6, [1, 0, 0])] {
-        let mut player = Player::new(bit_s, Epoch(0));
-        player.source.measured_bit_s = Some(1e6);
-        player.seek_to(0, false);
-        player.source.measured_bit_s = Some(bit_s);
-        player.advance_time(5000);
-        assert_eq!(player.list_segment_tracks(), expected_tracks);
-    }
-}
-
-#[test]
 fn buffering_mode_decides_how_far_the_stream_reads() {
     let modes = [(Buffering::Normal, 16), (Buffering::Extended, 21), (Buffering::Suspended, 13)];
     for (buffering, expected_count) in modes {
@@ -516,7 +527,7 @@ fn faster_playback_chooses_a_rendition_that_the_downlink_sustains() {
         player.stream.set_conditions(PlayerConditions { playback_rate, ..Default::default() });
         player.seek_to(0, false);
         player.advance_time(5000);
-        assert_eq!(player.list_segment_tracks(), [expected_track; 3]);
+        assert_eq!(player.list_segment_tracks()[1..], [expected_track; 2]);
     }
 }
 
@@ -527,7 +538,8 @@ fn read_keyframe(player: &mut Player, segment: u32) -> Result<(Keyframe, usize),
     let mut read = KeyframeRead::start(*now, source, stream.get_title().clone(), position)?;
     source.available_bits = f64::INFINITY;
     loop {
-        let event = source.poll_event().expect("a read runs until the keyframe has arrived");
+        let event =
+            source.poll_event(*now + STEP).expect("a read runs until the keyframe has arrived");
         if let KeyframeProgress::Complete(keyframe) = read.handle_event(*now, source, &event)? {
             return Ok((keyframe, source.requests.len()));
         }

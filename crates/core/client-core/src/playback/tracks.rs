@@ -1,4 +1,4 @@
-//! Chooses the tracks in which a segment is read.
+//! Lists the tracks in which a segment can be read.
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_title::{OpenTitle, Track};
@@ -12,38 +12,55 @@ pub struct TrackSelection {
     pub undecodable: Vec<TrackIndex>,
 }
 
-impl TrackSelection {
-    /// Returns a granted audio track, and the largest granted rendition within `budget_bit_s` or
-    /// else the smallest.
-    pub(super) fn choose_tracks(
-        &self,
-        title: &OpenTitle,
-        segment: SegmentIndex,
-        budget_bit_s: f64,
-    ) -> Vec<TrackIndex> {
-        let list_candidates = |has_kind: fn(&Track) -> bool, selected: Option<TrackIndex>| {
-            let granted: Vec<_> = (title.get_metadata().iter_tracks())
-                .filter(|(index, track)| {
-                    has_kind(track) && title.get_grant().allows(*index, segment)
-                })
-                .map(|(index, _)| index)
-                .filter(|index| !self.undecodable.contains(index))
-                .collect();
-            selected.filter(|track| granted.contains(track)).map_or(granted, |track| vec![track])
-        };
-        let audio = list_candidates(Track::is_audio, self.audio).first().copied();
-        let mut renditions = list_candidates(Track::is_video, self.video);
-        renditions
-            .sort_by_key(|&track| title.get_metadata().get_track(track).map(Track::count_pixels));
-        let is_affordable = |video: &&TrackIndex| {
-            sum_bit_s(title, audio.into_iter().chain([**video])) <= budget_bit_s
-        };
-        let video = renditions.iter().rfind(is_affordable).or(renditions.first());
-        audio.into_iter().chain(video.copied()).collect()
+/// The tracks of one read. Bit rates are those of a track's densest segment.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Variant {
+    pub(super) audio: Option<TrackIndex>,
+    pub(super) video: Option<TrackIndex>,
+    pub(super) audio_bit_s: f64,
+    pub(super) video_bit_s: f64,
+}
+
+impl Variant {
+    pub(super) fn iter_tracks(&self) -> impl Iterator<Item = TrackIndex> + use<> {
+        self.audio.into_iter().chain(self.video)
+    }
+
+    pub(super) fn get_peak_bit_s(&self) -> f64 {
+        self.audio_bit_s + self.video_bit_s
     }
 }
 
-pub(super) fn sum_bit_s(title: &OpenTitle, tracks: impl IntoIterator<Item = TrackIndex>) -> f64 {
-    let tracks = tracks.into_iter().filter_map(|track| title.get_metadata().get_track(track));
-    tracks.filter_map(Track::get_codec_and_rate).map(|(_, bit_s)| bit_s as f64).sum()
+impl TrackSelection {
+    /// Returns each granted rendition with a granted audio track, the worst first. There is always
+    /// one variant, which may lack a track.
+    pub(super) fn list_variants(&self, title: &OpenTitle, segment: SegmentIndex) -> Vec<Variant> {
+        let list_candidates = |has_kind: fn(&Track) -> bool, selected: Option<TrackIndex>| {
+            let mut granted: Vec<_> = (title.get_metadata().iter_tracks())
+                .filter(|(index, track)| {
+                    has_kind(track) && title.get_grant().allows(*index, segment)
+                })
+                .filter(|(index, _)| !self.undecodable.contains(index))
+                .collect();
+            if granted.iter().any(|(index, _)| Some(*index) == selected) {
+                granted.retain(|(index, _)| Some(*index) == selected);
+            }
+            granted
+        };
+        let get_bit_s = |track: &Track| track.get_codec_and_rate().map_or(0, |(_, bit_s)| bit_s);
+        let audio = list_candidates(Track::is_audio, self.audio).first().copied();
+        let audio = Variant {
+            audio: audio.map(|(index, _)| index),
+            audio_bit_s: audio.map_or(0, |(_, track)| get_bit_s(track)) as f64,
+            ..Variant::default()
+        };
+        let mut renditions = list_candidates(Track::is_video, self.video);
+        renditions.sort_by_key(|(_, track)| (track.count_pixels(), get_bit_s(track)));
+        let variants = Vec::from_iter(renditions.into_iter().map(|(index, track)| Variant {
+            video: Some(index),
+            video_bit_s: get_bit_s(track) as f64,
+            ..audio
+        }));
+        if variants.is_empty() { vec![audio] } else { variants }
+    }
 }

@@ -23,7 +23,10 @@ use blindcast_transfer::{Endpoint, EndpointEvent};
 pub use blindcast_transfer::{EndpointConfig, TransferTotals};
 use serde::{Deserialize, Serialize};
 
-pub use crate::reader::error::{ReadError, ReplyError};
+pub use crate::reader::{
+    error::{ReadError, ReplyError},
+    progress::ReadProgress,
+};
 use crate::reader::{read::ActiveRead, titles::Title};
 
 /// Channels that one seek can open. Several to one holder shorten slow start

@@ -10,6 +10,13 @@ use blindcast_transfer::FetchId;
 
 use crate::reader::{ReadError, ReadId, Reader, ReaderEvent, ReplyError};
 
+/// Counts whole blocks, in any order.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadProgress {
+    pub received_bytes: u64,
+    pub total_bytes: u64,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ChunkProgress {
     /// Of the head and the tail. A chunk without a layout has only a head.
@@ -59,6 +66,19 @@ impl ChunkProgress {
 }
 
 impl Reader {
+    /// Returns `None` unless `read` is fetching blocks.
+    pub fn get_read_progress(&self, read: ReadId) -> Option<ReadProgress> {
+        let active = self.reads.get(&read).filter(|active| !active.parts.is_empty())?;
+        let completed_bytes = active.report.chunk_bytes;
+        let mut progress =
+            ReadProgress { received_bytes: completed_bytes, total_bytes: completed_bytes };
+        for part in &active.parts {
+            progress.received_bytes += self.endpoint.get_fetch_progress(part.fetch);
+            progress.total_bytes += part.span.count_bytes();
+        }
+        Some(progress)
+    }
+
     pub(crate) fn handle_chunk_tree(&mut self, now: Timestamp, tree: &ChunkTree) {
         let mut fetches = Vec::new();
         for active in self.reads.values_mut() {

@@ -45,6 +45,13 @@ pub(crate) struct Span {
 }
 
 impl Span {
+    /// Returns the length of the blocks that are fetched.
+    pub(crate) fn count_bytes(&self) -> u64 {
+        u64::from(
+            (self.blocks.len() - self.skipped.map_or(0, |blocks| blocks.len())) * BLOCK_LENGTH,
+        )
+    }
+
     /// Returns the pack's `bytes` from the `payload` of a completed fetch, unless some were skipped.
     pub(crate) fn slice_payload(&self, payload: &Payload, bytes: Range<u32>) -> Option<Payload> {
         let skipped = self.skipped.map_or(0..0, |blocks| blocks.to_byte_range(self.pack.length));

@@ -1,11 +1,10 @@
 //! Records every read of a viewer, and compares all that it returns with the source.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use blindcast_client_core::{
     playback::ChunkSource,
-    reader::{ChunkPosition, ReadId, ReadOptions, Reader, ReaderEvent},
+    reader::{ChunkPosition, ReadId, ReadOptions, ReadProgress, Reader, ReaderEvent},
 };
 use blindcast_format::{BlockRange, MerkleRoot, Payload, SegmentIndex};
 use blindcast_protocol::Timestamp;
@@ -130,7 +129,15 @@ impl ChunkSource for RecordingSource<'_> {
         self.remove_read(read, false);
     }
 
+    fn get_progress(&self, read: ReadId) -> Option<ReadProgress> {
+        self.client.reader.get_progress(read)
+    }
+
     fn get_downlink_bit_s(&self) -> Option<f64> {
         self.client.reader.get_downlink_bit_s()
+    }
+
+    fn get_rtt(&self) -> Duration {
+        self.client.reader.get_rtt()
     }
 }

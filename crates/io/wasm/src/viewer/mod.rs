@@ -70,8 +70,7 @@ impl Viewer {
             is_url_order_kept: true,
             ..EndpointConfig::new(router_urls, identity, Role::Client, seed)
         };
-        let mut policy = PlaybackPolicy::default();
-        policy.initial_bit_s = initial_bit_s.unwrap_or(policy.initial_bit_s);
+        let policy = PlaybackPolicy { initial_bit_s, ..PlaybackPolicy::default() };
         Self { client: Client::start(host, config), policy }
     }
 

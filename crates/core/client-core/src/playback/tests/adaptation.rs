@@ -1,0 +1,163 @@
+//! The rendition and the urgency of a stream's reads.
+
+use super::*;
+
+const LARGE: u16 = 0;
+const SMALL: u16 = 1;
+
+/// Returns a player with automatic quality, whose reads deliver nothing for `latency_ms`.
+fn create_player(bit_s: f64, latency_ms: u64) -> Player {
+    let mut player = Player::new(bit_s, Epoch(0));
+    player.source.latency = Duration::from_millis(latency_ms);
+    player
+}
+
+fn play_for(player: &mut Player, duration_ms: u64) {
+    for _ in 0..duration_ms / STEP.as_millis() as u64 {
+        let buffered_ms = player.list_frame_indices().last().map_or(0, |index| index * FRAME_MS);
+        player.playhead += STEP * u32::from(player.playhead.as_millis() < buffered_ms as u128);
+        player.advance_time(STEP.as_millis() as u64);
+    }
+}
+
+#[test]
+fn seek_starts_in_the_smallest_rendition_and_its_next_segment_in_the_best() {
+    let mut player = create_player(20e6, 150);
+    for time_ms in [0, 30_000] {
+        player.seek_to(time_ms, false);
+        player.advance_time(1500);
+        assert_eq!(player.list_segment_tracks(), [SMALL, LARGE, LARGE]);
+    }
+}
+
+#[test]
+fn seek_starts_in_the_best_rendition_once_that_is_predicted_within_the_budget() {
+    let mut player = create_player(1e9, 50);
+    for (time_ms, expected_track) in [(0, SMALL), (30_000, LARGE)] {
+        player.seek_to(time_ms, false);
+        player.advance_time(1000);
+        assert_eq!(player.list_segment_tracks()[0], expected_track);
+    }
+}
+
+#[test]
+fn page_starts_in_the_rendition_that_its_own_download_predicts() {
+    for (initial_bit_s, expected_track) in [(2e6, SMALL), (200e6, LARGE)] {
+        let mut player = create_player(initial_bit_s, 50);
+        let policy = PlaybackPolicy { initial_bit_s: Some(initial_bit_s), ..Default::default() };
+        player.stream = Stream::new(policy, player.stream.get_title().clone());
+        player.seek_to(0, false);
+        assert_eq!(player.source.requests[0].0.0, TrackIndex(expected_track));
+    }
+}
+
+#[test]
+fn fixed_quality_wins_at_the_start_and_on_a_slow_link() {
+    let mut player = create_player(400e3, 150);
+    player.tracks.video = Some(TrackIndex(LARGE));
+    player.seek_to(0, false);
+    play_for(&mut player, 9000);
+    assert_eq!(player.list_segment_tracks(), [LARGE; 3]);
+}
+
+#[test]
+fn next_segment_is_small_too_if_the_larger_one_would_be_late() {
+    let mut player = create_player(4e6, 150);
+    player.seek_to(1900, false);
+    player.advance_time(2000);
+    assert_eq!(player.list_segment_tracks()[..3], [SMALL, SMALL, LARGE]);
+}
+
+#[test]
+fn link_that_cannot_sustain_the_larger_rendition_never_reads_it() {
+    let mut player = create_player(500e3, 100);
+    player.seek_to(0, false);
+    play_for(&mut player, 30_000);
+    assert!(player.source.requests.iter().all(|((track, _), _)| track.0 == SMALL));
+}
+
+#[test]
+fn stopped_player_keeps_its_picture_until_a_better_one_is_complete() {
+    for state in [PlayerState::Idle, PlayerState::Paused] {
+        let mut player = create_player(4e6, 100);
+        player.state = state;
+        player.seek_to(500, false);
+        player.advance_time(250);
+        let mut first_tracks = Vec::new();
+        for _ in 0..100 {
+            player.advance_time(50);
+            first_tracks.push(player.list_segment_tracks()[0]);
+        }
+        first_tracks.dedup();
+        assert_eq!(first_tracks, [SMALL, LARGE], "{state:?}");
+        let requests = player.source.requests.iter();
+        assert_eq!(requests.filter(|((_, segment), _)| segment.0 == 0).count(), 2, "{state:?}");
+    }
+}
+
+#[test]
+fn playback_is_not_restarted_for_a_better_first_segment() {
+    let mut player = create_player(2e6, 100);
+    player.state = PlayerState::Idle;
+    player.seek_to(0, false);
+    while player.source.requests.len() < 2 {
+        player.advance_time(50);
+    }
+    player.state = PlayerState::Playing;
+    player.advance_time(3000);
+    assert_eq!(player.list_segment_tracks()[..2], [SMALL, LARGE]);
+}
+
+#[test]
+fn abandons_a_rendition_that_has_become_too_large_and_returns_to_it() {
+    let mut player = create_player(8e6, 100);
+    player.seek_to(0, false);
+    player.advance_time(2000);
+    player.source.bit_s = 300e3;
+    player.seek_to(10_000, false);
+    play_for(&mut player, 12_000);
+    assert!(player.playhead > Duration::from_secs(19), "{:?}", player.playhead);
+    assert!(player.list_segment_tracks()[..5] == [SMALL; 5]);
+    player.source.bit_s = 8e6;
+    play_for(&mut player, 8000);
+    assert_eq!(player.list_segment_tracks()[9..12], [LARGE; 3]);
+    assert!(player.list_frame_indices().windows(2).all(|pair| pair[1] == pair[0] + 1));
+}
+
+#[test]
+fn keeps_its_rendition_while_slow_reads_meet_their_deadlines() {
+    let mut player = create_player(4e6, 100);
+    player.source.channel_bit_s = 300e3;
+    player.seek_to(0, false);
+    play_for(&mut player, 30_000);
+    assert!(player.list_segment_tracks()[1..].iter().all(|track| *track == LARGE));
+    assert!(player.playhead > Duration::from_millis(29_500));
+}
+
+/// Reads that may take their time over slow channels never show that the link has recovered.
+#[test]
+fn moves_up_after_a_slow_start_although_its_channels_stay_slow() {
+    let mut player = create_player(300e3, 100);
+    player.source.channel_bit_s = 300e3;
+    player.seek_to(0, false);
+    play_for(&mut player, 4000);
+    player.source.bit_s = 8e6;
+    play_for(&mut player, 30_000);
+    assert_eq!(player.list_segment_tracks().last(), Some(&LARGE));
+}
+
+#[test]
+fn higher_bit_rate_ranks_above_a_rendition_of_the_same_size() {
+    let mut player = create_player(8e6, 100);
+    let title = player.stream.get_title();
+    let mut metadata = title.get_metadata().clone();
+    for track in &mut metadata.tracks {
+        let TrackKind::Video { width, .. } = &mut track.kind else { continue };
+        *width = 320;
+    }
+    let (header, grant) = (title.get_header().clone(), title.get_grant().clone());
+    player.stream.set_title(OpenTitle::with_metadata(header, grant, metadata).unwrap());
+    player.seek_to(0, false);
+    player.advance_time(2000);
+    assert_eq!(player.list_segment_tracks(), [SMALL, LARGE, LARGE]);
+}
