@@ -6,6 +6,7 @@
 mod fixture;
 mod manifest;
 mod media;
+mod range;
 mod router;
 mod store;
 mod tab;
@@ -20,12 +21,14 @@ pub struct Target {
     pub create_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 21] = [
     wire::MESSAGE,
     wire::OWNER_REQUEST,
     router::ROUTER_SESSIONS,
     tab::TAB_SESSION,
     wire::FRAME,
+    range::REQUEST,
+    range::RESPONSE,
     wire::DESCRIPTION,
     wire::SDP,
     wire::ARCHIVE_HEADER,

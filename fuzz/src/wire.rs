@@ -123,7 +123,7 @@ fn create_frames() -> Vec<(bool, Vec<u8>)> {
     }
     let poll_frame = || match sender.poll_transmit(Timestamp(0))? {
         Transmit::Frame { frame, .. } => Some((true, frame)),
-        Transmit::Close { .. } => None,
+        Transmit::Data { .. } | Transmit::Close { .. } => None,
     };
     std::iter::from_fn(poll_frame).collect()
 }

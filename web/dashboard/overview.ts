@@ -33,6 +33,16 @@ export interface Point {
   seek_p99_ms: number | null;
 }
 
+export interface Edge {
+  url: string;
+  load: {
+    uplink_bytes_per_s: number;
+    backlog: { secs: number; nanos: number };
+    connection_count: number;
+    sent_bytes: number;
+  };
+}
+
 export interface RouterStatus {
   version: string;
   uptime_s: number;
@@ -43,7 +53,7 @@ export interface RouterStatus {
   catalog: { applied_index: number | null; totals: { title_count: number } };
   statistics: {
     tabs: { local_count: number };
-    delivery: { viewer_count: number };
+    delivery: { edges: Edge[]; viewer_count: number };
     is_archive_required: boolean;
   } | null;
 }

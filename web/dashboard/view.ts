@@ -102,6 +102,23 @@ function listRouterCells({ id, url, status }: RouterEntry): (Node | string)[] {
   ];
 }
 
+/** Every router reports every edge that it knows. */
+function renderEdges(routers: RouterEntry[]): void {
+  const edges = routers.flatMap(({ status }) => status?.statistics?.delivery.edges ?? []);
+  const rows = [...new Map(edges.map(({ url, load }) => [url, load]))].map(([url, load]) => [
+    createElement("code", {}, url),
+    `${formatCount(load.uplink_bytes_per_s / 125_000)} Mbit/s`,
+    `${formatCount(Math.round(load.backlog.secs * 1e3 + load.backlog.nanos / 1e6))} ms`,
+    formatCount(load.connection_count),
+    formatSignedBytes(load.sent_bytes),
+  ]);
+  getElement("edges", HTMLElement).replaceChildren(
+    rows.length === 0
+      ? createElement("p", { className: "empty-state" }, "No edge has joined.")
+      : createTable(["Address", "Uplink", "Backlog", "Connections", "Sent"], 1, rows),
+  );
+}
+
 function createHotTitleTable(titles: HotTitle[]): HTMLElement {
   if (titles.length === 0) {
     return createElement(
@@ -137,6 +154,7 @@ export function renderOverview(overview: Overview): void {
   getElement("routers", HTMLElement).replaceChildren(
     createTable(headings, 5, routers.map(listRouterCells)),
   );
+  renderEdges(routers);
   getElement("title-health", HTMLElement).replaceChildren(
     gauges === null
       ? createElement("p", { className: "muted" }, "Unknown until a router is ready.")
@@ -152,7 +170,7 @@ export function renderDisconnection(): void {
   const summary = getElement("summary", HTMLElement);
   summary.className = "badge danger";
   summary.textContent = "Unknown";
-  for (const id of ["alerts", "figures", "routers", "title-health", "titles"]) {
+  for (const id of ["alerts", "figures", "routers", "edges", "title-health", "titles"]) {
     getElement(id, HTMLElement).replaceChildren();
   }
 }

@@ -7,6 +7,7 @@ import { Channel, type ChannelListener } from "./channel";
 import { ChannelPool } from "./channel-pool";
 import { MonotonicClock } from "./clock";
 import type { Connections } from "./connections";
+import { RangeLink } from "./range-link";
 import { openWebSocket, type Socket } from "./sockets";
 
 /** A node numbers its links from 1, and reads the addresses in the description of any link. */
@@ -57,6 +58,28 @@ export class Links implements Host {
       this.#links.set(id, openWebSocket(url, this.#createListener(id)));
     } catch (error) {
       queueMicrotask(() => this.#fail(id, String(error)));
+    }
+  }
+
+  connectRange(id: number, url: string): void {
+    const link = new RangeLink(url, {
+      handleResponse: (request, bytes) => this.#getEvents(id)?.handleResponse(id, request, bytes),
+      handleClosed: (reason) => this.#fail(id, reason),
+    });
+    this.#links.set(id, link);
+  }
+
+  postRequest(id: number, request: number, body: Uint8Array<ArrayBuffer>): void {
+    const link = this.#links.get(id);
+    if (link instanceof RangeLink) {
+      void link.postRequest(request, body);
+    }
+  }
+
+  abortRequest(id: number, request: number): void {
+    const link = this.#links.get(id);
+    if (link instanceof RangeLink) {
+      link.abortRequest(request);
     }
   }
 

@@ -47,6 +47,8 @@ enum Command {
     Storefront(blindcast_storefront::Command),
     #[command(flatten)]
     Router(blindcast_router::Command),
+    #[command(flatten)]
+    Edge(blindcast_edge::Command),
     /// Run routers, tabs and a storefront on this machine until SIGTERM
     Cluster(cluster::ClusterArguments),
     /// End the process group when standard input closes
@@ -89,6 +91,7 @@ fn run_command(command: Command, global: &GlobalOptions) -> anyhow::Result<()> {
         Command::Holder(_) => execute_program("blindcast-tab"),
         Command::Storefront(command) => blindcast_storefront::run(command, config_path, is_json),
         Command::Router(_) => execute_program("blindcast-router"),
+        Command::Edge(_) => execute_program("blindcast-edge"),
         Command::Cluster(arguments) => {
             create_runtime()?.block_on(cluster::run_cluster(arguments, is_json))
         }

@@ -1,7 +1,7 @@
 //! Commands that run in another program beside this one.
 //!
-//! Routers, tabs and archive nodes run in programs that link no key derivation. The simulator and
-//! the benchmark are development tools, which packages omit.
+//! Routers, edges, tabs and archive nodes run in programs that link no key derivation. The simulator
+//! and the benchmark are development tools, which packages omit.
 
 use std::{env, ffi::OsString, os::unix::process::CommandExt, process::Command};
 

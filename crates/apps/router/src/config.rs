@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_catalog::RouterRecord;
+use blindcast_https::{ConnectionLimits, TlsConfig};
 use blindcast_process::http::to_http_url;
 use blindcast_protocol::RouterId;
 use blindcast_router_core::ReplicationMode;
@@ -41,6 +42,8 @@ pub struct RouterConfig {
     /// Refuses uploads while no archive node is enrolled. `router --require-archive` sets the default.
     pub requires_archive: Option<bool>,
     pub tls: Option<TlsConfig>,
+    /// Serves hot ciphertext over HTTPS, from the worker threads.
+    pub range_endpoint: Option<RangeEndpointConfig>,
     #[serde(default)]
     pub limits: Limits,
     #[serde(default)]
@@ -49,9 +52,11 @@ pub struct RouterConfig {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct TlsConfig {
-    pub certificate_file: PathBuf,
-    pub private_key_file: PathBuf,
+pub struct RangeEndpointConfig {
+    /// TCP. It uses the router's `tls`.
+    pub listen_address: SocketAddr,
+    /// Defaults to the host of `public_url` with the port of `listen_address`.
+    pub public_url: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,14 +79,27 @@ pub struct Limits {
     pub relay_share: f64,
 }
 
+impl Limits {
+    pub(crate) fn to_connection_limits(&self) -> ConnectionLimits {
+        ConnectionLimits {
+            max_connection_count: self.max_connection_count,
+            has_address_limits: self.has_address_limits,
+            max_connection_count_per_address: self.max_connection_count_per_address,
+            requests_per_s_per_address: self.requests_per_s_per_address,
+            request_burst_per_address: self.request_burst_per_address,
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
+        let limits = ConnectionLimits::default();
         Self {
-            max_connection_count: 50_000,
-            has_address_limits: true,
-            max_connection_count_per_address: 4096,
-            requests_per_s_per_address: 200,
-            request_burst_per_address: 1000,
+            max_connection_count: limits.max_connection_count,
+            has_address_limits: limits.has_address_limits,
+            max_connection_count_per_address: limits.max_connection_count_per_address,
+            requests_per_s_per_address: limits.requests_per_s_per_address,
+            request_burst_per_address: limits.request_burst_per_address,
             revision_cache_mib: 256,
             scene_cache_mib: 256,
             relay_share: blindcast_router_core::DEFAULT_RELAY_SHARE,
@@ -137,6 +155,7 @@ impl RouterConfig {
             replication: ReplicationMode::Full,
             requires_archive: None,
             tls: None,
+            range_endpoint: None,
             limits: Limits::default(),
             raft: RaftConfig::default(),
         }
@@ -197,7 +216,26 @@ impl RouterConfig {
         for url in &self.router_urls {
             to_http_url(url, "/")?;
         }
-        self.to_record().map(drop)
+        self.to_record()?;
+        self.get_range_url().map(drop)
+    }
+
+    /// Returns the public URL of the range endpoint, if the router has one.
+    pub fn get_range_url(&self) -> anyhow::Result<Option<String>> {
+        let Some(endpoint) = &self.range_endpoint else { return Ok(None) };
+        let port = endpoint.listen_address.port();
+        ensure!(port != 0, "range_endpoint.listen_address must name a port other than 0");
+        let mut url = to_http_url(&self.to_record()?.url, "/")?;
+        url.set_port(Some(port)).expect("an HTTP URL has a port");
+        let url = blindcast_native::parse_range_url(
+            endpoint.public_url.as_deref().unwrap_or(url.as_str()),
+        )
+        .map_err(anyhow::Error::msg)?;
+        ensure!(
+            self.tls.is_none() || url.starts_with("https:"),
+            "range_endpoint.public_url {url:?} must start with https:// when [tls] is set"
+        );
+        Ok(Some(url))
     }
 
     /// Returns the addresses that this router publishes.

@@ -92,6 +92,7 @@ fn create_core(
     core_config.scene_cache_bytes = config.limits.scene_cache_mib.saturating_mul(1 << 20);
     core_config.relay_share = config.limits.relay_share;
     core_config.uplink_bytes_per_s = config.uplink_mbit_s.map(|rate| (rate * 1e6 / 8.0) as u64);
+    core_config.range_url = config.get_range_url()?;
     core_config.replication = config.replication;
     core_config.requires_archive = config.requires_archive.unwrap_or(false);
     core_config.has_address_limits = config.limits.has_address_limits;

@@ -1,6 +1,6 @@
 //! The router process and the operator's commands.
 //!
-//! A router listens on one port. It runs the `blindcast-router-core` state machine on the native
+//! A router runs the `blindcast-router-core` state machine on the native
 //! driver, over a catalog that `raft` replicates and `store` keeps on disk.
 
 mod archive;
@@ -9,10 +9,8 @@ mod bootstrap;
 mod commands;
 mod comparison;
 mod config;
-mod connection_limiter;
 mod core_thread;
 mod faults;
-mod file_limit;
 mod http;
 mod http_client;
 mod monitor;
@@ -33,9 +31,10 @@ mod title_scan;
 mod watchdog;
 
 pub use archive_progress::ArchiveStatus;
+pub use blindcast_https::TlsConfig;
 pub use bootstrap::{bootstrap, bootstrap_with_revisions, open_catalog};
 pub use commands::{Command, run};
-pub use config::{Limits, RaftConfig, RouterConfig, TlsConfig};
+pub use config::{Limits, RaftConfig, RangeEndpointConfig, RouterConfig};
 pub use operator::{
     CommandReceipt, MemberEntry, OperatorClient, OperatorConfig, retry_until_success,
 };

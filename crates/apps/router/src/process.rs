@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail};
 use blindcast_catalog::{CatalogView, Rejection};
+use blindcast_https::{ConnectionLimiter, RangeListener, apply_file_limit};
 use blindcast_native::{DriverConfig, Handle, bind_udp_socket, serve_stun};
 use blindcast_protocol::mesh::CatalogProgress;
 use blindcast_router_core::{CatalogFreshness, Router};
@@ -20,10 +21,8 @@ use tokio::{
 use crate::{
     RouterConfig, RouterStatus,
     config::read_file,
-    connection_limiter::ConnectionLimiter,
     core_thread::CoreThread,
     faults::Faults,
-    file_limit::apply_file_limit,
     http::{Listener, create_fault_routes, create_routes},
     monitor::Monitor,
     raft::{Replica, recovery::PHASE_TIMEOUT},
@@ -70,19 +69,24 @@ pub async fn start_router_with(
 }
 
 pub(crate) async fn start_router_in_mode(
-    mut config: RouterConfig,
+    config: RouterConfig,
     mut driver_config: DriverConfig,
     mode: StartMode,
 ) -> anyhow::Result<RouterHandle> {
     config.validate()?;
-    apply_file_limit(&mut config.limits);
+    let mut limits = config.limits.to_connection_limits();
+    apply_file_limit(&mut limits);
     if let Some(path) = &config.trusted_certificates_file {
         driver_config.trusted_certificates_pem = Some(read_file(path)?);
     }
     let started = Instant::now();
-    let (connections, faults) =
-        (Arc::new(ConnectionLimiter::new(&config.limits)), Faults::default());
+    let (connections, faults) = (Arc::new(ConnectionLimiter::new(limits)), Faults::default());
     let mut listener = Listener::bind(&config, connections.clone(), faults.clone())?;
+    let range_listener = (config.range_endpoint.as_ref())
+        .map(|endpoint| {
+            RangeListener::bind(endpoint.listen_address, config.tls.clone(), connections.clone())
+        })
+        .transpose()?;
     let store = prepare_store(&config, mode, &mut listener, &faults).await?;
     let address = config.listen_address;
     let stun_socket =
@@ -108,7 +112,7 @@ pub(crate) async fn start_router_in_mode(
     let routes = create_routes(server.clone());
     tasks.spawn(async move { listener.serve_until(routes, std::future::pending()).await });
     tasks.spawn(server.clone().run(stun_socket));
-    tasks.spawn(server.clone().serve_peers(driver_config));
+    tasks.spawn(server.clone().serve_peers(driver_config, range_listener));
     Ok(RouterHandle { server, tasks })
 }
 
@@ -272,12 +276,21 @@ impl Server {
         }
     }
 
-    async fn serve_peers(self: Arc<Self>, driver_config: DriverConfig) -> anyhow::Result<()> {
+    async fn serve_peers(
+        self: Arc<Self>,
+        driver_config: DriverConfig,
+        range_listener: Option<RangeListener>,
+    ) -> anyhow::Result<()> {
         let freshness = self.wait_for_catalog().await?;
         let thread = CoreThread::start(self.replica.clone(), driver_config, freshness).await?;
         let core = self.core.get_or_init(|| thread.get_handle().clone()).clone();
         let elapsed_ms = self.started.elapsed().as_millis() as u64;
         tracing::info!(elapsed_ms, ?freshness, "serving");
+        // Dropping the set stops the listener.
+        let mut tasks = JoinSet::new();
+        if let Some(listener) = range_listener {
+            tasks.spawn(listener.serve(core.clone(), None));
+        }
         let progress = self.track_progress(core.clone());
         tokio::try_join!(self.track_freshness(core, freshness), progress, thread.answer_events())
             .map(drop)

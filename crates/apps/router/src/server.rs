@@ -9,6 +9,7 @@ use std::{
 };
 
 use blindcast_catalog::{CatalogView, schema::LastCommand, table::ReadTables};
+use blindcast_https::ConnectionLimiter;
 use blindcast_native::{Handle, get_wall_time};
 use blindcast_process::files::read_backup_time_s;
 use blindcast_protocol::RouterId;
@@ -16,8 +17,7 @@ use blindcast_router_core::{CatalogFreshness, ReplicationMode, Router};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
-    CatalogStatistics, RouterStatus, connection_limiter::ConnectionLimiter, monitor::Monitor,
-    raft::Replica, title_scan::count_titles,
+    CatalogStatistics, RouterStatus, monitor::Monitor, raft::Replica, title_scan::count_titles,
 };
 
 /// The state that a router's tasks and HTTP handlers share.

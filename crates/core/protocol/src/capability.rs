@@ -35,7 +35,7 @@ pub struct ReadGrant {
     pub ranges: Vec<(PackSerial, BlockRange)>,
     /// The highest priority at which a server sends the blocks.
     pub priority: Priority,
-    /// The router sent `peer` to caches, which present this capability to fill themselves.
+    /// The blocks are hot. Caches and edges present this capability to fill themselves.
     pub is_forwardable: bool,
 }
 

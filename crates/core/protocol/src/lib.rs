@@ -10,6 +10,7 @@ pub mod message;
 pub mod nat;
 pub mod node;
 pub mod owner;
+pub mod range;
 pub mod seek_layout;
 pub mod session;
 pub mod signal;

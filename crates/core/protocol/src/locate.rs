@@ -12,6 +12,7 @@ use crate::{
     PeerAddress, Priority, RequestId, RouterId,
     capability::SignedCapability,
     nat::NatProfile,
+    range::RangeOffer,
     seek_layout::SeekLayout,
     signal::{OfferId, PreparedOffer, Source},
     transfer::{ReadOrigin, SourceFault},
@@ -246,6 +247,8 @@ pub struct Located {
     pub lanes: Vec<Option<Source>>,
     pub forwarded_offers: Vec<(OfferId, PeerAddress)>,
     pub pushes: Vec<Push>,
+    /// HTTPS servers for the blocks of hot packs, the best first.
+    pub range_offers: Vec<RangeOffer>,
     /// A read may relay the bytes that its data channels would deliver later than this.
     pub seek_deadline: Duration,
     pub load: RouterLoad,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     capability::RouterClocks, locate::LocateMessage, mesh::MeshMessage, owner::OwnerMessage,
-    session::SessionMessage, signal::SignalMessage, storage::StorageMessage,
+    range::RangeMessage, session::SessionMessage, signal::SignalMessage, storage::StorageMessage,
     transfer::TransferMessage,
 };
 
@@ -90,6 +90,7 @@ define_message! {
     Storage(StorageMessage),
     Mesh(MeshMessage),
     Owner(OwnerMessage),
+    Range(RangeMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,7 +1,8 @@
 //! The contract between a sans-IO state machine and the native, browser or simulator driver.
 //!
-//! A connection carries messages reliably: a WebSocket or a WebRTC data channel. Messages of one
-//! priority arrive in order; a message may overtake those of a lower priority.
+//! A connection carries messages reliably: a WebSocket, a WebRTC data channel, or HTTP requests to a
+//! range endpoint. Messages of one priority arrive in order; a message may overtake those of a
+//! lower priority.
 
 use std::{collections::VecDeque, net::IpAddr, ops::Range, time::Duration};
 
@@ -62,6 +63,12 @@ pub enum Input {
         connection: ConnectionId,
         remote_ip: IpAddr,
     },
+    /// A range endpoint accepted a connection. Each HTTP request on it is received as a
+    /// `RangeMessage::Read`, and its abortion as a `Cancel`. The node replies with `Data` or `Refuse`.
+    RangeAccepted {
+        connection: ConnectionId,
+        remote_ip: IpAddr,
+    },
     /// The local description that `CreateOffer` or `AcceptOffer` requested. It may be
     /// described again with more candidates, so that the handshake need not wait for STUN.
     Described {
@@ -86,6 +93,7 @@ pub enum Input {
 impl Input {
     pub fn get_connection(&self) -> ConnectionId {
         let (Self::Accepted { connection, .. }
+        | Self::RangeAccepted { connection, .. }
         | Self::Described { connection, .. }
         | Self::Opened { connection }
         | Self::Received { connection, .. }
@@ -99,6 +107,12 @@ impl Input {
 pub enum Output {
     /// Opens a WebSocket to a router.
     Connect {
+        connection: ConnectionId,
+        url: String,
+    },
+    /// Opens the other end of `Input::RangeAccepted`. A browser does not see its handshakes, so the
+    /// node sends at once, and must not wait for `Input::Opened`.
+    ConnectRange {
         connection: ConnectionId,
         url: String,
     },
@@ -177,6 +191,11 @@ impl EgressRate {
             first_paced_priority: Priority::Fill,
             max_lead: Duration::ZERO,
         }
+    }
+
+    /// Returns a rate just below a server's uplink, so that queues form where priorities apply.
+    pub fn for_server(uplink_bytes_per_s: u64) -> Self {
+        Self::limit_all(uplink_bytes_per_s / 100 * 94)
     }
 
     /// Returns how far messages of `priority` may run ahead of the rate.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use blindcast_format::{BlockRange, PackSerial, PeerId, PublicKey};
 use blindcast_protocol::{
     ConnectionId, RouterId, Timestamp,
-    capability::{ClockId, LIFETIME, RouterClocks, SignedCapability},
+    capability::{ClockId, ClockReading, LIFETIME, RouterClocks, SignedCapability},
     transfer::{Read, ReadOrigin, RefusalReason},
 };
 use rustc_hash::FxHashMap;
@@ -19,6 +19,15 @@ pub trait Issuers {
 
     /// Returns the time of a router's `clock` at the local time `now`.
     fn read_clock(&self, now: Timestamp, clock: ClockId) -> Option<Timestamp>;
+}
+
+pub(crate) fn check_expiry(
+    now: Timestamp,
+    issuers: &impl Issuers,
+    expiry: ClockReading,
+) -> Result<(), RefusalReason> {
+    let is_valid = issuers.read_clock(now, expiry.clock).is_some_and(|time| time < expiry.time);
+    is_valid.then_some(()).ok_or(RefusalReason::Expired)
 }
 
 /// The check that routers, tabs, caches and uploaders apply to the reads of peers.
@@ -45,9 +54,7 @@ impl ReadAuthorizer {
         {
             return Err(RefusalReason::Denied);
         }
-        if issuers.read_clock(now, expiry.clock).is_none_or(|time| time >= expiry.time) {
-            return Err(RefusalReason::Expired);
-        }
+        check_expiry(now, issuers, expiry)?;
         let verified = self.verified.entry(connection).or_default();
         if !verified.contains(signed) {
             if !issuers.is_capability_key(signed.get_signer()) || signed.verify().is_err() {

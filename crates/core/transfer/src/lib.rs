@@ -12,16 +12,18 @@ mod failures;
 mod fetch;
 mod paths;
 mod proxy;
+mod range;
 mod retained_blocks;
 mod sessions;
 mod store_reads;
+mod token_bucket;
 
 pub use access_link::{DownloadStatus, RateLimits};
 pub use authorization::{Issuers, ReadAuthorizer};
 pub use cache::CacheModel;
 pub use endpoint::{
-    Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, SeekRequest, TransferTotals,
-    list_seek_units,
+    Edge, EdgeConfig, EdgeEvent, Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest,
+    SeekRequest, TransferTotals, list_seek_units,
 };
 pub use fetch::{
     Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Forecast, Path, PathRole,
@@ -29,4 +31,6 @@ pub use fetch::{
 };
 pub use paths::SourceSet;
 pub use proxy::{Proxy, SendOrder, UpstreamRead};
+pub use range::{RangeGate, ServerQueue};
 pub use store_reads::ReadToken;
+pub use token_bucket::{RelayBucket, SeekBucket, TokenBucket};

@@ -444,7 +444,7 @@ fn is_unneeded(fill: &Fill, waiters: &[Waiter]) -> bool {
 }
 
 /// Removes `blocks` from `ranges`, and passes each removed part to `visit_removed`.
-fn subtract_blocks(
+pub(crate) fn subtract_blocks(
     ranges: &mut Vec<BlockRange>,
     blocks: BlockRange,
     mut visit_removed: impl FnMut(BlockRange),

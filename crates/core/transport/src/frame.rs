@@ -6,7 +6,10 @@
 
 use std::{borrow::Cow, collections::VecDeque, ops::Range};
 
+use blindcast_format::Slice;
 use blindcast_protocol::{Message, Priority, RequestId, Timestamp, transfer::TransferMessage};
+
+use bytes::Bytes;
 
 use crate::traffic::TrafficCounters;
 
@@ -14,7 +17,7 @@ use crate::traffic::TrafficCounters;
 pub const MAX_FRAME_LENGTH: usize = 16 * 1024;
 
 const FRAME_VERSION: u8 = 1;
-const PREFIX_LENGTH: usize = size_of::<u32>();
+pub(crate) const PREFIX_LENGTH: usize = size_of::<u32>();
 
 /// Bytes allocated on the strength of a declared length alone.
 const INITIAL_REASSEMBLY_CAPACITY: usize = 160 * 1024;
@@ -44,6 +47,12 @@ pub(crate) fn parse_frame(frame: &[u8]) -> Result<(Priority, &[u8]), FrameError>
     }
     let priority = Priority::ALL.get(usize::from(index));
     Ok((*priority.ok_or(FrameError::UnknownPriority { actual: index })?, &frame[1..]))
+}
+
+/// Returns the frames of `stream`, which starts with the length of a message.
+pub(crate) fn split_into_frames(priority: Priority, stream: &[u8]) -> Vec<Bytes> {
+    let header = [FRAME_VERSION << 4 | priority as u8];
+    stream.chunks(MAX_FRAME_LENGTH - 1).map(|part| [&header, part].concat().into()).collect()
 }
 
 /// What a [`Multiplexer`](crate::Multiplexer) sends: bytes in a driver, and only lengths and whole
@@ -193,6 +202,17 @@ impl<F: Frame> Fragmenter<F> {
             }
             !is_match
         });
+    }
+
+    /// Returns the next data message unencoded, for a connection that carries no frames.
+    pub(crate) fn pop_data(&mut self) -> Option<(RequestId, Slice)> {
+        let next = self.queue.pop_front()?;
+        self.queued_lengths[next.get_class_index()] -= next.get_length();
+        let QueuedMessage::Data { message, .. } = next else { return None };
+        let Message::Transfer(TransferMessage::Data { request, slice }) = *message else {
+            return None;
+        };
+        Some((request, slice))
     }
 
     /// Returns the next frame of a fragmenter that is not empty.

@@ -6,6 +6,7 @@ mod frame;
 mod limits;
 mod multiplexer;
 mod pacer;
+pub mod range;
 mod saturation;
 mod schedule;
 mod sctp;

@@ -11,6 +11,7 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
+use blindcast_format::Slice;
 use blindcast_protocol::{
     ConnectionId, EgressRate, Message, Priority, RequestId, Timestamp,
     message::DecodeError,
@@ -56,6 +57,8 @@ impl ConnectionKind {
 pub enum Transmit<F = Vec<u8>> {
     /// Send `frame` as one binary message.
     Frame { connection: ConnectionId, frame: F },
+    /// Send a whole data message on a connection from [`Multiplexer::add_range_connection`].
+    Data { connection: ConnectionId, request: RequestId, slice: Slice },
     /// The multiplexer has removed a closing connection. Close it after the frames that it was given.
     Close { connection: ConnectionId },
 }
@@ -69,6 +72,7 @@ struct Connection<F: Frame> {
     is_writable: bool,
     is_closing: bool,
     is_trusted: bool,
+    is_range: bool,
     /// Whether each of `fragmenters` has a frame, so that one frame reads only its own.
     has_frames: [bool; PRIORITY_COUNT],
     /// Bytes in all of `fragmenters`, indexed by whether the message is data.
@@ -163,12 +167,22 @@ impl<F: Frame> Multiplexer<F> {
             is_writable: false,
             is_closing: false,
             is_trusted: kind == ConnectionKind::WebSocket,
+            is_range: false,
             has_frames: Default::default(),
             queued_lengths: [0; 2],
         };
         self.connections.insert(connection, Box::new(state));
         self.websockets.extend((kind == ConnectionKind::WebSocket).then_some(connection));
         self.has_untrusted_connections |= kind == ConnectionKind::DataChannel;
+    }
+
+    /// Adds the server's end of a range connection, which is writable and untrusted. It takes only data
+    /// messages. They are scheduled like frames, but not encoded, so that another thread can do that.
+    pub fn add_range_connection(&mut self, connection: ConnectionId) {
+        self.add_connection(connection, ConnectionKind::WebSocket);
+        self.connections.entry(connection).and_modify(|state| state.is_range = true);
+        self.set_trusted(connection, false);
+        self.set_writable(connection, true);
     }
 
     /// Drops a connection and everything queued for it.
@@ -353,9 +367,9 @@ impl<F: Frame> Multiplexer<F> {
         }
         if self.saturation.take_websocket_turn()
             && let Some((priority, connection)) = self.find_waiting_websocket()
-            && let Some(frame) = self.create_frame(now, connection, priority)
+            && let Some(transmit) = self.create_transmit(now, connection, priority)
         {
-            return Some(Transmit::Frame { connection, frame });
+            return Some(transmit);
         }
         for priority in Priority::ALL {
             if !self.schedules[priority as usize].is_empty()
@@ -366,8 +380,8 @@ impl<F: Frame> Multiplexer<F> {
             while let Some(connection) = self.schedules[priority as usize].pop(now) {
                 let Some(state) = self.connections.get_mut(&connection) else { continue };
                 state.entries[priority as usize] = None;
-                if let Some(frame) = self.create_frame(now, connection, priority) {
-                    return Some(Transmit::Frame { connection, frame });
+                if let Some(transmit) = self.create_transmit(now, connection, priority) {
+                    return Some(transmit);
                 }
             }
         }
@@ -395,12 +409,12 @@ impl<F: Frame> Multiplexer<F> {
         waiting.min()
     }
 
-    fn create_frame(
+    fn create_transmit(
         &mut self,
         now: Timestamp,
         connection: ConnectionId,
         priority: Priority,
-    ) -> Option<F> {
+    ) -> Option<Transmit<F>> {
         let state = self.connections.get_mut(&connection)?;
         if !state.is_writable || !state.has_frames[priority as usize] {
             return None;
@@ -409,10 +423,18 @@ impl<F: Frame> Multiplexer<F> {
             ConnectionKind::WebSocket => &mut self.traffic.websocket_sent,
             ConnectionKind::DataChannel => &mut self.traffic.channel_sent,
         };
-        let frame = state.update_queue(priority, &mut self.untrusted_queued_length, |fragmenter| {
-            fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters)
-        });
-        let wire_length = state.kind.estimate_wire_length(frame.get_length());
+        let (is_range, untrusted_length) = (state.is_range, &mut self.untrusted_queued_length);
+        let (length, transmit) = state.update_queue(priority, untrusted_length, |fragmenter| {
+            if is_range {
+                let (request, slice) = fragmenter.pop_data()?;
+                let length = slice.payload.len() + size_of_val(&slice.proof[..]);
+                counters.record_message(priority, length, Some(slice.payload.len()));
+                return Some((length, Transmit::Data { connection, request, slice }));
+            }
+            let frame = fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters);
+            Some((frame.get_length(), Transmit::Frame { connection, frame }))
+        })?;
+        let wire_length = state.kind.estimate_wire_length(length);
         self.sent_wire_bytes += wire_length as u64;
         if priority == Priority::Control {
             self.sent_control_bytes += wire_length as u64;
@@ -434,7 +456,7 @@ impl<F: Frame> Multiplexer<F> {
                 self.has_untrusted_connections,
             );
         }
-        Some(frame)
+        Some(transmit)
     }
 
     fn read_frame(

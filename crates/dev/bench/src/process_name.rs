@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum ProcessName {
     Router(usize),
+    Edge(usize),
     Tab(usize),
     Archive(usize),
     /// Hosts several viewers.
@@ -24,6 +25,7 @@ impl ProcessName {
     fn to_parts(self) -> (&'static str, usize) {
         match self {
             Self::Router(index) => ("router", index),
+            Self::Edge(index) => ("edge", index),
             Self::Tab(index) => ("tab", index),
             Self::Archive(index) => ("archive", index),
             Self::Viewers(index) => ("viewers", index),

@@ -25,6 +25,9 @@ const START_POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct RunConfig {
     pub(crate) scenario: Scenario,
     pub(crate) router_addresses: Vec<MachineAddress>,
+    /// Of the range endpoint of each router, and of each edge.
+    pub(crate) range_addresses: Vec<MachineAddress>,
+    pub(crate) edge_addresses: Vec<MachineAddress>,
     pub(crate) listen_ip: IpAddr,
     pub(crate) history_path: PathBuf,
     pub(crate) is_scanning_secrets: bool,
@@ -37,6 +40,15 @@ impl RunConfig {
         let link = AccessLink::for_router(routers.uplink_mbit_s, routers.rtt_ms);
         let regions = (0..routers.count).map(|router| internet.get_router_region(router));
         regions.map(|region| AccessLink { region, ..link }).collect()
+    }
+
+    /// Returns every URL to which a peer may connect, with its server's link.
+    pub(crate) fn list_servers(&self) -> Vec<(String, AccessLink)> {
+        let range_urls = (self.range_addresses.iter().chain(&self.edge_addresses))
+            .map(|address| format!("http://{address}"));
+        let routers = self.list_router_links();
+        let links = [&routers[..], &routers, &AccessLink::list_for_edges(&self.scenario)].concat();
+        self.list_router_urls().into_iter().chain(range_urls).zip(links).collect()
     }
 
     pub(crate) fn list_router_urls(&self) -> Vec<String> {

@@ -10,7 +10,9 @@ pub struct WorldConfig {
     pub seed: u64,
     pub router_count: usize,
     pub router_link: AccessLink,
-    /// Multiplies the CPU time of the routers' core threads. With 0 it is free.
+    /// One for each edge. Its round trip must not be shorter than the routers'.
+    pub edge_links: Vec<AccessLink>,
+    /// Multiplies the CPU time of the threads of routers and edges. With 0 it is free.
     pub router_cpu_factor: f64,
     pub replication: ReplicationMode,
     pub requires_archive: bool,
@@ -32,6 +34,7 @@ impl WorldConfig {
             seed,
             router_count,
             router_link,
+            edge_links: Vec::new(),
             router_cpu_factor: 0.0,
             replication: ReplicationMode::Full,
             requires_archive: false,

@@ -9,9 +9,12 @@ use std::{collections::VecDeque, net::IpAddr, sync::LazyLock, time::Duration};
 use blindcast_protocol::{ConnectionId, Input, Output, Timestamp, session::get_client_network};
 use blindcast_testkit::router_costs::{CostTable, Work};
 use blindcast_transport::{FairQueue, MAX_INPUTS_PER_TURN};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::signal::{Context, Signal, Timer};
+use crate::{
+    range_workers::RANGE_COSTS,
+    signal::{Context, Signal, Timer},
+};
 
 static COSTS: LazyLock<CostTable> = LazyLock::new(|| {
     CostTable::parse(include_str!("../router-costs.toml")).expect("router-costs.toml is valid")
@@ -31,6 +34,7 @@ pub(crate) struct CoreThread {
     /// The rest of the current turn, and the inputs of trusted connections.
     ready_inputs: VecDeque<Input>,
     clients: FxHashMap<ConnectionId, Client>,
+    range_connections: FxHashSet<ConnectionId>,
     fair_queue: FairQueue,
     /// In nanoseconds, because many costs are near the resolution of a `Timestamp`.
     busy_until_ns: u64,
@@ -50,7 +54,10 @@ impl CoreThread {
 
     pub(crate) fn push_input(&mut self, now: Timestamp, input: Input) {
         let connection = input.get_connection();
-        if let Input::Accepted { remote_ip, .. } = input {
+        if let Input::RangeAccepted { .. } = input {
+            self.range_connections.insert(connection);
+        }
+        if let Input::Accepted { remote_ip, .. } | Input::RangeAccepted { remote_ip, .. } = input {
             let client = Client { network: get_client_network(remote_ip), inputs: VecDeque::new() };
             self.clients.insert(connection, client);
         }
@@ -79,11 +86,16 @@ impl CoreThread {
             }
         }
         let input = self.ready_inputs.pop_front()?;
+        if self.range_connections.contains(&input.get_connection()) {
+            self.charge_cpu_time(now, RANGE_COSTS.node_input_us);
+        } else {
+            self.charge_work(now, Work::for_reception(&input));
+            self.charge_work(now, Work::for_input(&input));
+        }
         if let Input::Closed { connection, .. } = input {
             self.clients.remove(&connection);
+            self.range_connections.remove(&connection);
         }
-        self.charge_work(now, Work::for_reception(&input));
-        self.charge_work(now, Work::for_input(&input));
         Some(input)
     }
 
@@ -95,7 +107,10 @@ impl CoreThread {
 
     /// Charges for `output`, and drops the waiting inputs of a connection that it closes.
     pub(crate) fn handle_output(&mut self, now: Timestamp, output: &Output) {
-        if let Some(work) = Work::for_output(output) {
+        if matches!(output, Output::Send { connection, .. } if self.range_connections.contains(connection))
+        {
+            self.charge_cpu_time(now, RANGE_COSTS.node_message_us);
+        } else if let Some(work) = Work::for_output(output) {
             self.charge_work(now, work);
         } else if let Output::Close { connection } = output {
             self.clients.remove(connection);
@@ -141,7 +156,11 @@ impl CoreThread {
     }
 
     fn charge_work(&mut self, now: Timestamp, work: Work) {
-        let cost_ns = (self.cpu_factor * COSTS.get_cpu_us(work) * 1e3) as u64;
+        self.charge_cpu_time(now, COSTS.get_cpu_us(work));
+    }
+
+    fn charge_cpu_time(&mut self, now: Timestamp, cpu_us: f64) {
+        let cost_ns = (self.cpu_factor * cpu_us * 1e3) as u64;
         let start_ns = self.busy_until_ns.max(now.0 * 1000);
         self.busy_until_ns = start_ns + cost_ns;
         let second = start_ns / NANOSECONDS_PER_SECOND;

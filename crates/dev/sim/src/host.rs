@@ -85,6 +85,11 @@ impl Environment<'_, '_> {
         self.interface.egress.transmit(self.context, to, time, signal);
     }
 
+    /// Multiplies the CPU time of the process's range endpoint.
+    pub(crate) fn set_worker_cpu_factor(&mut self, cpu_factor: f64) {
+        self.interface.range_workers.cpu_factor = cpu_factor;
+    }
+
     /// Returns the bytes of all IP packets that the process has sent.
     pub(crate) fn get_sent_bytes(&self) -> u64 {
         self.interface.get_sent_bytes()

@@ -12,6 +12,7 @@ mod core_thread;
 mod engine;
 mod host;
 mod network;
+mod range_workers;
 mod scenario;
 mod signal;
 mod sweep;

@@ -3,26 +3,34 @@
 use std::{marker::PhantomData, sync::Arc, time::Duration};
 
 use blindcast_catalog::{Cluster, Command, MemoryCatalog, Outcome, Rejection, RouterRecord};
-use blindcast_format::{ClusterId, PackRef, PackSerial, PublicKey, SigningKey};
+use blindcast_format::{ClusterId, PackRef, PackSerial, PublicKey, Signed, SigningKey};
 use blindcast_holder_core::Tab;
-use blindcast_protocol::{Message, Node, RouterId, Timestamp, WallTime};
+use blindcast_protocol::{
+    Message, Node, RouterId, Timestamp, WallTime,
+    range::{EdgeClaims, ServerLoad},
+};
 use blindcast_router_core::{Router, RouterConfig, derive_archive_token};
 use blindcast_testkit::{Event, plan::Behavior, random::derive_seed, workload::derive_identity};
+use blindcast_transfer::{EdgeConfig, EdgeEvent};
 
 use crate::{
     WorldConfig,
     applications::{
-        ContentPool, CustomApplication, RouterApplication, TabApplication, TabSpecification,
+        ContentPool, CustomApplication, EdgeApplication, RouterApplication, TabApplication,
+        TabSpecification,
     },
     consensus::Consensus,
     engine::{ActorId, Engine, Grouping},
     host::{Application, Environment, Host},
-    network::{AccessLink, MIN_LATENCY, format_url, get_latency},
+    network::{AccessLink, MIN_LATENCY, format_range_url, format_url, get_latency},
     signal::{Control, START_TIME, Signal, consensus::ConsensusSignal},
 };
 
 /// Interval at which [`World::run_until`] evaluates its condition.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The routers find each other first.
+const EDGE_START_DELAY: Duration = Duration::from_secs(1);
 
 /// About 10 s of the signatures of 40,000 tabs.
 const SIGNATURE_CACHE_SLOT_COUNT: usize = 1 << 18;
@@ -48,6 +56,7 @@ pub struct World {
     pub(crate) router_urls: Arc<[String]>,
     config: WorldConfig,
     routers: Vec<ActorId>,
+    edges: Vec<(ActorId, Signed<EdgeClaims>)>,
     cluster_secret: [u8; 32],
     pool: Arc<ContentPool>,
     archive_count: usize,
@@ -67,7 +76,10 @@ impl World {
             get_latency(&Default::default(), &config.router_link, &config.router_link);
         let peer_latency = (config.min_peer_rtt / 2).max(MIN_LATENCY);
         let consensus = ActorId(config.router_count as u32);
-        let grouping = Grouping { last_shared_actor: consensus, lookahead: peer_latency };
+        let grouping = Grouping {
+            last_shared_actor: ActorId(consensus.0 + config.edge_links.len() as u32),
+            lookahead: peer_latency,
+        };
         let mut engine =
             Engine::new(START_TIME, config.thread_count.max(1), grouping, |from, to| {
                 let is_between_routers = from.max(to) < router_shard_count;
@@ -96,6 +108,7 @@ impl World {
             let router_config = RouterConfig {
                 replication: config.replication,
                 requires_archive: config.requires_archive,
+                range_url: Some(format_range_url(host, config.get_router_link(index).region)),
                 uplink_bytes_per_s: Some(config.router_link.uplink_bytes_per_s as u64),
                 ..RouterConfig::new(RouterId(index as u16), cluster_secret, seed)
             };
@@ -118,8 +131,12 @@ impl World {
             engine.send(host, START_TIME, Signal::Control(Control::Start));
         }
         engine.add_actor(0, Consensus::new(catalog, &routers, router_latency, &config));
+        let edges = (0..config.edge_links.len())
+            .map(|index| start_edge(&mut engine, &config, &router_urls, index))
+            .collect();
         Self {
             engine,
+            edges,
             consensus,
             router_urls,
             config,
@@ -141,6 +158,26 @@ impl World {
     /// Returns the routers' hosts, by router ID.
     pub fn list_routers(&self) -> Vec<ActorId> {
         self.routers.clone()
+    }
+
+    /// Returns the edges' hosts, in the order of `WorldConfig::edge_links`.
+    pub fn list_edges(&self) -> Vec<ActorId> {
+        self.edges.iter().map(|(host, _)| *host).collect()
+    }
+
+    pub fn get_edge_token(&self, edge: usize) -> &Signed<EdgeClaims> {
+        &self.edges[edge].1
+    }
+
+    /// Returns `None` if the edge is stopped.
+    pub fn get_edge_load(&mut self, host: ActorId) -> Option<ServerLoad> {
+        self.call_host(host, |_: &mut EdgeApplication, edge, environment| {
+            edge.get_load(environment.context.now)
+        })
+    }
+
+    pub fn take_edge_events(&mut self, host: ActorId) -> Vec<EdgeEvent> {
+        self.inspect(host, |edge: &mut EdgeApplication| std::mem::take(&mut edge.events))
     }
 
     pub fn get_operator_key(&self) -> SigningKey {
@@ -424,6 +461,33 @@ impl World {
     ) -> Option<R> {
         self.engine.call(host, |host: &mut Host<A>, context| host.call(context, action))
     }
+}
+
+/// Edges are as near to the routers as those are to each other, so they share their threads.
+fn start_edge(
+    engine: &mut Engine<Signal>,
+    config: &WorldConfig,
+    router_urls: &[String],
+    index: usize,
+) -> (ActorId, Signed<EdgeClaims>) {
+    let (host, link) = (engine.get_next_actor(), config.edge_links[index]);
+    let claims = EdgeClaims { url: format_range_url(host, link.region), expires: WallTime::MAX };
+    let token = derive_operator_key(config.seed).sign(claims);
+    let (identity, seed) = derive_identity(&derive_seed(config.seed, "edge", &[index as u64]));
+    let edge_config = EdgeConfig {
+        router_urls: router_urls.to_vec(),
+        token: token.clone(),
+        identity,
+        seed,
+        uplink_bytes_per_s: link.uplink_bytes_per_s as u64,
+        cache_bytes: EdgeConfig::DEFAULT_CACHE_MIB << 20,
+        has_address_limits: true,
+    };
+    let application = EdgeApplication::new(edge_config, config.router_cpu_factor);
+    let shard = index % config.get_router_shard_count();
+    engine.add_actor(shard, Host::new(application, config.internet.clone(), link, seed));
+    engine.send(host, START_TIME + EDGE_START_DELAY, Signal::Control(Control::Start));
+    (host, token)
 }
 
 pub(crate) fn create_enrollment(key: PublicKey) -> Command {

@@ -8,7 +8,7 @@ use blindcast_format::{
     ChunkId, PackSerial, Payload, PeerId, SegmentIndex, TrackIndex, decode_pack_header,
 };
 use blindcast_holder_core::TabStatistics;
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, range::ServerLoad};
 use blindcast_router_core::RouterStatistics;
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +116,11 @@ pub enum EventKind {
         /// Chunk bytes sent on data channels, repair aside. Routers count those that they relay.
         direct_viewer_bytes: u64,
     },
+    /// Chunk bytes since the edge's previous event. Routers count the `filled_bytes` that they sent.
+    EdgeTraffic {
+        sent_bytes: u64,
+        filled_bytes: u64,
+    },
     /// Later traffic is that of the final read.
     FinalReadStarted,
     /// A read of a saved pack failed after the settling period.
@@ -194,6 +199,15 @@ pub enum EventKind {
         router: usize,
         traffic: RouterTraffic,
     },
+}
+
+impl EventKind {
+    pub fn for_edge_traffic(earlier: ServerLoad, later: ServerLoad) -> Self {
+        Self::EdgeTraffic {
+            sent_bytes: later.sent_bytes - earlier.sent_bytes,
+            filled_bytes: later.filled_bytes - earlier.filled_bytes,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_protocol::{Node, Timestamp};
+use blindcast_protocol::{Input, Node, Timestamp};
 use tokio::{
     sync::{mpsc, watch},
     task::{coop::unconstrained, yield_now},
@@ -64,12 +64,13 @@ enum Step {
 impl<N: Node> Driver<N> {
     /// Fails if `config.trusted_certificates_pem` is invalid.
     pub fn new(node: N, config: DriverConfig) -> io::Result<(Self, Handle<N>)> {
-        let shared = Arc::new(Shared::new(node));
+        let (observer, network) = (config.observer.clone(), Box::new(Network::new(config)?));
+        let shared = Arc::new(Shared::new(node, network.ranges.inbox.clone()));
         let (sender, receiver) = watch::channel(());
         let driver = Self {
             shared: shared.clone(),
-            observer: config.observer.clone(),
-            network: Box::new(Network::new(config)?),
+            observer,
+            network,
             sleep_deadline: None,
             shutdown_deadline: None,
             _lifetime: sender,
@@ -171,6 +172,10 @@ impl<N: Node> Driver<N> {
                 handle_event(&mut node, now, event);
             } else if let Some(input) = self.network.pop_input() {
                 self.report_activity(Activity::Input(&input));
+                if let Input::RangeAccepted { connection, .. } = input {
+                    let is_trusted = node.is_connection_trusted(connection);
+                    self.network.context.multiplexer.set_trusted(connection, is_trusted);
+                }
                 node.handle_input(now, input);
             } else if let Some(connection) = last_turn.take() {
                 self.report_activity(Activity::Receive);

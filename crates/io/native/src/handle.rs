@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use crate::{
     clock::{get_time, get_wall_time},
     context::Outage,
+    range::{RangeConnection, RangeInbox},
     websocket::{AcceptedSocket, upgrade_request},
 };
 
@@ -36,12 +37,18 @@ pub(crate) struct Control {
 pub(crate) struct Shared<N> {
     node: Mutex<N>,
     control: Mutex<Control>,
+    ranges: Arc<RangeInbox>,
     pub(crate) waker: AtomicWaker,
 }
 
 impl<N> Shared<N> {
-    pub(crate) fn new(node: N) -> Self {
-        Self { node: Mutex::new(node), control: Mutex::default(), waker: AtomicWaker::new() }
+    pub(crate) fn new(node: N, ranges: Arc<RangeInbox>) -> Self {
+        Self {
+            node: Mutex::new(node),
+            control: Mutex::default(),
+            ranges,
+            waker: AtomicWaker::new(),
+        }
     }
 
     pub(crate) fn lock_node(&self) -> MutexGuard<'_, N> {
@@ -111,6 +118,11 @@ impl<N> Handle<N> {
     pub fn set_blocked(&self, is_inbound_blocked: bool, is_outbound_blocked: bool) {
         let outage = Outage { is_inbound_blocked, is_outbound_blocked };
         self.guard.0.update_control(|control| control.outage = outage);
+    }
+
+    /// Passes a connection of a range endpoint to the node as `Input::RangeAccepted`.
+    pub fn accept_range(&self, remote_ip: IpAddr) -> RangeConnection {
+        RangeConnection::new(self.guard.0.ranges.clone(), remote_ip.to_canonical())
     }
 
     pub fn get_traffic(&self) -> Traffic {

@@ -13,6 +13,7 @@ pub mod memory;
 mod network;
 mod pacing_limit;
 mod process;
+mod range;
 mod resolver;
 mod sctp;
 mod time_share;
@@ -25,7 +26,10 @@ pub use config::{Activity, ActivityObserver, DriverConfig};
 pub use driver::{Driver, spawn};
 pub use handle::{Handle, has_several_cores};
 pub use pacing_limit::PacingLimit;
-pub use process::{exit_process, listen_for_termination, parse_router_url, parse_storefront_url};
+pub use process::{
+    exit_process, listen_for_termination, parse_range_url, parse_router_url, parse_storefront_url,
+};
+pub use range::{RangeChunk, RangeConnection, RangeResponse};
 pub use resolver::resolve_host;
 pub use webrtc::{bind_udp_socket, serve_stun};
 pub use websocket::{bind_listener, select_congestion_control, wait_for_shaped_path};

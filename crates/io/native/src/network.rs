@@ -7,7 +7,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindcast_protocol::{ConnectionId, Input, Output, Timestamp};
+use blindcast_protocol::{
+    ConnectionId, Input, Message, Output, Timestamp, transfer::TransferMessage,
+};
 use blindcast_transport::{ConnectionKind, Limits, Multiplexer, Transmit};
 use rustc_hash::FxHashSet;
 
@@ -15,6 +17,7 @@ use crate::{
     clock::{find_earliest, get_time},
     config::DriverConfig,
     context::{ConnectionContext, Outage},
+    range::RangeLinks,
     time_share::TimeShare,
     webrtc::Channels,
     websocket::WebSockets,
@@ -31,6 +34,7 @@ pub(crate) struct Network {
     pub(crate) context: ConnectionContext,
     pub(crate) websockets: WebSockets,
     channels: Channels,
+    pub(crate) ranges: RangeLinks,
     /// The connections that the node has neither closed nor been told are closed.
     pub(crate) known_connections: FxHashSet<ConnectionId>,
     turns_share: TimeShare,
@@ -55,6 +59,7 @@ impl Network {
             context,
             websockets: WebSockets::new(config.trusted_certificates_pem.as_deref())?,
             channels: Channels::new(&config),
+            ranges: RangeLinks::default(),
             known_connections: FxHashSet::default(),
             turns_share: TimeShare::default(),
             transmit_share: TimeShare::default(),
@@ -69,7 +74,8 @@ impl Network {
         for ip in self.websockets.take_local_ips() {
             self.channels.add_local_ip(ip);
         }
-        self.channels.receive(task, &mut self.context)
+        self.ranges.receive(task, &mut self.context, &mut self.known_connections)
+            | self.channels.receive(task, &mut self.context)
     }
 
     /// Serves the next untrusted connection and returns it, unless the step's time for turns is over.
@@ -104,6 +110,17 @@ impl Network {
             Output::Connect { connection, url } => {
                 self.add_connection(connection, ConnectionKind::WebSocket);
                 self.websockets.connect(&self.context, connection, url);
+            }
+            Output::ConnectRange { connection, url } => {
+                self.add_connection(connection, ConnectionKind::WebSocket);
+                self.websockets.connect_range(&self.context, connection, url);
+            }
+            Output::Send {
+                connection,
+                message: Message::Transfer(refusal @ TransferMessage::Refuse { .. }),
+                ..
+            } if self.ranges.contains(connection) => {
+                self.ranges.send_reply(&mut self.context, connection, refusal)
             }
             Output::CreateOffer { connection } => {
                 self.add_connection(connection, ConnectionKind::DataChannel);
@@ -171,6 +188,7 @@ impl Network {
         while let Some((connection, error)) = context.multiplexer.poll_failure() {
             tracing::debug!(connection = connection.0, %error, "closing a connection");
             self.websockets.remove(connection);
+            self.ranges.remove(connection);
             self.channels.remove(context, connection);
             context.report_closed(connection, error);
         }
@@ -185,7 +203,12 @@ impl Network {
                 Some(Transmit::Frame { connection, frame }) => {
                     self.channels.send_frame(context, connection, frame);
                 }
+                Some(Transmit::Data { connection, request, slice }) => {
+                    let data = TransferMessage::Data { request, slice };
+                    self.ranges.send_reply(context, connection, data);
+                }
                 Some(Transmit::Close { connection }) => {
+                    self.ranges.remove(connection);
                     self.websockets.finish_sending(connection);
                     self.channels.finish_sending(context, connection);
                 }

@@ -30,6 +30,12 @@ pub fn parse_storefront_url(text: &str) -> Result<String, String> {
     parse_origin(converted.as_ref().map_or(text, Url::as_str), "storefront", ["http", "https"])
 }
 
+/// Checks the URL of a range endpoint, and returns it without a final slash.
+pub fn parse_range_url(text: &str) -> Result<String, String> {
+    let origin = parse_origin(text, "range endpoint", ["https", "http"])?;
+    Ok(origin.trim_end_matches('/').to_owned())
+}
+
 fn parse_origin(text: &str, role: &str, schemes: [&str; 2]) -> Result<String, String> {
     let uri: Option<Uri> = text.parse().ok().filter(|_| !text.contains([',', '@', '#']));
     let uri = uri.filter(|uri| {

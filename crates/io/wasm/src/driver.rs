@@ -1,11 +1,14 @@
 //! Runs any [`Node`] on a [`Host`].
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use blindcast_protocol::{
-    ConnectionId, Input, Node, Output, Timestamp, signal::SessionDescription,
+    ConnectionId, Input, Message, Node, Output, RequestId, Timestamp, signal::SessionDescription,
 };
-use blindcast_transport::{ConnectionKind, Description, Multiplexer, Transmit};
+use blindcast_transport::{
+    ConnectionKind, Description, Multiplexer, Transmit,
+    range::{HttpAction, RANGE_PATH, ResponseDecoder},
+};
 
 use crate::{
     host::{Host, get_wall_time},
@@ -24,6 +27,8 @@ struct State<N> {
     node: N,
     host: Host,
     multiplexer: Multiplexer,
+    /// The responses in progress on each range connection, which bypasses the multiplexer.
+    ranges: BTreeMap<ConnectionId, BTreeMap<RequestId, ResponseDecoder>>,
     timer_deadline: Option<Timestamp>,
 }
 
@@ -34,7 +39,13 @@ impl<N: Node + 'static> Driver<N> {
         node: N,
         handle_event: impl Fn(&Rc<Self>, N::Event) + 'static,
     ) -> Rc<Self> {
-        let state = State { node, host, multiplexer: Multiplexer::default(), timer_deadline: None };
+        let state = State {
+            node,
+            host,
+            multiplexer: Multiplexer::default(),
+            ranges: BTreeMap::new(),
+            timer_deadline: None,
+        };
         let driver =
             Rc::new(Self { state: RefCell::new(state), handle_event: Box::new(handle_event) });
         driver.update(|state, _| state.host.attach(ConnectionEvents(driver.clone())));
@@ -94,6 +105,16 @@ impl<N: Node> State<N> {
                 self.multiplexer.add_connection(connection, ConnectionKind::WebSocket);
                 self.host.connect(encode_connection(connection), &url);
             }
+            Output::ConnectRange { connection, url } => {
+                self.ranges.insert(connection, BTreeMap::new());
+                self.host.connect_range(encode_connection(connection), &(url + RANGE_PATH));
+            }
+            Output::Send { connection, message, .. } if self.ranges.contains_key(&connection) => {
+                self.send_range_message(connection, &message)
+            }
+            Output::Close { connection } if self.ranges.remove(&connection).is_some() => {
+                self.host.close(encode_connection(connection))
+            }
             Output::CreateOffer { connection } => self.create_channel(connection, None),
             Output::AcceptOffer { connection, offer } => {
                 if let Some(sdp) = self.convert_to_sdp(now, connection, &offer) {
@@ -124,7 +145,47 @@ impl<N: Node> State<N> {
                     self.multiplexer.set_writable(connection, false);
                 }
             }
+            Transmit::Data { .. } => unreachable!("a browser accepts no range connection"),
             Transmit::Close { connection } => self.host.close(encode_connection(connection)),
+        }
+    }
+
+    fn send_range_message(&mut self, connection: ConnectionId, message: &Message) {
+        let (responses, id) =
+            (self.ranges.entry(connection).or_default(), encode_connection(connection));
+        match HttpAction::from_message(message) {
+            Some(HttpAction::Post { request, body }) => {
+                responses.insert(request, ResponseDecoder::default());
+                self.host.post_request(id, request.0 as f64, &body);
+            }
+            Some(HttpAction::Abort { request }) => {
+                responses.remove(&request);
+                self.host.abort_request(id, request.0 as f64);
+            }
+            None => {}
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        now: Timestamp,
+        (connection, request): (ConnectionId, RequestId),
+        bytes: Option<Vec<u8>>,
+    ) {
+        let Some(responses) = self.ranges.get_mut(&connection) else { return };
+        let (Some(decoder), Some(bytes)) = (responses.get_mut(&request), bytes) else {
+            responses.remove(&request);
+            return;
+        };
+        decoder.push_bytes(&bytes);
+        loop {
+            match decoder.pop_message() {
+                Ok(Some(message)) => {
+                    self.node.handle_input(now, Input::Received { connection, message })
+                }
+                Ok(None) => return,
+                Err(error) => return self.fail_connection(now, connection, error.to_string()),
+            }
         }
     }
 
@@ -148,6 +209,7 @@ impl<N: Node> State<N> {
 
     fn fail_connection(&mut self, now: Timestamp, connection: ConnectionId, reason: String) {
         self.multiplexer.remove_connection(connection);
+        self.ranges.remove(&connection);
         self.host.close(encode_connection(connection));
         self.node.handle_input(now, Input::Closed { connection, reason });
     }
@@ -174,6 +236,9 @@ impl<N: Node> State<N> {
                 self.multiplexer.receive_frame(connection, frame, |message| {
                     self.node.handle_input(now, Input::Received { connection, message });
                 });
+            }
+            HostEvent::Response(connection, request, bytes) => {
+                self.handle_response(now, (connection, request), bytes)
             }
             HostEvent::Failed(connection, reason) => self.fail_connection(now, connection, reason),
         }

@@ -16,6 +16,11 @@ export interface Host {
     setTimer(delayMs: number): void;
     setStunServers(addresses: string[]): void;
     connect(connection: number, url: string): void;
+    /** Prepares for requests to the range endpoint at `url`. It reports no `handleOpened`. */
+    connectRange(connection: number, url: string): void;
+    /** Copies `body` into a POST request, whose response goes to `handleResponse`. */
+    postRequest(connection: number, request: number, body: Uint8Array<ArrayBuffer>): void;
+    abortRequest(connection: number, request: number): void;
     /** Creates a data channel and describes it: as an answer to `offerSdp`, or else as an offer. */
     createChannel(connection: number, offerSdp: string | undefined): void;
     acceptAnswer(connection: number, answerSdp: string): void;
@@ -41,6 +46,12 @@ extern "C" {
     pub(crate) fn set_stun_servers(this: &Host, addresses: Vec<String>);
     #[wasm_bindgen(method)]
     pub(crate) fn connect(this: &Host, connection: f64, url: &str);
+    #[wasm_bindgen(method, js_name = connectRange)]
+    pub(crate) fn connect_range(this: &Host, connection: f64, url: &str);
+    #[wasm_bindgen(method, js_name = postRequest)]
+    pub(crate) fn post_request(this: &Host, connection: f64, request: f64, body: &[u8]);
+    #[wasm_bindgen(method, js_name = abortRequest)]
+    pub(crate) fn abort_request(this: &Host, connection: f64, request: f64);
     #[wasm_bindgen(method, js_name = createChannel)]
     pub(crate) fn create_channel(this: &Host, connection: f64, offer_sdp: Option<String>);
     #[wasm_bindgen(method, js_name = acceptAnswer)]

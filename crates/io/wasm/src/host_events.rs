@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use blindcast_protocol::ConnectionId;
+use blindcast_protocol::{ConnectionId, RequestId};
 use wasm_bindgen::prelude::*;
 
 /// The conversion is exact, because a node's own connection IDs are below 2^48.
@@ -20,6 +20,8 @@ pub(crate) enum HostEvent<'a> {
     Opened(ConnectionId),
     Writable(ConnectionId),
     Frame(ConnectionId, &'a [u8]),
+    /// The next bytes of a range response, or `None` at its end.
+    Response(ConnectionId, RequestId, Option<Vec<u8>>),
     Failed(ConnectionId, String),
 }
 
@@ -57,6 +59,13 @@ impl ConnectionEvents {
     #[wasm_bindgen(js_name = handleFrame)]
     pub fn handle_frame(&self, connection: f64, frame: &[u8]) {
         self.0.clone().dispatch_event(HostEvent::Frame(decode_connection(connection), frame));
+    }
+
+    /// `bytes` is absent at the end of the response.
+    #[wasm_bindgen(js_name = handleResponse)]
+    pub fn handle_response(&self, connection: f64, request: f64, bytes: Option<Vec<u8>>) {
+        let (connection, request) = (decode_connection(connection), RequestId(request as u64));
+        self.0.clone().dispatch_event(HostEvent::Response(connection, request, bytes));
     }
 
     #[wasm_bindgen(js_name = handleFailed)]

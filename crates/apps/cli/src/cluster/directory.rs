@@ -14,7 +14,7 @@ use blindcast_process::{
     ports::find_free_ports,
 };
 use blindcast_protocol::RouterId;
-use blindcast_router::{OperatorConfig, RouterConfig, Secret, bootstrap};
+use blindcast_router::{OperatorConfig, RangeEndpointConfig, RouterConfig, Secret, bootstrap};
 use serde::{Deserialize, Serialize};
 
 use super::ClusterArguments;
@@ -36,6 +36,11 @@ pub(super) struct ClusterState {
     pub(super) studio_port: u16,
     router_ip: IpAddr,
     pub(super) router_ports: Vec<u16>,
+    /// One for the range endpoint of each router.
+    #[serde(default)]
+    range_ports: Vec<u16>,
+    #[serde(default)]
+    pub(super) edge_ports: Vec<u16>,
     pub(super) tab_count: usize,
     pub(super) tab_quota_mib: u32,
     /// The archive node's `--store`.
@@ -90,15 +95,25 @@ impl ClusterDirectory {
             "--routers is {router_count}, but the cluster in {} has {known_count} routers and needs them for its quorum",
             self.path.display()
         );
-        let mut ports = find_free_ports(router_count + 2)?;
+        let edge_count = arguments.edges.map_or(state.edge_ports.len(), usize::from);
+        state.edge_ports.truncate(edge_count);
+        let mut ports = find_free_ports(2 * router_count + edge_count + 2)?;
         ports.retain(|port| {
             ![state.storefront_port, state.studio_port].contains(port)
-                && !state.router_ports.contains(port)
+                && ![&state.router_ports, &state.range_ports, &state.edge_ports]
+                    .iter()
+                    .any(|ports| ports.contains(port))
         });
         if state.studio_port == 0 {
             state.studio_port = ports.remove(0);
         }
-        state.router_ports.extend(ports.into_iter().take(router_count - known_count));
+        for (assigned, count) in [
+            (&mut state.router_ports, router_count),
+            (&mut state.range_ports, router_count),
+            (&mut state.edge_ports, edge_count),
+        ] {
+            assigned.extend(ports.drain(..count - assigned.len()));
+        }
         state.router_ip = arguments.listen_ip.unwrap_or(state.router_ip);
         ensure!(
             !state.router_ip.is_unspecified(),
@@ -133,6 +148,10 @@ impl ClusterDirectory {
             router_urls: self.list_router_urls(),
             web_directory: web_directory.map(Path::to_owned),
             storefront_url: Some(self.get_storefront_url()),
+            range_endpoint: Some(RangeEndpointConfig {
+                listen_address: (self.state.router_ip, self.state.range_ports[router]).into(),
+                public_url: None,
+            }),
             ..RouterConfig::new(
                 RouterId(router as u16),
                 self.get_router_directory(router),
@@ -202,6 +221,10 @@ impl ClusterDirectory {
 }
 
 impl ClusterState {
+    pub(super) fn get_edge_address(&self, edge: usize) -> SocketAddr {
+        SocketAddr::new(self.router_ip, self.edge_ports[edge])
+    }
+
     pub(super) fn get_router_address(&self, router: usize) -> SocketAddr {
         (self.router_ip, self.router_ports[router]).into()
     }
@@ -215,6 +238,8 @@ impl ClusterState {
             studio_port: 0,
             router_ip: Ipv4Addr::LOCALHOST.into(),
             router_ports: Vec::new(),
+            range_ports: Vec::new(),
+            edge_ports: Vec::new(),
             tab_count: DEFAULT_TAB_COUNT,
             tab_quota_mib: DEFAULT_TAB_QUOTA_MIB,
             archive: None,

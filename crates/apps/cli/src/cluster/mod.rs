@@ -48,6 +48,9 @@ pub(crate) struct ClusterArguments {
     /// Number of native tabs [default: as before, or 12]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=5000))]
     tabs: Option<u16>,
+    /// Number of edges [default: as before, or 0]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=64))]
+    edges: Option<u8>,
     /// Most pack bytes per tab [default: as before, or 5120]
     #[arg(long, value_name = "MIB")]
     tab_quota_mib: Option<u32>,
@@ -67,6 +70,8 @@ pub(crate) struct ClusterArguments {
 struct Cluster {
     routers: Vec<Node>,
     tabs: Vec<Node>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    edges: Vec<Node>,
     #[serde(skip_serializing_if = "Option::is_none")]
     archive: Option<Node>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -119,6 +124,7 @@ impl Cluster {
         self.routers
             .iter_mut()
             .chain(&mut self.tabs)
+            .chain(&mut self.edges)
             .chain(&mut self.archive)
             .chain(&mut self.storefront)
     }
@@ -138,6 +144,9 @@ impl Cluster {
         self.wait_for("the routers", operator.wait_until_ready(START_TIMEOUT)).await?;
         for tab in 0..state.tab_count {
             self.tabs.push(launcher.start_tab(tab)?);
+        }
+        for edge in 0..state.edge_ports.len() {
+            self.edges.push(launcher.start_edge(edge, &operator)?);
         }
         self.archive = state
             .archive
@@ -233,7 +242,7 @@ async fn enroll_owner(operator: &OperatorClient, owner: PublicKey) -> anyhow::Re
     .await
 }
 
-/// Waits until every router counts every tab and the archive node, and that node is enrolled.
+/// Waits until every router counts every tab, every edge and the archive node, and that node is enrolled.
 async fn wait_for_tabs(
     operator: &OperatorClient,
     directory: &ClusterDirectory,
@@ -245,6 +254,7 @@ async fn wait_for_tabs(
                 operator.get_status(&url).await.ok().and_then(|status| status.statistics);
             if statistics.is_some_and(|statistics| {
                 statistics.tabs.counted_count >= state.tab_count as u64
+                    && statistics.delivery.edges.len() >= state.edge_ports.len()
                     && statistics.tabs.archive_count >= u64::from(state.archive.is_some())
             }) {
                 break;

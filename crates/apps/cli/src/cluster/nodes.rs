@@ -1,13 +1,26 @@
 //! The processes of a local cluster and their description in `cluster.json`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
 use blindcast_format::PeerId;
+use blindcast_protocol::range::format_edge_token;
+use blindcast_router::OperatorClient;
 use serde::Serialize;
 
 use super::directory::ClusterDirectory;
-use blindcast_process::process_group::{Process, ProcessGroup};
+use blindcast_process::{
+    files::write_file,
+    process_group::{Process, ProcessGroup},
+};
+
+/// Each start of the cluster creates new tokens.
+const EDGE_TOKEN_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
+
+const EDGE_UPLINK_MBIT_S: &str = "10000";
 
 #[derive(Serialize)]
 pub(super) struct Node {
@@ -51,6 +64,25 @@ impl Launcher<'_> {
         let arguments =
             ["tab", "--data-dir", to_text(&data_dir)?, "--quota-mib", &quota, "--router", &urls];
         self.start_node(format!("tab-{tab}"), data_dir.clone(), &arguments)
+    }
+
+    pub(super) fn start_edge(
+        &self,
+        edge: usize,
+        operator: &OperatorClient,
+    ) -> anyhow::Result<Node> {
+        let address = self.directory.state.get_edge_address(edge).to_string();
+        let (url, data_dir) =
+            (format!("http://{address}"), self.directory.path.join("edges").join(edge.to_string()));
+        let (urls, token_path) = (self.join_router_urls(), data_dir.join("token"));
+        let token = operator.create_edge_token(url.clone(), EDGE_TOKEN_DURATION);
+        std::fs::create_dir_all(&data_dir)?;
+        write_file(&token_path, format_edge_token(&token).as_bytes())?;
+        let mut arguments =
+            vec!["edge", "--token-file", to_text(&token_path)?, "--listen", &address];
+        arguments.extend(["--uplink-mbit-s", EDGE_UPLINK_MBIT_S, "--router", &urls]);
+        let node = self.start_node(format!("edge-{edge}"), data_dir.clone(), &arguments)?;
+        Ok(Node { url: Some(url), ..node })
     }
 
     pub(super) fn start_archive(&self, location: &str) -> anyhow::Result<Node> {

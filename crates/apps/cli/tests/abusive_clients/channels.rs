@@ -231,7 +231,7 @@ impl Node for Viewer {
             }
             Input::Received { connection, message } => self.handle_message(connection, message),
             Input::Closed { connection, .. } => _ = self.channels.remove(&connection),
-            Input::Accepted { .. } => {}
+            Input::Accepted { .. } | Input::RangeAccepted { .. } => {}
         }
     }
 

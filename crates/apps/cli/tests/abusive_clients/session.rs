@@ -43,7 +43,7 @@ pub(super) fn encode_frames(messages: impl IntoIterator<Item = Message>) -> Vec<
         .for_each(|message| multiplexer.send(CONNECTION, Priority::Control, message));
     let poll_frame = || match multiplexer.poll_transmit(Timestamp(0))? {
         Transmit::Frame { frame, .. } => Some(frame),
-        Transmit::Close { .. } => None,
+        Transmit::Data { .. } | Transmit::Close { .. } => None,
     };
     std::iter::from_fn(poll_frame).collect()
 }

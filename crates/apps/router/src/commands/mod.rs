@@ -2,6 +2,7 @@
 
 mod archives;
 mod catalog;
+mod edges;
 mod members;
 mod options;
 mod pack_verification;
@@ -23,6 +24,7 @@ use serde_json::json;
 use self::{
     archives::ArchivesCommand,
     catalog::CatalogCommand,
+    edges::EdgesCommand,
     members::MemberCommand,
     options::{OperatorOptions, RouterOptions, load_client},
     report::Report,
@@ -69,6 +71,13 @@ pub enum Command {
         operator: OperatorOptions,
         #[command(subcommand)]
         command: ArchivesCommand,
+    },
+    /// Create and revoke the tokens of edges, and list those that run (operator)
+    Edges {
+        #[command(flatten)]
+        operator: OperatorOptions,
+        #[command(subcommand)]
+        command: EdgesCommand,
     },
     /// Create, back up, restore and moderate the catalog (operator)
     Catalog {
@@ -127,6 +136,7 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
         Command::Member { operator, command } => command.execute(&connect(operator)?).await,
         Command::Routers { operator, command } => command.execute(&connect(operator)?).await,
         Command::Archives { operator, command } => command.execute(&connect(operator)?).await,
+        Command::Edges { operator, command } => command.execute(&connect(operator)?).await,
         Command::Catalog { operator, command } => command.execute(&resolve_path(operator)).await,
         Command::Dashboard { operator, revoke: Some(token), .. } => {
             let receipt = connect(operator)?.revoke_token(&token).await?;

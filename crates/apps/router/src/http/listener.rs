@@ -2,17 +2,14 @@
 
 use std::{
     convert::Infallible,
-    io::{self, IoSlice},
+    io,
     net::IpAddr,
     os::fd::{AsFd, OwnedFd},
-    pin::Pin,
     sync::{Arc, atomic::AtomicU64},
-    task::{Context, Poll},
     time::{Duration, Instant},
 };
 
-use anyhow::Context as _;
-use blindcast_native::{PacingLimit, bind_listener, get_time, select_congestion_control};
+use blindcast_https::{ConnectionLimiter, ReloadingAcceptor, accept_stream, bind_server_listener};
 use blindcast_process::http::ROUTER_IDLE_TIMEOUT;
 use hyper::{
     Request,
@@ -24,16 +21,15 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpListener, TcpStream},
+    io::{AsyncRead, AsyncWrite},
+    net::TcpListener,
     task::JoinSet,
     time::{sleep, timeout},
 };
 
-use super::{health::create_fault_routes, tls::ReloadingAcceptor};
+use super::health::create_fault_routes;
 use crate::{
     RouterConfig,
-    connection_limiter::{ConnectionLimiter, ConnectionPermit},
     faults::{FaultKind, Faults},
 };
 
@@ -66,13 +62,8 @@ impl Listener {
         limiter: Arc<ConnectionLimiter>,
         faults: Faults,
     ) -> anyhow::Result<Self> {
-        let address = config.listen_address;
-        let listener =
-            bind_listener(address).with_context(|| format!("cannot bind TCP {address}"))?;
-        if let Err(error) = select_congestion_control(&listener) {
-            tracing::warn!(%error, "BBR is unavailable, so seeks are slower; run `modprobe tcp_bbr`");
-        }
-        let tls = config.tls.clone().map(ReloadingAcceptor::new).transpose()?;
+        let listener = bind_server_listener(config.listen_address)?;
+        let tls = config.tls.clone().map(|tls| ReloadingAcceptor::new(tls, &[])).transpose()?;
         Ok(Self { listener, tls, limiter, faults, spare_descriptor: None })
     }
 
@@ -124,17 +115,7 @@ impl Listener {
         &mut self,
         routes: axum::Router,
     ) -> io::Result<impl Future<Output = ()> + use<>> {
-        let (stream, ip) = loop {
-            let (stream, address) = self.listener.accept().await?;
-            let ip = address.ip().to_canonical();
-            if let Some(permit) = self.limiter.acquire_permit(get_time(), ip) {
-                select_congestion_control(&stream).ok();
-                break (
-                    CountedStream { stream, pacing_limit: PacingLimit::default(), _permit: permit },
-                    ip,
-                );
-            }
-        };
+        let (stream, ip) = accept_stream(&self.listener, &self.limiter).await?;
         let acceptor = self.tls.as_mut().map(|tls| tls.get_acceptor(Instant::now()));
         Ok(async move {
             let Some(acceptor) = acceptor else {
@@ -165,64 +146,6 @@ async fn serve_connection(
         .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.with_upgrades().await {
         tracing::debug!(%ip, %error, "an HTTP connection failed");
-    }
-}
-
-/// Holds the permit for as long as the socket is open, also after a WebSocket upgrade.
-struct CountedStream {
-    stream: TcpStream,
-    pacing_limit: PacingLimit,
-    _permit: ConnectionPermit,
-}
-
-impl CountedStream {
-    fn record_write(&mut self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        if let Poll::Ready(Ok(length)) = result {
-            self.pacing_limit.record_write(&self.stream, length);
-        }
-        result
-    }
-}
-
-impl AsyncRead for CountedStream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for CountedStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write(context, bytes);
-        self.record_write(result)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        self.record_write(result)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
 

@@ -2,9 +2,10 @@
 //!
 //! Every number and flag of the status is a metric, named after its path.
 
-use blindcast_router_core::{DeliveryStatistics, SEEK_LATENCY_BOUNDS_MS};
+use blindcast_protocol::range::ServerLoad;
+use blindcast_router_core::{DeliveryStatistics, EdgeStatistics, SEEK_LATENCY_BOUNDS_MS};
 use prometheus::{
-    CounterVec, GaugeVec, Opts, Registry, TextEncoder,
+    CounterVec, Gauge, GaugeVec, Opts, Registry, TextEncoder,
     proto::{Bucket, Histogram, Metric, MetricFamily, MetricType},
 };
 use serde_json::Value;
@@ -50,9 +51,28 @@ const COUNTER_FIELDS: &[&str] = &[
     "viewer_bytes",
 ];
 
+/// A name, a description, and the value for one edge.
+type EdgeMetric = (&'static str, &'static str, fn(&ServerLoad) -> f64);
+
+const EDGE_GAUGES: [EdgeMetric; 4] = [
+    ("uplink_bytes_per_s", "The configured uplink.", |load| load.uplink_bytes_per_s as f64),
+    ("backlog_seconds", "Time to send the admitted reads.", |load| load.backlog.as_secs_f64()),
+    ("connection_count", "Open connections of viewers.", |load| load.connection_count as f64),
+    ("cached_bytes", "Ciphertext in memory.", |load| load.cached_bytes as f64),
+];
+
+const EDGE_COUNTERS: [EdgeMetric; 3] = [
+    ("sent_bytes", "Ciphertext for viewers.", |load| load.sent_bytes as f64),
+    ("filled_bytes", "Ciphertext from routers.", |load| load.filled_bytes as f64),
+    ("refused_count", "Refused reads.", |load| load.refused_count as f64),
+];
+
 pub(super) fn encode_metrics(status: &RouterStatus) -> anyhow::Result<String> {
     let registry = Registry::new();
     register_metrics(&registry, &[], &serde_json::to_value(status)?)?;
+    if let Some(router) = &status.statistics {
+        register_edge_metrics(&registry, &router.delivery.edges)?;
+    }
     let mut families = registry.gather();
     families
         .extend(status.statistics.as_ref().map(|router| create_seek_histogram(&router.delivery)));
@@ -91,6 +111,30 @@ fn register_metrics(registry: &Registry, path: &[&str], value: &Value) -> promet
         samples.for_each(|(labels, number)| gauges.with_label_values(&labels).set(number));
         registry.register(Box::new(gauges))
     }
+}
+
+/// Every router reports every edge, under the label `url`.
+fn register_edge_metrics(registry: &Registry, edges: &[EdgeStatistics]) -> prometheus::Result<()> {
+    let count = Gauge::new("blindcast_edge_count", "Edges that this router offers to viewers.")?;
+    count.set(edges.len() as f64);
+    registry.register(Box::new(count))?;
+    let create_options =
+        |name, help| Opts::new(name, help).namespace("blindcast").subsystem("edge");
+    for (name, help, get_value) in EDGE_GAUGES {
+        let gauges = GaugeVec::new(create_options(name, help), &["url"])?;
+        edges
+            .iter()
+            .for_each(|edge| gauges.with_label_values(&[&edge.url]).set(get_value(&edge.load)));
+        registry.register(Box::new(gauges))?;
+    }
+    for (name, help, get_value) in EDGE_COUNTERS {
+        let counters = CounterVec::new(create_options(name, help), &["url"])?;
+        edges.iter().for_each(|edge| {
+            counters.with_label_values(&[&edge.url]).inc_by(get_value(&edge.load))
+        });
+        registry.register(Box::new(counters))?;
+    }
+    Ok(())
 }
 
 /// The core counts seeks in buckets of its own, which the dashboard and the simulator read too.

@@ -7,7 +7,6 @@ mod listener;
 mod message;
 mod metrics;
 mod routes;
-mod tls;
 
 pub(crate) use self::{
     archive::create_replay_routes, health::create_fault_routes, listener::Listener,

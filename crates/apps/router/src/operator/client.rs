@@ -10,11 +10,13 @@ use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_catalog::{
     CatalogNode, Command, Conflict, Head, Rejection, RouterRecord, SavedSummary,
 };
-use blindcast_format::{PublicKey, SigningKey, TitleId};
+use blindcast_format::{PublicKey, Signed, SigningKey, TitleId};
 use blindcast_native::get_wall_time;
 use blindcast_process::http::to_http_url;
 use blindcast_protocol::invitation::{Invitation, InvitationLink};
+use blindcast_protocol::range::EdgeClaims;
 use blindcast_router_core::ArchivePacks;
+use blindcast_router_core::EdgeStatistics;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -343,6 +345,36 @@ impl OperatorClient {
             tracing::warn!("the backup is complete, but the metrics will not show it: {error:#}");
         }
         Ok(length)
+    }
+
+    pub fn create_edge_token(&self, url: String, lifetime: Duration) -> Signed<EdgeClaims> {
+        self.key.sign(EdgeClaims { url, expires: get_wall_time() + lifetime })
+    }
+
+    pub async fn revoke_edge_token(
+        &self,
+        token: &Signed<EdgeClaims>,
+    ) -> anyhow::Result<CommandReceipt> {
+        ensure!(
+            token.get_signer() == self.get_public_key(),
+            "the edge token is not signed by this cluster's operator"
+        );
+        self.execute(&Command::RevokeToken { digest: token.compute_credential_digest() }).await
+    }
+
+    /// Returns the edges that the first serving router knows.
+    pub async fn list_edges(&self) -> anyhow::Result<Vec<EdgeStatistics>> {
+        let mut result = Err(anyhow::anyhow!("no router is configured"));
+        for url in &self.router_urls {
+            result = self.get_status(url).await.and_then(|status| {
+                let statistics = status.statistics.with_context(|| format!("{url} is starting"))?;
+                Ok(statistics.delivery.edges)
+            });
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
     }
 
     /// `text` is a token, or a dashboard URL with one. Routers that the leader skips are told directly,

@@ -34,7 +34,7 @@ use crate::state::Storefront;
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
     style-src 'self'; font-src 'self'; img-src 'self' data:; media-src blob:; worker-src 'self' blob:; \
-    connect-src 'self' ws: wss:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
+    connect-src 'self' ws: wss: http: https:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
 
 /// Bytes of a claim or a payment event.
 const MAX_BODY_LENGTH: usize = 64 << 10;

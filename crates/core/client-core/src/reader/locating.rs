@@ -177,6 +177,7 @@ impl Reader {
             self.endpoint.check_routers(now);
         }
         self.endpoint.add_capability(now, located.capability.clone());
+        self.endpoint.add_range_offers(now, located);
         match active.start_fetches(now, router, header, located, &title.lanes, &mut self.endpoint) {
             Ok(()) if active.options.mode == ReadMode::Prepare => {
                 let root = active.root;

@@ -91,13 +91,24 @@ impl Delivery {
                 )?;
                 // The router reads upstream in its own name, for all readers together.
                 read.capability = None;
-                self.admit_session_read(context, connection, read)?;
+                if self.edges.contains_key(&connection) {
+                    // An edge reads once for all of its viewers, so one session's limits do not apply.
+                    self.check_relay_capacity(connection)?;
+                    self.promote_fill(read);
+                } else {
+                    self.admit_session_read(context, connection, read)?;
+                }
                 if read.origin == ReadOrigin::Upstream && self.lanes.is_cache(peer) {
                     self.lanes.record_fill(peer, read);
                     if !is_hedge {
                         self.promote_fill(read);
                     }
                 }
+            }
+            // The gate has authorized it.
+            (None, _) if self.range_endpoint.gate.has_client(connection) => {
+                read.capability = None;
+                self.admit_session_read(context, connection, read)?;
             }
             // A read passes through at most two routers, so it cannot loop.
             (None, ReadOrigin::Relay(peer) | ReadOrigin::UncachedRelay(peer))
@@ -151,6 +162,13 @@ impl Delivery {
         context.broadcast(&LocateMessage::EgressLoad(self.relay.budget.create_report(context.now)));
     }
 
+    fn check_relay_capacity(&self, connection: ConnectionId) -> Result<(), RefusalReason> {
+        let is_full = self.relay.get_fill_count() >= MAX_FILL_COUNT
+            || self.relay.proxy.get_waiter_count() >= MAX_WAITER_COUNT
+            || self.relay.proxy.has_max_waiters(connection);
+        if is_full { Err(RefusalReason::Busy) } else { Ok(()) }
+    }
+
     /// Checks the limits, and lowers the priority of an excessive read.
     pub(crate) fn admit_session_read(
         &mut self,
@@ -158,16 +176,14 @@ impl Delivery {
         connection: ConnectionId,
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
+        self.check_relay_capacity(connection)?;
         let Context { now, network, .. } = context;
         let limits = self.session_limits.entry(connection).or_default();
         let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);
         let fill_count = self.relay.get_fill_count();
         let waiter_count = self.relay.proxy.get_waiter_count();
         let is_contended = 2 * fill_count >= MAX_FILL_COUNT || 2 * waiter_count >= MAX_WAITER_COUNT;
-        if fill_count >= MAX_FILL_COUNT
-            || waiter_count >= MAX_WAITER_COUNT
-            || self.relay.proxy.has_max_waiters(connection)
-            || !limits.relay_bytes.try_spend(*now, byte_count, network.get_uplink_bytes_per_s())
+        if !limits.relay_bytes.try_spend(*now, byte_count, network.get_uplink_bytes_per_s())
             || !network.admit_relay(*now, connection, byte_count, is_contended)
         {
             return Err(RefusalReason::Busy);

@@ -1,7 +1,7 @@
 //! What [`Delivery`](crate::Delivery) can use while it handles an input.
 
 use blindcast_catalog::CatalogView;
-use blindcast_protocol::{Timestamp, locate::LocateMessage, session::CredentialId, time::WallTime};
+use blindcast_protocol::{Message, Timestamp, session::CredentialId, time::WallTime};
 use blindcast_router_directory::SourceDirectory;
 use blindcast_router_membership::Network;
 
@@ -30,7 +30,7 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     /// Sends `message` to every other live router.
-    pub(crate) fn broadcast(&mut self, message: &LocateMessage) {
+    pub(crate) fn broadcast(&mut self, message: &(impl Clone + Into<Message>)) {
         let routers = &self.network.routers;
         let connections: Vec<_> = routers
             .list_live_routers()

@@ -9,6 +9,7 @@ mod budget;
 mod chunk_trees;
 mod context;
 mod demand;
+mod edges;
 mod fill_forecast;
 mod holder_paths;
 mod hot;
@@ -21,6 +22,8 @@ mod playhead;
 mod probe_targets;
 mod push;
 mod push_cost;
+mod range_endpoint;
+mod range_servers;
 mod relay;
 mod scenes;
 mod session_warm_up;
@@ -40,11 +43,15 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
-    demand::DemandTracker, lanes::Lanes, probe_targets::ProbeTargets, relay::Relay,
+    demand::DemandTracker, edges::JoinedEdge, lanes::Lanes, probe_targets::ProbeTargets,
+    range_endpoint::RangeEndpoint, range_servers::RangeServers, relay::Relay,
     session_warm_up::SessionWarmUp,
 };
 
-pub use self::context::{BarrierId, CatalogClient, Context};
+pub use self::{
+    context::{BarrierId, CatalogClient, Context},
+    range_servers::EdgeStatistics,
+};
 
 /// Period at which expired demand, lanes and announcements are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -70,6 +77,8 @@ pub struct DeliveryStatistics {
     /// Viewers that have lately requested a segment through this router. Downloads are not counted.
     pub viewer_count: u64,
     pub hot_titles: Vec<HotTitle>,
+    /// The edges of the whole cluster.
+    pub edges: Vec<EdgeStatistics>,
     /// Seeks by the latency that their viewers reported, for the bounds in `SEEK_LATENCY_BOUNDS_MS`
     /// and then for longer ones. The counts are not cumulative.
     pub seek_latency_counts: [u64; SEEK_LATENCY_BOUNDS_MS.len() + 1],
@@ -93,8 +102,11 @@ pub struct Delivery {
     announcements: Announcements,
     chunk_trees: ChunkTrees,
     demand: DemandTracker,
+    edges: FxHashMap<ConnectionId, JoinedEdge>,
     lanes: Lanes,
     probe_targets: ProbeTargets,
+    range_endpoint: RangeEndpoint,
+    range_servers: RangeServers,
     relay: Relay,
     session_warm_up: SessionWarmUp,
     sweep_at: Timestamp,
@@ -113,8 +125,11 @@ impl Delivery {
             announcements: Announcements::default(),
             chunk_trees: ChunkTrees::default(),
             demand: DemandTracker::default(),
+            edges: FxHashMap::default(),
             lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
+            range_endpoint: RangeEndpoint::new(config),
+            range_servers: RangeServers::new(config.cluster_secret),
             relay: Relay::new(config),
             session_warm_up: SessionWarmUp::default(),
             sweep_at: Timestamp::default(),
@@ -123,7 +138,7 @@ impl Delivery {
         }
     }
 
-    /// Handles a `Transfer`, `Signal` or `Locate` message.
+    /// Handles a `Transfer`, `Signal`, `Locate` or `Range` message.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
@@ -136,9 +151,15 @@ impl Delivery {
                 self.forward_signal(context, connection, sender, signal)
             }
             (Message::Transfer(message), _) => self.handle_transfer(context, connection, message),
+            (Message::Range(message), _) => {
+                self.handle_range_message(context, connection, sender, message)
+            }
             (Message::Locate(LocateMessage::Demand(demand)), Sender::Router(_)) => {
                 let holders = context.directory.get_sources(demand.serial);
                 self.demand.record_remote(context.now, demand, &holders);
+                if self.demand.is_hot(context.now, demand.serial) {
+                    self.advertise_range_endpoint(context);
+                }
             }
             (Message::Locate(LocateMessage::Announce { root }), Sender::Router(_)) => {
                 self.warm_premiere(context, root)
@@ -204,6 +225,7 @@ impl Delivery {
         self.session_warm_up.remove_session(connection);
         self.authorizer.remove_connection(connection);
         self.session_limits.remove(&connection);
+        self.edges.remove(&connection);
         self.relay.handle_connection_closed(context, connection);
         if let Sender::Peer(peer) = sender {
             self.lanes.remove_peer(peer);
@@ -230,6 +252,7 @@ impl Delivery {
             );
             self.demand.remove_expired(context.now);
             self.chunk_trees.remove_expired(context.now);
+            self.range_servers.remove_expired(context.now);
             self.lanes.remove_expired(context.now);
             self.lanes.renew_parents(context);
             self.warm_audiences(context);
@@ -256,6 +279,7 @@ impl Delivery {
             repair_bytes: self.relay.repair_bytes,
             cached_bytes: self.relay.get_cached_bytes(),
             viewer_count: self.access.list_viewed_titles(self.sweep_at).count() as u64,
+            edges: self.range_servers.list_edges(),
             hot_titles: self.list_hot_titles(self.sweep_at),
             ..self.statistics.clone()
         }

@@ -47,6 +47,7 @@ impl Delivery {
                 );
             }
         };
+        self.offer_range_servers(context, connection, &locate, &mut located);
         let (orders, tree_requests) =
             if locate.mode == ReadMode::Seek && locate.urgent_percent.is_some() {
                 (
@@ -166,7 +167,7 @@ impl Delivery {
             peer,
             ranges: ranges.map(|(pack, blocks)| (pack.serial, blocks)).collect(),
             priority,
-            is_forwardable: !locate.lanes.is_empty() && packs.iter().any(|pack| pack.is_hot),
+            is_forwardable: packs.iter().any(|pack| pack.is_hot),
         };
         let mut located = Located {
             request: locate.request,
@@ -176,6 +177,7 @@ impl Delivery {
             lanes: Vec::new(),
             forwarded_offers: Vec::new(),
             pushes: Vec::new(),
+            range_offers: Vec::new(),
             seek_deadline: seek_deadline.max(buffer / 2),
             load: self.get_load(context.now),
         };

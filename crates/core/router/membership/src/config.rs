@@ -31,6 +31,8 @@ pub struct RouterConfig {
     pub cluster_secret: [u8; 32],
     /// Rate of all egress, or `None` to send without pacing.
     pub uplink_bytes_per_s: Option<u64>,
+    /// The public URL of the range endpoint, or `None` if the router has none.
+    pub range_url: Option<String>,
     /// Memory for the ciphertext that the router has relayed. The default holds a premiere's first minutes.
     pub scene_cache_bytes: usize,
     /// Random, except in simulations.
@@ -57,6 +59,7 @@ impl RouterConfig {
             id,
             cluster_secret,
             uplink_bytes_per_s: None,
+            range_url: None,
             scene_cache_bytes: 256 << 20,
             seed,
             router_timeout: Duration::from_millis(400),

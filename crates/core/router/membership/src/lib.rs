@@ -17,8 +17,8 @@ mod router_table;
 mod sessions;
 mod state;
 mod suspensions;
-mod token_bucket;
 
+pub use blindcast_transfer::{RelayBucket, TokenBucket};
 pub use capabilities::CapabilityIssuer;
 pub use config::{DEFAULT_RELAY_SHARE, ReplicationMode, RouterConfig, derive_archive_token};
 pub use deadlines::DeadlineQueue;
@@ -27,4 +27,3 @@ pub use majority::is_majority;
 pub use router_table::RouterTable;
 pub use state::{Network, NetworkEvent, NetworkStatistics, Sender, Session};
 pub use suspensions::Suspensions;
-pub use token_bucket::{RelayBucket, TokenBucket};

@@ -28,9 +28,6 @@ use crate::{
     suspensions::Suspensions,
 };
 
-/// Share of the configured uplink that is used, so that queues form where priorities apply.
-const EGRESS_PERCENT: u64 = 94;
-
 /// Lower request IDs belong to the fetcher of `delivery`.
 const FIRST_REQUEST: u64 = 1 << 62;
 
@@ -41,8 +38,7 @@ impl Network {
     pub fn new(config: &RouterConfig, now: Timestamp) -> Self {
         let mut outbox = Outbox::default();
         if let Some(bytes_per_s) = config.uplink_bytes_per_s {
-            let rate = EgressRate::limit_all(bytes_per_s / 100 * EGRESS_PERCENT);
-            outbox.push(Output::SetEgressRate(rate));
+            outbox.push(Output::SetEgressRate(EgressRate::for_server(bytes_per_s)));
         }
         let mut random = StdRng::from_seed(config.derive_seed(&format!("network {}", now.0)));
         Self {
@@ -194,7 +190,7 @@ impl Network {
                 return self.handle_message(now, connection, message);
             }
             Input::Closed { connection, .. } => self.remove_connection(connection),
-            Input::Described { .. } | Input::Opened { .. } => {}
+            Input::RangeAccepted { .. } | Input::Described { .. } | Input::Opened { .. } => {}
         }
         None
     }

@@ -11,12 +11,10 @@ use blindcast_protocol::{
     ConnectionId, Timestamp,
     session::{get_client_network, is_local_network},
 };
+use blindcast_transfer::{RelayBucket, SeekBucket, TokenBucket};
 use rustc_hash::FxHashMap;
 
-use crate::{
-    state::Network,
-    token_bucket::{RelayBucket, TokenBucket},
-};
+use crate::state::Network;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -32,12 +30,6 @@ const SIGNALS_PER_S: f64 = 50.0;
 /// Such messages at once.
 const SIGNAL_BURST: f64 = 200.0;
 
-/// Relayed bytes with seek priority, as a share of the uplink.
-const SEEK_UPLINK_SHARE: f64 = 0.05;
-
-/// Such bytes at once.
-const SEEK_BURST_BYTES: f64 = 16e6;
-
 /// Reads while the relay's table of fetches is half full. One network cannot fill the other half
 /// before its fetches time out.
 const CONTENDED_READS_PER_S: f64 = 50.0;
@@ -52,7 +44,7 @@ const ADDRESSEE_BUCKET_COUNT: usize = 32;
 struct Quota {
     locates: TokenBucket,
     signals: [TokenBucket; ADDRESSEE_BUCKET_COUNT],
-    seek_bytes: TokenBucket,
+    seek_bytes: SeekBucket,
     relay_bytes: RelayBucket,
     contended_reads: TokenBucket,
 }
@@ -73,7 +65,7 @@ impl Quotas {
         self.by_network.retain(|_, quota| {
             let Quota { locates, signals, seek_bytes, relay_bytes, contended_reads } = &**quota;
             let mut buckets =
-                signals.iter().chain([locates, seek_bytes, &relay_bytes.0, contended_reads]);
+                signals.iter().chain([locates, &seek_bytes.0, &relay_bytes.0, contended_reads]);
             !buckets.all(|bucket| bucket.is_full(now))
         });
     }
@@ -141,9 +133,9 @@ impl Network {
         connection: ConnectionId,
         byte_count: f64,
     ) -> bool {
-        let bytes_per_s = SEEK_UPLINK_SHARE * self.get_uplink_bytes_per_s() as f64;
+        let uplink_bytes_per_s = self.get_uplink_bytes_per_s();
         self.spend_quota(connection, |quota| {
-            quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, SEEK_BURST_BYTES)
+            quota.seek_bytes.try_spend(now, byte_count, uplink_bytes_per_s)
         })
     }
 }

@@ -10,6 +10,7 @@ use blindcast_protocol::{
     session::{Hello, Role, SessionMessage},
     transfer::TransferMessage,
 };
+use blindcast_transfer::TokenBucket;
 use bytes::Bytes;
 
 use crate::{
@@ -17,7 +18,6 @@ use crate::{
     quotas::LOCATES_PER_S,
     redirects::RedirectBackoff,
     state::{Connection, Network, NetworkEvent, Sender, Session},
-    token_bucket::TokenBucket,
 };
 
 /// Seconds of its sustained rate that a session may send at once.

@@ -6,6 +6,7 @@ use blindcast_format::{ClusterId, PeerId};
 use blindcast_protocol::{
     ConnectionId, Outbox, RouterId, Timestamp, nat::NatProfile, session::Role,
 };
+use blindcast_transfer::TokenBucket;
 use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,6 @@ use crate::{
     capabilities::CapabilityIssuer, config::RouterConfig, deadlines::DeadlineQueue,
     denials::RelayedDenials, quotas::Quotas, redirects::RedirectBackoff,
     relayed_heartbeats::RelayedHeartbeats, router_table::RouterTable, suspensions::Suspensions,
-    token_bucket::TokenBucket,
 };
 
 /// The authenticated remote end of a connection.

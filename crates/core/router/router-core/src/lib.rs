@@ -13,7 +13,9 @@ mod owner;
 mod rebalancing;
 mod router;
 
-pub use blindcast_router_delivery::{DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
+pub use blindcast_router_delivery::{
+    DeliveryStatistics, EdgeStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS,
+};
 pub use blindcast_router_directory::{
     ArchivePacks, CapacityStatistics, HealthStatistics, PackHealth, RepairStatistics, TabCounts,
     classify_pack, classify_stripe,

@@ -290,7 +290,13 @@ impl Router {
                 let context = &mut self.shared.create_context(now, Component::Owner);
                 self.owner.handle_message(context, connection, message);
             }
-            (message @ (Message::Transfer(_) | Message::Signal(_) | Message::Locate(_)), _) => {
+            (
+                message @ (Message::Transfer(_)
+                | Message::Signal(_)
+                | Message::Locate(_)
+                | Message::Range(_)),
+                _,
+            ) => {
                 self.deliver(now, connection, sender, message, None);
             }
             _ => self
@@ -354,7 +360,11 @@ impl Node for Router {
     type Event = RouterEvent;
 
     fn handle_input(&mut self, now: Timestamp, input: Input) {
-        if let Some((connection, sender, message)) = self.shared.network.handle_input(now, input) {
+        if self.delivery.is_range_input(&input) {
+            self.delivery.handle_range_input(&mut self.shared.create_delivery_context(now), input);
+        } else if let Some((connection, sender, message)) =
+            self.shared.network.handle_input(now, input)
+        {
             self.handle_message(now, connection, sender, message);
         }
         self.process_pending(now);

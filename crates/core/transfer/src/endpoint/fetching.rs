@@ -258,7 +258,8 @@ impl Endpoint {
         let verified_bytes = slices.iter().map(|slice| slice.get_payload().len() as u64).sum();
         let missing_bytes: u64 =
             spec.units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum();
-        let paths = self.build_paths(now, &sources, deadline, false);
+        let mut paths = self.build_paths(now, &sources, deadline, false);
+        paths.extend(self.build_range_paths(now, &spec));
         let priority = spec.priority;
         let fetch = self.fetcher.create_job(now, spec, pushes);
         self.fetcher.add_paths(now, fetch, paths, &mut self.outbox);

@@ -1,8 +1,10 @@
 //! The network core of a tab, reader or uploader.
 
 mod bulk;
+mod edge;
 mod fetching;
 mod pacing;
+mod ranges;
 mod seeking;
 mod serving;
 mod warm_up;
@@ -36,12 +38,14 @@ use crate::{
     cache::PEER_CACHE_CAPACITY,
     dialer::Dialer,
     failures::RecentFailures,
+    range::RangeClient,
     retained_blocks::RetainedBlocks,
     sessions::Sessions,
     store_reads::{ReadToken, StoreReads},
 };
 
 pub use self::{
+    edge::{Edge, EdgeConfig, EdgeEvent},
     fetching::{FetchError, FetchRequest},
     seeking::{SeekRequest, list_seek_units},
 };
@@ -177,6 +181,7 @@ pub struct Endpoint {
     fetcher: Fetcher,
     warm_up: WarmUp,
     proxy: Proxy,
+    ranges: RangeClient,
     authorizer: ReadAuthorizer,
     clocks: ReportedClocks,
     capabilities: CapabilityStore,
@@ -216,6 +221,7 @@ impl Endpoint {
             fetcher: Fetcher::new(config.role == Role::Client),
             warm_up: WarmUp::default(),
             proxy: Proxy::new(PEER_CACHE_CAPACITY),
+            ranges: RangeClient::default(),
             authorizer: ReadAuthorizer::default(),
             clocks: ReportedClocks::default(),
             capabilities: CapabilityStore::default(),
@@ -462,14 +468,7 @@ impl Endpoint {
                             );
                         }
                     }
-                    reply => {
-                        if let TransferMessage::Data { slice, .. } = &reply {
-                            self.totals.received_bytes += slice.payload.len() as u64;
-                            self.record_transfer(now);
-                            self.sessions.record_slice(now, connection);
-                        }
-                        self.fetcher.handle_reply(now, connection, reply, &mut self.outbox);
-                    }
+                    reply => self.handle_reply(now, connection, reply),
                 }
             }
             (Message::Signal(signal), Some(_)) => {
@@ -508,6 +507,15 @@ impl Endpoint {
             }
             (_, None) => {}
         }
+    }
+
+    fn handle_reply(&mut self, now: Timestamp, connection: ConnectionId, reply: TransferMessage) {
+        if let TransferMessage::Data { slice, .. } = &reply {
+            self.totals.received_bytes += slice.payload.len() as u64;
+            self.record_transfer(now);
+            self.sessions.record_slice(now, connection);
+        }
+        self.fetcher.handle_reply(now, connection, reply, &mut self.outbox);
     }
 
     pub fn get_nat(&self) -> NatProfile {
@@ -592,7 +600,12 @@ impl Node for Endpoint {
 
     fn handle_input(&mut self, now: Timestamp, input: Input) {
         match input {
-            Input::Accepted { connection, .. } => self.outbox.push(Output::Close { connection }),
+            input if self.ranges.has_connection(input.get_connection()) => {
+                self.handle_range_input(now, input)
+            }
+            Input::Accepted { connection, .. } | Input::RangeAccepted { connection, .. } => {
+                self.outbox.push(Output::Close { connection })
+            }
             Input::Described { connection, description } => {
                 for connection in self.dialer.handle_described(
                     now,
@@ -645,7 +658,7 @@ impl Node for Endpoint {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        let output = self.outbox.pop()?;
+        let output = self.ranges.poll_output(&mut self.outbox)?;
         if let Output::Send { connection, priority, message, .. } = &output
             && let Some(length) = message.get_payload_length()
         {

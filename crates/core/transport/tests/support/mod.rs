@@ -55,6 +55,7 @@ pub fn create_ping() -> Message {
 pub fn drain_frames(multiplexer: &mut Multiplexer, now: Timestamp) -> Vec<(ConnectionId, Vec<u8>)> {
     std::iter::from_fn(|| match multiplexer.poll_transmit(now)? {
         Transmit::Frame { connection, frame } => Some((connection, frame)),
+        Transmit::Data { .. } => unreachable!("no range connection is added"),
         Transmit::Close { connection } => panic!("unexpected close of {connection:?}"),
     })
     .collect()

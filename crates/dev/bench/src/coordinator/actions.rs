@@ -64,6 +64,9 @@ impl Coordinator {
             Action::StartUpload { device } | Action::AbortUpload { device } => {
                 self.topology.clients.get_machine(device)
             }
+            Action::KillEdge { edge } | Action::StartEdge { edge } => {
+                self.topology.routers.get_machine(edge)
+            }
             Action::Announce { title } => self.topology.clients.get_machine(title),
             _ => self.machine,
         };
@@ -101,6 +104,8 @@ impl Coordinator {
                 tokio::task::spawn_blocking(|| fs::remove_dir_all(directory));
             }
             Action::StartArchive { archive } => self.start_archive(archive)?,
+            Action::KillEdge { edge } => processes.kill(ProcessName::Edge(edge)),
+            Action::StartEdge { edge } => processes.start(Role::Edge { edge })?,
             Action::StartUpload { device } => processes.start(Role::Device { device })?,
             Action::AbortUpload { device } => {
                 processes.kill(ProcessName::Device(device));

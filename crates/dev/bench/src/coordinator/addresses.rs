@@ -97,7 +97,7 @@ impl UdpAddresses {
     /// Returns the address of each peer in a process that is about to start on this machine.
     pub(super) fn list_addresses(&mut self, role: &Role) -> anyhow::Result<Vec<SocketAddrV4>> {
         let names = match role {
-            Role::Router { .. } => Vec::new(),
+            Role::Router { .. } | Role::Edge { .. } => Vec::new(),
             Role::Viewers { viewers, .. } => {
                 viewers.iter().copied().map(ProcessName::Viewers).collect()
             }

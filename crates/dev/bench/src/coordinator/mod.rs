@@ -118,10 +118,14 @@ impl Coordinator {
             fs::File::create(&history_path)
                 .with_context(|| format!("cannot create history {}", history_path.display()))?;
         }
-        let router_addresses = assign_router_addresses(machines, &topology, router_count)?;
+        let counts = [router_count, router_count, scenario.get_edge_count()];
+        let [router_addresses, range_addresses, edge_addresses] =
+            assign_server_addresses(machines, &topology, counts)?;
         let config = RunConfig {
             scenario,
             router_addresses,
+            range_addresses,
+            edge_addresses,
             listen_ip,
             history_path,
             is_scanning_secrets: arguments.scan_secrets,
@@ -169,21 +173,24 @@ async fn resolve_listen_ip(arguments: &RunArguments) -> anyhow::Result<IpAddr> {
     }
 }
 
-/// A machine's first port is for barriers. The next ones are for routers, by index.
-fn assign_router_addresses(
+/// Returns TCP addresses for several kinds of servers on the routers' machines, `counts` of each.
+/// A machine's first port is for barriers. The next ones are for those servers, by kind and index.
+fn assign_server_addresses<const KIND_COUNT: usize>(
     machines: &[MachineAddress],
     topology: &Topology,
-    router_count: usize,
-) -> anyhow::Result<Vec<MachineAddress>> {
-    if machines.is_empty() {
-        let create_address = |port| MachineAddress { host: Ipv4Addr::LOCALHOST.to_string(), port };
-        return Ok(find_free_ports(router_count)?.into_iter().map(create_address).collect());
-    }
-    let assign_address = |router| {
-        let MachineAddress { host, port } = &machines[topology.routers.get_machine(router)];
-        MachineAddress { host: host.clone(), port: port + 1 + router as u16 }
+    counts: [usize; KIND_COUNT],
+) -> anyhow::Result<[Vec<MachineAddress>; KIND_COUNT]> {
+    let free_ports = find_free_ports(if machines.is_empty() { counts.iter().sum() } else { 0 })?;
+    let mut offsets = 0..;
+    let assign_address = |(index, offset): (usize, usize)| match machines
+        .get(topology.routers.get_machine(index))
+    {
+        Some(MachineAddress { host, port }) => {
+            MachineAddress { host: host.clone(), port: port + 1 + offset as u16 }
+        }
+        None => MachineAddress { host: Ipv4Addr::LOCALHOST.to_string(), port: free_ports[offset] },
     };
-    Ok((0..router_count).map(assign_address).collect())
+    Ok(counts.map(|count| (0..count).zip(&mut offsets).map(assign_address).collect()))
 }
 
 fn create_directory(arguments: &RunArguments) -> anyhow::Result<(RunDirectory, ProcessGroup)> {

@@ -50,6 +50,7 @@ impl Coordinator {
     ) -> anyhow::Result<Timestamp> {
         self.set_up_routers().await?;
         self.pass_barrier("routers are ready", ()).await?;
+        self.start_edges()?;
         self.start_initial_tabs().await?;
         self.pass_barrier("tabs are ready", ()).await?;
         self.upload_catalog().await?;
@@ -77,6 +78,7 @@ impl Coordinator {
             .context("--resume needs the --data-dir of a started run, or --start-at")?;
         write_json(&path, &start)?;
         self.start_routers()?;
+        self.start_edges()?;
         self.start_archives()?;
         self.skip_past_actions(get_time() - start)?;
         Ok(start)
@@ -96,6 +98,12 @@ impl Coordinator {
         let routers =
             self.topology.routers.list_nodes(self.machine, self.config.scenario.routers.count);
         routers.into_iter().try_for_each(|router| self.processes.start(Role::Router { router }))
+    }
+
+    fn start_edges(&mut self) -> anyhow::Result<()> {
+        let count = self.config.scenario.get_edge_count();
+        let edges = self.topology.routers.list_nodes(self.machine, count);
+        edges.into_iter().try_for_each(|edge| self.processes.start(Role::Edge { edge }))
     }
 
     fn start_archives(&mut self) -> anyhow::Result<()> {

@@ -1,6 +1,7 @@
 //! The processes of a benchmark. Each runs product code, and adds a shaped link and a record.
 
 mod clients;
+mod edge;
 mod router;
 mod store;
 mod tab;
@@ -30,6 +31,7 @@ use crate::{
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Role {
     Router { router: usize },
+    Edge { edge: usize },
     Tab { tab: usize, plan: TabPlan },
     Archive { archive: usize },
     Viewers { host: usize, viewers: Vec<usize> },
@@ -43,6 +45,7 @@ impl Role {
     pub(crate) fn get_name(&self) -> ProcessName {
         match *self {
             Self::Router { router } => ProcessName::Router(router),
+            Self::Edge { edge } => ProcessName::Edge(edge),
             Self::Tab { tab, .. } => ProcessName::Tab(tab),
             Self::Archive { archive } => ProcessName::Archive(archive),
             Self::Viewers { host, .. } => ProcessName::Viewers(host),
@@ -118,18 +121,20 @@ pub(crate) fn run_process(arguments: ProcessArguments) -> anyhow::Result<()> {
     let table = HostTable::open(&directory.get_host_table_path())?;
     let remote_hosts = Arc::new(RemoteHosts {
         internet: Internet::new(&config.scenario),
-        routers: config.list_router_urls().into_iter().zip(config.list_router_links()).collect(),
+        routers: config.list_servers(),
         find_host: Box::new(move |address| table.find_link(address)),
     });
     let udp_addresses = arguments.udp_addresses;
     let context = ProcessContext { name, directory, config, history, udp_addresses, remote_hosts };
     let runtime = match role {
         Role::Router { .. } => blindcast_router::create_runtime()?,
+        Role::Edge { .. } => blindcast_edge::create_runtime()?,
         _ => blindcast_holder::create_runtime()?,
     };
     runtime.block_on(async {
         match role {
             Role::Router { router } => router::run_router(&context, router).await,
+            Role::Edge { edge } => edge::run_edge(&context, edge).await,
             Role::Tab { tab, plan } => tab::run_tab(&context, tab, plan).await,
             Role::Archive { archive } => tab::run_archive(&context, archive).await,
             Role::Viewers { viewers, .. } => clients::run_viewers(&context, &viewers).await,

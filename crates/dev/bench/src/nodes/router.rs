@@ -8,7 +8,9 @@ use std::{
 
 use blindcast_native::{Activity, DriverConfig, get_time};
 use blindcast_protocol::{RouterId, Timestamp};
-use blindcast_router::{Limits, RouterConfig, RouterHandle, Secret, start_router_with};
+use blindcast_router::{
+    Limits, RangeEndpointConfig, RouterConfig, RouterHandle, Secret, start_router_with,
+};
 use blindcast_router_core::RouterStatistics;
 use blindcast_testkit::{
     EventKind,
@@ -65,6 +67,10 @@ pub(crate) fn create_router_config(
     RouterConfig {
         public_url: Some(router_urls[router].clone()),
         router_urls,
+        range_endpoint: Some(RangeEndpointConfig {
+            listen_address: (config.listen_ip, config.range_addresses[router].port).into(),
+            public_url: None,
+        }),
         // All peers of one machine have one address.
         limits: Limits { has_address_limits: false, ..Limits::default() },
         replication: config.scenario.storage.replication,

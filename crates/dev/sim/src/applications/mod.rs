@@ -1,6 +1,7 @@
 //! The disks and event handlers around each kind of node.
 
 mod client;
+mod edge;
 mod router;
 mod tab;
 mod withdrawal;
@@ -11,6 +12,7 @@ pub(crate) use self::{
         CustomApplication, DeviceApplication, RequestApplication, SUCCESSOR_DELAY, SharedTitle,
         Successors, VerifierApplication, ViewerApplication,
     },
+    edge::EdgeApplication,
     router::RouterApplication,
     tab::{ContentPool, TabApplication},
     withdrawal::{PersistentViewer, WithdrawingOwner},

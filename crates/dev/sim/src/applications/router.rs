@@ -87,6 +87,7 @@ impl Application for RouterApplication {
 
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Router {
         let now = environment.context.now;
+        environment.set_worker_cpu_factor(self.cpu_factor);
         self.proposals.clear();
         self.forwarding = ForwardingCounter::default();
         self.core_thread = (self.cpu_factor > 0.0).then(|| CoreThread::new(self.cpu_factor));

@@ -6,6 +6,7 @@
 mod frame;
 mod ice;
 mod path;
+mod range;
 mod receive;
 mod send;
 mod setup;
@@ -28,6 +29,7 @@ pub(crate) use self::{
 };
 use crate::{
     engine::ActorId,
+    range_workers::RangeWorkers,
     signal::{
         Context, Signal, Timer,
         packet::{self, Deferred, Families, Packet, Socket},
@@ -38,9 +40,20 @@ use crate::{
 const CHANNEL_FAILURE_TIMEOUT: Duration = Duration::from_secs(24);
 
 const URL_PREFIX: &str = "ws://host-";
+const RANGE_URL_PREFIX: &str = "https://host-";
 
 pub(crate) fn format_url(host: ActorId) -> String {
     format!("{URL_PREFIX}{}", host.0)
+}
+
+/// A client needs the server's region to time its handshake.
+pub(crate) fn format_range_url(host: ActorId, region: u16) -> String {
+    format!("{RANGE_URL_PREFIX}{}.region-{region}", host.0)
+}
+
+fn parse_range_url(url: &str) -> Option<(ActorId, u16)> {
+    let (host, region) = url.strip_prefix(RANGE_URL_PREFIX)?.split_once(".region-")?;
+    Some((ActorId(host.parse().ok()?), region.parse().ok()?))
 }
 
 /// The sending side of a connection whose other end has answered.
@@ -58,6 +71,8 @@ struct Connection {
     remote: Option<Socket>,
     remote_families: Families,
     send_stream: Option<Box<SendStream>>,
+    /// The server's end of a connection to a range endpoint.
+    is_range_server: bool,
     is_open: bool,
     is_writable: bool,
     /// The node has closed the connection, and gets no further input from it.
@@ -105,6 +120,7 @@ pub(crate) struct Interface {
     stun_server_count: usize,
     inputs: VecDeque<Input>,
     pub(crate) egress: Egress,
+    pub(crate) range_workers: RangeWorkers,
 }
 
 impl Interface {
@@ -125,12 +141,16 @@ impl Interface {
             stun_server_count: 0,
             inputs: VecDeque::new(),
             egress: Egress::default(),
+            range_workers: RangeWorkers::default(),
         }
     }
 
     pub(crate) fn handle_output(&mut self, context: &mut Context<'_>, output: Output) {
         match output {
             Output::Connect { connection, url } => self.connect(context, connection, &url),
+            Output::ConnectRange { connection, url } => {
+                self.connect_range(context, connection, &url)
+            }
             Output::CreateOffer { connection } => self.create_offer(context, connection),
             Output::AcceptOffer { connection, offer } => {
                 self.accept_offer(context, connection, &offer)
@@ -259,6 +279,7 @@ impl Connection {
             remote: None,
             remote_families: Families::default(),
             send_stream: None,
+            is_range_server: false,
             is_open: false,
             is_writable: false,
             is_closing: false,

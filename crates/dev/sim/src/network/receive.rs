@@ -28,6 +28,7 @@ impl Interface {
     pub(crate) fn is_from(&mut self, packet: &Packet, hosts: &[ActorId]) -> bool {
         let sender = match packet {
             Packet::Connect(caller)
+            | Packet::ConnectRange(caller)
             | Packet::Handshake { caller, .. }
             | Packet::Established { caller, .. } => Some(caller.socket),
             Packet::Frames { to, .. } | Packet::Congestion { to, .. } | Packet::Close { to } => {
@@ -40,9 +41,10 @@ impl Interface {
     pub(crate) fn handle_packet(&mut self, context: &mut Context<'_>, packet: Packet) {
         let now = context.now;
         match packet {
-            Packet::Connect(_) | Packet::Handshake { .. } | Packet::Established { .. } => {
-                self.handle_setup_packet(context, packet)
-            }
+            Packet::Connect(_)
+            | Packet::ConnectRange(_)
+            | Packet::Handshake { .. }
+            | Packet::Established { .. } => self.handle_setup_packet(context, packet),
             Packet::Frames { to, frames } => _ = self.receive_frames(context, to, frames),
             Packet::Congestion { to, frame_number, delay, is_lost } => {
                 self.advance_flow(context, to.connection, None);
@@ -98,11 +100,14 @@ impl Interface {
                 Signal::Packet(packet),
             );
         }
-        let time = if is_lost {
+        let mut time = if is_lost {
             exit_time.max(now + route.rtt + Duration::from_secs_f64(modem.access_link.buffer_s))
         } else {
             exit_time
         };
+        if connection.is_range_server {
+            time = time.max(self.range_workers.charge_requests(now, messages.len()));
+        }
         if !messages.is_empty() || is_lost {
             self.deliver(context, to, time, Deferred::Deliver(messages));
         }

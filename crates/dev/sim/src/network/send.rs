@@ -26,6 +26,7 @@ impl Interface {
                 Transmit::Frame { connection, frame } => {
                     self.advance_flow(context, connection, Some(frame))
                 }
+                Transmit::Data { .. } => unreachable!("modeled frames copy no payload"),
                 Transmit::Close { connection } => {
                     self.connections
                         .entry(connection)
@@ -60,6 +61,9 @@ impl Interface {
         let (Some(send_stream), Some(to)) = (&mut connection.send_stream, connection.remote) else {
             return;
         };
+        if let Some(frame) = frame.as_ref().filter(|_| connection.is_range_server) {
+            self.range_workers.charge_sent_bytes(context.now, frame.length);
+        }
         let SendStream { route, flow, unreported_length, advance_at } = &mut **send_stream;
         let (now, path) = (context.now, &mut RoutedPath(&mut self.modem, route));
         match frame.map(|frame| (get_wire_length(connection.kind, frame.length), frame)) {

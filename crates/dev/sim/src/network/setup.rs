@@ -113,7 +113,7 @@ impl Interface {
         connection.remote
     }
 
-    fn describe_caller(
+    pub(super) fn describe_caller(
         &self,
         context: &Context<'_>,
         id: ConnectionId,
@@ -133,6 +133,7 @@ impl Interface {
         let own = self.modem.access_link;
         match &packet {
             Packet::Connect(caller) => self.accept_websocket(context, caller),
+            Packet::ConnectRange(caller) => self.accept_range(context, caller),
             Packet::Handshake { to, caller } => {
                 if let Some(connection) = self.find_connection(*to)
                     && connection.send_stream.is_none()
@@ -193,7 +194,7 @@ impl Interface {
         self.send_established(context, connection, caller.socket, delay, latency);
     }
 
-    fn send_established(
+    pub(super) fn send_established(
         &mut self,
         context: &mut Context<'_>,
         connection: ConnectionId,
@@ -208,7 +209,7 @@ impl Interface {
         self.egress.transmit(context, to.host, time, Signal::Packet(packet));
     }
 
-    fn create_send_stream(&mut self, id: ConnectionId, caller: &Caller) -> &Route {
+    pub(super) fn create_send_stream(&mut self, id: ConnectionId, caller: &Caller) -> &Route {
         let connection = self.connections.get_mut(&id).expect("the connection is being set up");
         let route =
             Route::new(&self.internet, &mut self.modem, connection.kind, caller.access_link);
@@ -222,7 +223,10 @@ impl Interface {
 
 /// Answers a packet for which a host has no connection, or no running process.
 pub(crate) fn refuse_packet(context: &mut Context<'_>, packet: &Packet) {
-    if let Packet::Connect(caller) | Packet::Established { caller, .. } = packet {
+    if let Packet::Connect(caller)
+    | Packet::ConnectRange(caller)
+    | Packet::Established { caller, .. } = packet
+    {
         let to = caller.socket;
         context.send(to.host, context.now + caller.latency, Signal::Packet(Packet::Close { to }));
     }

@@ -86,6 +86,9 @@ pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Report>
         let timeline = run.run_measurement(started_at);
         let verified_title_count = run.verify_titles()?;
         let routers: Vec<_> = run.list_router_statistics();
+        let edges = Vec::from_iter(
+            run.world.list_edges().into_iter().map(|host| run.world.get_edge_load(host)),
+        );
         let loads = run.world.engine.list_loads();
         drop(run);
         let mut report = evaluation.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
@@ -97,6 +100,7 @@ pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Report>
         let extra = json!({
             "timeline": timeline,
             "routers": routers,
+            "edges": edges,
             "has_large_units": options.has_large_units,
             "verified_title_count": verified_title_count,
             "resources": resources,
@@ -243,6 +247,7 @@ impl Run<'_> {
             .world
             .list_routers()
             .into_iter()
+            .chain(self.world.list_edges())
             .chain(self.tabs.iter().chain(&self.archives).copied())
         {
             self.world.control(host, Control::Sample);

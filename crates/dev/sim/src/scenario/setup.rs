@@ -79,6 +79,7 @@ impl<'a> Run<'a> {
                 scenario.routers.uplink_mbit_s,
                 scenario.routers.rtt_ms,
             ),
+            edge_links: AccessLink::list_for_edges(scenario),
             router_cpu_factor: scenario.routers.cpu_factor,
             internet: Arc::new(Internet::new(scenario)),
             // One core is left to the evaluator.
@@ -177,7 +178,9 @@ impl<'a> Run<'a> {
     fn scan_traffic(&mut self) {
         let scanner = Arc::new(SecretScanner::new(self.plan.list_contents()));
         let stores = self.tabs.iter().chain(&self.archives).copied();
-        for host in self.world.list_routers().into_iter().chain(stores) {
+        for host in
+            self.world.list_routers().into_iter().chain(self.world.list_edges()).chain(stores)
+        {
             let (scanner, exposures) = (scanner.clone(), self.exposures.0.clone());
             self.world.intercept_received(host, move |_, message| {
                 if let Some(secret) = scanner.find_secret(&message.encode()) {
@@ -243,6 +246,10 @@ impl<'a> Run<'a> {
                 }
                 Action::DestroyArchive { archive } => (self.archives[archive], Control::Wipe),
                 Action::StartArchive { archive } => (self.archives[archive], Control::Start),
+                Action::KillEdge { edge } => {
+                    (self.world.list_edges()[edge], Control::Stop { is_silent: false })
+                }
+                Action::StartEdge { edge } => (self.world.list_edges()[edge], Control::Start),
                 Action::StartUpload { device } => (devices[device], Control::Start),
                 Action::AbortUpload { device } => {
                     (devices[device], Control::Stop { is_silent: false })

@@ -44,12 +44,14 @@ pub(crate) struct Frames {
 pub(crate) enum Packet {
     /// Requests a WebSocket.
     Connect(Box<Caller>),
+    /// Requests a connection to a range endpoint.
+    ConnectRange(Box<Caller>),
     /// Starts the handshake of a data channel.
     Handshake {
         to: Socket,
         caller: Box<Caller>,
     },
-    /// Completes either kind of set-up.
+    /// Completes any kind of set-up.
     Established {
         to: Socket,
         caller: Box<Caller>,

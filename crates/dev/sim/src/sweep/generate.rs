@@ -192,6 +192,7 @@ fn generate_base(seed: u64, profile: FaultProfile, rng: &mut StdRng) -> Scenario
             rtt_ms: rng.random_range(0.0..20.0),
             wrong_proof_ratio: if profile == FaultProfile::DishonestTabs { 0.05 } else { 0.0 },
         },
+        edges: None,
         tabs: Tabs {
             count: rng.random_range(20..=36),
             quota_mib: 8.0,

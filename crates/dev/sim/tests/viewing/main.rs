@@ -4,6 +4,7 @@ mod aborted_reads;
 mod bulk;
 mod capabilities;
 mod download_limit;
+mod edges;
 mod failover;
 mod fixture;
 mod late_seeks;

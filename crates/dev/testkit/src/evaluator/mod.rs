@@ -187,6 +187,12 @@ impl<'a> Evaluator<'a> {
                     self.archive_load.add_traffic(interval_s, sent_bytes, replicas.can_refill());
                 }
             }
+            EventKind::EdgeTraffic { sent_bytes, filled_bytes } => {
+                if !self.has_final_read_started {
+                    self.traffic.edge_sent_bytes += sent_bytes;
+                    self.traffic.edge_filled_bytes += filled_bytes;
+                }
+            }
             EventKind::FinalReadStarted => self.has_final_read_started = true,
             EventKind::ChunksRequested { pack, byte_count } => {
                 self.archive_load.add_request(byte_count, replicas.is_on_tab(pack))

@@ -19,6 +19,8 @@ pub(super) struct Traffic {
     tabs: Vec<TabTotals>,
     routers: Vec<RouterTraffic>,
     pub(super) repair_bytes: u64,
+    pub(super) edge_sent_bytes: u64,
+    pub(super) edge_filled_bytes: u64,
 }
 
 impl Traffic {
@@ -27,6 +29,8 @@ impl Traffic {
             tabs: vec![TabTotals::default(); tab_count],
             routers: vec![RouterTraffic::default(); router_count],
             repair_bytes: 0,
+            edge_sent_bytes: 0,
+            edge_filled_bytes: 0,
         }
     }
 
@@ -37,7 +41,7 @@ impl Traffic {
                 TabTotals { online_since: tab.online_since.map(|_| now), ..TabTotals::default() };
         }
         self.routers.fill(RouterTraffic::default());
-        self.repair_bytes = 0;
+        (self.repair_bytes, self.edge_sent_bytes, self.edge_filled_bytes) = (0, 0, 0);
     }
 
     pub(super) fn set_online(&mut self, now: Timestamp, tab: usize, is_online: bool) {
@@ -92,12 +96,12 @@ impl Traffic {
         }
     }
 
-    /// Counts a byte that passed several routers once.
+    /// Counts a byte that passed several routers, or a router and an edge, once.
     pub(super) fn sum_distinct_viewer_bytes(&self) -> u64 {
-        self.routers
-            .iter()
-            .map(|router| router.viewer_bytes.saturating_sub(router.forwarded_bytes))
-            .sum()
+        let routers = self.routers.iter();
+        let router_bytes: u64 =
+            routers.map(|router| router.viewer_bytes.saturating_sub(router.forwarded_bytes)).sum();
+        router_bytes.saturating_sub(self.edge_filled_bytes) + self.edge_sent_bytes
     }
 
     pub(super) fn summarize_routers(&self, viewer_received_bytes: u64) -> RouterReport {

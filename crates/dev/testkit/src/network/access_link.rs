@@ -102,6 +102,14 @@ impl AccessLink {
         }
     }
 
+    /// Returns the link of each edge. It is like a router's.
+    pub fn list_for_edges(scenario: &Scenario) -> Vec<Self> {
+        let Some(edges) = scenario.edges else { return Vec::new() };
+        let link = Self::for_router(edges.uplink_mbit_s, scenario.routers.rtt_ms);
+        let regions = (0..scenario.regions.len().max(1) as u16).cycle();
+        regions.take(edges.count).map(|region| Self { region, ..link }).collect()
+    }
+
     /// Returns the link of a server in the first region, with the shortest RTT of `scenario`.
     pub fn for_server(scenario: &Scenario, mbit_s: f64) -> Self {
         let rtts_ms = scenario.links.iter().map(|link| link.rtt_ms);

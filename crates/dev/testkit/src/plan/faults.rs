@@ -61,11 +61,13 @@ pub(super) fn plan_faults(scenario: &Scenario, plan: &mut Plan) {
             Fault::CloseTabs(_)
             | Fault::PauseTabs(_)
             | Fault::KillArchive(_)
+            | Fault::KillEdge(_)
             | Fault::DestroyArchive(_) => continue,
         };
         plan.add_router_fault(scenario, kind, fault);
     }
     plan.add_archive_faults(scenario);
+    plan.add_edge_faults(scenario);
 }
 
 impl Plan {
@@ -108,6 +110,25 @@ impl Plan {
                 if is_intact(archive, *restart_s) {
                     self.add_action(*restart_s, Action::StartArchive { archive });
                 }
+            }
+        }
+    }
+
+    /// Each `kill_edge` fault kills the first edges that are running.
+    fn add_edge_faults(&mut self, scenario: &Scenario) {
+        let mut faults = Vec::from_iter(scenario.faults.iter().filter_map(|fault| match fault {
+            Fault::KillEdge(fault) => Some(fault),
+            _ => None,
+        }));
+        faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+        let mut restart_times_s = vec![0.0; scenario.get_edge_count()];
+        for fault in faults {
+            let edges = restart_times_s.iter_mut().enumerate();
+            let running = edges.filter(|(_, restart_s)| **restart_s <= fault.at_s);
+            for (edge, restart_s) in running.take(fault.count) {
+                *restart_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
+                self.add_action(fault.at_s, Action::KillEdge { edge });
+                self.add_action(*restart_s, Action::StartEdge { edge });
             }
         }
     }

@@ -79,6 +79,12 @@ pub enum Action {
     StartArchive {
         archive: usize,
     },
+    KillEdge {
+        edge: usize,
+    },
+    StartEdge {
+        edge: usize,
+    },
     StartUpload {
         device: usize,
     },

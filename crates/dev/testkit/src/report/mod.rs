@@ -255,7 +255,7 @@ pub struct RouterReport {
     pub control_messages_per_s: f64,
 }
 
-/// Routers and archive nodes together.
+/// Routers, edges and archive nodes together.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct ServerReport {
     pub viewer_bytes_ratio: f64,

@@ -18,6 +18,7 @@ pub struct Scenario {
     /// Length of the measured period, which starts once the catalog is saved.
     pub duration_s: f64,
     pub routers: Routers,
+    pub edges: Option<Edges>,
     pub tabs: Tabs,
     #[serde(default)]
     pub network: Network,
@@ -48,6 +49,20 @@ pub struct Routers {
     /// Multiplies the CPU time that `sim` charges each router thread. With 0 it is free.
     #[serde(default = "get_default_cpu_factor")]
     pub cpu_factor: f64,
+}
+
+/// Edges are assigned to the regions in turn.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Edges {
+    pub count: usize,
+    pub uplink_mbit_s: f64,
+}
+
+impl Scenario {
+    pub fn get_edge_count(&self) -> usize {
+        self.edges.map_or(0, |edges| edges.count)
+    }
 }
 
 fn get_default_cpu_factor() -> f64 {
@@ -273,6 +288,7 @@ pub enum Fault {
     DamageStores(DamageFault),
     SplitRouters(GroupFault),
     KillArchive(GroupFault),
+    KillEdge(GroupFault),
     DestroyArchive(Destruction),
     FailReads(MachineFault),
     StepClocks(MachineFault),
@@ -309,7 +325,7 @@ pub struct Undeletion {
     pub duration_s: f64,
 }
 
-/// A fault of `count` routers or archive nodes that the scenario cannot choose.
+/// A fault of `count` routers, edges or archive nodes that the scenario cannot choose.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GroupFault {

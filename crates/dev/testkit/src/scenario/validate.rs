@@ -85,6 +85,11 @@ impl Scenario {
             count: 1.0..=64.0, uplink_mbit_s: RATE_MBIT_S, rtt_ms: DELAY_MS,
             wrong_proof_ratio: RATIO, cpu_factor: 0.0..=1e3,
         });
+        if let Some(edges) = self.edges {
+            check_fields!(Section("edges.".into()), edges, {
+                count: 0.0..=64.0, uplink_mbit_s: RATE_MBIT_S,
+            });
+        }
         check_fields!(Section("catalog.".into()), self.catalog, {
             owner_count: POPULATION_SIZE, title_count: 0.0..=1e7, title_duration_s: 0.1..=1e5,
             segment_duration_s: 0.1..=60.0, video_mbit_s: 0.001..=1e3, video_size_cv: 0.0..=4.0,
@@ -300,9 +305,10 @@ impl Scenario {
                     });
                     intact_archive_count -= fault.count;
                 }
-                Fault::SplitRouters(group) | Fault::KillArchive(group) => {
+                Fault::SplitRouters(group) | Fault::KillArchive(group) | Fault::KillEdge(group) => {
                     let (max_count, requirement) = match fault {
                         Fault::SplitRouters(_) => (self.routers.count - 1, "two routers"),
+                        Fault::KillEdge(_) => (self.get_edge_count(), "an edge"),
                         _ => (self.storage.get_archive_count(), "storage.archive_mbit_s"),
                     };
                     if max_count == 0 {

@@ -112,7 +112,7 @@ pub(crate) fn upgrade_request(
 
 /// Opens client WebSockets.
 #[derive(Clone)]
-pub(super) struct Dialer {
+pub(crate) struct Dialer {
     extra_roots: Arc<rustls::RootCertStore>,
     /// Built at the first `wss` connection, because the system's roots take memory.
     tls_config: Arc<OnceLock<Arc<rustls::ClientConfig>>>,
@@ -188,7 +188,7 @@ impl Dialer {
         Ok((socket, local_ip))
     }
 
-    fn get_tls_config(&self) -> Arc<rustls::ClientConfig> {
+    pub(crate) fn get_tls_config(&self) -> Arc<rustls::ClientConfig> {
         let create_config = || {
             let mut roots = (*self.extra_roots).clone();
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
@@ -224,7 +224,10 @@ pub async fn wait_for_shaped_path(
 }
 
 /// Tries `addresses`, which must not be empty, in order and returns the first connection.
-async fn connect_to_any(addresses: &[SocketAddr], is_shaped: bool) -> io::Result<TcpStream> {
+pub(crate) async fn connect_to_any(
+    addresses: &[SocketAddr],
+    is_shaped: bool,
+) -> io::Result<TcpStream> {
     let (mut untried, mut attempts) = (addresses.iter(), FuturesUnordered::new());
     loop {
         attempts.extend(untried.next().map(|address| connect_tcp(*address, is_shaped)));

@@ -24,6 +24,7 @@ use super::{
 use crate::{
     clock::find_earliest,
     context::{ConnectionContext, ConnectionTimers, Outage},
+    range::connect_range,
 };
 
 /// How long a closing connection may take to send its control messages and its close frame.
@@ -131,6 +132,17 @@ impl WebSockets {
         url: String,
     ) {
         let handshake = self.dialer.clone().connect(url.clone(), context.shaper.clone());
+        self.insert(connection, State::Connecting(url, Box::pin(handshake)), None);
+    }
+
+    /// A range connection's requests and responses pass as frames, so shaping and outages apply.
+    pub(crate) fn connect_range(
+        &mut self,
+        context: &ConnectionContext,
+        connection: ConnectionId,
+        url: String,
+    ) {
+        let handshake = connect_range(self.dialer.clone(), url.clone(), context.shaper.clone());
         self.insert(connection, State::Connecting(url, Box::pin(handshake)), None);
     }
 

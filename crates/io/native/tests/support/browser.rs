@@ -137,7 +137,7 @@ fn create_frames(messages: impl IntoIterator<Item = Message>) -> Vec<Vec<u8>> {
     messages.into_iter().for_each(|message| multiplexer.send(connection, Priority::Seek, message));
     std::iter::from_fn(|| match multiplexer.poll_transmit(Timestamp::default())? {
         Transmit::Frame { frame, .. } => Some(frame),
-        Transmit::Close { .. } => None,
+        Transmit::Data { .. } | Transmit::Close { .. } => None,
     })
     .collect()
 }

@@ -8,8 +8,12 @@ use blindcast_protocol::Timestamp;
 const RELAY_UPLINK_SHARE: f64 = 0.5;
 const RELAY_BURST_BYTES: f64 = 32e6;
 
+/// The same for the bytes with seek priority of one client network.
+const SEEK_UPLINK_SHARE: f64 = 0.05;
+const SEEK_BURST_BYTES: f64 = 16e6;
+
 /// A token bucket, stored as the time at which it is full again.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct TokenBucket(Timestamp);
 
 impl TokenBucket {
@@ -27,13 +31,24 @@ impl TokenBucket {
     }
 }
 
-/// The bytes that a router relays for one session, or for one client network.
-#[derive(Default)]
+/// The bytes that a server sends for one session, or for one client network.
+#[derive(Debug, Default)]
 pub struct RelayBucket(pub TokenBucket);
 
 impl RelayBucket {
     pub fn try_spend(&mut self, now: Timestamp, byte_count: f64, uplink_bytes_per_s: u64) -> bool {
         let bytes_per_s = RELAY_UPLINK_SHARE * uplink_bytes_per_s as f64;
         self.0.try_spend(now, byte_count, bytes_per_s, RELAY_BURST_BYTES)
+    }
+}
+
+/// The bytes that a server sends with seek priority to one client network.
+#[derive(Debug, Default)]
+pub struct SeekBucket(pub TokenBucket);
+
+impl SeekBucket {
+    pub fn try_spend(&mut self, now: Timestamp, byte_count: f64, uplink_bytes_per_s: u64) -> bool {
+        let bytes_per_s = SEEK_UPLINK_SHARE * uplink_bytes_per_s as f64;
+        self.0.try_spend(now, byte_count, bytes_per_s, SEEK_BURST_BYTES)
     }
 }

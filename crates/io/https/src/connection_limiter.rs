@@ -10,13 +10,33 @@ use blindcast_protocol::{
     Timestamp,
     session::{get_client_network, is_local_network},
 };
-use blindcast_router_core::TokenBucket;
+use blindcast_transfer::TokenBucket;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Limits;
+/// `packaging/router.toml` documents each value.
+#[derive(Clone, Copy, Debug)]
+pub struct ConnectionLimits {
+    pub max_connection_count: usize,
+    pub has_address_limits: bool,
+    pub max_connection_count_per_address: usize,
+    pub requests_per_s_per_address: u32,
+    pub request_burst_per_address: u32,
+}
 
-pub(crate) struct ConnectionLimiter {
-    limits: Limits,
+impl Default for ConnectionLimits {
+    fn default() -> Self {
+        Self {
+            max_connection_count: 50_000,
+            has_address_limits: true,
+            max_connection_count_per_address: 4096,
+            requests_per_s_per_address: 200,
+            request_burst_per_address: 1000,
+        }
+    }
+}
+
+pub struct ConnectionLimiter {
+    limits: ConnectionLimits,
     state: Mutex<State>,
 }
 
@@ -48,8 +68,8 @@ pub(crate) struct ConnectionPermit {
 }
 
 impl ConnectionLimiter {
-    pub(crate) fn new(limits: &Limits) -> Self {
-        Self { limits: limits.clone(), state: Mutex::default() }
+    pub fn new(limits: ConnectionLimits) -> Self {
+        Self { limits, state: Mutex::default() }
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -57,12 +77,12 @@ impl ConnectionLimiter {
     }
 
     /// Returns the numbers of open and of refused connections.
-    pub(crate) fn get_counts(&self) -> (usize, u64) {
+    pub fn get_counts(&self) -> (usize, u64) {
         let state = self.lock();
         (state.open_count, state.refused_count)
     }
 
-    pub(crate) fn add_router_address(&self, address: IpAddr) {
+    pub fn add_router_address(&self, address: IpAddr) {
         self.lock().router_addresses.insert(address);
     }
 
@@ -72,7 +92,16 @@ impl ConnectionLimiter {
             || state.router_addresses.contains(&address)
     }
 
-    pub(crate) fn admit_request(&self, now: Timestamp, address: IpAddr) -> bool {
+    pub fn admit_request(&self, now: Timestamp, address: IpAddr) -> bool {
+        self.admit_weighted_request(now, address, 1.0)
+    }
+
+    pub(crate) fn admit_weighted_request(
+        &self,
+        now: Timestamp,
+        address: IpAddr,
+        weight: f64,
+    ) -> bool {
         let mut state = self.lock();
         if now >= state.sweep_at {
             state.sweep_at = now + SWEEP_INTERVAL;
@@ -80,10 +109,12 @@ impl ConnectionLimiter {
         }
         self.is_exempt(&state, address) || {
             let usage = state.networks.entry(get_client_network(address)).or_default();
-            let Limits {
-                requests_per_s_per_address: rate, request_burst_per_address: burst, ..
+            let ConnectionLimits {
+                requests_per_s_per_address: rate,
+                request_burst_per_address: burst,
+                ..
             } = self.limits;
-            usage.requests.try_spend(now, 1.0, rate.into(), burst.into())
+            usage.requests.try_spend(now, weight, rate.into(), burst.into())
         }
     }
 
@@ -126,12 +157,12 @@ mod tests {
 
     #[test]
     fn limits_each_network_and_the_total_except_for_routers() {
-        let limits = Limits {
+        let limits = ConnectionLimits {
             max_connection_count: 3,
             max_connection_count_per_address: 2,
-            ..Limits::default()
+            ..ConnectionLimits::default()
         };
-        let limiter = Arc::new(ConnectionLimiter::new(&limits));
+        let limiter = Arc::new(ConnectionLimiter::new(limits));
         let acquire_permit =
             |address: &str| limiter.acquire_permit(Timestamp(0), address.parse().unwrap());
         let first = acquire_permit("2001:db8::1").unwrap();
@@ -148,7 +179,7 @@ mod tests {
 
     #[test]
     fn limits_the_rate_of_a_network_that_keeps_no_connection_open() {
-        let limiter = Arc::new(ConnectionLimiter::new(&Limits::default()));
+        let limiter = Arc::new(ConnectionLimiter::new(ConnectionLimits::default()));
         let count_accepted = |time_s, address: &str| {
             let (now, address) = (Timestamp::from_seconds(time_s), address.parse().unwrap());
             (0..5000).filter(|_| limiter.acquire_permit(now, address).is_some()).count()

@@ -1,6 +1,7 @@
-//! TLS for the listener.
+//! TLS for a listener.
 
 use std::{
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -9,6 +10,7 @@ use std::{
 };
 
 use anyhow::Context;
+use serde::{Deserialize, Serialize};
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
@@ -19,29 +21,42 @@ use tokio_rustls::{
 };
 use x509_cert::{Certificate, der::Decode};
 
-use crate::{TlsConfig, config::read_file};
-
 /// A renewed certificate is in use after at most this time, without a restart.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
 
-pub(super) struct ReloadingAcceptor {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+pub struct ReloadingAcceptor {
     config: TlsConfig,
+    protocols: &'static [&'static str],
     acceptor: TlsAcceptor,
     loaded: Instant,
     /// Unix time at which the certificate in use expires.
-    pub(super) expiry_s: Arc<AtomicU64>,
+    pub expiry_s: Arc<AtomicU64>,
 }
 
 impl ReloadingAcceptor {
-    pub(super) fn new(config: TlsConfig) -> anyhow::Result<Self> {
-        let (acceptor, expiry_s) = load_acceptor(&config)?;
-        Ok(Self { acceptor, config, loaded: Instant::now(), expiry_s: Arc::new(expiry_s.into()) })
+    /// Offers `protocols` by ALPN, the preferred one first.
+    pub fn new(config: TlsConfig, protocols: &'static [&'static str]) -> anyhow::Result<Self> {
+        let (acceptor, expiry_s) = load_acceptor(&config, protocols)?;
+        Ok(Self {
+            acceptor,
+            config,
+            protocols,
+            loaded: Instant::now(),
+            expiry_s: Arc::new(expiry_s.into()),
+        })
     }
 
-    pub(super) fn get_acceptor(&mut self, now: Instant) -> TlsAcceptor {
+    pub fn get_acceptor(&mut self, now: Instant) -> TlsAcceptor {
         if now - self.loaded >= RELOAD_INTERVAL {
             self.loaded = now;
-            match load_acceptor(&self.config) {
+            match load_acceptor(&self.config, self.protocols) {
                 Ok((acceptor, expiry_s)) => {
                     self.acceptor = acceptor;
                     self.expiry_s.store(expiry_s, Ordering::Relaxed);
@@ -53,8 +68,12 @@ impl ReloadingAcceptor {
     }
 }
 
+fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// Also returns the Unix time of the certificate's expiry.
-fn load_acceptor(config: &TlsConfig) -> anyhow::Result<(TlsAcceptor, u64)> {
+fn load_acceptor(config: &TlsConfig, protocols: &[&str]) -> anyhow::Result<(TlsAcceptor, u64)> {
     let (chain_path, key_path) = (&config.certificate_file, &config.private_key_file);
     let describe_error = || format!("invalid certificate file {}", chain_path.display());
     let chain: Vec<_> = CertificateDer::pem_slice_iter(&read_file(chain_path)?)
@@ -64,13 +83,14 @@ fn load_acceptor(config: &TlsConfig) -> anyhow::Result<(TlsAcceptor, u64)> {
     let expiry = leaf.with_context(describe_error)?.tbs_certificate().validity().not_after;
     let key = PrivateKeyDer::from_pem_slice(&read_file(key_path)?)
         .with_context(|| format!("invalid private key file {}", key_path.display()))?;
-    let server_config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+    let mut server_config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)
         .with_context(|| {
             format!("cannot use {} with {}", chain_path.display(), key_path.display())
         })?;
+    server_config.alpn_protocols = protocols.iter().map(|name| name.as_bytes().to_vec()).collect();
     Ok((Arc::new(server_config).into(), expiry.to_unix_duration().as_secs()))
 }
 
@@ -113,7 +133,7 @@ mod tests {
         };
         let old_client = renew_certificate(&config, 2100);
         let old_key = std::fs::read(&config.private_key_file).unwrap();
-        let mut tls = ReloadingAcceptor::new(config.clone()).unwrap();
+        let mut tls = ReloadingAcceptor::new(config.clone(), &[]).unwrap();
         let start = Instant::now();
 
         renew_certificate(&config, 2101);

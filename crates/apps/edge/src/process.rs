@@ -1,0 +1,97 @@
+//! The life cycle of an edge.
+
+use std::{convert::Infallible, net::SocketAddr, sync::Arc};
+
+use anyhow::{anyhow, ensure};
+use blindcast_format::{Signed, SigningKey};
+use blindcast_https::{
+    ConnectionLimiter, ConnectionLimits, RangeListener, TlsConfig, apply_file_limit,
+};
+use blindcast_native::{DriverConfig, Handle, get_time, has_several_cores};
+use blindcast_protocol::range::{EdgeClaims, ServerLoad};
+use blindcast_transfer::{Edge, EdgeConfig, EdgeEvent};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::mpsc,
+    task::JoinSet,
+};
+
+pub struct EdgeOptions {
+    pub router_urls: Vec<String>,
+    pub token: Signed<EdgeClaims>,
+    pub listen_address: SocketAddr,
+    pub tls: Option<TlsConfig>,
+    pub uplink_bytes_per_s: u64,
+    pub cache_bytes: usize,
+    pub limits: ConnectionLimits,
+}
+
+/// A running edge. Dropping it stops the edge.
+pub struct EdgeHandle {
+    node: Handle<Edge>,
+    events: mpsc::UnboundedReceiver<EdgeEvent>,
+    listener: JoinSet<Infallible>,
+}
+
+/// Returns a runtime with a thread for each core.
+pub fn create_runtime() -> std::io::Result<Runtime> {
+    let mut builder = if has_several_cores() {
+        Builder::new_multi_thread()
+    } else {
+        Builder::new_current_thread()
+    };
+    builder.enable_all().build()
+}
+
+/// Opens the port, and returns while the edge joins its cluster.
+pub fn start_edge(
+    mut options: EdgeOptions,
+    driver_config: DriverConfig,
+) -> anyhow::Result<EdgeHandle> {
+    let (url, address) = (&options.token.get_unverified().url, options.listen_address);
+    ensure!(
+        url.starts_with("https:") == options.tls.is_some(),
+        "the token names {url}: expected --certificate-file for https://, and none for http://"
+    );
+    apply_file_limit(&mut options.limits);
+    let limiter = Arc::new(ConnectionLimiter::new(options.limits));
+    let range_listener = RangeListener::bind(address, options.tls, limiter)?;
+    tracing::info!(url, %address, "starting the edge");
+    let config = EdgeConfig {
+        router_urls: options.router_urls,
+        token: options.token,
+        identity: SigningKey::from_seed(&rand::random()),
+        seed: rand::random(),
+        uplink_bytes_per_s: options.uplink_bytes_per_s,
+        cache_bytes: options.cache_bytes,
+        has_address_limits: options.limits.has_address_limits,
+    };
+    let (node, events) = blindcast_native::spawn(Edge::new(config, get_time()), driver_config)?;
+    let (mut listener, checked_node) = (JoinSet::new(), node.clone());
+    let readiness = Arc::new(move || checked_node.call(|edge, _| edge.describe_unreadiness()));
+    listener.spawn(range_listener.serve(node.clone(), Some(readiness)));
+    Ok(EdgeHandle { node, events, listener })
+}
+
+impl EdgeHandle {
+    pub fn get_load(&self) -> ServerLoad {
+        self.node.call(|edge, now| edge.get_load(now))
+    }
+
+    /// Returns once a router refuses the token. An edge waits for unreachable routers for ever.
+    pub async fn wait_for_failure(&mut self) -> anyhow::Error {
+        loop {
+            let event = tokio::select! {
+                event = self.events.recv() => event,
+                _ = self.listener.join_next() => None,
+            };
+            match event {
+                Some(EdgeEvent::Joined { router }) => tracing::info!(router = router.0, "joined"),
+                Some(EdgeEvent::Refused { router, reason }) => {
+                    return anyhow!("router {} refuses this edge: {reason}", router.0);
+                }
+                None => return anyhow!("a task of the edge has stopped"),
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Edges carry hot scenes, and a viewer depends on none of them.
+
+use std::{
+    sync::{Arc, Mutex, atomic::Ordering},
+    time::Duration,
+};
+
+use blindcast_catalog::Command;
+use blindcast_protocol::{
+    Message,
+    locate::LocateMessage,
+    range::RangeMessage,
+    transfer::{RefusalReason, TransferMessage},
+};
+use blindcast_sim::{AccessLink, ActorId, Control, WorldConfig};
+use blindcast_testkit::misbehavior::Corruption;
+use blindcast_transfer::EdgeEvent;
+
+use crate::fixture::Cluster;
+
+const VIEWER_COUNT: usize = 24;
+
+/// Returns a cluster whose routers need 1.7 s for the seeks of all viewers, and its edge.
+fn start_cluster() -> (Cluster, ActorId) {
+    let config = WorldConfig {
+        router_link: AccessLink::for_router(30.0, 0.0),
+        edge_links: vec![AccessLink::for_router(1000.0, 0.0)],
+        ..WorldConfig::new(1, 2)
+    };
+    let overrides = ["catalog.video_mbit_s=1.8".to_owned(), "catalog.video_size_cv=0".to_owned()];
+    let cluster = Cluster::start_world(config, &overrides);
+    let edge = cluster.world.list_edges()[0];
+    (cluster, edge)
+}
+
+/// Lets `viewer_count` viewers seek to one scene within half a second. Returns the longest latency.
+fn run_premiere(cluster: &mut Cluster, viewer_count: usize, is_relay_only: bool) -> Duration {
+    let link = AccessLink::new(100.0, 20.0);
+    let readers =
+        Vec::from_iter((0..viewer_count).map(|_| cluster.start_reader(link, is_relay_only)));
+    cluster.world.run_for(Duration::from_secs(1));
+    for &reader in &readers {
+        cluster.start_seek(reader);
+        cluster.world.run_for(Duration::from_millis(20));
+    }
+    readers.into_iter().map(|reader| cluster.finish_seek(reader).unwrap()).max().unwrap()
+}
+
+#[test]
+fn relay_only_viewers_read_a_hot_scene_from_an_edge_that_fetches_it_once() {
+    let (mut cluster, edge) = start_cluster();
+    let latency = run_premiere(&mut cluster, VIEWER_COUNT, true);
+    let load = cluster.world.get_edge_load(edge).unwrap();
+    assert!(latency < Duration::from_millis(800), "{latency:?}");
+    assert!(load.sent_bytes > VIEWER_COUNT as u64 / 2 * load.cached_bytes, "{load:?}");
+    assert!((400_000..2 * load.cached_bytes).contains(&load.filled_bytes), "{load:?}");
+}
+
+#[test]
+fn corrupt_silent_or_killed_edge_delays_no_seek_beyond_its_limit() {
+    for control in [None, Some(Control::Pause), Some(Control::Stop { is_silent: false })] {
+        let (mut cluster, edge) = start_cluster();
+        let offer_count = cluster.altered_count.clone();
+        cluster.world.intercept_sent(edge, |_, message| {
+            if let Message::Transfer(TransferMessage::Data { slice, .. }) = message {
+                slice.payload = Corruption::Flip.apply(&slice.payload);
+            }
+            true
+        });
+        for router in cluster.world.list_routers() {
+            let offer_count = offer_count.clone();
+            cluster.world.intercept_sent(router, move |_, message| {
+                if let Message::Locate(LocateMessage::Located(located)) = message {
+                    offer_count.fetch_add(located.range_offers.len(), Ordering::Relaxed);
+                }
+                true
+            });
+        }
+        if let Some(control) = control {
+            let time = cluster.world.get_time() + Duration::from_secs(1);
+            cluster.world.schedule_control(time, edge, control);
+        }
+        let latency = run_premiere(&mut cluster, 10, true);
+        assert!(offer_count.load(Ordering::Relaxed) >= 8, "{control:?}");
+        assert!(latency < Duration::from_secs(2), "{control:?}: {latency:?}");
+    }
+}
+
+#[test]
+fn no_tab_receives_a_token() {
+    let (mut cluster, edge) = start_cluster();
+    let (tokens, received) = (Arc::new(Mutex::new(Vec::new())), Arc::new(Mutex::new(Vec::new())));
+    let edge_tokens = tokens.clone();
+    cluster.world.intercept_received(edge, move |_, message| {
+        if let Message::Range(RangeMessage::Read(read)) = message {
+            edge_tokens.lock().unwrap().push(read.token.0);
+        }
+        true
+    });
+    for tab in cluster.tabs.clone() {
+        let received = received.clone();
+        cluster.world.intercept_received(tab, move |_, message| {
+            if message.get_payload_length().is_none() {
+                received.lock().unwrap().extend(message.encode());
+            }
+            true
+        });
+    }
+    run_premiere(&mut cluster, VIEWER_COUNT, false);
+    let (tokens, received) = (tokens.lock().unwrap(), received.lock().unwrap());
+    assert!(!tokens.is_empty() && !received.is_empty());
+    assert!(!received.array_windows().any(|window| tokens.contains(window)));
+}
+
+/// A capability ends 30 s after its ticket is last checked, which is what a revocation promises.
+#[test]
+fn edge_refuses_a_token_30_s_after_its_issue_although_it_has_the_blocks() {
+    let (mut cluster, edge) = start_cluster();
+    let (first_read, replies) = (Arc::new(Mutex::new(None)), Arc::new(Mutex::new(Vec::new())));
+    cluster.world.intercept_received(edge, move |_, message| {
+        if let Message::Range(RangeMessage::Read(request)) = message {
+            let first = first_read.lock().unwrap().get_or_insert_with(|| request.clone()).clone();
+            (request.token, request.read.capability) = (first.token, first.read.capability);
+        }
+        true
+    });
+    let edge_replies = replies.clone();
+    cluster.world.intercept_sent(edge, move |_, message| {
+        match message {
+            Message::Transfer(TransferMessage::Data { .. }) => {
+                edge_replies.lock().unwrap().push(None)
+            }
+            Message::Transfer(TransferMessage::Refuse { reason, .. }) => {
+                edge_replies.lock().unwrap().push(Some(*reason))
+            }
+            _ => {}
+        }
+        true
+    });
+    let start = cluster.world.get_time();
+    run_premiere(&mut cluster, 10, true);
+    assert!(std::mem::take(&mut *replies.lock().unwrap()).contains(&None));
+    cluster.world.run_for(start + Duration::from_millis(30_300) - cluster.world.get_time());
+    run_premiere(&mut cluster, 10, true);
+    let mut replies = replies.lock().unwrap().clone();
+    replies.dedup();
+    assert_eq!(replies, [Some(RefusalReason::Expired)]);
+}
+
+#[test]
+fn revoked_edge_is_told_so_and_is_offered_by_no_router() {
+    let (mut cluster, edge) = start_cluster();
+    let digest = cluster.world.get_edge_token(0).compute_credential_digest();
+    assert!(matches!(cluster.world.take_edge_events(edge)[..], [EdgeEvent::Joined { .. }, ..]));
+    cluster.world.commit(Command::RevokeToken { digest }).unwrap();
+    cluster.world.run_for(Duration::from_secs(1));
+    let events = cluster.world.take_edge_events(edge);
+    let is_revocation = |event: &EdgeEvent| matches!(event, EdgeEvent::Refused { reason, .. } if reason.contains("revoked"));
+    assert!(events.len() == 2 && events.iter().all(is_revocation), "{events:?}");
+    run_premiere(&mut cluster, 10, true);
+    assert_eq!(cluster.world.get_edge_load(edge).unwrap().connection_count, 0);
+}
