@@ -37,7 +37,7 @@ export class RangeLink implements Socket {
         throw new Error(`status ${response.status}`);
       }
       const reader = response.body.getReader();
-      for (let isDone = false; !isDone; ) {
+      for (let isDone = false; !isDone;) {
         const { done, value } = await reader.read();
         this.#listener.handleResponse(request, value);
         isDone = done;

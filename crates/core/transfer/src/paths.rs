@@ -151,6 +151,7 @@ impl PathBuilder<'_> {
             rtt: channel.rtt,
             bytes_per_s: source.get_payload_bytes_per_s() / channels.len() as u64,
             expected_open_at: channel.expected_open_at,
+            start_delay: Duration::ZERO,
             is_persistent: false,
             affinity: affinity.clone(),
         };
@@ -175,6 +176,7 @@ pub(crate) fn build_router_path(
         rtt: session.rtt + holders.iter().map(Source::get_rtt).min().unwrap_or_default(),
         bytes_per_s: uplinks.reduce(u64::saturating_add).unwrap_or(u64::MAX),
         expected_open_at: None,
+        start_delay: Duration::ZERO,
         is_persistent: origin == ReadOrigin::Holders,
         affinity: None,
     }

@@ -22,6 +22,7 @@ fn create_channel(peer: u8) -> Path {
         rtt: Duration::from_millis(40),
         bytes_per_s: 1_000_000,
         expected_open_at: None,
+        start_delay: Duration::ZERO,
         is_persistent: false,
         affinity: None,
     }

@@ -55,6 +55,7 @@ pub(crate) fn build_paths(
         rtt: source.get_rtt(),
         bytes_per_s: source.get_payload_bytes_per_s(),
         expected_open_at: None,
+        start_delay: Duration::ZERO,
         is_persistent: true,
         affinity: None,
     };

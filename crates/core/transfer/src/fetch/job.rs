@@ -258,10 +258,9 @@ impl Job {
         let (is_requested, unit_index) =
             (found_index.is_some(), found_index.or(queued.min()).unwrap_or(0));
         let Some(slice) = is_requested.then(|| slice.verify(&self.pack).ok()).flatten() else {
-            // A router verifies what it relays, so its invalid slice is not the holder's fault.
-            let is_holder_at_fault = self.paths[path_index].path.role == PathRole::Direct;
+            // A router verifies what it relays, so its path names no peer that would be at fault.
             let blocks = self.units[unit_index].blocks;
-            let fault = is_holder_at_fault.then_some(SourceFault::Corrupt { blocks });
+            let fault = Some(SourceFault::Corrupt { blocks });
             return self.fail_path(path_index, fault, outbox, events);
         };
         self.trace_step(now, format_args!("path {path_index} delivered unit {unit_index}"));

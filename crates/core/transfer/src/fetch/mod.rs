@@ -386,6 +386,7 @@ mod tests {
             rtt: Duration::from_millis(120),
             bytes_per_s: 3_000_000,
             expected_open_at: None,
+            start_delay: Duration::ZERO,
             is_persistent: false,
             affinity: None,
         };

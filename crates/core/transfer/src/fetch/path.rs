@@ -61,6 +61,8 @@ pub struct Path {
     pub bytes_per_s: u64,
     /// When the connection is expected to open, or `None` if it is open.
     pub expected_open_at: Option<Timestamp>,
+    /// The first request of a fetch is sent at once, but waits this long for handshakes and a queue.
+    pub start_delay: Duration,
     /// The connection outlives fetches and may have a large congestion window, so the first requests
     /// are sized by `bytes_per_s`.
     pub is_persistent: bool,
@@ -108,6 +110,8 @@ pub(super) struct PathState {
     /// Bytes of canceled requests that the server may have sent already. They count as progress.
     canceled_bytes: u64,
     added_at: Timestamp,
+    /// When the first request was sent.
+    first_request_at: Option<Timestamp>,
     /// Time of the latest delivery, or of the request that ended an idle period.
     pub(super) progress_at: Timestamp,
     /// When the first unit of `queue` is expected.
@@ -151,6 +155,7 @@ impl PathState {
             delivered_bytes: 0,
             canceled_bytes: 0,
             added_at: now,
+            first_request_at: None,
             progress_at: now,
             expected_at: now,
             interleaved_bytes: 0.0,
@@ -188,10 +193,26 @@ impl PathState {
         let byte_count = units[unit_index].get_byte_count();
         units.add_request(unit_index, self.path.role != PathRole::Direct);
         self.queued_bytes += u64::from(byte_count);
+        self.first_request_at.get_or_insert(now);
         self.queue.push_back(UnitRequest { unit_index, byte_count, sent_at: now });
         if self.queue.len() == 1 {
             self.record_progress(now);
         }
+    }
+
+    /// Returns what is left of `Path::start_delay`.
+    fn get_start_delay(&self, now: Timestamp) -> Duration {
+        self.first_request_at.unwrap_or(now) + self.path.start_delay - now
+    }
+
+    /// Excludes the start's share of the time until the first delivery from all measurements.
+    fn end_start_delay(&mut self, now: Timestamp) {
+        let delay = std::mem::take(&mut self.path.start_delay);
+        let Some(requested_at) = self.first_request_at.filter(|_| !delay.is_zero()) else { return };
+        let share = delay.div_duration_f64(delay + self.path.rtt);
+        let started_at = requested_at + (now - requested_at).mul_f64(share).min(delay);
+        self.progress_at = self.progress_at.max(started_at);
+        self.queue.iter_mut().for_each(|request| request.sent_at = request.sent_at.max(started_at));
     }
 
     /// Records a slice that `units` has recorded. Returns when this path requested it, if it did.
@@ -204,6 +225,7 @@ impl PathState {
     ) -> Option<Timestamp> {
         self.delivered_bytes += byte_count as u64;
         self.is_suspect = false;
+        self.end_start_delay(now);
         let Some(position) = self.find_request(unit_index) else {
             if let Some(remaining_bytes) = self.canceled_bytes.checked_sub(byte_count as u64) {
                 self.canceled_bytes = remaining_bytes;
@@ -262,7 +284,8 @@ impl PathState {
             let waited_s = (now - next.sent_at).as_secs_f64();
             let expected_s = (self.estimator.rtt_s - waited_s).max(0.0)
                 + forecast.predict_arrival_s(next.byte_count.into());
-            self.expected_at = now + Duration::from_secs_f64(expected_s);
+            self.expected_at =
+                now + self.get_start_delay(now) + Duration::from_secs_f64(expected_s);
         }
     }
 
@@ -303,7 +326,10 @@ impl PathState {
                 (expected - now).as_secs_f64().max(rtt_s / 2.0 + (now - expected).as_secs_f64())
             });
             let forecast = self.forecast_sender(0.0);
-            return Forecast { start_s: open_s + rtt_s, ..forecast };
+            return Forecast {
+                start_s: open_s + self.get_start_delay(now).as_secs_f64() + rtt_s,
+                ..forecast
+            };
         };
         let overdue_s = self.get_overdue_s(now);
         let forecast = self.forecast_sender(overdue_s);

@@ -130,7 +130,7 @@ impl RangeClient {
                 until = until.min(now + offer.peer_allowance);
             }
             let setup_duration = offer.rtt * SETUP_RTT_COUNT * u32::from(!server.has_replied);
-            let _start_delay =
+            let start_delay =
                 setup_duration + offer.backlog.saturating_sub(now - grant.received_at);
             paths.push(Path {
                 connection,
@@ -140,6 +140,7 @@ impl RangeClient {
                 rtt: offer.rtt,
                 bytes_per_s: offer.bytes_per_s,
                 expected_open_at: None,
+                start_delay,
                 is_persistent: true,
                 affinity: None,
             });
