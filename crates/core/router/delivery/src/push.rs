@@ -24,6 +24,7 @@ use crate::{
     hot::has_connected_lanes,
     peer_forecast::{ViewerPath, forecast_holders, forecast_lanes},
     push_cost::{Prefix, SeekCost},
+    range_servers::forecast_server,
 };
 
 /// Time from a seek's request at which the start of its push is due.
@@ -160,7 +161,13 @@ impl Delivery {
         let duration_ms = located.chunks.iter().map(|chunk| chunk.leaf.duration_ms).max();
         let media_duration = Duration::from_millis(duration_ms.unwrap_or(0).into());
         let nat = context.network.get_nat(connection);
-        let peers = forecast_peers(path, nat, locate, located, sources);
+        let server = (located.range_offers.first())
+            .map(|offer| forecast_server(offer, path.rtt, path.downlink_bytes_per_s));
+        let alternatives =
+            forecast_peers(path, nat, locate, located, sources).into_iter().chain(server);
+        let peers = alternatives.min_by(|left, right| {
+            left.predict_arrival_s(total_bytes).total_cmp(&right.predict_arrival_s(total_bytes))
+        });
         let mut pushed_count = routers.len();
         if let Some(peers) = peers {
             let (elapsed, start) = (locate.elapsed.min(MAX_READ_DEADLINE), prefixes[start_count]);

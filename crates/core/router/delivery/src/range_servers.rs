@@ -6,9 +6,9 @@ use blindcast_format::PeerId;
 use blindcast_protocol::{
     Timestamp,
     capability::SignedCapability,
-    range::{RangeKey, RangeOffer, ServerLoad, ServerStatus},
+    range::{RangeKey, RangeOffer, RangeToken, ServerLoad, ServerStatus},
 };
-use blindcast_transfer::{INITIAL_WINDOW, ServerQueue};
+use blindcast_transfer::{Forecast, ServerQueue};
 use serde::{Deserialize, Serialize};
 
 /// A server is not offered after this time without a status.
@@ -18,7 +18,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const OFFER_COUNT: usize = 2;
 
 /// TCP, TLS 1.3 and the request.
-const FIRST_BYTE_RTT_COUNT: f64 = 3.0;
+const FIRST_BYTE_RTT_COUNT: u32 = 3;
 
 /// A router's uplink also carries the fills of caches and edges, and the seeks of other titles.
 const MAX_ROUTER_BACKLOG: Duration = Duration::from_millis(100);
@@ -58,17 +58,32 @@ pub(crate) struct OfferRequest<'a> {
 }
 
 impl Server {
-    fn get_price(&self) -> Duration {
-        if self.is_edge { Duration::ZERO } else { ROUTER_PRICE }
+    /// The offer has no token yet. The path through this router bounds the viewer's round trip, which
+    /// only the viewer can measure.
+    fn create_offer(&self, now: Timestamp, id: PeerId, request: &OfferRequest) -> RangeOffer {
+        let price = if self.is_edge { Duration::ZERO } else { ROUTER_PRICE };
+        RangeOffer {
+            server: id,
+            url: self.url.clone(),
+            token: RangeToken([0; _]),
+            rtt: request.viewer_rtt + self.distance.0,
+            bytes_per_s: self.queue.get_payload_bytes_per_s().ceil() as u64,
+            backlog: self.queue.get_backlog(now),
+            peer_allowance: request.peer_allowance + price,
+        }
     }
+}
 
-    /// The path through this router bounds the viewer's round trip, which only the viewer can measure.
-    fn predict_arrival(&self, now: Timestamp, request: &OfferRequest) -> Duration {
-        let (rtt, byte_count) = (request.viewer_rtt + self.distance.0, request.byte_count as f64);
-        let slow_start = rtt.mul_f64((byte_count / INITIAL_WINDOW).max(1.0).log2());
-        let egress = Duration::from_secs_f64(byte_count / self.queue.get_payload_bytes_per_s());
-        rtt.mul_f64(FIRST_BYTE_RTT_COUNT) + slow_start.max(egress) + self.queue.get_backlog(now)
-    }
+/// Includes the server's price. `reply_delay` is the time until the viewer has `offer`.
+pub(crate) fn forecast_server(
+    offer: &RangeOffer,
+    reply_delay: Duration,
+    downlink_bytes_per_s: f64,
+) -> Forecast {
+    let start =
+        reply_delay + FIRST_BYTE_RTT_COUNT * offer.rtt + offer.backlog + offer.peer_allowance;
+    let bytes_per_s = downlink_bytes_per_s.min(offer.bytes_per_s as f64);
+    Forecast::for_new_connections(start, offer.rtt, (1, false), bytes_per_s)
 }
 
 pub(crate) struct RangeServers {
@@ -120,25 +135,21 @@ impl RangeServers {
         request: &OfferRequest,
     ) -> Vec<RangeOffer> {
         self.remove_expired(now);
-        let mut candidates = Vec::from_iter(self.servers.iter_mut().filter(|(id, server)| {
+        let usable = self.servers.iter().filter(|(id, server)| {
             !(request.is_excluded)(**id)
                 && (server.is_edge || server.queue.get_backlog(now) <= MAX_ROUTER_BACKLOG)
-        }));
-        candidates.sort_by_cached_key(|(_, server)| {
-            server.predict_arrival(now, request) + server.get_price()
         });
-        candidates.truncate(OFFER_COUNT);
-        let offers = Vec::from_iter(candidates.iter().map(|(id, server)| RangeOffer {
-            server: **id,
-            url: server.url.clone(),
-            token: server.key.create_token(request.capability),
-            rtt: request.viewer_rtt + server.distance.0,
-            bytes_per_s: server.queue.get_payload_bytes_per_s() as u64,
-            backlog: server.queue.get_backlog(now),
-            peer_allowance: request.peer_allowance + server.get_price(),
-        }));
-        if let Some((_, server)) = candidates.first_mut() {
-            server.queue.reserve_bytes(now, request.expected_bytes);
+        let mut offers =
+            Vec::from_iter(usable.map(|(id, server)| server.create_offer(now, *id, request)));
+        offers.sort_by_cached_key(|offer| {
+            let forecast = forecast_server(offer, Duration::ZERO, f64::MAX);
+            (forecast.predict_arrival_s(request.byte_count as f64) * 1e6) as u64
+        });
+        offers.truncate(OFFER_COUNT);
+        for (rank, offer) in offers.iter_mut().enumerate() {
+            let server = self.servers.get_mut(&offer.server).expect("an offer names a server");
+            offer.token = server.key.create_token(request.capability);
+            server.queue.reserve_bytes(now, if rank == 0 { request.expected_bytes } else { 0 });
         }
         offers
     }

@@ -51,7 +51,7 @@ fn relay_only_viewers_read_a_hot_scene_from_an_edge_that_fetches_it_once() {
     let (mut cluster, edge) = start_cluster();
     let latency = run_premiere(&mut cluster, VIEWER_COUNT, true);
     let load = cluster.world.get_edge_load(edge).unwrap();
-    assert!(latency < Duration::from_millis(1400), "{latency:?}");
+    assert!(latency < Duration::from_millis(1000), "{latency:?}");
     assert!(load.sent_bytes > 8 * load.filled_bytes, "{load:?}");
     assert!((1..2 * load.cached_bytes).contains(&load.filled_bytes), "{load:?}");
 }
