@@ -9,7 +9,6 @@ tests:
       - { series: 'up{job="blindcast-storefront"}', values: 1+0x1620 }
       - { series: 'blindcast_is_leader', values: 1+0x1620 }
       - { series: 'blindcast_network_is_degraded', values: 0+0x1620 }
-      - { series: 'blindcast_is_replication_full', values: 1+0x1620 }
       - { series: 'blindcast_titles_lost_count', values: 0+0x1620 }
       - { series: 'blindcast_titles_archive_offline_count', values: 0+0x1620 }
       - { series: 'blindcast_titles_unprotected_pack_count', values: 0+0x1620 }
@@ -59,7 +58,6 @@ tests:
       - { series: 'up{job="blindcast-storefront"}', values: 1+0x1620 }
       - { series: 'blindcast_is_leader', values: 0+0x1620 }
       - { series: 'blindcast_network_is_degraded', values: 0+0x1620 }
-      - { series: 'blindcast_is_replication_full', values: 1+0x1620 }
       - { series: 'blindcast_titles_lost_count', values: 1+0x1620 }
       - { series: 'blindcast_titles_archive_offline_count', values: 1+0x1620 }
       - { series: 'blindcast_titles_unprotected_pack_count', values: 1+0x1620 }
@@ -172,7 +170,6 @@ tests:
     interval: 1m
     input_series:
       - { series: 'blindcast_network_is_degraded', values: 0+0x60 }
-      - { series: 'blindcast_is_replication_full', values: 1+0x60 }
       - { series: 'blindcast_tabs_counted_count', values: 3+0x60 }
       - { series: 'blindcast_capacity_open_tab_count', values: 2+0x60 }
       - { series: 'blindcast_health_pack_count', values: 1000+0x60 }

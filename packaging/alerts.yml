@@ -91,7 +91,6 @@ groups:
             and blindcast_health_backlog_replica_count >= blindcast_health_backlog_replica_count offset 10m
             and blindcast_capacity_required_bytes < blindcast_capacity_quota_bytes
             and blindcast_capacity_open_tab_count >= 3
-            and blindcast_is_replication_full == 1
             and blindcast_network_is_degraded == 0) > 0.1
         for: 10m
         labels: { severity: critical }

@@ -47,6 +47,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
         is_serving: true,
     };
     let registration = Message::from(TabMessage::Register(Box::new(Registration {
+        proofs: Vec::new(),
         counter: 1,
         status,
         uplink_kbit_s: Some(1000),

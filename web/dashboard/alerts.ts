@@ -96,7 +96,7 @@ export function listAlerts(overview: Overview): Alert[] {
     addAlert(
       titles.degraded_pack_count > DEGRADED_WARNING_RATIO * gauges.health.pack_count,
       "warning",
-      `Packs in fewer than three households: ${formatCount(titles.degraded_pack_count)}.`,
+      `Packs in too few households: ${formatCount(titles.degraded_pack_count)}.`,
     );
   }
   addAlert(gauges === null, "danger", "No router is ready, so the cluster's figures are unknown.");

@@ -75,7 +75,7 @@ const CHARTS: ChartDefinition[] = [
   },
   {
     title: "Replica health",
-    description: "Saved packs that have fewer than three holders.",
+    description: "Saved packs that have fewer than three holders. Two can suffice beside a backup.",
     formatValue: formatCount,
     series: [
       defineHolderSeries("Two", "info", 2),

@@ -9,7 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use blindcast_holder_core::store::{CLUSTER_NAME, IDENTITY_NAME, USAGE_NAME, parse_record_name};
+use blindcast_holder_core::store::{
+    CLUSTER_NAME, IDENTITY_NAME, PROOFS_NAME, USAGE_NAME, parse_record_name,
+};
 use object_store::{
     ObjectStore,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
@@ -107,7 +109,7 @@ fn is_staging_name(name: &str) -> bool {
             && (parse_record_name(target).is_some()
                 || target.ends_with(".manifest")
                 || target.starts_with(crate::catalog_files::CATALOG_FILE_PREFIX)
-                || [IDENTITY_NAME, CLUSTER_NAME, USAGE_NAME].contains(&target))
+                || [IDENTITY_NAME, CLUSTER_NAME, USAGE_NAME, PROOFS_NAME].contains(&target))
     })
 }
 

@@ -20,7 +20,7 @@ use blindcast_format::{
     BlockRange, ClusterId, PackRef, PackSerial, SigningKey, Slice, VerifiedSlice,
 };
 use blindcast_holder_core::store::{
-    CLUSTER_NAME, IDENTITY_NAME, SlicePlan, USAGE_NAME, create_partial_record,
+    CLUSTER_NAME, IDENTITY_NAME, PROOFS_NAME, SlicePlan, USAGE_NAME, create_partial_record,
     create_record_prefix, decode_cluster, decode_identity, decode_usage, encode_cluster,
     encode_identity, encode_usage, format_record_name, get_pack_range, get_record_length,
     parse_record_name, verify_record,
@@ -77,6 +77,8 @@ pub struct Inventory {
     pub damaged_packs: Vec<PackRef>,
     /// Listed packs that could not be read.
     pub unavailable_packs: Vec<PackRef>,
+    /// See `TabConfig::proofs`.
+    pub proofs: Vec<u8>,
 }
 
 impl Inventory {
@@ -86,6 +88,7 @@ impl Inventory {
             inventory: self.packs,
             damaged_packs: self.damaged_packs,
             unavailable_packs: self.unavailable_packs,
+            proofs: self.proofs,
             limits,
             ..TabConfig::new(router_urls, self.identity, rand::random(), limits.quota_bytes)
         }
@@ -227,7 +230,9 @@ impl PackStore {
         if is_new {
             self.write_identity().await?;
         }
-        Ok(Inventory { identity, cluster, packs, damaged_packs, unavailable_packs })
+        // The packs do not depend on this file.
+        let proofs = self.read_file(PROOFS_NAME).await.ok().flatten().unwrap_or_default().into();
+        Ok(Inventory { identity, cluster, packs, damaged_packs, unavailable_packs, proofs })
     }
 
     async fn write_identity(&self) -> Result<(), StoreError> {
@@ -538,6 +543,10 @@ impl Store for PackStore {
     async fn bind_cluster(&self, cluster: ClusterId) -> Result<(), StoreError> {
         self.cluster.get_or_init(|| cluster);
         self.write_file(CLUSTER_NAME, encode_cluster(&cluster).into()).await
+    }
+
+    async fn write_proofs(&self, file: Bytes) -> Result<(), StoreError> {
+        self.write_file(PROOFS_NAME, file.into()).await
     }
 
     async fn write_pack(&self, pack: PackRef, bytes: Bytes) -> Result<(), StoreError> {

@@ -57,6 +57,9 @@ pub trait Store: Send + Sync + 'static {
         cluster: ClusterId,
     ) -> impl Future<Output = Result<(), StoreError>> + Send;
 
+    /// Replaces the proofs of placement.
+    fn write_proofs(&self, file: Bytes) -> impl Future<Output = Result<(), StoreError>> + Send;
+
     /// Recomputes the pack ID and the chunk IDs, then writes the pack, replacing any record of it.
     fn write_pack(
         &self,
@@ -92,6 +95,7 @@ enum Mutation {
     BindCluster(ClusterId),
     WritePack(PackRef, PackContent),
     DeletePack(PackRef),
+    WriteProofs(Bytes),
 }
 
 enum PackContent {
@@ -128,6 +132,7 @@ pub async fn serve_store(
                 TabEvent::WritePartialPack { pack, slices } => {
                     Mutation::WritePack(pack, PackContent::Partial(slices))
                 }
+                TabEvent::WriteProofs { file } => Mutation::WriteProofs(file.into()),
                 TabEvent::DeletePack { pack } => Mutation::DeletePack(pack),
             };
             let _ = sender.send(mutation);
@@ -213,6 +218,11 @@ async fn apply_mutations(
                     let result = result.map_err(WriteError::from);
                     tab.call(|tab, now| tab.complete_write(now, pack.serial, result));
                 });
+            }
+            Mutation::WriteProofs(file) => {
+                if let Err(error) = store.write_proofs(file).await {
+                    tracing::warn!(%error, "cannot store the proofs of placement");
+                }
             }
             Mutation::DeletePack(pack) => {
                 while writes.join_next().await.is_some() {}

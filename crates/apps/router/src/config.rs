@@ -152,7 +152,7 @@ impl RouterConfig {
             web_directory: None,
             storefront_url: None,
             trusted_certificates_file: None,
-            replication: ReplicationMode::Full,
+            replication: ReplicationMode::default(),
             requires_archive: None,
             tls: None,
             range_endpoint: None,

@@ -13,7 +13,7 @@ use blindcast_https::ConnectionLimiter;
 use blindcast_native::{Handle, get_wall_time};
 use blindcast_process::files::read_backup_time_s;
 use blindcast_protocol::RouterId;
-use blindcast_router_core::{CatalogFreshness, ReplicationMode, Router};
+use blindcast_router_core::{CatalogFreshness, Router};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
@@ -127,7 +127,6 @@ impl Server {
                 .certificate_expiry_s
                 .as_ref()
                 .map(|time| time.load(Ordering::Relaxed)),
-            is_replication_full: replica.config.replication == ReplicationMode::Full,
             backup_time_s: read_backup_time_s(&replica.config.data_directory),
             statistics: core.map(|core| core.call(|router, _| router.get_statistics())),
             traffic: core.map(|core| core.get_traffic()),

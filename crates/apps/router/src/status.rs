@@ -50,8 +50,6 @@ pub struct RouterStatus {
     /// The routers that `routers confirm` has skipped. Nothing is deleted until they answer.
     #[serde(default)]
     pub awaited_routers: Vec<String>,
-    /// False if tabs keep only the archived packs that are in demand.
-    pub is_replication_full: bool,
     /// Unix time at which the TLS certificate in use expires.
     pub certificate_expiry_s: Option<u64>,
     /// Unix time of the latest complete backup from this router, or 0.

@@ -23,6 +23,8 @@ pub struct TabConfig {
     pub damaged_packs: Vec<PackRef>,
     /// Packs that the store lists but could not read. They count once a retry succeeds.
     pub unavailable_packs: Vec<PackRef>,
+    /// The content of the latest `TabEvent::WriteProofs`. It is ignored if it is damaged.
+    pub proofs: Vec<u8>,
     pub limits: TabLimits,
     /// Opens no data channel, which hides the tab's IP address from peers.
     pub is_relay_only: bool,
@@ -57,6 +59,7 @@ impl TabConfig {
             inventory: Vec::new(),
             damaged_packs: Vec::new(),
             unavailable_packs: Vec::new(),
+            proofs: Vec::new(),
             limits: TabLimits { quota_bytes, ..TabLimits::default() },
             is_relay_only: false,
             is_filter_test_repeated: false,

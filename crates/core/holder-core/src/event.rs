@@ -37,6 +37,8 @@ pub enum TabEvent {
     WritePartialPack { pack: PackRef, slices: Vec<VerifiedSlice> },
     /// Call `Tab::fail_deletion` if it fails. It takes effect before any later `WritePack`.
     DeletePack { pack: PackRef },
+    /// Replace the file `PROOFS_NAME`, which becomes `TabConfig::proofs`. A failure needs no answer.
+    WriteProofs { file: Vec<u8> },
     /// A router refused the session, or belongs to another cluster. The tab keeps retrying.
     Refused { reason: String },
 }

@@ -16,6 +16,7 @@ mod event;
 mod failed_deletions;
 mod inventory;
 mod limits;
+mod proofs;
 mod read_faults;
 mod receipts;
 mod registration;

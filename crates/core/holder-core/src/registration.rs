@@ -104,6 +104,8 @@ impl Tab {
         self.apply_rates();
         self.registration.counter = self.registration.counter.saturating_add(1);
         let (status, mut serials) = (self.get_status(), self.inventory.list_intact());
+        let inventory =
+            if self.archive.is_some() { Vec::new() } else { std::mem::take(&mut serials) };
         self.send_to_gateway(TabMessage::Register(Box::new(Registration {
             counter: self.registration.counter,
             status,
@@ -113,11 +115,11 @@ impl Tab {
                 .archive
                 .as_ref()
                 .is_some_and(|archive| archive.is_store_redundant),
-            inventory: if self.archive.is_some() {
-                Vec::new()
-            } else {
-                std::mem::take(&mut serials)
-            },
+            proofs: inventory
+                .iter()
+                .map(|serial| self.proofs.by_serial.get(serial).copied())
+                .collect(),
+            inventory,
         })));
         for (serial, error) in self.inventory.list_faults() {
             self.send_to_gateway(TabMessage::Unreadable { serial, error });

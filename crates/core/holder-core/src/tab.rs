@@ -25,10 +25,12 @@ use crate::{
     failed_deletions::FailedDeletions,
     inventory::{Fault, Inventory},
     limits::VolumeMeter,
+    proofs::Proofs,
     read_faults::Retries,
     receipts::Verifications,
     registration::RegistrationState,
     scrub::Scrub,
+    store::decode_proofs,
     store_health::StoreHealth,
 };
 
@@ -45,6 +47,7 @@ pub struct Tab {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) is_cluster_lost: bool,
     pub(crate) inventory: Inventory,
+    pub(crate) proofs: Proofs,
     pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
     pub(crate) verifications: Verifications,
     pub(crate) evictions: Evictions,
@@ -96,6 +99,10 @@ impl Tab {
             is_cluster_lost: config.is_cluster_lost && inventory.get_pack_count() > 0,
             scrub: Scrub::new(now, &inventory, config.seed, config.scrub_sample_interval),
             inventory,
+            proofs: Proofs {
+                by_serial: decode_proofs(&config.proofs).unwrap_or_default(),
+                write_at: None,
+            },
             copies: BTreeMap::new(),
             verifications: Verifications::default(),
             evictions: Evictions::default(),
@@ -386,6 +393,7 @@ impl Tab {
             GatewayMessage::CancelCopy { serial } => {
                 self.cancel_copy(serial);
             }
+            GatewayMessage::Placed { serial, proof } => self.add_proof(now, serial, proof),
             GatewayMessage::SignReceipt { request, pack, nonce } => {
                 self.request_receipt(now, request, pack, nonce);
             }
@@ -434,6 +442,7 @@ impl Node for Tab {
         self.retry_registration(now);
         self.start_due_retry(now);
         self.retry_deletions(now);
+        self.write_due_proofs(now);
         self.expire_write_failure(now);
         self.check_volume(now);
         if self.is_serving() {
@@ -468,6 +477,7 @@ impl Node for Tab {
             self.send_limit.poll_timeout(),
             self.retries.poll_timeout(),
             self.failed_deletions.retry_at,
+            self.proofs.write_at,
             self.scrub.poll_timeout().filter(|_| self.is_serving()),
         ];
         timeouts.into_iter().flatten().min()

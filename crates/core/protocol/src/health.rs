@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TitleState {
-    /// Tabs in three failure domains hold it.
+    /// Tabs hold it in as many failure domains as the `replication` setting requires.
     #[default]
     Safe,
     /// Fewer hold it, or parity can reconstruct it from tabs.

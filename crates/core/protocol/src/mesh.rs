@@ -3,7 +3,7 @@
 //! Each pair of routers has one link, which the router with the lower ID opens. After the
 //! acceptor's `SessionMessage::Challenge`, both prove that they have the cluster secret.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
 use serde::{Deserialize, Serialize};
@@ -126,9 +126,23 @@ pub enum Exclusion {
     Corrupt,
     /// The tab stores more than its quota, so the replica moves to another.
     OverQuota,
-    /// The tab claims a pack that has all of its replicas, and no router ordered this one.
-    Surplus,
+    /// The pack has its target without this replica, which a router once placed. Readers use it,
+    /// and it counts again as soon as the pack needs it.
+    Spare,
+    /// The same without a `PlacementProof`. If it counted as easily, tabs could choose their packs.
+    Unordered,
 }
+
+impl Exclusion {
+    /// Returns whether the replica is intact, and excluded only because its pack has enough others.
+    pub fn is_extra(self) -> bool {
+        matches!(self, Self::Spare | Self::Unordered)
+    }
+}
+
+/// What a further replica of a pack is worth. It orders all copies and evictions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Risk(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TabRecord {
@@ -155,6 +169,8 @@ pub struct TabRecord {
     pub is_trusted: bool,
     /// The tab is untrusted only because the first challenges of its inventory are pending.
     pub is_unverified: bool,
+    /// The tab began this visit with a replica that a router had placed.
+    pub has_returned: bool,
     /// Failed challenges, and registrations and resumptions, since the tab last passed a challenge.
     pub unpassed_challenge_count: u8,
 }
@@ -184,13 +200,6 @@ pub struct GatewayLoad {
     /// False after a restart of all routers, until the tabs have had time to register again.
     pub is_established: bool,
     pub tab_count: u32,
-    /// Like `Space::emptiest_tabs`, of the direct tabs that have a free slot and a fast downlink.
-    pub fast_tabs: [(u32, u64); REPLICA_COUNT],
-    /// Failure domain and bytes per second for a further copy, of the fastest direct tabs that have
-    /// a download limit, a free slot and space for a pack of the mean length.
-    pub fastest_limited_tabs: [(u32, u64); REPLICA_COUNT],
-    /// Like `Space::emptiest_fast_tabs`, of the relay-only tabs that a finished copy has shown to be fast.
-    pub proven_relay_only_tabs: [(u32, u64); REPLICA_COUNT],
     pub median_quota_bytes: u64,
     /// The largest quotas of single tabs, and the most free bytes, each in descending order.
     pub largest_quotas: [u64; REPLICA_COUNT],
@@ -205,18 +214,35 @@ pub struct Space {
     pub free_bytes: u64,
     /// Failure domain and free bytes of the emptiest tabs in distinct domains, the emptiest first.
     pub emptiest_tabs: [(u32, u64); REPLICA_COUNT],
-    /// The same without the tabs that a download limit or a measured copy shows to be slow.
-    pub emptiest_fast_tabs: [(u32, u64); REPLICA_COUNT],
-    /// The same for the tabs that only a download limit makes slow, with the free bytes that fit
-    /// into their backlog.
-    pub emptiest_limited_tabs: [(u32, u64); REPLICA_COUNT],
-    /// The fullest tabs that hold packs and are not known to be slow, with the bytes that they lack
-    /// for a pack of `MAX_PACK_LENGTH`.
-    pub fullest_fast_tabs: [(u32, u64); REPLICA_COUNT],
+    /// In distinct domains, the tabs that would receive a pack of the mean length soonest: of those
+    /// that have space for it, and of those that must evict.
+    pub fastest_tabs: [Option<Receiver>; REPLICA_COUNT],
+    pub fastest_full_tabs: [Option<Receiver>; REPLICA_COUNT],
     /// Packs of the catalog's mean length that fit.
     pub free_pack_count: u64,
     /// Tabs in which one such pack fits.
     pub open_tab_count: u32,
+}
+
+/// A tab as the destination of a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receiver {
+    pub domain: u32,
+    pub free_bytes: u64,
+    pub has_free_slot: bool,
+    /// What the copies in progress have yet to receive.
+    pub backlog_bytes: u64,
+    /// The download limit or a lower measured rate. `None` if only the sources are known to limit it.
+    pub bytes_per_s: Option<u64>,
+}
+
+impl Receiver {
+    /// Returns the time that the tab's downlink needs for its copies and `length` further bytes.
+    pub fn predict_copy_duration(&self, length: u32) -> Duration {
+        let byte_count = self.backlog_bytes + u64::from(length);
+        let duration_ms = self.bytes_per_s.map(|rate| 1000 * byte_count / rate.max(1));
+        Duration::from_millis(duration_ms.unwrap_or(0))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,6 +289,11 @@ pub enum GatewayRequest {
         task: TaskId,
         request: RequestId,
     },
+    /// Makes the tab's `Exclusion::Spare` replica count.
+    Promote {
+        tab: PeerId,
+        serial: PackSerial,
+    },
     /// Decodes the lost packs of this pack's stripe. Offers follow if the gateway can.
     Reconstruct {
         serial: PackSerial,
@@ -295,8 +326,8 @@ pub enum GatewayRequest {
         serial: PackSerial,
         nonce: DeletionNonce,
         condition: DeletionCondition,
-        /// The freed space is kept for packs that no archive has.
-        is_reserved: bool,
+        /// The risk of the copy for which the freed space is kept.
+        waiting_risk: Option<Risk>,
     },
     /// The gateway sends the tab an `EvictionOrder` if that makes space for `waiting_pack`.
     EvictDamaged {
@@ -324,6 +355,8 @@ pub struct Placement {
     pub allows_missing_blocks: bool,
     /// The copy precedes other repair on its sources' uplinks.
     pub is_urgent: bool,
+    /// Decides whether the copy may use space that an eviction has freed.
+    pub risk: Risk,
     /// Failed attempts so far. Each halves the rate that the copy must reach.
     pub failure_count: u8,
 }
@@ -361,12 +394,10 @@ pub struct TabFilter {
     pub allows_shared_domain: bool,
     /// The tab may leave the pack with slow holders only.
     pub allows_slow_holders: bool,
-    /// The tab's downlink may need long for its copies.
-    pub allows_slow_downlink: bool,
+    /// The limit of `Receiver::predict_copy_duration`.
+    pub max_duration: Option<Duration>,
     /// The tab may be unable to open a data channel to any source.
     pub allows_unconnectable: bool,
-    /// The copy may use space that an eviction has freed.
-    pub allows_reserved_space: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

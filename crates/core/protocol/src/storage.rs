@@ -15,7 +15,7 @@ use crate::{
     Priority, RequestId, RouterId, capability::SignedCapability, nat::NatProfile, signal::Source,
 };
 
-/// Counted holders per pack.
+/// Counted holders of a new pack, and of every pack without a backup.
 pub const REPLICA_COUNT: usize = 3;
 
 /// Serials per message, and therefore packs per tab. An archive node sends several messages.
@@ -139,6 +139,11 @@ pub enum GatewayMessage {
     CancelCopy {
         serial: PackSerial,
     },
+    /// The ordered replica counts. The tab stores `proof`, and presents it when it registers.
+    Placed {
+        serial: PackSerial,
+        proof: PlacementProof,
+    },
     SignReceipt {
         request: RequestId,
         pack: PackRef,
@@ -212,7 +217,13 @@ pub struct Registration {
     /// The store keeps several copies itself, as a bucket does.
     pub is_store_redundant: bool,
     pub inventory: Vec<PackSerial>,
+    /// In the order of `inventory`. It may be shorter.
+    pub proofs: Vec<Option<PlacementProof>>,
 }
+
+/// A MAC over a tab's ID and a pack's serial, which shows that a router placed that replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacementProof(pub [u8; 8]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TabStatus {

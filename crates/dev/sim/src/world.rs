@@ -9,7 +9,7 @@ use blindcast_protocol::{
     Message, Node, RouterId, Timestamp, WallTime,
     range::{EdgeClaims, ServerLoad},
 };
-use blindcast_router_core::{Router, RouterConfig, derive_archive_token};
+use blindcast_router_core::{PlacementKey, Router, RouterConfig, derive_archive_token};
 use blindcast_testkit::{Event, plan::Behavior, random::derive_seed, workload::derive_identity};
 use blindcast_transfer::{EdgeConfig, EdgeEvent};
 
@@ -218,6 +218,12 @@ impl World {
         application.archive_index = self.archive_count;
         self.archive_count += usize::from(is_archive);
         self.add_host(application, access_link)
+    }
+
+    /// Gives a tab that has not started the proofs that routers placed its initial packs.
+    pub fn prove_initial_packs(&mut self, host: ActorId) {
+        let key = PlacementKey::derive(&self.cluster_secret);
+        self.inspect(host, |tab: &mut TabApplication| tab.prove_initial_packs(key));
     }
 
     /// Starts `count` empty honest tabs, numbered in the history by their hosts.

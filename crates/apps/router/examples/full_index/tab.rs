@@ -114,6 +114,7 @@ impl LoadTab {
             archive_token: None,
             is_store_redundant: false,
             inventory: self.inventory.iter().copied().collect(),
+            proofs: Vec::new(),
         })));
     }
 

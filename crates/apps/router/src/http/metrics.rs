@@ -33,6 +33,7 @@ const COUNTER_FIELDS: &[&str] = &[
     "locate_count",
     "overload_count",
     "passed_challenge_count",
+    "promoted_replica_count",
     "received_control_message_count",
     "reconstructed_pack_count",
     "redirect_count",

@@ -1,6 +1,9 @@
-//! The identity, cluster and usage files: preamble, value, then the BLAKE3 hash of both.
+//! The identity, cluster, usage and proofs files: preamble, value, then the BLAKE3 hash of both.
 
-use blindcast_format::{ClusterId, SigningKey};
+use std::collections::BTreeMap;
+
+use blindcast_format::{ClusterId, PackSerial, SigningKey};
+use blindcast_protocol::storage::PlacementProof;
 
 use crate::Usage;
 use crate::store::preamble::{FormatError, PREAMBLE_LENGTH, Tag, encode_preamble, strip_preamble};
@@ -11,13 +14,17 @@ pub const IDENTITY_NAME: &str = "identity";
 /// Names the cluster that assigned the stored pack serials. It is flushed before the first pack.
 pub const CLUSTER_NAME: &str = "cluster";
 
-/// Holds a volunteer's [`Usage`]. It is the only file that is rewritten, and its length is constant.
+/// Holds a volunteer's [`Usage`]. It is rewritten in place, and its length is constant.
 pub const USAGE_NAME: &str = "usage";
+
+/// Holds the proofs that routers placed the packs. A store without it has the same packs.
+pub const PROOFS_NAME: &str = "proofs";
 
 /// Holds the eight integers of a [`Usage`] at their longest.
 const USAGE_LENGTH: usize = 80;
 
 const USAGE_TAG: Tag = *b"BCUSAG";
+const PROOFS_TAG: Tag = *b"BCPROF";
 const IDENTITY_TAG: Tag = *b"BCIDEN";
 const CLUSTER_TAG: Tag = *b"BCCLUS";
 
@@ -46,6 +53,23 @@ pub fn encode_usage(usage: &Usage) -> Vec<u8> {
 pub fn decode_usage(bytes: &[u8]) -> Result<Usage, FormatError> {
     let value = decode_value::<USAGE_LENGTH>(&USAGE_TAG, bytes)?;
     postcard::from_bytes(value).map_err(|_| FormatError::ChecksumMismatch)
+}
+
+pub fn encode_proofs(proofs: &BTreeMap<PackSerial, PlacementProof>) -> Vec<u8> {
+    let entries = proofs.iter().flat_map(|(serial, proof)| [serial.0.to_le_bytes(), proof.0]);
+    encode_value(&PROOFS_TAG, Vec::from_iter(entries).as_flattened())
+}
+
+pub fn decode_proofs(bytes: &[u8]) -> Result<BTreeMap<PackSerial, PlacementProof>, FormatError> {
+    let body = strip_preamble(&PROOFS_TAG, bytes, bytes.len() as u64)?;
+    let value = &body[..body.len().saturating_sub(blake3::OUT_LEN)];
+    if encode_value(&PROOFS_TAG, value) != bytes {
+        return Err(FormatError::ChecksumMismatch);
+    }
+    let entries = value.as_chunks::<8>().0.as_chunks::<2>().0.iter();
+    Ok(entries
+        .map(|&[serial, proof]| (PackSerial(u64::from_le_bytes(serial)), PlacementProof(proof)))
+        .collect())
 }
 
 /// Returns whether `error`, from decoding the file `bytes`, shows another release and not damage.
@@ -94,6 +118,16 @@ mod tests {
             assert!(decode_identity(&flipped).is_err(), "flipped byte {index}");
             assert!(decode_identity(&valid[..index]).is_err(), "truncated to {index} bytes");
         }
+    }
+
+    #[test]
+    fn decodes_proofs_unless_they_are_truncated() {
+        let proofs = BTreeMap::from(
+            [3, 1 << 40].map(|serial| (PackSerial(serial), PlacementProof([serial as u8; 8]))),
+        );
+        let valid = encode_proofs(&proofs);
+        assert_eq!(decode_proofs(&valid), Ok(proofs));
+        assert!((0..valid.len()).all(|length| decode_proofs(&valid[..length]).is_err()));
     }
 
     #[test]

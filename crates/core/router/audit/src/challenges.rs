@@ -182,7 +182,7 @@ impl Auditor {
             && scope.now - self.last_report >= MIN_CHALLENGE_INTERVAL
         {
             self.last_report = scope.now;
-            self.start_audit(scope, tab.packs.get(&serial).copied());
+            self.start_audit(scope, tab.is_serving(serial).then_some(serial));
         }
     }
 
@@ -202,7 +202,10 @@ impl Auditor {
         let tab = scope.directory.get_tab(self.session.peer);
         let Some(tab) = tab.filter(|tab| tab.record.is_responsive) else { return };
         let serial = serial.or_else(|| {
-            tab.packs.iter().nth(scope.random.random_range(0..tab.packs.len().max(1))).copied()
+            let spare =
+                tab.excluded_packs.iter().filter(|(_, reason)| **reason == Exclusion::Spare);
+            let index = scope.random.random_range(0..(tab.packs.len() + tab.spare_count).max(1));
+            tab.packs.iter().chain(spare.map(|(serial, _)| serial)).nth(index).copied()
         });
         match serial.map(|serial| scope.catalog.get_pack(serial).to_pack_ref()) {
             Some(Some(pack)) => self.send_challenge(scope, pack, Purpose::Audit),

@@ -20,10 +20,10 @@ use blindcast_catalog::{PackStatus, RetentionHold};
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     PeerAddress, RequestId, Timestamp,
-    mesh::{DeletionCondition, Evidence, EvidenceKind, Exclusion, GatewayRequest, TabRecord},
+    mesh::{DeletionCondition, Evidence, EvidenceKind, Exclusion, GatewayRequest, Risk, TabRecord},
     storage::{DeletionNonce, REPLICA_COUNT},
 };
-use blindcast_router_directory::{Directory, ESSENTIAL_VALUE, PackState, SCAN_INTERVAL, Scope};
+use blindcast_router_directory::{Directory, PackState, SCAN_INTERVAL, Scope};
 use blindcast_router_membership::RouterConfig;
 use rand::{RngExt, seq::IndexedRandom};
 use rustc_hash::FxHashMap;
@@ -42,16 +42,13 @@ type DeletionKey = (PackSerial, Option<PeerId>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cause {
-    /// The replica is surplus or excluded.
+    /// The replica is corrupt, exceeds its tab's quota, or gives way to free space.
     Cleanup,
     /// The pack's title is deleted.
     Retention,
     Eviction {
         waiting_pack: PackRef,
-        /// The value of the evicted replica.
-        value: i16,
-        /// See `GatewayRequest::Delete`.
-        is_reserved: bool,
+        waiting_risk: Risk,
     },
 }
 
@@ -140,8 +137,6 @@ pub struct Deletions {
     is_barrier_sent: bool,
     /// The last examined pack of a deleted title.
     retained_cursor: PackSerial,
-    /// The highest value among the replicas that were evicted since `take_evicted_value`.
-    evicted_value: Option<i16>,
 }
 
 impl Deletions {
@@ -153,12 +148,7 @@ impl Deletions {
             has_queued_barrier: false,
             is_barrier_sent: false,
             retained_cursor: PackSerial(0),
-            evicted_value: None,
         }
-    }
-
-    pub fn take_evicted_value(&mut self) -> Option<i16> {
-        self.evicted_value.take()
     }
 
     pub fn handle_tick(&mut self, scope: &mut Scope) {
@@ -184,15 +174,21 @@ impl Deletions {
         overdue.into_iter().for_each(|key| self.advance_deletion(scope, key));
     }
 
-    /// Starts to delete the surplus and excluded replicas of `serials`. Returns their number.
-    pub fn delete_surplus(
-        &mut self,
-        scope: &mut Scope,
-        serials: &BTreeSet<PackSerial>,
-        is_space_low: bool,
-    ) -> usize {
-        let plans: Vec<_> = (serials.iter())
-            .flat_map(|serial| self.plan_cleanup(scope.directory, *serial, is_space_low))
+    /// Starts to delete the corrupt and excess replicas of `serials`. Returns their number.
+    pub fn clean_up(&mut self, scope: &mut Scope, serials: &BTreeSet<PackSerial>) -> usize {
+        let directory = &*scope.directory;
+        let plan_cleanup = |&serial| {
+            let targets = directory.list_excluded(serial).filter(|(holder, reason)| {
+                // A paused tab still deletes its excess.
+                needs_cleanup(holder, *reason)
+                    && (holder.is_responsive || *reason == Exclusion::OverQuota)
+            });
+            targets.map(move |(target, _)| (serial, target))
+        };
+        let plans: Vec<_> = (serials.iter().flat_map(plan_cleanup))
+            .filter_map(|(serial, target)| {
+                self.plan_deletion(directory, serial, target, REPLICA_COUNT)
+            })
             .take(MAX_DELETION_COUNT)
             .collect();
         let count = plans.len();
@@ -281,30 +277,20 @@ impl Deletions {
         Some(Plan {
             archives,
             is_unsaved,
-            ..self.plan_deletion(scope.directory, serial, Some(holders[index]), retained_count)?
+            ..self.plan_deletion(scope.directory, serial, holders[index], retained_count)?
         })
     }
 
-    /// Plans the deletion of a pack's excluded replicas, and of one surplus replica.
-    fn plan_cleanup(
+    /// Plans the deletion of a replica that does not count, if its pack has enough that do.
+    pub fn plan_excluded_eviction(
         &self,
         directory: &Directory,
         serial: PackSerial,
-        is_space_low: bool,
-    ) -> impl Iterator<Item = Plan> {
-        let is_expendable = move |(holder, reason): &(&TabRecord, Exclusion)| {
-            // A paused tab still deletes its excess.
-            (holder.is_responsive || *reason == Exclusion::OverQuota)
-                && !holder.is_archive
-                && (is_space_low || !matches!(reason, Exclusion::Unavailable | Exclusion::Surplus))
-        };
-        let replica_count = directory.get_pack(serial).get_replica_count();
-        let excluded =
-            directory.list_excluded(serial).filter(is_expendable).map(|(holder, _)| Some(holder));
-        let surplus = (is_space_low && replica_count > REPLICA_COUNT).then_some(None);
-        excluded
-            .chain(surplus)
-            .filter_map(move |target| self.plan_deletion(directory, serial, target, REPLICA_COUNT))
+        target: &TabRecord,
+    ) -> Option<Plan> {
+        let replica_count = directory.get_pack(serial).get_replica_count().min(REPLICA_COUNT);
+        let retained_count = directory.get_sufficient_count(serial).max(replica_count);
+        self.plan_deletion(directory, serial, target, retained_count)
     }
 
     /// Returns the counted holders in their secret order.
@@ -325,17 +311,16 @@ impl Deletions {
         spread_domains(holders, |holder| holder.domain)
     }
 
-    /// Plans the deletion of the replica of `target`, or else of the last counted holder, unless it is
-    /// in progress. `target` must not be among the first `retained_count` holders.
+    /// Plans the deletion of the replica of `target`, unless it is in progress. `target` must not
+    /// be among the first `retained_count` holders.
     fn plan_deletion(
         &self,
         directory: &Directory,
         serial: PackSerial,
-        target: Option<&TabRecord>,
+        &target: &TabRecord,
         retained_count: usize,
     ) -> Option<Plan> {
-        let mut holders = self.order_holders(directory, serial);
-        let target = *target.or_else(|| holders.pop())?;
+        let holders = self.order_holders(directory, serial);
         let tabs = holders.get(..retained_count)?.iter().map(|holder| holder.address).collect();
         let plan =
             Plan { serial, targets: vec![target], tabs, archives: Vec::new(), is_unsaved: false };
@@ -450,25 +435,28 @@ impl Deletions {
             deletion.stage = Stage::Witnesses;
             return;
         }
-        let is_reserved = matches!(deletion.cause, Cause::Eviction { is_reserved: true, .. });
+        let waiting_risk = match deletion.cause {
+            Cause::Eviction { waiting_risk, .. } => Some(waiting_risk),
+            _ => None,
+        };
         for &Target { address, condition, nonce } in &deletion.targets {
             let (tab, serial) = (address.id, plan.serial);
             let Some(nonce) = nonce else { continue };
-            let request = GatewayRequest::Delete { tab, serial, nonce, condition, is_reserved };
+            let request = GatewayRequest::Delete { tab, serial, nonce, condition, waiting_risk };
             scope.send_request(address.gateway, request);
             match deletion.cause {
                 Cause::Retention => scope.statistics.collected_replica_count += 1,
                 _ => scope.statistics.deleted_replica_count += 1,
             }
         }
-        if let Cause::Eviction { value, .. } = deletion.cause
-            && value < ESSENTIAL_VALUE
-        {
-            self.evicted_value = self.evicted_value.max(Some(value));
-        }
         // Retained for one more scan, in which the directory learns of the deletion.
         deletion.expiry = scope.now + SCAN_INTERVAL;
     }
+}
+
+/// Returns whether a replica that is excluded for `reason` is deleted although no copy needs its space.
+pub fn needs_cleanup(holder: &TabRecord, reason: Exclusion) -> bool {
+    !holder.is_archive && matches!(reason, Exclusion::Corrupt | Exclusion::OverQuota)
 }
 
 /// Moves the first holder of each failure domain to the front, and otherwise keeps the order.

@@ -30,7 +30,7 @@ pub struct Inventory {
     pub charged_bytes: usize,
     /// The previous scan found the tab above its quota.
     has_moving_replicas: bool,
-    /// Moving replicas that were surplus or unproved, and so become surplus if they stay.
+    /// Moving replicas that were extra or unproved, and so become unordered if they stay.
     unproved_moves: BTreeSet<PackSerial>,
     /// The tab has asked for the number of its last replicas.
     is_count_requested: bool,
@@ -63,7 +63,7 @@ impl Inventory {
         let entry = scope.directory.get_tab(self.session.peer).filter(|_| !self.is_archive);
         entry.map_or(0, |entry| {
             (self.unknown_serials.len() + self.claims.len()) * SERIAL_BYTES
-                + entry.excluded_packs.len() * EXCLUSION_BYTES
+                + (entry.excluded_packs.len() - entry.spare_count) * EXCLUSION_BYTES
                 + usize::from(!entry.record.is_trusted) * entry.packs.len() * CLAIM_BYTES
         })
     }
@@ -140,7 +140,8 @@ impl Inventory {
     pub fn exclude_replica(&mut self, scope: &mut Scope, serial: PackSerial, reason: Exclusion) {
         let tab = self.session.peer;
         let Some(entry) = scope.directory.get_tab(tab) else { return };
-        let is_proved = entry.record.is_trusted && entry.packs.contains(&serial);
+        let is_proved = reason == Exclusion::Spare
+            || (entry.record.is_trusted && entry.packs.contains(&serial));
         let is_listed = is_proved || entry.excluded_packs.contains_key(&serial);
         let is_within_limit = entry.excluded_packs.len() < MAX_INVENTORY_LENGTH;
         if self.collect_replica(scope, serial) {
@@ -157,21 +158,28 @@ impl Inventory {
         }
     }
 
-    /// Returns whether the pack has all of its replicas without this tab's. A tab that chose to hold
-    /// it then stays outside the holders' order, where it could displace a replica that was placed.
-    pub fn is_surplus(&self, scope: &Scope, serial: PackSerial) -> bool {
-        let mut holders = scope.directory.list_counted(serial).map(|holder| holder.address.id);
+    /// Returns whether the pack has enough replicas without this tab's. A replica that a tab brings
+    /// then stays outside the holders' order, where it could displace a counted one.
+    pub fn is_extra(&self, scope: &Scope, serial: PackSerial) -> bool {
+        let directory = &*scope.directory;
+        let mut holders = directory.list_counted(serial).map(|holder| holder.address.id);
         !self.is_archive
-            && scope.directory.get_pack(serial).get_replica_count() >= REPLICA_COUNT
+            && directory.get_pack(serial).get_replica_count()
+                >= directory.get_sufficient_count(serial)
             && holders.all(|holder| holder != self.session.peer)
     }
 
-    /// Call it before the replicas that the tab registered with start to count.
-    pub fn exclude_surplus_replicas(&mut self, scope: &mut Scope) {
+    /// Call it before the replicas that the tab registered with start to count. A router has placed
+    /// those of `placed_serials`, which ascend.
+    pub fn exclude_extra_replicas(&mut self, scope: &mut Scope, placed_serials: &[PackSerial]) {
         let Some(entry) = scope.directory.get_tab(self.session.peer) else { return };
-        let serials = entry.packs.iter().copied().filter(|serial| self.is_surplus(scope, *serial));
+        let serials = entry.packs.iter().copied().filter(|serial| self.is_extra(scope, *serial));
         for serial in Vec::from_iter(serials) {
-            self.exclude_replica(scope, serial, Exclusion::Surplus);
+            let reason = match placed_serials.binary_search(&serial) {
+                Ok(_) => Exclusion::Spare,
+                Err(_) => Exclusion::Unordered,
+            };
+            self.exclude_replica(scope, serial, reason);
         }
     }
 
@@ -221,9 +229,8 @@ impl Inventory {
                 || (entry.state == PackState::Saved && entry.health.archive_count > 0)
         };
         let moving = entry.excluded_packs.iter().filter(|(_, exclusion)| **exclusion == reason);
-        let surplus =
-            entry.excluded_packs.iter().filter(|(_, exclusion)| **exclusion == Exclusion::Surplus);
-        let movable = (surplus.map(|(serial, _)| serial).chain(&entry.packs))
+        let extra = entry.excluded_packs.iter().filter(|(_, exclusion)| exclusion.is_extra());
+        let movable = (extra.map(|(serial, _)| serial).chain(&entry.packs))
             .filter(|serial| has_copies(**serial, REPLICA_COUNT));
         self.unproved_moves.retain(|serial| entry.excluded_packs.get(serial) == Some(&reason));
         let candidates =
@@ -251,7 +258,11 @@ impl Inventory {
                     reason,
                 }));
             } else if self.unproved_moves.remove(&serial) {
-                updates.push(DirectoryUpdate::Exclude { tab, serial, reason: Exclusion::Surplus });
+                updates.push(DirectoryUpdate::Exclude {
+                    tab,
+                    serial,
+                    reason: Exclusion::Unordered,
+                });
             } else if is_moving {
                 updates.push(DirectoryUpdate::Add { tab, serial });
             }

@@ -10,10 +10,12 @@ use blindcast_protocol::{
     PeerAddress, RouterId, Timestamp,
     mesh::{DirectoryUpdate, Exclusion, TabRecord, TransferKey},
     signal::Source,
-    storage::{MAX_INVENTORY_LENGTH, REPLICA_COUNT},
+    storage::MAX_INVENTORY_LENGTH,
 };
+use blindcast_router_membership::ReplicationMode;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::{
     failed_repairs::FailedRepairs,
@@ -31,8 +33,19 @@ pub struct TabEntry {
     pub packs: FxHashSet<PackSerial>,
     /// Stored replicas that do not count. Disjoint from `packs`.
     pub excluded_packs: FxHashMap<PackSerial, Exclusion>,
+    /// The number of `excluded_packs` that are `Exclusion::Spare`.
+    pub spare_count: usize,
+    /// When this router first saw the tab's current visit, which a change of gateway does not end.
+    pub arrived_at: Timestamp,
     /// Since when no gateway is known to have a session with the tab.
     detached_at: Option<Timestamp>,
+}
+
+impl TabEntry {
+    /// Returns whether the tab has a replica that readers use: a whole or a spare one.
+    pub fn is_serving(&self, serial: PackSerial) -> bool {
+        self.packs.contains(&serial) || self.excluded_packs.get(&serial) == Some(&Exclusion::Spare)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +62,9 @@ pub struct Directory {
     indices: FxHashMap<PeerId, TabIndex>,
     packs: PackTable,
     /// The inverse of the tabs' `excluded_packs`.
-    excluded_holders: FxHashMap<PackSerial, Vec<TabIndex>>,
+    excluded_holders: FxHashMap<PackSerial, SmallVec<[TabIndex; 4]>>,
+    /// The sum of the tabs' excluded replicas for which `Exclusion::is_extra` is true.
+    extra_count: u64,
     /// Only of the keys of `excluded_holders`.
     failed_repairs: FailedRepairs,
     detached: FxHashSet<PeerId>,
@@ -61,6 +76,12 @@ pub struct Directory {
 }
 
 impl Directory {
+    pub fn new(mode: ReplicationMode) -> Self {
+        let mut directory = Self::default();
+        directory.packs.mode = mode;
+        directory
+    }
+
     pub fn get_tab(&self, peer: PeerId) -> Option<&TabEntry> {
         self.tabs[*self.indices.get(&peer)? as usize].as_ref()
     }
@@ -130,10 +151,21 @@ impl Directory {
             || !(holders.is_empty() || self.failed_repairs.contains(serial, &holders))
     }
 
-    /// Returns whether a tab has a surplus or excluded replica of the pack.
-    pub fn has_extra_replica(&self, serial: PackSerial) -> bool {
-        self.get_pack(serial).get_replica_count() > REPLICA_COUNT
-            || self.list_excluded(serial).any(|(holder, _)| !holder.is_archive)
+    /// Returns whether any tab has a spare or unordered replica.
+    pub fn has_extra_replica(&self) -> bool {
+        self.extra_count > 0
+    }
+
+    /// Returns the counted tabs that have a spare replica of the pack.
+    pub fn list_spare_holders(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
+        self.list_excluded(serial)
+            .filter(|(holder, reason)| *reason == Exclusion::Spare && holder.is_counted())
+            .map(|(holder, _)| holder)
+    }
+
+    /// Returns when `tab` arrived. The earlier that was, the longer it is likely to stay.
+    pub fn get_arrival_time(&self, tab: &TabRecord) -> Option<Timestamp> {
+        self.get_tab(tab.address.id).map(|entry| entry.arrived_at)
     }
 
     pub fn get_packs(&self) -> &PackTable {
@@ -167,13 +199,16 @@ impl Directory {
         self.list_holders(serial).filter(|record| record.is_counted())
     }
 
-    /// Returns the counted holders, fastest first, and then the other candidates.
+    /// Returns the counted and spare holders, fastest first, and then the other candidates.
     ///
     /// An archive is no fallback if the holders' uplinks sum to less than `min_kbit_s`. If there are
     /// too many sources, `seed` decides which are left out.
     pub fn get_sources(&self, serial: PackSerial, min_kbit_s: u64, seed: u64) -> Vec<Source> {
         let mut holders: Vec<_> = self.list_holders(serial).collect();
-        let mut excluded: Vec<_> = self.list_excluded(serial).map(|(record, _)| record).collect();
+        let mut excluded = Vec::new();
+        for (record, reason) in self.list_excluded(serial) {
+            if reason == Exclusion::Spare { &mut holders } else { &mut excluded }.push(record);
+        }
         if holders.len() + excluded.len() > MAX_SOURCE_COUNT {
             let sample = sample_sources(&holders, &excluded, seed);
             holders.retain(|record| sample.contains(&record.address.id));
@@ -248,6 +283,7 @@ impl Directory {
             } else {
                 counts.counted_count += 1;
                 counts.relay_only_count += u64::from(!record.is_direct);
+                counts.returned_count += u64::from(record.has_returned);
             }
         }
         let saved = self.packs.get_totals(PackState::Saved);
@@ -309,7 +345,7 @@ impl Directory {
     pub fn apply_update(&mut self, now: Timestamp, origin: RouterId, update: &DirectoryUpdate) {
         let peer = match update {
             DirectoryUpdate::Register { record, serials } => {
-                return self.register_tab(record, serials);
+                return self.register_tab(now, record, serials);
             }
             DirectoryUpdate::AddTransfers { key, change } => {
                 return self.transfers.add_transfers(origin, *key, *change);
@@ -336,7 +372,7 @@ impl Directory {
             return;
         }
         match *update {
-            DirectoryUpdate::SetRecord(ref record) => self.set_record(index, record),
+            DirectoryUpdate::SetRecord(ref record) => self.set_record(now, index, record),
             DirectoryUpdate::Add { serial, .. } => self.set_replica(index, serial, Replica::Whole),
             DirectoryUpdate::Remove { serial, .. } => {
                 self.set_replica(index, serial, Replica::Absent)
@@ -364,11 +400,18 @@ impl Directory {
         } else if replica != Replica::Whole && tab.packs.remove(&serial) {
             self.packs.remove_holder(serial, index);
         }
-        if let Replica::Excluded(reason) = replica {
-            if tab.excluded_packs.insert(serial, reason).is_none() {
-                self.excluded_holders.entry(serial).or_default().push(index);
-            }
-        } else if tab.excluded_packs.remove(&serial).is_some()
+        let (reason, previous) = match replica {
+            Replica::Excluded(reason) => (Some(reason), tab.excluded_packs.insert(serial, reason)),
+            _ => (None, tab.excluded_packs.remove(&serial)),
+        };
+        let count_spare = |reason| usize::from(reason == Some(Exclusion::Spare));
+        let count_extra = |reason: Option<_>| u64::from(reason.is_some_and(Exclusion::is_extra));
+        tab.spare_count = tab.spare_count + count_spare(reason) - count_spare(previous);
+        self.extra_count = self.extra_count + count_extra(reason) - count_extra(previous);
+        if reason.is_some() && previous.is_none() {
+            self.excluded_holders.entry(serial).or_default().push(index);
+        } else if reason.is_none()
+            && previous.is_some()
             && let Entry::Occupied(mut holders) = self.excluded_holders.entry(serial)
         {
             holders.get_mut().retain(|holder| *holder != index);
@@ -385,7 +428,7 @@ impl Directory {
         serials.into_iter().for_each(|serial| self.set_replica(index, serial, Replica::Absent));
     }
 
-    fn register_tab(&mut self, record: &TabRecord, serials: &[PackSerial]) {
+    fn register_tab(&mut self, now: Timestamp, record: &TabRecord, serials: &[PackSerial]) {
         let peer = record.address.id;
         if self.find_newer_record(record).is_some() {
             return;
@@ -396,7 +439,7 @@ impl Directory {
                 self.tabs.len() as TabIndex - 1
             })
         });
-        self.set_record(index, record);
+        self.set_record(now, index, record);
         self.archives.extend(record.is_archive.then_some(peer));
         self.remove_excluded_replicas(index);
         self.detached.remove(&peer);
@@ -414,24 +457,25 @@ impl Directory {
         (tab.packs, tab.detached_at) = (packs, None);
     }
 
-    fn set_record(&mut self, index: TabIndex, record: &TabRecord) {
+    fn set_record(&mut self, now: Timestamp, index: TabIndex, record: &TabRecord) {
         let tab = self.tabs[index as usize].get_or_insert_with(|| TabEntry {
             record: *record,
             packs: FxHashSet::default(),
             excluded_packs: FxHashMap::default(),
+            spare_count: 0,
+            arrived_at: now,
             detached_at: None,
         });
         tab.record = *record;
         let contribution = match (record.is_reliable(), record.is_archive) {
             (false, _) => Contribution::None,
-            (true, true) => Contribution::Archive,
+            (true, true) => Contribution::Archive { is_store_redundant: record.is_store_redundant },
             (true, false) => Contribution::Replica { domain: record.domain },
         };
         if self.packs.set_contribution(index, contribution, &tab.packs) {
             self.changed_packs.extend(&tab.packs);
-            let surplus =
-                tab.excluded_packs.iter().filter(|(_, reason)| **reason == Exclusion::Surplus);
-            self.changed_packs.extend(surplus.map(|(serial, _)| *serial));
+            let extra = tab.excluded_packs.iter().filter(|(_, reason)| reason.is_extra());
+            self.changed_packs.extend(extra.map(|(serial, _)| *serial));
         }
     }
 
@@ -496,6 +540,7 @@ mod tests {
             is_responsive: true,
             is_trusted: true,
             is_unverified: false,
+            has_returned: false,
             unpassed_challenge_count: 0,
         }
     }
@@ -505,7 +550,7 @@ mod tests {
         let (mut directory, serial) = (Directory::default(), PackSerial(0));
         for (mbit_s, is_archive) in [(tab_mbit_s, false), (archive_mbit_s, true)] {
             let record = create_record(is_archive.into(), 0, mbit_s, is_archive);
-            directory.register_tab(&record, &[serial]);
+            directory.register_tab(Timestamp(0), &record, &[serial]);
         }
         !directory.get_sources(serial, 24_000, 0)[1].is_fallback
     }
@@ -520,7 +565,9 @@ mod tests {
         let (mut directory, serial) = (Directory::default(), PackSerial(0));
         let fast_tabs = (0..20).map(|number| create_record(number, 0, 1_000_000, false));
         let others = [create_record(20, 1, 1, false), create_record(21, 2, 1, true)];
-        fast_tabs.chain(others).for_each(|record| directory.register_tab(&record, &[serial]));
+        fast_tabs
+            .chain(others)
+            .for_each(|record| directory.register_tab(Timestamp(0), &record, &[serial]));
         let mut listed = BTreeSet::new();
         for seed in 0..50 {
             let sources = directory.get_sources(serial, 0, seed);

@@ -9,6 +9,7 @@ mod pack_table;
 mod partitions;
 mod popularity;
 mod replication;
+mod risk;
 mod scope;
 mod source_directory;
 mod statistics;
@@ -19,8 +20,12 @@ mod transfers;
 pub use directory::{Directory, MAX_SOURCE_COUNT, TabEntry, create_source, sample_sources};
 pub use pack_table::{LengthTotals, PackEntry, PackHealth, PackState, PackTable, PackTotals};
 pub use partitions::{PARTITION_COUNT, Partitions, mix_bits};
-pub use popularity::{ESSENTIAL_VALUE, LEVELS_PER_DOUBLING, Popularity};
+pub use popularity::Popularity;
 pub use replication::Replication;
+pub use risk::{
+    BACKED_REPLICA_COUNT, ENDANGERED_RISK, EVICTION_FACTOR, LOST_RISK, RESERVE_RISK,
+    SINGLE_DISK_RISK, UPLOAD_RISK,
+};
 pub use scope::{SCAN_INTERVAL, Scope, TabSession};
 pub use source_directory::SourceDirectory;
 pub use statistics::{

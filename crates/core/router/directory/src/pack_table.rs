@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use blindcast_format::PackSerial;
 use blindcast_protocol::storage::REPLICA_COUNT;
+use blindcast_router_membership::ReplicationMode;
 use rustc_hash::FxHashMap;
+
+use crate::risk::BACKED_REPLICA_COUNT;
 
 /// Entries per page. Serials are sequential, but jump with each term of a leader.
 const PAGE_LENGTH: usize = 4096;
@@ -35,7 +38,9 @@ pub(crate) enum Contribution {
     Replica {
         domain: u32,
     },
-    Archive,
+    Archive {
+        is_store_redundant: bool,
+    },
 }
 
 /// The copies of a pack that count: intact, and on responsive, trusted holders.
@@ -46,6 +51,17 @@ pub struct PackHealth {
     /// Distinct failure domains among those tabs, up to 3.
     pub domain_count: u8,
     pub archive_count: u8,
+    /// Two archives or a bucket have the pack, so it survives the loss of any one disk.
+    pub is_backed: bool,
+    /// The replicas that the backup replaces under the `ReplicationMode`.
+    pub waived_count: u8,
+}
+
+impl PackHealth {
+    /// Returns the number of replicas with which the pack is safe.
+    pub fn get_required_count(self) -> u8 {
+        REPLICA_COUNT as u8 - self.waived_count
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -66,6 +82,7 @@ impl PackEntry {
 
 #[derive(Default)]
 pub struct PackTable {
+    pub(crate) mode: ReplicationMode,
     pages: Vec<Box<[PackEntry]>>,
     page_indices: FxHashMap<u64, usize>,
     /// Further holders of the entries whose inline array is full.
@@ -80,7 +97,12 @@ pub struct PackTable {
 pub struct PackTotals {
     /// Packs with 0, 1, 2, 3, and more than 3 replicas.
     pub counts_by_replica_count: [u64; 5],
-    /// Packs with under 3 failure domains, of which one has several replicas.
+    /// Packs with fewer replicas than they require, and the sum of those that they lack.
+    pub under_replicated_count: u64,
+    pub missing_replica_count: u64,
+    /// Packs that require fewer than 3 replicas.
+    pub waived_count: u64,
+    /// Packs with fewer failure domains than they require, of which one has several replicas.
     pub shared_domain_count: u64,
     /// The part of `counts_by_replica_count` that an archive has.
     pub archived_counts: [u64; 5],
@@ -121,8 +143,17 @@ impl PackTotals {
         }
         let last_index = self.counts_by_archive_count.len() - 1;
         add(&mut self.counts_by_archive_count[usize::from(health.archive_count).min(last_index)]);
-        if health.domain_count < health.replica_count.min(REPLICA_COUNT as u8) {
+        let required_count = health.get_required_count();
+        if health.domain_count < health.replica_count.min(required_count) {
             add(&mut self.shared_domain_count);
+        }
+        if health.replica_count < required_count {
+            add(&mut self.under_replicated_count);
+            (health.replica_count..required_count)
+                .for_each(|_| add(&mut self.missing_replica_count));
+        }
+        if health.waived_count > 0 {
+            add(&mut self.waived_count);
         }
     }
 }
@@ -280,19 +311,26 @@ impl PackTable {
         let inline = &entry.holders[..usize::from(entry.inline_count)];
         let overflow = (inline.len() == INLINE_HOLDER_COUNT).then(|| self.overflow.get(&serial));
         let holders = inline.iter().chain(overflow.flatten().into_iter().flatten());
-        entry.health = compute_health(holders.map(|tab| self.contributions[*tab as usize]));
+        entry.health =
+            compute_health(self.mode, holders.map(|tab| self.contributions[*tab as usize]));
         self.totals[entry.state as usize].add_pack(entry.health, entry.length, 1);
         result
     }
 }
 
 /// Counts failure domains up to `REPLICA_COUNT`.
-fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
+fn compute_health(
+    mode: ReplicationMode,
+    holders: impl Iterator<Item = Contribution>,
+) -> PackHealth {
     let (mut health, mut domains) = (PackHealth::default(), [0; REPLICA_COUNT]);
     for contribution in holders {
         match contribution {
             Contribution::None => {}
-            Contribution::Archive => health.archive_count = health.archive_count.saturating_add(1),
+            Contribution::Archive { is_store_redundant } => {
+                health.is_backed |= is_store_redundant || health.archive_count > 0;
+                health.archive_count = health.archive_count.saturating_add(1);
+            }
             Contribution::Replica { domain } => {
                 health.replica_count = health.replica_count.saturating_add(1);
                 let count = usize::from(health.domain_count);
@@ -303,7 +341,12 @@ fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
             }
         }
     }
-    health
+    let required_count = match mode {
+        ReplicationMode::Adaptive if health.is_backed => BACKED_REPLICA_COUNT,
+        ReplicationMode::Demand if health.is_backed => 0,
+        _ => REPLICA_COUNT,
+    };
+    PackHealth { waived_count: (REPLICA_COUNT - required_count) as u8, ..health }
 }
 
 fn split_serial(serial: PackSerial) -> (u64, usize) {
@@ -332,7 +375,7 @@ mod tests {
             let serial = serials[index];
             contributions[tab as usize] = match random.random_range(0..6) {
                 0 => Contribution::None,
-                1 => Contribution::Archive,
+                1 => Contribution::Archive { is_store_redundant: false },
                 domain => Contribution::Replica { domain },
             };
             table.set_contribution(tab, contributions[tab as usize], &serials);
@@ -349,13 +392,16 @@ mod tests {
             for (serial, holders) in serials.iter().zip(&model) {
                 let (mut domains, mut health) = (BTreeSet::new(), PackHealth::default());
                 for contribution in holders.iter().map(|tab| contributions[*tab as usize]) {
-                    health.archive_count += u8::from(contribution == Contribution::Archive);
+                    health.archive_count +=
+                        u8::from(matches!(contribution, Contribution::Archive { .. }));
                     if let Contribution::Replica { domain } = contribution {
                         domains.insert(domain);
                         health.replica_count += 1;
                     }
                 }
                 health.domain_count = domains.len().min(3) as u8;
+                health.is_backed = health.archive_count >= 2;
+                health.waived_count = health.is_backed.into();
                 assert_eq!(table.get(*serial).health, health);
                 expected.add_pack(health, 0, 1);
             }

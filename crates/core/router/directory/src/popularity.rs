@@ -6,10 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::PackSerial;
-use blindcast_protocol::{Timestamp, mesh::DirectoryUpdate, storage::REPLICA_COUNT};
-
-/// The value of a replica of an unarchived pack. It exceeds that of any archived one.
-pub const ESSENTIAL_VALUE: i16 = i16::MAX / 2;
+use blindcast_protocol::{Timestamp, mesh::DirectoryUpdate};
 
 /// Serials per group: about half of a film.
 const GROUP_LENGTH: u64 = 128;
@@ -17,11 +14,10 @@ const GROUP_LENGTH: u64 = 128;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A level is a logarithm of demand: this many levels double it.
-pub const LEVELS_PER_DOUBLING: i16 = 4;
+const LEVELS_PER_DOUBLING: f64 = 4.0;
 
-/// A third replica is worth an eighth of the first two. Those keep a pack on tabs through churn,
-/// whereas a single replica must soon be read from an archive again.
-const THIRD_REPLICA_DISCOUNT: i16 = 3 * LEVELS_PER_DOUBLING;
+/// The factor by which a pack's demand may differ from the mean, so that it never outranks survival.
+const MAX_DEMAND: f64 = 10.0;
 
 /// Half-life of recorded demand. It is long enough to remember the evening through the night.
 const DEMAND_HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
@@ -45,8 +41,10 @@ pub struct Popularity {
     /// Bytes that viewers have requested from this router since the last update.
     unpublished_bytes: BTreeMap<u64, u64>,
     last_update: Timestamp,
-    /// The level of the least watched group among those that make up `tab_demand_share`.
-    pub cutoff_level: i16,
+    /// The level of the least watched group among those that make up `TAB_DEMAND_SHARE`.
+    cutoff_level: i16,
+    /// The level of a group with the mean demand.
+    mean_level: i16,
 }
 
 impl Popularity {
@@ -67,20 +65,33 @@ impl Popularity {
         })
     }
 
-    /// Returns the worth, in levels, of the replica that brings the pack to `replica_count`.
-    pub fn get_value(&self, serial: PackSerial, replica_count: usize) -> i16 {
-        let level = self.groups.get(&(serial.0 / GROUP_LENGTH)).map_or(0, |group| group.level);
-        match replica_count {
-            ..REPLICA_COUNT => level,
-            REPLICA_COUNT => level - THIRD_REPLICA_DISCOUNT,
-            _ => -2 * THIRD_REPLICA_DISCOUNT,
-        }
+    /// Returns the pack's request rate over the mean.
+    pub(crate) fn get_demand(&self, serial: PackSerial) -> f64 {
+        let doubling_count =
+            f64::from(self.get_level(serial) - self.mean_level) / LEVELS_PER_DOUBLING;
+        doubling_count.exp2().clamp(1.0 / MAX_DEMAND, MAX_DEMAND)
     }
 
-    /// Adds the packs whose values changed to `changed_packs`. Returns the updates to publish.
+    /// Returns whether the pack is among those that make up `TAB_DEMAND_SHARE`. One that `is_on_tab`
+    /// stays so for one level more, so that noise does not refill it again and again.
+    pub(crate) fn is_above_cutoff(&self, serial: PackSerial, is_on_tab: bool) -> bool {
+        self.get_level(serial) >= (self.cutoff_level - i16::from(is_on_tab)).max(1)
+    }
+
+    /// Returns a value that changes whenever the targets of all packs may have.
+    pub fn get_thresholds(&self) -> [i16; 2] {
+        [self.cutoff_level, self.mean_level]
+    }
+
+    fn get_level(&self, serial: PackSerial) -> i16 {
+        self.groups.get(&(serial.0 / GROUP_LENGTH)).map_or(0, |group| group.level)
+    }
+
+    /// Adds the packs whose levels changed to `changed_packs`. Returns the updates to publish.
     pub fn update_levels(
         &mut self,
         now: Timestamp,
+        pack_count: u64,
         changed_packs: &mut impl Extend<PackSerial>,
     ) -> Vec<DirectoryUpdate> {
         if now - self.last_update < UPDATE_INTERVAL {
@@ -90,17 +101,16 @@ impl Popularity {
         let decay = (-elapsed.min(2 * UPDATE_INTERVAL).div_duration_f64(DEMAND_HALF_LIFE)).exp2();
         self.groups.retain(|index, group| {
             group.byte_count *= decay;
-            let level = f64::from(LEVELS_PER_DOUBLING)
-                * (1.0 + group.byte_count / PRIOR_DEMAND_BYTES).log2();
-            // The margin keeps a steady demand from reordering its packs again and again.
-            if (level - f64::from(group.level)).abs() > 0.75 {
-                group.level = level.round() as i16;
+            if update_level(&mut group.level, group.byte_count) {
                 changed_packs.extend(
                     (0..GROUP_LENGTH).map(|offset| PackSerial(index * GROUP_LENGTH + offset)),
                 );
             }
             group.byte_count >= 1.0
         });
+        let byte_count: f64 = self.groups.values().map(|group| group.byte_count).sum();
+        let group_count = pack_count.div_ceil(GROUP_LENGTH).max(1);
+        update_level(&mut self.mean_level, byte_count / group_count as f64);
         self.cutoff_level =
             find_cutoff_level(self.groups.values().copied().collect(), TAB_DEMAND_SHARE);
         let requests = std::mem::take(&mut self.unpublished_bytes).into_iter();
@@ -112,6 +122,17 @@ impl Popularity {
             })
             .collect()
     }
+}
+
+/// Returns whether `level` changed. A margin keeps a steady demand from reordering its packs again
+/// and again.
+fn update_level(level: &mut i16, byte_count: f64) -> bool {
+    let exact_level = LEVELS_PER_DOUBLING * (1.0 + byte_count / PRIOR_DEMAND_BYTES).log2();
+    let is_changed = (exact_level - f64::from(*level)).abs() > 0.75;
+    if is_changed {
+        *level = exact_level.round() as i16;
+    }
+    is_changed
 }
 
 /// Returns at least 1, so that packs without demand are below it.
@@ -137,17 +158,16 @@ mod tests {
         let (mut popularity, mut changed) = (Popularity::default(), Vec::new());
         let get_bytes = |group: u64| 100_000_000_000 / (group + 1);
         (0..400).for_each(|group| popularity.add_demand(group, get_bytes(group), false));
-        popularity.update_levels(Timestamp::from_seconds(5), &mut changed);
-        let is_kept = |group: &u64| {
-            popularity.get_value(PackSerial(group * GROUP_LENGTH), 2) >= popularity.cutoff_level
-        };
+        popularity.update_levels(Timestamp::from_seconds(5), 0, &mut changed);
+        let is_kept =
+            |group: &u64| popularity.is_above_cutoff(PackSerial(group * GROUP_LENGTH), false);
         let share = (0..400).filter(is_kept).map(get_bytes).sum::<u64>() as f64
             / (0..400).map(get_bytes).sum::<u64>() as f64;
         assert!((share - TAB_DEMAND_SHARE).abs() < 0.015, "{share}");
-        let level = popularity.get_value(PackSerial(0), 1);
+        let level = popularity.get_level(PackSerial(0));
         for time_s in (10..DEMAND_HALF_LIFE.as_secs()).step_by(5) {
-            popularity.update_levels(Timestamp::from_seconds(time_s), &mut changed);
+            popularity.update_levels(Timestamp::from_seconds(time_s), 0, &mut changed);
         }
-        assert!((3..=4).contains(&(level - popularity.get_value(PackSerial(0), 1))));
+        assert!((3..=4).contains(&(level - popularity.get_level(PackSerial(0)))));
     }
 }

@@ -16,6 +16,9 @@ pub struct TabCounts {
     pub unverified_count: u64,
     /// Counted tabs that only a relay can reach.
     pub relay_only_count: u64,
+    /// Counted tabs that brought replicas of an earlier visit.
+    #[serde(default)]
+    pub returned_count: u64,
     pub archive_count: u64,
     /// Saved packs that every connected archive node can read.
     pub archived_pack_count: u64,
@@ -53,14 +56,14 @@ pub struct HealthStatistics {
     pub unsaved_pack_count: u64,
     /// Saved packs with 0, 1, 2, 3, and more than 3 counted holders.
     pub pack_counts_by_replica_count: [u64; 5],
-    /// Saved packs with fewer than 3 counted holders.
+    /// Saved packs with fewer counted holders than the `replication` setting requires.
     pub under_replicated_pack_count: u64,
     /// Saved packs with no counted holder. Parity or an archive node may still restore them.
     pub unavailable_pack_count: u64,
-    /// Saved packs that lack 3 failure domains and have several replicas in one.
+    /// Saved packs that lack a failure domain and have several replicas in one.
     #[serde(default)]
     pub shared_domain_pack_count: u64,
-    /// Copies that would restore 3 holders for every saved pack.
+    /// Copies that would restore the required holders of every saved pack.
     pub backlog_replica_count: u64,
 }
 
@@ -74,7 +77,7 @@ pub struct CapacityStatistics {
     pub free_bytes: u64,
     /// Counted tabs with free space for a pack of the mean length.
     pub open_tab_count: u32,
-    /// Three replicas of every saved or reserved pack.
+    /// Three replicas of every saved or reserved pack, or two where a backup replaces the third.
     pub required_bytes: u64,
     /// Quota less the replicas that eviction keeps, and less the share that repair needs. It is at
     /// most what fits on three distinct tabs. Uploads stop at 0.
@@ -93,15 +96,21 @@ pub struct RepairStatistics {
     pub active_copy_count: u64,
     pub copied_pack_count: u64,
     pub copied_bytes: u64,
+    /// Spare replicas that counted again, each in place of a copy.
+    #[serde(default)]
+    pub promoted_replica_count: u64,
     pub failed_copy_count: u64,
     pub canceled_copy_count: u64,
     pub reconstructed_pack_count: u64,
     pub failed_reconstruction_count: u64,
-    /// Surplus or third replicas whose deletion this router ordered.
+    /// Replicas whose deletion this router ordered, apart from those of deleted titles.
     pub deleted_replica_count: u64,
     /// Replicas of packs that the catalog removed.
     pub collected_replica_count: u64,
     pub departure_count: u64,
+    /// How long this gateway's tabs have stayed in about the last day, once enough have left.
+    pub mean_visit_s: Option<u64>,
+    pub median_visit_s: Option<u64>,
     /// Tabs that did not answer a ping in time.
     pub silent_count: u64,
     /// Silent tabs that answered later.

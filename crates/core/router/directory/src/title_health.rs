@@ -1,13 +1,13 @@
 //! Derives a title's state from the copies of its packs.
 
 use blindcast_format::{PackSerial, Stripe};
-use blindcast_protocol::{health::TitleState, storage::REPLICA_COUNT};
+use blindcast_protocol::health::TitleState;
 
 use crate::pack_table::PackHealth;
 
 /// Returns the state of a pack by its own copies, as if there were no parity.
 pub fn classify_pack(health: PackHealth, is_parity: bool) -> TitleState {
-    if usize::from(health.domain_count) >= REPLICA_COUNT {
+    if health.domain_count >= health.get_required_count() {
         TitleState::Safe
     } else if health.replica_count > 0 || is_parity {
         TitleState::Degraded
@@ -41,7 +41,13 @@ mod tests {
 
     use super::{TitleState::*, *};
 
-    const NONE: PackHealth = PackHealth { replica_count: 0, domain_count: 0, archive_count: 0 };
+    const NONE: PackHealth = PackHealth {
+        replica_count: 0,
+        domain_count: 0,
+        archive_count: 0,
+        is_backed: false,
+        waived_count: 0,
+    };
     const ARCHIVED: PackHealth = PackHealth { archive_count: 1, ..NONE };
     const SPREAD: PackHealth = PackHealth { replica_count: 3, domain_count: 3, ..NONE };
 
@@ -53,6 +59,15 @@ mod tests {
             [Safe, Degraded, ArchiveOnly, Lost]
         );
         assert_eq!(classify_pack(NONE, true), Degraded);
+    }
+
+    #[test]
+    fn backed_pack_is_safe_with_the_replicas_that_it_requires() {
+        let backed = PackHealth { archive_count: 2, is_backed: true, waived_count: 1, ..NONE };
+        let states = [2, 1, 0].map(|count| {
+            classify_pack(PackHealth { replica_count: count, domain_count: count, ..backed }, false)
+        });
+        assert_eq!(states, [Safe, Degraded, ArchiveOnly]);
     }
 
     #[test]

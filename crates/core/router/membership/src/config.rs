@@ -11,23 +11,28 @@ const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
 /// The default of [`RouterConfig::relay_share`] (journal/egress-scheduling.md).
 pub const DEFAULT_RELAY_SHARE: f64 = 0.18;
 
-/// Which archived packs the tabs keep. All routers should have the same value.
+/// How many replicas the tabs keep of a pack that two archives or a bucket have. Any other pack has
+/// three. All routers should have the same value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicationMode {
-    /// Three replicas of every pack that fits.
+    /// Two, and three of the most watched packs.
     #[default]
+    Adaptive,
+    /// Three. Fewer packs are lost if all archives fail at once, but volunteers send up to three
+    /// times as much. See `journal/replica-value.md`.
     Full,
-    /// Only the most watched packs, which saves most of the volunteers' traffic. It is not the
-    /// default because the archives then serve the other packs and hold their only copies. It
-    /// affects packs that two archives or a bucket have. See `journal/archive-tier.md`.
+    /// Two of the most watched packs and none of the others, which saves most of the volunteers'
+    /// traffic. It is not the default because the archives then serve the other packs and hold
+    /// their only copies. See `journal/archive-tier.md`.
     Demand,
 }
 
 #[derive(Clone)]
 pub struct RouterConfig {
     pub id: RouterId,
-    /// Shared by all routers. It authenticates mesh connections and keys the deletion order.
+    /// Shared by all routers. It authenticates mesh connections and keys the deletion order and
+    /// the proofs of placement.
     pub cluster_secret: [u8; 32],
     /// Rate of all egress, or `None` to send without pacing.
     pub uplink_bytes_per_s: Option<u64>,
@@ -66,7 +71,7 @@ impl RouterConfig {
             max_session_count: 100_000,
             max_requests_per_s: 2000,
             has_address_limits: true,
-            replication: ReplicationMode::Full,
+            replication: ReplicationMode::default(),
             requires_archive: false,
             relay_share: DEFAULT_RELAY_SHARE,
         }

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use blindcast_protocol::{Timestamp, storage::REPLICA_COUNT};
+use blindcast_protocol::{Timestamp, mesh::Space, storage::REPLICA_COUNT};
 use blindcast_router_directory::{CapacityStatistics, LengthTotals, PackState, Scope};
 
 use crate::lost_packs::LostPacks;
@@ -30,23 +30,19 @@ const MAX_SAMPLE_COUNT: usize = 90;
 /// Entries of the pack table whose lengths one tick may read from the catalog.
 const LENGTH_LOOKUP_COUNT: usize = 128;
 
-/// Share of the quotas that uploads leave free, because new tabs take minutes to fill.
+/// Share of the quotas that uploads and extra replicas leave free, so that a copy starts at once.
 const REPAIR_RESERVE_PERCENT: u64 = 6;
-
-/// Share of free space below which surplus replicas are deleted.
-const LOW_SPACE_PERCENT: u64 = 15;
-
-/// Last replicas on tabs that one coordinator evicts per second. The archives read each one whole.
-pub(crate) const MAX_LAST_EVICTION_COUNT: usize = 8;
 
 pub(crate) struct Capacity {
     pub(crate) statistics: CapacityStatistics,
     pub(crate) mean_pack_length: u32,
     /// The free space is kept for the unarchived packs with one replica.
     pub(crate) is_space_reserved: bool,
-    /// Some missing replicas do not fit, or little space is left.
+    /// Some missing replicas do not fit, or the reserve is not free.
     pub(crate) is_space_low: bool,
-    /// Three replicas of every pack do not fit.
+    /// Packs of the mean length by which the direct tabs' free space is short of the reserve.
+    pub(crate) reserve_deficit_count: u64,
+    /// `CapacityStatistics::required_bytes` do not fit.
     pub(crate) is_catalog_too_large: bool,
     /// A tab has a replica that would give way to an upload.
     pub(crate) has_evictable_replica: bool,
@@ -68,6 +64,7 @@ impl Default for Capacity {
             mean_pack_length: recommended_pack_length,
             is_space_reserved: false,
             is_space_low: false,
+            reserve_deficit_count: 0,
             is_catalog_too_large: false,
             has_evictable_replica: false,
             has_single_archive: false,
@@ -85,10 +82,12 @@ impl Capacity {
         let quota_bytes: u64 = spaces.clone().map(|space| space.quota_bytes).sum();
         let free_bytes: u64 = spaces.clone().map(|space| space.free_bytes).sum();
         let totals = scope.catalog.get_totals();
-        let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
         let subtract_reserve = |byte_count| byte_count / 100 * (100 - REPAIR_RESERVE_PERCENT);
         let usable_bytes = subtract_reserve(quota_bytes);
         let saved = scope.directory.get_packs().get_totals(PackState::Saved);
+        let waived_bytes = u128::from(totals.pack_bytes) * u128::from(saved.waived_count)
+            / u128::from(totals.pack_count.max(saved.waived_count).max(1));
+        let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64 - waived_bytes as u64;
         let enrolled = scope.list_enrolled_archives();
         let archives = Vec::from_iter(enrolled.iter().flatten());
         self.has_bucket = archives.iter().any(|archive| scope.is_bucket(archive.id));
@@ -153,13 +152,19 @@ impl Capacity {
         self.mean_pack_length =
             mean_length.map_or(recommended_pack_length, |mean| mean as u32).max(1);
 
-        let counts = saved.counts_by_replica_count;
-        let endangered_count = counts[1] - saved.archived_counts[1];
-        let free_pack_count: u64 = scope.list_loads().map(|load| load.direct.free_pack_count).sum();
+        let endangered_count = saved.counts_by_replica_count[1] - saved.archived_counts[1];
+        let sum_direct = |get_count: fn(&Space) -> u64| {
+            scope.list_loads().map(|load| get_count(&load.direct)).sum::<u64>()
+        };
+        let free_pack_count = sum_direct(|space| space.free_pack_count);
         // The factor allows for free space that is on a pack's own holder, or too short for it.
-        self.is_space_reserved = free_pack_count < 4 * endangered_count;
-        self.is_space_low = free_bytes < quota_bytes / 100 * LOW_SPACE_PERCENT
-            || free_pack_count < 3 * counts[0] + 2 * counts[1] + counts[2];
+        // Gaps that are too short for a mean pack are of use only to short ones.
+        self.is_space_reserved = (1..4 * endangered_count).contains(&free_pack_count);
+        let reserve_bytes = sum_direct(|space| space.quota_bytes) / 100 * REPAIR_RESERVE_PERCENT;
+        self.reserve_deficit_count =
+            (reserve_bytes / u64::from(self.mean_pack_length)).saturating_sub(free_pack_count);
+        self.is_space_low =
+            self.reserve_deficit_count > 0 || free_pack_count < saved.missing_replica_count;
     }
 
     /// Reads further pack lengths while `estimate_archived_bytes` is inexact: the packs of unknown

@@ -308,8 +308,10 @@ impl Confirmation {
         if replica_count >= REPLICA_COUNT || count_open_tabs(scope, self.pack) > replica_count {
             self.last_space = scope.now;
         }
-        let is_eviction_expected = capacity.has_evictable_replica
-            && !(capacity.has_single_archive && scope.now - self.last_space >= EVICTION_TIMEOUT);
+        let is_eviction_expected = match scope.now - self.last_space < EVICTION_TIMEOUT {
+            true => capacity.has_evictable_replica || scope.directory.has_extra_replica(),
+            false => capacity.has_evictable_replica && !capacity.has_single_archive,
+        };
         let shortage = if is_archived {
             self.last_feasible = scope.now;
             return Ok(());

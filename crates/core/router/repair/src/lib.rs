@@ -1,4 +1,4 @@
-//! Keeps every saved pack on three tabs.
+//! Keeps every saved pack on as many tabs as its target.
 //!
 //! Every router has the whole directory and two roles. As the `coordinator` of a share of the
 //! packs, it decides that a pack needs a replica and asks a gateway for one. As the `gateway` of
@@ -8,18 +8,20 @@ mod capacity;
 mod confirmation;
 mod coordinator;
 mod decoding_queue;
+mod duration;
 mod eviction;
 mod gateway;
 mod lost_packs;
+mod method;
 mod placement;
 mod pool;
 mod preload;
 mod queue;
-mod risk;
 mod scheduler;
 mod sources;
 mod storage;
 
+pub use blindcast_router_audit::PlacementKey;
 pub use capacity::recommend_pack_length;
 pub use confirmation::{ConfirmationError, ConfirmationId, ConfirmationResult};
 pub use preload::{PlannedTab, plan_placement};

@@ -27,11 +27,17 @@ const SECOND_SLOW_HOLDER_WEIGHT: f32 = 1.0;
 /// Weight of the tab's used quota, over its uplink relative to the mean.
 const FILL_WEIGHT: f32 = 0.4;
 
+/// The same for a pack with two replicas, whose repair has no faster source to turn to.
+const SOLE_SOURCE_FILL_WEIGHT: f32 = 4.0;
+
 /// Weight of the inverse of the tab's free share, which keeps space for bursts on fast tabs too.
 const HEADROOM_WEIGHT: f32 = 0.2;
 
 /// Weight of the tab's used copy slots.
 const LOAD_WEIGHT: f32 = 0.3;
+
+/// Weight of the rate at which tabs of the same age depart, over the mean.
+const DEPARTURE_WEIGHT: f32 = 1.0;
 
 /// Weight of the kinds of NAT that reach no holder.
 const UNREACHED_WEIGHT: f32 = 1.0;
@@ -101,11 +107,14 @@ impl UplinkProfile {
     pub(crate) fn compute_cost(&self, holders: &HolderSet, candidate: &Candidate) -> f32 {
         let relative_uplink = get_useful_uplink(candidate.uplink_kbit_s.max(1))
             / self.get_mean_kbit_s().max(1) as f32;
+        let fill_weight =
+            if holders.waived_count > 0 { SOLE_SOURCE_FILL_WEIGHT } else { FILL_WEIGHT };
         self.compute_uplink_cost(holders, candidate.uplink_kbit_s)
             + UNREACHED_WEIGHT * holders.compute_unreached_ratio(candidate.nat)
-            + FILL_WEIGHT * candidate.fill_ratio / relative_uplink
+            + fill_weight * candidate.fill_ratio / relative_uplink
             + HEADROOM_WEIGHT / (1.0 - candidate.fill_ratio).max(f32::EPSILON)
             + LOAD_WEIGHT * candidate.load_ratio
+            + DEPARTURE_WEIGHT * candidate.departure_ratio
     }
 
     /// Returns whether a tab with `uplink_kbit_s` would leave the pack so slow that a faster tab is
@@ -117,20 +126,24 @@ impl UplinkProfile {
 
     fn compute_uplink_cost(&self, holders: &HolderSet, uplink_kbit_s: u32) -> f32 {
         let sum = holders.uplink_sum + get_useful_uplink(uplink_kbit_s);
-        let later_count = REPLICA_COUNT - 1 - holders.count;
-        let shortfall = self.target_sum - (sum + later_count as f32 * self.fast);
-        let excess = sum + later_count as f32 * self.slow - self.target_sum;
+        let target_count = REPLICA_COUNT - holders.waived_count;
+        let later_count = target_count.saturating_sub(holders.count + 1);
+        let target_sum = self.target_sum * target_count as f32 / REPLICA_COUNT as f32;
+        let shortfall = target_sum - (sum + later_count as f32 * self.fast);
+        let excess = sum + later_count as f32 * self.slow - target_sum;
         let uplink_cost = (SHORTFALL_WEIGHT * shortfall).max(EXCESS_WEIGHT * excess).max(0.0);
         let is_slow = |uplink_kbit_s| uplink_kbit_s < self.get_slow_threshold_kbit_s();
         let is_second_slow =
             holders.min_uplink_kbit_s.is_some_and(is_slow) && is_slow(uplink_kbit_s);
-        uplink_cost / self.target_sum + if is_second_slow { SECOND_SLOW_HOLDER_WEIGHT } else { 0.0 }
+        uplink_cost / target_sum + if is_second_slow { SECOND_SLOW_HOLDER_WEIGHT } else { 0.0 }
     }
 }
 
 /// The holders that a pack already has.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct HolderSet {
+    /// The number by which the pack's target is below `REPLICA_COUNT`.
+    waived_count: usize,
     uplink_sum: f32,
     min_uplink_kbit_s: Option<u32>,
     count: usize,
@@ -138,6 +151,11 @@ pub(crate) struct HolderSet {
 }
 
 impl HolderSet {
+    /// Returns the empty set of a pack that is kept on `target_count` tabs.
+    pub(crate) fn new(target_count: usize) -> Self {
+        Self { waived_count: REPLICA_COUNT - target_count, ..Self::default() }
+    }
+
     /// Returns the share of the kinds of viewers behind NATs that reach neither a holder nor `nat`.
     fn compute_unreached_ratio(&self, nat: NatProfile) -> f32 {
         let viewers = [NatBehavior::Restricted, NatBehavior::Symmetric]
@@ -168,6 +186,8 @@ pub(crate) struct Candidate {
     pub(crate) fill_ratio: f32,
     /// Used share of the copy slots.
     pub(crate) load_ratio: f32,
+    /// The rate at which tabs of its age depart, over the mean.
+    pub(crate) departure_ratio: f32,
 }
 
 fn get_useful_uplink(uplink_kbit_s: u32) -> f32 {

@@ -50,6 +50,7 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
                     nat: tabs[index].nat,
                     fill_ratio: 1.0 - free_bytes[index] as f32 / tabs[index].capacity_bytes as f32,
                     load_ratio: 0.0,
+                    departure_ratio: 1.0,
                 };
                 profile.compute_cost(&holders, &candidate)
                     + f32::from(regions.contains(&tabs[index].region)) * SHARED_REGION_COST

@@ -1,29 +1,34 @@
 //! A coordinator's tasks, indexed by what each one waits for.
 
-use std::{cmp::Reverse, collections::BTreeSet, ops::Bound};
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use blindcast_format::{PackSerial, PeerId};
+use blindcast_format::PeerId;
 use blindcast_protocol::{
     RequestId, RouterId, Timestamp,
-    mesh::{TaskId, TransferKey},
+    mesh::{Risk, TaskId, TransferKey},
 };
 use blindcast_router_directory::{PackHealth, SCAN_INTERVAL};
 use rustc_hash::FxHashMap;
 
-use crate::risk::{DECODED_VALUE, Risk};
-
 /// The position of a task in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
-    /// With `is_for_tab`, the task's class. A class that cannot proceed does not hold up the next.
-    pub(crate) risk: Risk,
+    /// Copies to archives need no tab's space or slot.
     pub(crate) is_for_tab: bool,
-    /// What viewers gain from a copy of an archived pack; at least `ESSENTIAL_VALUE` for any other.
-    pub(crate) value: Reverse<i16>,
+    pub(crate) risk: Reverse<Risk>,
     /// The task found no source or space. Such tasks take turns behind the others.
     pub(crate) is_deferred: bool,
     /// Microseconds: the time at which the task began to wait, less its advance.
     pub(crate) start_us: i64,
+}
+
+impl Rank {
+    /// Returns the first rank of this one's band: the risks within one power of two. A band whose
+    /// tasks cannot start does not hold up the next.
+    pub(crate) fn get_band(self) -> Self {
+        let risk = Reverse(Risk(u64::MAX >> (self.risk.0.0 | 1).leading_zeros()));
+        Self { risk, is_deferred: false, start_us: i64::MIN, ..self }
+    }
 }
 
 pub(crate) struct Attempt {
@@ -49,6 +54,8 @@ pub(crate) struct Task {
     pub(crate) rank: Rank,
     /// The health from which `rank` was derived.
     pub(crate) health: PackHealth,
+    /// False if the pack has enough replicas, but in too few failure domains.
+    pub(crate) lacks_replica: bool,
     pub(crate) wait: Wait,
     /// Tabs keep the pack's decoded parts in memory, and it has no replica.
     pub(crate) is_decoded: bool,
@@ -65,8 +72,6 @@ pub(crate) struct Task {
     pub(crate) shortage_start: Option<Timestamp>,
     /// Since when only slow tabs have had space for the copy.
     pub(crate) fast_shortage_start: Option<Timestamp>,
-    /// The latest result of `find_reusable_holder` was a tab.
-    pub(crate) has_reusable_holder: bool,
 }
 
 impl Task {
@@ -75,29 +80,13 @@ impl Task {
         self.shortage_start.is_some_and(|start| now - start > SCAN_INTERVAL)
     }
 
-    /// Returns whether the task can proceed while no other of its class can start: a copy in
-    /// progress gets its new sources, and one onto an excluded replica needs no space.
-    fn precedes_class(&self) -> bool {
-        self.attempt.is_some()
-            || (self.has_reusable_holder
-                && self.rank.risk == Risk::Archived
-                && self.rank.is_for_tab)
+    pub(crate) fn get_risk(&self) -> Risk {
+        self.rank.risk.0
     }
 
+    /// A copy in progress gets its new sources while no other can start, and decoded parts expire.
     fn get_ready_rank(&self) -> Rank {
-        match self.precedes_class() {
-            true => Rank {
-                value: Reverse(i16::MAX),
-                is_deferred: false,
-                start_us: i64::MIN,
-                ..self.rank
-            },
-            // Second replicas would spend the credit for the space that is reserved for this pack.
-            false if self.is_decoded => {
-                Rank { risk: Risk::LastDomain, value: Reverse(DECODED_VALUE), ..self.rank }
-            }
-            false => self.rank,
-        }
+        if self.attempt.is_some() || self.is_decoded { self.rank.get_band() } else { self.rank }
     }
 }
 
@@ -146,40 +135,12 @@ impl TaskQueue {
         Some(task)
     }
 
-    /// Returns the values and packs of the first `count` copies to tabs of each class that wait for their turn.
-    pub(crate) fn list_ready_values(&self, count: usize) -> Vec<(i16, PackSerial)> {
-        let classes =
-            std::iter::successors(self.find_ready(None), |first| self.find_ready(Some(*first)));
-        let tasks = classes.filter(|(rank, _)| rank.is_for_tab).flat_map(|first| {
-            self.ready.range(first..).take(count).filter(move |(rank, _)| rank.risk == first.0.risk)
-        });
-        tasks
-            .filter(|(_, id)| !self.tasks[id].precedes_class())
-            .map(|(rank, id)| (rank.value.0, id.serial))
-            .collect()
-    }
-
-    pub(crate) fn list_ready_after(
-        &self,
-        start: (Rank, TaskId),
-    ) -> impl Iterator<Item = (Rank, TaskId)> {
-        self.ready.range((Bound::Excluded(start), Bound::Unbounded)).copied()
-    }
-
-    /// Returns the first ready task whose class follows that of `skipped`.
+    /// Returns the first ready task in a band after that of `skipped`.
     pub(crate) fn find_ready(&self, skipped: Option<(Rank, TaskId)>) -> Option<(Rank, TaskId)> {
-        match skipped {
-            None => self.ready.first().copied(),
-            Some((rank, id)) => {
-                let end = Rank {
-                    value: Reverse(i16::MIN),
-                    is_deferred: true,
-                    start_us: i64::MAX,
-                    ..rank
-                };
-                self.ready.range((end, id)..).next().copied()
-            }
-        }
+        let Some((rank, id)) = skipped else { return self.ready.first().copied() };
+        let risk = Reverse(Risk(rank.get_band().risk.0.0.div_ceil(2)));
+        let end = Rank { risk, is_deferred: true, start_us: i64::MAX, ..rank };
+        self.ready.range((end, id)..).next().copied()
     }
 
     /// Makes ready the tasks that are due, and for each free transfer the first task that waits for it.

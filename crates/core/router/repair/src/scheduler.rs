@@ -5,16 +5,18 @@
 
 use std::time::Duration;
 
-use blindcast_format::{MAX_PACK_LENGTH, PackRef};
+use blindcast_format::PackRef;
 use blindcast_protocol::{
     RouterId,
     mesh::{GatewayLoad, TabFilter},
-    storage::REPLICA_COUNT,
 };
-use blindcast_router_directory::{PackState, SCAN_INTERVAL, Scope, mix_bits};
+use blindcast_router_directory::{SCAN_INTERVAL, SINGLE_DISK_RISK, Scope, mix_bits};
 use rand::seq::IndexedMutRandom;
 
-use crate::{queue::Task, risk::Risk};
+use crate::{
+    duration::{DURATION_TOLERANCE, predict_placement},
+    queue::Task,
+};
 
 /// Rejections after which a pack may be left with slow holders. Routers relay its copy only after
 /// several times as many, and much later if it is archived.
@@ -22,9 +24,6 @@ pub(crate) const SELECTIVE_REJECTION_COUNT: u8 = 4;
 
 /// Failed copies after which a replica in a holder's failure domain is better than none.
 const SELECTIVE_FAILURE_COUNT: u8 = 3;
-
-/// A tab whose downlink needs longer for its copies gets one only if no faster tab takes it.
-pub(crate) const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(10);
 
 /// Preference for a gateway that no holder uses, and again for one in no holder's region.
 const DISTINCT_GATEWAY_FACTOR: u64 = 64;
@@ -57,9 +56,9 @@ impl GatewayScheduler {
         self.loads.iter().any(|(_, load)| load.decoder_count > 0)
     }
 
-    /// Returns whether any direct tab, even a holder, has space for `pack`.
-    pub(crate) fn has_any_space(&self, pack: PackRef) -> bool {
-        self.loads.iter().any(|(_, load)| load.direct.emptiest_tabs[0].1 >= u64::from(pack.length))
+    /// Returns whether a direct tab in a further failure domain has space for `pack`.
+    pub(crate) fn has_direct_space(&self, scope: &Scope, pack: PackRef) -> bool {
+        self.loads.iter().any(|(_, load)| has_space(scope, load, pack, TabFilter::default()))
     }
 
     /// Returns the strictest filter that a tab with space for `pack` passes.
@@ -69,9 +68,9 @@ impl GatewayScheduler {
         pack: PackRef,
         task: &Task,
     ) -> Option<TabFilter> {
-        let lacks_replica = usize::from(task.health.replica_count) < REPLICA_COUNT;
+        let lacks_replica = task.lacks_replica;
         let is_selective = !lacks_replica || task.failure_count < SELECTIVE_FAILURE_COUNT;
-        let is_archived = task.rank.risk == Risk::Archived;
+        let is_archived = task.get_risk() < SINGLE_DISK_RISK;
         let allows_slow_holders = task.rejection_count >= SELECTIVE_REJECTION_COUNT
             || (task.health.replica_count < 2 && !is_archived);
         let max_rejection_count = SELECTIVE_REJECTION_COUNT * if is_archived { 16 } else { 2 };
@@ -86,11 +85,8 @@ impl GatewayScheduler {
                 is_relay_only,
                 allows_shared_domain,
                 allows_slow_holders,
-                allows_slow_downlink: is_relay_only
-                    || task.rejection_count >= 2 * SELECTIVE_REJECTION_COUNT
-                    || !self.loads.iter().any(|(_, load)| has_fast_tab(scope, load, pack)),
+                max_duration: None,
                 allows_unconnectable: is_relay_only || task.rejection_count >= max_rejection_count,
-                allows_reserved_space: false,
             })
             .filter(|filter| {
                 self.loads.iter().any(|(_, load)| has_space(scope, load, pack, *filter))
@@ -100,7 +96,11 @@ impl GatewayScheduler {
         let shortage = task.shortage_start.map_or(Duration::ZERO, |start| scope.now - start);
         let is_skipped = strictest.allows_shared_domain
             && shortage.as_millis() / SCAN_INTERVAL.as_millis() % 2 == 1;
-        Some(filters.next().filter(|_| is_skipped).unwrap_or(strictest))
+        let filter = filters.next().filter(|_| is_skipped).unwrap_or(strictest);
+        let max_duration = predict_placement(scope, scope.list_loads(), pack, filter)
+            .filter(|_| task.rejection_count < 2 * SELECTIVE_REJECTION_COUNT)
+            .map(|duration| duration + DURATION_TOLERANCE);
+        Some(TabFilter { max_duration, ..filter })
     }
 
     /// Spends a credit of a gateway that has space for `pack` on a tab that passes `filter`.
@@ -116,7 +116,10 @@ impl GatewayScheduler {
                 load.credit > 0
                     && scope.network.routers.is_router_live(*router)
                     && has_space(scope, load, pack, filter)
-                    && (!is_retry || filter.allows_slow_downlink || has_fast_tab(scope, load, pack))
+                    && filter.max_duration.filter(|_| is_retry).is_none_or(|max_duration| {
+                        predict_placement(scope, [&*load].into_iter(), pack, filter)
+                            .is_some_and(|duration| duration <= max_duration)
+                    })
             })
             .collect();
         let holders: Vec<_> = scope
@@ -151,80 +154,8 @@ impl GatewayScheduler {
 
 fn has_space(scope: &Scope, load: &GatewayLoad, pack: PackRef, filter: TabFilter) -> bool {
     let space = if filter.is_relay_only { &load.relay_only } else { &load.direct };
-    can_store_pack(scope, &space.emptiest_tabs, pack, filter.allows_shared_domain)
-}
-
-/// Returns whether a tab that is not known to be slow has space for `pack`, with or without a free slot.
-pub(crate) fn has_fast_space(
-    scope: &Scope,
-    pack: PackRef,
-    is_relay_only: bool,
-    allows_shared_domain: bool,
-) -> bool {
-    scope.list_loads().any(|load| {
-        let space = if is_relay_only { &load.relay_only } else { &load.direct };
-        can_store_pack(scope, &space.emptiest_fast_tabs, pack, allows_shared_domain)
-    })
-}
-
-/// Returns whether a tab that is not known to be slow lacks space for `pack`, and is in a domain
-/// that `filter` allows. Only a tab without space evicts.
-pub(crate) fn has_full_fast_tab(scope: &Scope, pack: PackRef, filter: TabFilter) -> bool {
-    let spaces = scope.list_loads().flat_map(|load| [&load.direct, &load.relay_only]);
-    spaces.flat_map(|space| space.fullest_fast_tabs).any(|(domain, missing_bytes)| {
-        missing_bytes + u64::from(pack.length) > MAX_PACK_LENGTH.into()
+    space.emptiest_tabs.iter().any(|&(domain, free_bytes)| {
+        free_bytes >= u64::from(pack.length)
             && (filter.allows_shared_domain || !scope.directory.has_replica_in(pack.serial, domain))
     })
-}
-
-/// Returns whether `pack` is short enough for a tab whose download limit is slow for a mean pack.
-pub(crate) fn fits_limited_backlog(scope: &Scope, pack: PackRef, filter: TabFilter) -> bool {
-    scope.list_loads().any(|load| {
-        let space = if filter.is_relay_only { &load.relay_only } else { &load.direct };
-        can_store_pack(scope, &space.emptiest_limited_tabs, pack, filter.allows_shared_domain)
-    })
-}
-
-/// Returns whether a direct tab with a download limit could receive `pack` within `duration_s`.
-pub(crate) fn has_limited_tab(scope: &Scope, pack: PackRef, duration_s: f64) -> bool {
-    scope.list_loads().any(|load| {
-        let tabs = (load.fastest_limited_tabs)
-            .map(|(domain, bytes_per_s)| (domain, (bytes_per_s as f64 * duration_s) as u64));
-        can_store_pack(scope, &tabs, pack, false)
-            && can_store_pack(scope, &load.direct.emptiest_tabs, pack, false)
-    })
-}
-
-/// Returns whether `pack` is unarchived or unsaved, and the only fast tabs with space for it are relay-only.
-pub(crate) fn is_relay_faster(scope: &Scope, pack: PackRef, requires_proof: bool) -> bool {
-    let has_direct_space = has_fast_space(scope, pack, false, false);
-    let has_relayed_space = scope.list_loads().any(|load| {
-        let tabs = match requires_proof {
-            true => &load.proven_relay_only_tabs,
-            false => &load.relay_only.emptiest_fast_tabs,
-        };
-        can_store_pack(scope, tabs, pack, false)
-    });
-    let entry = scope.directory.get_pack(pack.serial);
-    (entry.health.archive_count == 0 || entry.state == PackState::Unsaved)
-        && has_relayed_space
-        && !has_direct_space
-}
-
-/// Each of `tabs` is a failure domain and a number of free bytes.
-fn can_store_pack(
-    scope: &Scope,
-    tabs: &[(u32, u64)],
-    pack: PackRef,
-    allows_shared_domain: bool,
-) -> bool {
-    tabs.iter().any(|&(domain, free_bytes)| {
-        free_bytes >= u64::from(pack.length)
-            && (allows_shared_domain || !scope.directory.has_replica_in(pack.serial, domain))
-    })
-}
-
-/// Returns whether a tab of `load` with a fast downlink could add a failure domain to `pack`.
-pub(crate) fn has_fast_tab(scope: &Scope, load: &GatewayLoad, pack: PackRef) -> bool {
-    can_store_pack(scope, &load.fast_tabs, pack, false)
 }

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     decoding_queue::StripeStatus,
-    risk::{Method, Supply, choose_method},
+    method::{Method, Supply, choose_method},
 };
 
 /// Time for which an offer or a receipt is valid unless it is repeated.

@@ -73,7 +73,7 @@ pub struct Storage {
 
 impl Storage {
     pub fn new(config: &RouterConfig, catalog: &dyn CatalogView, now: Timestamp) -> Self {
-        let mut directory = Directory::default();
+        let mut directory = Directory::new(config.replication);
         directory.load_pack_states(list_pack_states(catalog));
         load_leased_lengths(&mut directory, catalog);
         Self {
@@ -85,7 +85,7 @@ impl Storage {
                 statistics: RepairStatistics::default(),
             },
             gateway: Gateway::new(config),
-            coordinator: Coordinator::new(config.replication),
+            coordinator: Coordinator::default(),
             synchronization: Synchronization::new(now),
             confirmations: Confirmations::default(),
             deletions: Deletions::new(config),
@@ -101,7 +101,7 @@ impl Storage {
         let health = self.get_pack_health(serial);
         let is_readable = health.replica_count == 0
             && self.shared.directory.list_excluded(serial).any(|(holder, reason)| {
-                holder.is_counted() && matches!(reason, Exclusion::Surplus | Exclusion::OverQuota)
+                holder.is_counted() && (reason.is_extra() || reason == Exclusion::OverQuota)
             });
         PackHealth { replica_count: health.replica_count + u8::from(is_readable), ..health }
     }
@@ -191,10 +191,10 @@ impl Storage {
                 .iter()
                 .sum(),
             pack_counts_by_replica_count: counts,
-            under_replicated_pack_count: counts[0] + counts[1] + counts[2],
+            under_replicated_pack_count: totals.under_replicated_count,
             unavailable_pack_count: counts[0],
             shared_domain_pack_count: totals.shared_domain_count,
-            backlog_replica_count: 3 * counts[0] + 2 * counts[1] + counts[2],
+            backlog_replica_count: totals.missing_replica_count,
         }
     }
 
@@ -266,7 +266,10 @@ impl Storage {
     }
 
     pub fn get_repair_statistics(&self) -> RepairStatistics {
+        let visit_lengths_s = self.gateway.estimate_visit_lengths_s();
         RepairStatistics {
+            mean_visit_s: visit_lengths_s.map(|[mean_s, _]| mean_s),
+            median_visit_s: visit_lengths_s.map(|[_, median_s]| median_s),
             is_coordinating: self.synchronization.allows_repair(),
             task_count: self.coordinator.get_task_count(),
             active_copy_count: self.gateway.get_order_count(),
@@ -443,9 +446,6 @@ impl Storage {
         self.capacity.load_pack_lengths(scope);
         self.capacity.update(scope, self.synchronization.is_view_complete(scope.now));
         let allows_repair = self.synchronization.allows_repair();
-        if let Some(value) = self.deletions.take_evicted_value() {
-            self.coordinator.space.record_eviction(scope.now, value);
-        }
         self.coordinator.handle_tick(scope, allows_repair, &self.capacity);
         self.confirmations.handle_tick(scope, &self.capacity);
         self.deletions.handle_tick(scope);
@@ -453,11 +453,9 @@ impl Storage {
             self.deletions.delete_retained(scope, &mut self.coordinator.retained);
         }
         if allows_repair && is_scan_due {
-            let surplus = self.coordinator.list_surplus(scope.directory);
-            let count = self.deletions.delete_surplus(scope, surplus, self.capacity.is_space_low);
-            let requests = self.coordinator.take_space_requests(scope, count);
-            let (coordinator, deletions) = (&self.coordinator, &mut self.deletions);
-            self.evictor.evict_replicas(scope, coordinator, &self.capacity, deletions, requests);
+            let (coordinator, deletions) = (&mut self.coordinator, &mut self.deletions);
+            let count = deletions.clean_up(scope, coordinator.list_cleanups(scope.directory));
+            self.evictor.evict_replicas(scope, coordinator, &self.capacity, deletions, count);
         }
     }
 

@@ -24,7 +24,9 @@ pub use blindcast_router_membership::{
     CatalogFreshness, DEFAULT_RELAY_SHARE, NetworkStatistics, ReplicationMode, RouterConfig,
     TokenBucket, derive_archive_token, is_majority,
 };
-pub use blindcast_router_repair::{PlannedTab, plan_placement, recommend_pack_length};
+pub use blindcast_router_repair::{
+    PlacementKey, PlannedTab, plan_placement, recommend_pack_length,
+};
 pub use context::{CatalogToken, RouterEvent};
 pub use job::{Job, JobResult};
 pub use router::{Router, RouterStatistics};

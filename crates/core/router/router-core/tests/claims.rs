@@ -58,6 +58,7 @@ fn register_tab(
         archive_token: None,
         is_store_redundant: false,
         inventory: (0..pack_count as u64).map(PackSerial).collect(),
+        proofs: Vec::new(),
     };
     send_message(router, connection, TabMessage::Register(Box::new(registration)));
     let is_refusal =

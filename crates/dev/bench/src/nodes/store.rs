@@ -79,6 +79,10 @@ impl Store for ObservedStore {
         self.store.bind_cluster(cluster).await
     }
 
+    async fn write_proofs(&self, file: Bytes) -> Result<(), StoreError> {
+        self.store.write_proofs(file).await
+    }
+
     async fn write_pack(&self, pack: PackRef, bytes: Bytes) -> Result<(), StoreError> {
         self.store.write_pack(pack, bytes.clone()).await?;
         self.record_pack(pack, &Payload::Bytes(bytes));

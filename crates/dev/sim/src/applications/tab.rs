@@ -12,9 +12,10 @@ use blindcast_format::{
 };
 use blindcast_holder_core::{
     ArchiveConfig, ReadError, Tab, TabConfig, TabEvent, TabStatistics, WriteError,
-    store::{create_partial_record, get_pack_range},
+    store::{create_partial_record, encode_proofs, get_pack_range},
 };
 use blindcast_protocol::Timestamp;
+use blindcast_router_core::PlacementKey;
 use blindcast_testkit::{
     EventKind,
     history::{TabTraffic, count_chunks},
@@ -134,6 +135,8 @@ pub(crate) struct TabApplication {
     pool: Arc<ContentPool>,
     cluster: Option<ClusterId>,
     packs: FxHashMap<PackSerial, StoredPack>,
+    /// The file of `TabEvent::WriteProofs`.
+    pub(crate) proofs: Vec<u8>,
     /// Oldest first. A crash loses them.
     writes: VecDeque<Write>,
     last_sample: TabStatistics,
@@ -164,6 +167,7 @@ impl TabApplication {
             pool,
             cluster: None,
             packs: FxHashMap::default(),
+            proofs: Vec::new(),
             writes: VecDeque::new(),
             last_sample: TabStatistics::default(),
             are_reads_failing: false,
@@ -171,6 +175,14 @@ impl TabApplication {
             damage_error: ReadError::Corrupt,
             last_egress_sample: Default::default(),
         }
+    }
+
+    /// Stores a proof of each initial pack, as if routers had placed it.
+    pub(crate) fn prove_initial_packs(&mut self, key: PlacementKey) {
+        let id = derive_identity(&self.specification.seed).0.get_public_key().to_peer_id();
+        let serials = self.specification.packs.iter().map(|(pack, _)| pack.serial);
+        self.proofs =
+            encode_proofs(&serials.map(|serial| (serial, key.create_proof(id, serial))).collect());
     }
 
     /// Returns the intact packs.
@@ -312,6 +324,7 @@ impl Application for TabApplication {
             cluster: self.cluster,
             inventory: self.list_packs(),
             damaged_packs: self.list_damaged_packs(),
+            proofs: self.proofs.clone(),
             archive: self.specification.index.is_none().then_some(archive),
             ..TabConfig::new(
                 self.router_urls.to_vec(),
@@ -383,7 +396,8 @@ impl Application for TabApplication {
                 tab.complete_write(now, pack.serial, Ok(()));
             }
             TabEvent::DeletePack { pack } => self.delete_pack(environment, pack.serial),
-            TabEvent::Refused { .. } => {}
+            TabEvent::WriteProofs { file } if !self.is_read_only => self.proofs = file,
+            TabEvent::WriteProofs { .. } | TabEvent::Refused { .. } => {}
         }
     }
 
@@ -461,7 +475,7 @@ impl Application for TabApplication {
     fn erase_disk(&mut self, context: &mut Context<'_>) {
         self.record_for_archive(context, |archive| EventKind::ArchiveErased { archive });
         self.stored_entry_count = 0;
-        (self.cluster, self.packs) = Default::default();
+        (self.cluster, self.packs, self.proofs) = Default::default();
     }
 
     fn set_reads_failing(&mut self, context: &mut Context<'_>, is_failing: bool) {

@@ -140,6 +140,7 @@ impl<'a> Run<'a> {
                 behavior: if index < initial_count { Behavior::Honest } else { tab.behavior },
                 packs: inventories.next().unwrap_or_default(),
             });
+            self.world.prove_initial_packs(host);
             if let Some(mbit_s) = scenario.links[tab.link].download_limit_mbit_s {
                 self.world.inspect(host, |tab: &mut TabApplication| {
                     tab.download_bytes_per_s = Some((mbit_s * 1e6 / 8.0) as u64);

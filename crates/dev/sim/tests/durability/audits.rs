@@ -170,7 +170,8 @@ fn receipts_of_a_long_title_fail_no_challenge_of_slow_holders() {
 
 #[test]
 fn slow_tab_that_returns_to_full_tabs_causes_no_copy() {
-    let mut cluster = Cluster::preload(3, 1, 250, 1 << 20);
+    // The reserve of free space takes about 120 of these packs.
+    let mut cluster = Cluster::preload(3, 1, 500, 1 << 20);
     for _ in 0..3 {
         cluster.start_holder(AccessLink::new(100.0, 30.0), 1 << 20, |_| true);
     }
@@ -203,6 +204,7 @@ fn repeat_registration(
                     archive_token: None,
                     is_store_redundant: false,
                     inventory: inventory.clone(),
+                    proofs: Vec::new(),
                 }));
             }
             _ => {}

@@ -38,7 +38,16 @@ pub(crate) fn remove_free_space(cluster: &mut Cluster) {
     }
 }
 
-const SMALL_QUOTA_BYTES: u64 = 24 * PACK_LENGTH;
+/// Like `prepare_surplus`, but the closed tab has returned and no tab has space.
+fn prepare_shortage(prepare_tabs: impl FnOnce(&mut Cluster)) -> Cluster {
+    let (mut cluster, closed_tab) = prepare_surplus(24 * PACK_LENGTH);
+    remove_free_space(&mut cluster);
+    prepare_tabs(&mut cluster);
+    cluster.restore_tabs(&[closed_tab], Control::Start);
+    cluster.world.run_for(seconds(1) / 1000);
+    remove_free_space(&mut cluster);
+    cluster
+}
 
 #[test]
 fn keeps_surplus_replicas_while_space_is_sufficient() {
@@ -49,21 +58,22 @@ fn keeps_surplus_replicas_while_space_is_sufficient() {
 }
 
 #[test]
-fn deletes_surplus_replicas_when_space_is_short() {
-    let (mut cluster, closed_tab) = prepare_surplus(SMALL_QUOTA_BYTES);
-    cluster.restore_tabs(&[closed_tab], Control::Start);
+fn deletes_only_as_many_returned_replicas_as_the_reserve_needs() {
+    let mut cluster = prepare_shortage(|_| {});
     cluster.wait_until(seconds(10), |counts| {
         assert!(counts.iter().all(|count| *count >= 3));
-        counts.iter().sum::<usize>() < 22 * 4 - 6
+        counts.iter().sum::<usize>() <= 22 * 4 - 5
     });
+    cluster.world.run_for(seconds(60));
+    assert!(cluster.list_replica_counts().iter().sum::<usize>() >= 22 * 4 - 11);
 }
 
 #[test]
 fn deletes_no_replica_because_of_a_discarded_one() {
-    let (mut cluster, closed_tab) = prepare_surplus(SMALL_QUOTA_BYTES);
-    let discarding_tab = cluster.tabs.pop().unwrap();
-    cluster.world.set_behavior(discarding_tab, Behavior::Discard);
-    cluster.restore_tabs(&[closed_tab], Control::Start);
+    let mut cluster = prepare_shortage(|cluster| {
+        let discarding_tab = cluster.tabs.pop().unwrap();
+        cluster.world.set_behavior(discarding_tab, Behavior::Discard);
+    });
     for _ in 0..400 {
         cluster.world.run_for(seconds(1) / 20);
         assert_eq!(cluster.list_replica_counts(), [3; 22]);
@@ -73,8 +83,7 @@ fn deletes_no_replica_because_of_a_discarded_one() {
 
 #[test]
 fn ignores_a_deletion_order_whose_nonce_has_expired() {
-    let (mut cluster, closed_tab) = prepare_surplus(SMALL_QUOTA_BYTES);
-    cluster.restore_tabs(&[closed_tab], Control::Start);
+    let mut cluster = prepare_shortage(|_| {});
     let order_count = Arc::new(AtomicUsize::new(0));
     for tab in cluster.tabs.clone() {
         let order_count = order_count.clone();
@@ -99,8 +108,7 @@ fn ignores_a_deletion_order_whose_nonce_has_expired() {
 #[test]
 fn keeps_three_replicas_when_coordinators_change_during_deletion() {
     for delay_ms in (0..2400).step_by(150) {
-        let (mut cluster, closed_tab) = prepare_surplus(SMALL_QUOTA_BYTES);
-        cluster.restore_tabs(&[closed_tab], Control::Start);
+        let mut cluster = prepare_shortage(|_| {});
         let pause_time = cluster.world.get_time() + seconds(delay_ms) / 1000;
         let router = cluster.routers[delay_ms as usize / 150 % 3];
         cluster.world.schedule_control(pause_time, router, Control::Pause);

@@ -106,9 +106,32 @@ impl Cluster {
         free_bytes: u64,
         is_held: impl Fn(usize) -> bool,
     ) -> ActorId {
+        let tab = self.add_holder(access_link, free_bytes, is_held);
+        self.restore_tabs(&[tab], Control::Start);
+        tab
+    }
+
+    /// Like `start_holder`, but the tab has proofs that routers placed its packs.
+    pub(crate) fn start_returning_holder(
+        &mut self,
+        free_bytes: u64,
+        is_held: impl Fn(usize) -> bool,
+    ) -> ActorId {
+        let tab = self.add_holder(get_link(), free_bytes, is_held);
+        self.world.prove_initial_packs(tab);
+        self.restore_tabs(&[tab], Control::Start);
+        tab
+    }
+
+    fn add_holder(
+        &mut self,
+        access_link: AccessLink,
+        free_bytes: u64,
+        is_held: impl Fn(usize) -> bool,
+    ) -> ActorId {
         let packs = self.preloaded_packs.iter().enumerate().filter(|(index, _)| is_held(*index));
         let packs: Vec<_> = packs.map(|(_, pack)| (*pack, 1)).collect();
-        let tab = self.world.add_tab(TabSpecification {
+        self.world.add_tab(TabSpecification {
             index: Some(1000 + self.tabs.len()),
             seed: [self.tabs.len() as u8; 32],
             access_link,
@@ -116,9 +139,7 @@ impl Cluster {
                 + packs.iter().map(|(pack, _)| u64::from(pack.length)).sum::<u64>(),
             behavior: Behavior::Honest,
             packs,
-        });
-        self.restore_tabs(&[tab], Control::Start);
-        tab
+        })
     }
 
     pub(crate) fn start_enrolled_archive(&mut self, seed: u8) -> ActorId {

@@ -3,6 +3,7 @@
 use blindcast_sim::{AccessLink, ActorId};
 
 use crate::{
+    deletion::remove_free_space,
     fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_link, seconds},
     slow_tabs::get_asymmetric_link,
 };
@@ -25,6 +26,8 @@ fn reports_replicas_in_one_household_and_spreads_them_when_space_appears() {
     cluster.add_tabs(2, 24 * PACK_LENGTH);
     cluster.world.run_for(seconds(30));
     assert_eq!(cluster.get_statistics(0).health.shared_domain_pack_count, 0);
+    remove_free_space(&mut cluster);
+    cluster.world.run_for(seconds(10));
     assert!(cluster.sum_statistic(|repair| repair.deleted_replica_count) > 0);
     cluster.close_tabs(&household);
     assert_eq!(cluster.list_replica_counts(), [2; 22]);

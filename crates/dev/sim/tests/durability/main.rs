@@ -1,5 +1,6 @@
 //! Repair, audits, deletion and router failover, with real bytes in virtual time.
 
+mod adaptive;
 mod archive;
 mod audits;
 mod concurrent_uploads;
@@ -16,6 +17,7 @@ mod reconstruction;
 mod relay_only;
 mod repair;
 mod retention;
+mod returns;
 mod slow_destinations;
 mod slow_tabs;
 mod volunteers;

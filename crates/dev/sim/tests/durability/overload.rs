@@ -134,8 +134,8 @@ fn fills_a_new_tab_over_lossy_paths() {
     assert_eq!(cluster.count_failed_attempts(), 0);
 }
 
-#[test]
-fn keeps_its_throughput_while_departures_outpace_it_and_then_drains_the_backlog() {
+/// Returns the bytes of the copies that finish in each 15 s of overload, after which the backlog must drain.
+fn measure_overload(seed: u64) -> Vec<u64> {
     let (mut cluster, triples) = (Cluster::preload(3, 4, 250, 2 << 20), list_triples(30));
     for tab in 0..30 {
         cluster.start_holder(create_link(4.0), GIB / 16, |pack| {
@@ -145,7 +145,7 @@ fn keeps_its_throughput_while_departures_outpace_it_and_then_drains_the_backlog(
     cluster.start_archive(create_link(15.0));
     cluster.world.run_for(seconds(20));
     // One departure per 2.5 s is six times the churn that takes 45% of the uplinks.
-    let mut random = StdRng::seed_from_u64(1);
+    let mut random = StdRng::seed_from_u64(seed);
     let (mut copied_bytes, mut interval_bytes) = (0, Vec::new());
     for _ in 0..4 {
         for _ in 0..6 {
@@ -158,10 +158,18 @@ fn keeps_its_throughput_while_departures_outpace_it_and_then_drains_the_backlog(
     }
     println!("{interval_bytes:?}");
     assert!(cluster.get_statistics(0).health.backlog_replica_count > 200);
-    let mut peak_bytes = 0;
-    for &bytes in &interval_bytes {
-        peak_bytes = bytes.max(peak_bytes);
-        assert!(5 * bytes >= 4 * peak_bytes, "{interval_bytes:?}");
-    }
     cluster.wait_until(seconds(240), |counts| counts.iter().all(|count| *count >= 3));
+    interval_bytes
+}
+
+/// One run's intervals vary by a fifth with the copies that its departures interrupt.
+#[test]
+fn keeps_its_throughput_while_departures_outpace_it_and_then_drains_the_backlog() {
+    let runs = Vec::from_iter((1..=6).map(measure_overload));
+    let mut peak_bytes = 0;
+    for interval in 0..4 {
+        let bytes: u64 = runs.iter().map(|interval_bytes| interval_bytes[interval]).sum();
+        peak_bytes = bytes.max(peak_bytes);
+        assert!(100 * bytes >= 85 * peak_bytes, "{runs:?}");
+    }
 }

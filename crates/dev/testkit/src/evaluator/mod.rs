@@ -271,7 +271,7 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    /// Returns whether every saved pack has three replicas and no other pack has any.
+    /// Returns whether every saved pack has its required replicas and no other pack has any.
     /// The cost is linear in the number of packs.
     pub fn is_converged(&self) -> bool {
         let durability = self.replicas.summarize_durability();

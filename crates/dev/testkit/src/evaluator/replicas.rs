@@ -54,7 +54,7 @@ impl TabState {
 struct PackState {
     /// Running tabs whose store holds the pack, dishonest ones included.
     holders: SmallVec<[u32; 4]>,
-    /// The departure that took the pack below three replicas.
+    /// The departure that took the pack below its required replicas.
     degraded_at: Option<Timestamp>,
     /// The latest deletion of an intact replica by an honest tab that took the pack below three.
     last_eviction: Option<(usize, Timestamp)>,
@@ -84,7 +84,7 @@ impl PackState {
     }
 }
 
-/// The time from a departure until the pack had three replicas again.
+/// The time from a departure until the pack had its required replicas again.
 pub(super) struct RepairSample {
     pub(super) departed_at: Timestamp,
     pub(super) duration_s: f32,
@@ -104,8 +104,7 @@ pub(super) struct Replicas {
     archive_stop_times: FxHashMap<usize, Timestamp>,
     /// The machines whose stores fail every read.
     failing_machines: FxHashSet<Machine>,
-    /// With `Replication::Demand`, a pack that two archives hold needs no replica on a tab.
-    is_demand_replication: bool,
+    replication: Replication,
     tab_quota_bytes: u64,
     /// Of the running tabs that count toward the quota.
     total_quota_bytes: u64,
@@ -133,7 +132,7 @@ impl Replicas {
         Self {
             tabs: tabs.collect(),
             archives: vec![false; scenario.storage.get_archive_count()],
-            is_demand_replication: scenario.storage.replication == Replication::Demand,
+            replication: scenario.storage.replication,
             tab_quota_bytes: scenario.tabs.get_quota_bytes(),
             ..Self::default()
         }
@@ -163,6 +162,22 @@ impl Replicas {
 
     fn get_counted_quota_bytes(&self, tab: usize) -> u64 {
         if self.tabs[tab].has_counted_quota { self.tab_quota_bytes } else { 0 }
+    }
+
+    /// Returns whether two running archives hold the pack.
+    fn is_backed(&self, pack: &PackState) -> bool {
+        let archives = self.archives.iter().enumerate();
+        archives
+            .filter(|(index, is_running)| **is_running && pack.archive_mask & 1 << index != 0)
+            .count()
+            >= 2
+    }
+
+    /// Returns the number of replicas that P7 requires, unless demand replication waives them all.
+    fn get_required_count(&self, serial: PackSerial) -> usize {
+        let is_waived = self.replication == Replication::Adaptive
+            && self.packs.get(&serial).is_some_and(|pack| self.is_backed(pack));
+        REPLICA_COUNT - usize::from(is_waived)
     }
 
     /// Returns the bytes of three replicas of every saved pack, and those of the tabs' quotas.
@@ -196,9 +211,10 @@ impl Replicas {
 
     /// Removes a holder that repair has to replace.
     fn lose_replica(&mut self, now: Timestamp, tab: usize, serial: PackSerial) {
+        let required_count = self.get_required_count(serial);
         let pack = self.remove_holder(now, tab, serial);
         if pack.is_saved {
-            if pack.holders.len() < REPLICA_COUNT {
+            if pack.holders.len() < required_count {
                 pack.degraded_at.get_or_insert(now);
             }
             self.departed_bytes += u64::from(pack.length);
@@ -417,7 +433,7 @@ impl Replicas {
         saved: SavedPack,
         violations: &mut Violations,
     ) {
-        let serial = saved.serial;
+        let (serial, required_count) = (saved.serial, self.get_required_count(saved.serial));
         let pack = self.packs.entry(serial).or_default();
         if std::mem::replace(&mut pack.is_saved, true) {
             return;
@@ -425,7 +441,7 @@ impl Replicas {
         (pack.length, pack.chunk_count) = (saved.length, saved.chunk_count);
         self.saved_bytes += u64::from(saved.length);
         pack.is_parity = saved.is_parity;
-        pack.degraded_at = (pack.holders.len() < REPLICA_COUNT).then_some(now);
+        pack.degraded_at = (pack.holders.len() < required_count).then_some(now);
         for chunk in saved.chunk_ids.into_iter().filter(|_| !saved.is_parity) {
             let first = *self.chunk_packs.entry(chunk).or_insert(serial);
             if first != serial {
@@ -524,13 +540,13 @@ impl Replicas {
             }
             report.saved_pack_count += 1;
             report.stored_bytes += u64::from(pack.length) * pack.holders.len() as u64;
-            if honest_count < REPLICA_COUNT {
+            if honest_count < self.get_required_count(*serial) {
                 report.under_replicated_pack_count += 1;
                 report.endangered_pack_count += u64::from(honest_count < REPLICA_COUNT - 1);
                 if pack.archive_mask == 0 {
                     report.unarchived_pack_counts_by_replica_count[honest_count] += 1;
                 }
-                if self.is_demand_replication && pack.archive_mask.count_ones() >= 2 {
+                if self.replication == Replication::Demand && pack.archive_mask.count_ones() >= 2 {
                     report.optional_pack_count += 1;
                 } else {
                     let mut destinations = (free_space.iter())
@@ -571,6 +587,7 @@ impl Replicas {
     }
 
     fn add_holder(&mut self, now: Timestamp, tab: usize, serial: PackSerial) {
+        let required_count = self.get_required_count(serial);
         let pack = self.packs.entry(serial).or_default();
         if !pack.remove_holder(tab) && self.tabs[tab].has_counted_quota {
             self.used_quota_bytes += u64::from(pack.length);
@@ -579,7 +596,7 @@ impl Replicas {
         if pack.holders.len() == 1 {
             self.outages.end_outage(now, serial);
         }
-        if pack.holders.len() >= REPLICA_COUNT
+        if pack.holders.len() >= required_count
             && let Some(departed_at) = pack.degraded_at.take()
         {
             let duration_s = (now - departed_at).as_secs_f32();

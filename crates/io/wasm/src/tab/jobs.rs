@@ -16,6 +16,7 @@ enum Job {
     Write(PackRef, Bytes),
     WritePartial(PackRef, Vec<VerifiedSlice>),
     Delete(PackRef),
+    WriteProofs(Vec<u8>),
     /// Hashes a record from an earlier run, which a power loss may have damaged.
     Check(PackRef),
     /// Repeats a read that found damage, which may be in the record's prefix only.
@@ -76,6 +77,7 @@ impl StoreJobs {
                 self.enqueue_job(Job::WritePartial(pack, slices))
             }
             TabEvent::DeletePack { pack } => self.enqueue_job(Job::Delete(pack)),
+            TabEvent::WriteProofs { file } => self.enqueue_job(Job::WriteProofs(file)),
             TabEvent::Refused { reason } => *self.refusal.borrow_mut() = Some(reason),
         }
     }
@@ -134,6 +136,7 @@ impl StoreJobs {
                         driver.call(|tab, now| tab.fail_deletion(now, pack));
                     }
                 }
+                Job::WriteProofs(file) => _ = self.store.write_proofs(&file).await,
                 Job::Reread(token, pack, blocks) => {
                     // An earlier job may have restored the prefix.
                     let mut result = self.read_blocks(pack, blocks).await;

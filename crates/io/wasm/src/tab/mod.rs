@@ -109,6 +109,7 @@ impl Volunteer {
             damaged_packs: inventory.damaged_packs,
             unavailable_packs: inventory.unavailable_packs,
             usage: inventory.usage,
+            proofs: inventory.proofs,
             limits,
             is_filter_test_repeated: true,
             ..TabConfig::new(router_urls, inventory.identity, seed, limits.quota_bytes)

@@ -9,7 +9,7 @@ use blindcast_format::{
     BlockRange, ClusterId, PackRef, PackSerial, SigningKey, Slice, SliceError, VerifiedSlice,
 };
 use blindcast_holder_core::store::{
-    CLUSTER_NAME, FormatError, IDENTITY_NAME, RecordError, SlicePlan, USAGE_NAME,
+    CLUSTER_NAME, FormatError, IDENTITY_NAME, PROOFS_NAME, RecordError, SlicePlan, USAGE_NAME,
     create_partial_record, decode_cluster, decode_identity, decode_usage, encode_cluster,
     encode_identity, encode_usage, format_record_name, get_record_length, is_from_other_release,
     parse_record_name,
@@ -59,6 +59,7 @@ pub(crate) struct Inventory {
     pub(crate) damaged_packs: Vec<PackRef>,
     pub(crate) unavailable_packs: Vec<PackRef>,
     pub(crate) usage: Usage,
+    pub(crate) proofs: Vec<u8>,
 }
 
 pub(crate) struct Store {
@@ -111,7 +112,11 @@ impl Store {
             Err(StoreError::OtherRelease { .. }) => Usage::default(),
             usage => usage?.unwrap_or_default(),
         };
-        Ok((store, Inventory { identity, cluster, packs, damaged_packs, unavailable_packs, usage }))
+        let proofs = store.directory.read_file(PROOFS_NAME).await.unwrap_or_default().into();
+        Ok((
+            store,
+            Inventory { identity, cluster, packs, damaged_packs, unavailable_packs, usage, proofs },
+        ))
     }
 
     /// Returns whether the browser's storage has been cleared. Rewrites a damaged identity file.
@@ -129,6 +134,10 @@ impl Store {
 
     pub(crate) async fn write_usage(&self, usage: &Usage) -> Result<(), FileError> {
         self.directory.overwrite_file(USAGE_NAME, &encode_usage(usage)).await
+    }
+
+    pub(crate) async fn write_proofs(&self, file: &[u8]) -> Result<(), FileError> {
+        self.directory.write_file(PROOFS_NAME, &[file]).await
     }
 
     async fn open_record(&self, pack: PackRef) -> Result<File, FileError> {

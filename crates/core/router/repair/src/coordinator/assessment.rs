@@ -1,57 +1,55 @@
 //! Derives a pack's tasks from the directory: whether a copy is needed and possible, and its rank.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use blindcast_format::PeerId;
-use blindcast_protocol::mesh::{Exclusion, TaskId};
-use blindcast_router_directory::{Directory, ESSENTIAL_VALUE, PackState, Scope};
-use blindcast_router_membership::ReplicationMode;
+use blindcast_protocol::{
+    mesh::{Risk, TaskId},
+    storage::REPLICA_COUNT,
+};
+use blindcast_router_directory::{Directory, LOST_RISK, PackState, Scope, UPLOAD_RISK};
 
-use super::destination::find_reusable_holder;
 use crate::{
     queue::{Rank, Task, Wait},
-    risk::{ENDANGERED_VALUE, Risk, SINGLE_DISK_VALUE, assess_risk, compute_exposure},
     sources::{Sources, count_corrupt_replicas, is_lost},
 };
 
 /// Seconds in the queue that are worth one second less for copying a pack's last replica.
 const WAIT_PER_EXPOSURE: u32 = 32;
 
-/// Returns the risk and the value of the next copy, or `None` if the pack needs none.
+/// The need for a pack's next copy.
+#[derive(Clone, Copy)]
+pub(super) struct Assessment {
+    risk: Risk,
+    lacks_replica: bool,
+}
+
+/// Returns `None` if the pack needs no copy to the task's destination.
 pub(super) fn assess_task(
     directory: &Directory,
     sources: &Sources,
-    mode: ReplicationMode,
     id: TaskId,
-) -> Option<(Risk, i16)> {
-    let entry = directory.get_pack(id.serial);
-    let risk = assess_risk(entry.state, entry.health, id.archive.is_some())?;
-    let risk = if sources.is_pinned(id.serial) { risk.min(Risk::Unsaved) } else { risk };
-    if risk != Risk::Archived || id.archive.is_some() {
-        let is_endangered = risk < Risk::Unsaved
-            && entry.health.replica_count < 2
-            && entry.state != PackState::Retained;
-        return Some((risk, if is_endangered { ENDANGERED_VALUE } else { ESSENTIAL_VALUE }));
-    }
-    let value = directory.popularity.get_value(id.serial, entry.get_replica_count() + 1);
-    let is_redundant = entry.health.archive_count >= 2
-        || directory
-            .list_holders(id.serial)
-            .any(|holder| holder.is_archive && holder.is_reliable() && holder.is_store_redundant);
-    if entry.health.replica_count == 0 && !is_redundant {
-        return Some((Risk::SingleDisk, SINGLE_DISK_VALUE + value));
-    }
-    // A pack stays on the tabs for one level more, so that noise does not refill it again and again.
-    let min_value =
-        (directory.popularity.cutoff_level - i16::from(entry.health.replica_count > 0)).max(1);
-    let is_left_to_archives = mode == ReplicationMode::Demand
-            && (value < min_value || entry.health.domain_count >= 2)
-            // Such a replica is deleted only after `REPLICA_COUNT` others pass a challenge.
-            && !directory.list_excluded(id.serial).any(|(holder, reason)| {
-                !holder.is_archive && reason != Exclusion::Unavailable
-            })
-            && is_redundant;
-    (!is_left_to_archives).then_some((risk, value))
+) -> Option<Assessment> {
+    let (entry, is_pinned) = (directory.get_pack(id.serial), sources.is_pinned(id.serial));
+    let (domain_count, is_archived) =
+        (usize::from(entry.health.domain_count), entry.health.archive_count > 0);
+    let target_count =
+        if is_pinned { REPLICA_COUNT } else { directory.get_target_count(id.serial) };
+    let is_needed = match (entry.state, id.archive) {
+        (PackState::Absent, _) => false,
+        // Parity does not restore the pack of a deleted title, so an uncounted replica is its source.
+        (state, Some(_)) => domain_count > 0 || is_archived || state == PackState::Retained,
+        (PackState::Retained, None) if is_archived => false,
+        (_, None) => domain_count < target_count,
+    };
+    is_needed.then(|| {
+        // An archive is a further copy of a pack that has all of its replicas, too.
+        let risk = directory.compute_risk(id.serial, domain_count.min(REPLICA_COUNT - 1));
+        Assessment {
+            risk: if is_pinned { risk.max(UPLOAD_RISK) } else { risk },
+            lacks_replica: entry.get_replica_count() < target_count,
+        }
+    })
 }
 
 /// Returns whether the task has a destination and something to copy. `archives` take copies.
@@ -82,21 +80,22 @@ pub(super) fn is_task_possible(
     }
 }
 
-/// Returns the task with its new `risk` and `value`. It keeps its position in the queue and its
+/// Returns the task with its new assessment. It keeps its position in the queue and its
 /// retry counts while the pack's health is unchanged.
 pub(super) fn update_task(
     scope: &Scope,
     id: TaskId,
     previous: Option<Task>,
-    (risk, value): (Risk, i16),
+    Assessment { risk, lacks_replica }: Assessment,
     mean_pack_length: u32,
 ) -> Task {
     let (directory, serial) = (&*scope.directory, id.serial);
     let entry = directory.get_pack(serial);
     let corrupt_count = count_corrupt_replicas(directory, serial);
     let mut task = match previous {
-        Some(task) if (task.rank.risk, task.health) == (risk, entry.health) => Task {
-            rank: Rank { value: Reverse(value), is_deferred: false, ..task.rank },
+        Some(task) if task.health == entry.health => Task {
+            rank: Rank { risk: Reverse(risk), is_deferred: false, ..task.rank },
+            lacks_replica,
             wait: Wait::Ready,
             ..task
         },
@@ -108,13 +107,13 @@ pub(super) fn update_task(
             let start_us = scope.now.0 as i64 - advance.as_micros() as i64;
             Task {
                 rank: Rank {
-                    risk,
                     is_for_tab: id.archive.is_none(),
-                    value: Reverse(value),
+                    risk: Reverse(risk),
                     is_deferred: false,
                     start_us,
                 },
                 health: entry.health,
+                lacks_replica,
                 wait: Wait::Ready,
                 is_decoded: false,
                 attempt: previous.and_then(|task| task.attempt),
@@ -125,15 +124,20 @@ pub(super) fn update_task(
                 has_failed_block_repair: false,
                 shortage_start: None,
                 fast_shortage_start: None,
-                has_reusable_holder: false,
             }
         }
     };
-    task.has_reusable_holder = find_reusable_holder(scope, serial).is_some();
     let previous_count = std::mem::replace(&mut task.corrupt_count, corrupt_count);
-    if risk == Risk::Lost && corrupt_count != previous_count {
+    if risk == LOST_RISK && corrupt_count != previous_count {
         task.failure_count = task.failure_count.min(1);
         task.skips_block_repair = corrupt_count < previous_count;
     }
     task
+}
+
+/// A pack may be left with its slowest holder while it waits. Returns how long that holder would
+/// take to send it, which moves its task ahead of others of the same risk.
+fn compute_exposure(pack_length: u32, min_uplink_kbit_s: u32) -> Duration {
+    let exposure_ms = (u64::from(pack_length) * 8).checked_div(min_uplink_kbit_s.into());
+    Duration::from_millis(exposure_ms.unwrap_or(0))
 }

@@ -3,19 +3,19 @@
 use blindcast_format::PackSerial;
 use blindcast_protocol::{
     capability::RENEWAL_INTERVAL,
-    mesh::{Destination, Exclusion, GatewayRequest, Placement, TaskId, TransferKey},
+    mesh::{Destination, GatewayRequest, Placement, TaskId, TransferKey},
     storage::CopySources,
 };
-use blindcast_router_directory::Scope;
+use blindcast_router_directory::{LOST_RISK, Scope, UPLOAD_RISK};
 
 use super::{
     Coordinator,
-    destination::{DestinationPolicy, find_reusable_holder},
+    destination::DestinationPolicy,
     retry::{Obstacle, postpone_task},
+    space::compute_space_risk,
 };
 use crate::{
     queue::{Attempt, Task, Wait},
-    risk::Risk,
     sources::{SourceChoice, is_fallback_only, needs_partial_copy},
 };
 
@@ -43,7 +43,6 @@ impl Coordinator {
         task: &mut Task,
     ) -> Result<(), Obstacle> {
         task.is_decoded = false;
-        task.has_reusable_holder = find_reusable_holder(scope, id.serial).is_some();
         let Some(pack) = scope.catalog.get_pack(id.serial).to_pack_ref() else {
             return Err(Obstacle::Infeasible);
         };
@@ -62,15 +61,12 @@ impl Coordinator {
             _ => self.decoding_queue.remove_pack(id.serial),
         }
         let SourceChoice::Copy(mut sources) = choice else { return Err(Obstacle::Infeasible) };
-        task.is_decoded = task.rank.risk == Risk::Lost && matches!(sources, CopySources::Parts(_));
+        task.is_decoded = task.get_risk() == LOST_RISK && matches!(sources, CopySources::Parts(_));
         let destination = match task.attempt {
             Some(_) => None,
             None => {
-                let mut policy = DestinationPolicy {
-                    scheduler: &self.scheduler,
-                    space: &mut self.space,
-                    has_archive: !self.archives.is_empty(),
-                };
+                let mut policy =
+                    DestinationPolicy { scheduler: &self.scheduler, space: &mut self.space };
                 Some(policy.choose_destination(scope, id, pack, task)?)
             }
         };
@@ -116,6 +112,10 @@ impl Coordinator {
         let allows_missing_blocks = is_fallback_only(&sources)
             && !(self.space.is_low && task.corrupt_count >= 2)
             && needs_partial_copy(scope, id.serial);
+        let risk = compute_space_risk(scope, id.serial, task);
+        if let Some(Destination::AnyTab(_)) = destination {
+            self.space.record_copy(scope, &self.scheduler, id.serial, risk);
+        }
         let placement = Placement {
             task: id,
             request,
@@ -123,6 +123,7 @@ impl Coordinator {
             sources,
             allows_missing_blocks,
             is_urgent,
+            risk,
             failure_count,
         };
         scope.send_request(gateway, GatewayRequest::Place(placement, destination));
@@ -138,7 +139,7 @@ impl Coordinator {
         destination: Option<Destination>,
         sources: &mut CopySources,
     ) -> Result<Vec<TransferKey>, Obstacle> {
-        let is_expedited = self.is_urgent(task) || task.rank.risk == Risk::Unsaved;
+        let is_expedited = self.is_urgent(task) || task.get_risk() == UPLOAD_RISK;
         let current = task.attempt.iter().flat_map(|attempt| &attempt.transfers);
         let mut transfers: Vec<_> = current.clone().filter(|key| key.is_inbound).copied().collect();
         if let Some(Destination::Node(node)) = destination {
@@ -167,26 +168,26 @@ impl Coordinator {
                 // Replicas that do not count may each lack other blocks, so a copy needs all of them.
                 is_selected || holder.is_fallback
             });
-            let has_surplus_replica = matches!(destination, Some(Destination::Node(node))
-                if scope.directory.get_exclusion(node, serial) == Some(Exclusion::Surplus));
-            if transfers.iter().all(|key| key.is_inbound) && !has_surplus_replica {
+            let has_extra_replica = matches!(destination, Some(Destination::Node(node))
+                if scope.directory.get_exclusion(node, serial).is_some_and(|reason| reason.is_extra()));
+            if transfers.iter().all(|key| key.is_inbound) && !has_extra_replica {
                 return Err(Obstacle::Busy(busy));
             }
         }
         Ok(transfers)
     }
 
-    /// Returns whether the task's only sources are one tab or damaged replicas, or one departure would
-    /// lose the pack that it spreads. While space is short, so many archived packs have one replica that
-    /// their copies would starve those of uploads.
+    /// Returns whether one departure would lose the pack that the task spreads, or leave it on one
+    /// disk. While space is short, so many archived packs have one replica that their copies would
+    /// starve those of uploads.
     fn is_urgent(&self, task: &Task) -> bool {
-        match task.rank.risk {
-            Risk::Lost => true,
-            Risk::LastDomain if task.rank.is_for_tab => true,
-            Risk::Unsaved => false,
-            Risk::Archived if self.space.is_catalog_too_large => false,
-            _ => task.health.replica_count == 1,
-        }
+        let (risk, health) = (task.get_risk(), task.health);
+        let has_one_source = health.replica_count == 1
+            && !health.is_backed
+            && (health.archive_count == 0 || !self.space.is_catalog_too_large);
+        risk == LOST_RISK
+            || (risk > UPLOAD_RISK && task.rank.is_for_tab)
+            || (risk != UPLOAD_RISK && has_one_source)
     }
 
     pub(super) fn cancel_attempt(&mut self, scope: &mut Scope, id: TaskId, task: &mut Task) {

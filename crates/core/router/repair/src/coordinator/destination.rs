@@ -1,28 +1,31 @@
 //! Decides which node, or which kind of tab, may receive a task's copy.
 
+use std::time::Duration;
+
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
+    PeerAddress,
     mesh::{Destination, Exclusion, TabFilter, TaskId},
     storage::REPLICA_COUNT,
 };
-use blindcast_router_directory::{ESSENTIAL_VALUE, PackState, Scope, mix_bits};
+use blindcast_router_directory::{
+    ENDANGERED_RISK, LOST_RISK, PackState, SINGLE_DISK_RISK, Scope, UPLOAD_RISK, mix_bits,
+};
 
-use super::{retry::Obstacle, space::SpaceDemand};
+use super::{
+    retry::Obstacle,
+    space::{SpaceDemand, compute_space_risk},
+};
 use crate::{
+    duration::{DETOUR_DURATION, DURATION_TOLERANCE, predict_eviction, predict_placement},
     queue::Task,
-    risk::{DECODED_VALUE, ENDANGERED_VALUE, Risk},
-    scheduler::{
-        GatewayScheduler, MAX_BACKLOG_DURATION, SELECTIVE_REJECTION_COUNT, fits_limited_backlog,
-        has_fast_space, has_full_fast_tab,
-    },
+    scheduler::{GatewayScheduler, SELECTIVE_REJECTION_COUNT},
 };
 
 pub(super) struct DestinationPolicy<'a> {
     pub(super) scheduler: &'a GatewayScheduler,
     /// Receives a request for each copy that needs an eviction.
     pub(super) space: &'a mut SpaceDemand,
-    /// Whether an archive takes copies.
-    pub(super) has_archive: bool,
 }
 
 impl DestinationPolicy<'_> {
@@ -36,37 +39,27 @@ impl DestinationPolicy<'_> {
         if let Some(archive) = id.archive {
             return Ok(Destination::Node(archive));
         }
-        // One challenge makes a surplus replica count. Beside counted ones, that would let tabs
+        // One challenge makes an unordered replica count. Beside counted ones, that would let tabs
         // choose their packs.
-        if task.rank.risk == Risk::Lost
+        let risk = task.get_risk();
+        if risk == LOST_RISK
             && task.failure_count == 0
             && task.rejection_count == 0
             && let Some((holder, _)) = (scope.directory.list_excluded(pack.serial))
-                .find(|(holder, reason)| holder.is_counted() && *reason == Exclusion::Surplus)
+                .find(|(holder, reason)| holder.is_counted() && reason.is_extra())
         {
             return Ok(Destination::Node(holder.address.id));
         }
         let reused = find_reusable_holder(scope, pack.serial).map(Destination::Node);
-        if self.space.get_evicted_value(scope.now).is_some_and(|value| task.rank.value.0 <= value) {
-            return reused.ok_or(Obstacle::Saturated);
-        }
         let mut filter = self.scheduler.choose_filter(scope, pack, task);
-        if filter.is_none_or(|filter| filter.is_relay_only && self.space.is_catalog_too_large)
-            && task.rank.risk == Risk::Archived
-        {
+        if risk < SINGLE_DISK_RISK && self.space.is_catalog_too_large {
             // Relayed copies would spend the routers' egress on packs that may soon be evicted.
-            if reused.is_some() || !self.scheduler.has_any_space(pack) {
-                return reused.ok_or(Obstacle::NoSpace);
+            filter = filter.filter(|filter| !filter.is_relay_only);
+            if filter.is_some_and(|filter| filter.allows_unconnectable) {
+                return reused.ok_or(Obstacle::Unconnectable);
             }
-            filter = None;
         }
-        if task.rank.risk == Risk::Archived
-            && self.space.is_catalog_too_large
-            && filter.is_some_and(|filter| filter.allows_unconnectable)
-        {
-            return reused.ok_or(Obstacle::Unconnectable);
-        }
-        if task.rank.risk <= Risk::Unsaved
+        if risk >= UPLOAD_RISK
             && let Some(strictest) = filter
         {
             filter = self.avoid_slow_tabs(scope, pack, task, strictest);
@@ -74,36 +67,26 @@ impl DestinationPolicy<'_> {
                 return reused.ok_or(Obstacle::Infeasible);
             }
         }
-        match filter {
-            None => self.space.request_space(id.serial, task, DECODED_VALUE),
-            // Archived packs also make room for a copy that routers would otherwise relay.
-            Some(filter)
-                if filter.is_relay_only
-                    && task.rank.risk != Risk::Archived
-                    && scope.directory.has_archived_replica() =>
-            {
-                self.space.request_space(id.serial, task, ESSENTIAL_VALUE);
-            }
-            Some(_) => {}
-        }
         if filter.is_none_or(|filter| filter.allows_shared_domain && task.failure_count == 0)
             && let Some(destination) = reused
         {
             return Ok(destination);
         }
-        let is_endangered = task.rank.value.0 == ENDANGERED_VALUE;
+        match filter {
+            None => self.space.request_space(scope, pack, task, LOST_RISK),
+            // Cheaper replicas also make room for a copy that routers would otherwise relay.
+            Some(filter) if filter.is_relay_only && risk >= SINGLE_DISK_RISK => {
+                self.space.request_space(scope, pack, task, UPLOAD_RISK);
+            }
+            Some(_) => {}
+        }
+        let is_endangered = compute_space_risk(scope, pack.serial, task) >= ENDANGERED_RISK;
         let filter = filter.filter(|_| is_endangered || !self.space.is_reserved);
-        let allows_reserved_space =
-            is_endangered || (task.rank.risk != Risk::Archived && self.has_archive);
-        Ok(Destination::AnyTab(TabFilter {
-            allows_reserved_space,
-            ..filter.ok_or(Obstacle::Infeasible)?
-        }))
+        filter.map(Destination::AnyTab).ok_or(Obstacle::Infeasible)
     }
 
-    /// Turns to relay-only tabs and to evictions if the tabs that pass `filter` are all slow, or keep
-    /// rejecting `task`. Returns `None` while it waits for an eviction. It passes over slow tabs for
-    /// `max_backlog_duration` at most, which is less than they would need.
+    /// Turns to relay-only tabs and to evictions if they are predicted to be faster than the tabs that
+    /// pass `filter`, or if those keep rejecting `task`. Returns `None` while it waits for an eviction.
     fn avoid_slow_tabs(
         &mut self,
         scope: &Scope,
@@ -111,41 +94,47 @@ impl DestinationPolicy<'_> {
         task: &mut Task,
         filter: TabFilter,
     ) -> Option<TabFilter> {
-        let has_space =
-            |is_relay_only| has_fast_space(scope, pack, is_relay_only, filter.allows_shared_domain);
-        let is_slow = !has_space(filter.is_relay_only);
+        let duration =
+            predict_placement(scope, scope.list_loads(), pack, filter).unwrap_or_default();
+        let is_slow = duration > DETOUR_DURATION;
         task.fast_shortage_start = is_slow.then(|| task.fast_shortage_start.unwrap_or(scope.now));
         // Up to this count, a gateway may reject a copy although a tab has a free slot. The count of
         // a lost pack includes its decoding requests.
         let is_rejected =
-            task.rank.risk != Risk::Lost && task.rejection_count > 2 * SELECTIVE_REJECTION_COUNT;
+            task.get_risk() != LOST_RISK && task.rejection_count > 2 * SELECTIVE_REJECTION_COUNT;
         if !is_slow && !is_rejected {
             return Some(filter);
         }
-        // A limited tab finishes such a pack sooner than a wait for an eviction or a relay's slot may end.
-        let is_short = fits_limited_backlog(scope, pack, filter);
-        let skips_slow_tabs = !(is_short && is_rejected)
-            && (task.fast_shortage_start)
-                .is_some_and(|start| scope.now - start < MAX_BACKLOG_DURATION);
-        let is_endangered = task.rank.value.0 == ENDANGERED_VALUE;
-        let can_relay = (is_slow || is_endangered) && has_space(true);
-        if !(can_relay && skips_slow_tabs) {
-            self.space.request_space(pack.serial, task, ENDANGERED_VALUE);
+        let waited = scope.now - task.fast_shortage_start.unwrap_or(scope.now);
+        let is_worth_waiting = |other: Option<Duration>| {
+            waited < DURATION_TOLERANCE
+                && other.is_some_and(|other| other + DETOUR_DURATION + waited < duration)
+        };
+        let relay_filter = TabFilter {
+            is_relay_only: true,
+            max_duration: None,
+            allows_unconnectable: true,
+            ..filter
+        };
+        let relay_duration = predict_placement(scope, scope.list_loads(), pack, relay_filter);
+        if is_worth_waiting(relay_duration) {
+            return Some(relay_filter);
         }
-        // A gateway relays few copies at a time, so both kinds of tab then take turns.
-        if can_relay && (skips_slow_tabs || mix_bits(scope.now.0 ^ pack.serial.0) & 1 == 0) {
-            return Some(TabFilter {
-                is_relay_only: true,
-                allows_slow_downlink: true,
-                allows_unconnectable: true,
-                ..filter
-            });
+        self.space.request_space(scope, pack, task, ENDANGERED_RISK);
+        // A gateway relays few copies at a time, so both kinds of tab take turns.
+        let is_endangered = compute_space_risk(scope, pack.serial, task) >= ENDANGERED_RISK;
+        if (is_slow || is_endangered)
+            && relay_duration.is_some_and(|relay_duration| relay_duration <= duration)
+            && mix_bits(scope.now.0 ^ pack.serial.0) & 1 == 0
+        {
+            return Some(relay_filter);
         }
         let saved = scope.directory.get_packs().get_totals(PackState::Saved);
-        let can_evict = usize::from(task.health.replica_count) < REPLICA_COUNT
+        let can_evict = task.lacks_replica
             && (self.space.has_evictable_replica
+                || scope.directory.has_extra_replica()
                 || (is_endangered && saved.counts_by_replica_count[REPLICA_COUNT] > 0));
-        if skips_slow_tabs && can_evict && !is_short && has_full_fast_tab(scope, pack, filter) {
+        if can_evict && is_worth_waiting(predict_eviction(scope, pack, filter)) {
             task.rejection_count = 0;
             return None;
         }
@@ -161,4 +150,14 @@ pub(super) fn find_reusable_holder(scope: &Scope, serial: PackSerial) -> Option<
     let holders = Vec::from_iter(holders.map(|(holder, _)| holder.address.id));
     let index = mix_bits(scope.now.0 ^ serial.0).checked_rem(holders.len() as u64)?;
     Some(holders[index as usize])
+}
+
+/// Returns the tab whose spare replica should count: the oldest of those in a further failure domain.
+pub(super) fn choose_spare_holder(scope: &Scope, serial: PackSerial) -> Option<PeerAddress> {
+    let directory = &*scope.directory;
+    let holders = directory.list_spare_holders(serial).filter(|holder| {
+        scope.network.routers.is_router_live(holder.address.gateway)
+            && !directory.has_replica_in(serial, holder.domain)
+    });
+    holders.min_by_key(|holder| directory.get_arrival_time(holder)).map(|holder| holder.address)
 }

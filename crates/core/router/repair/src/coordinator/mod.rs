@@ -12,18 +12,22 @@ mod retry;
 mod scan;
 mod space;
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     RequestId, RouterId,
-    mesh::{DirectoryUpdate, GatewayRequest, Offer, PlacementOutcome, TaskId},
+    mesh::{DirectoryUpdate, GatewayRequest, Offer, PlacementOutcome, Risk, TaskId},
 };
-use blindcast_router_directory::{Directory, PackState, SCAN_INTERVAL, Scope};
-use blindcast_router_membership::ReplicationMode;
+use blindcast_router_audit::needs_cleanup;
+use blindcast_router_directory::{
+    Directory, ENDANGERED_RISK, LOST_RISK, PackState, SCAN_INTERVAL, Scope, UPLOAD_RISK,
+};
 
+pub(crate) use self::space::SpaceRequest;
 use self::{
     assessment::{assess_task, is_task_possible, update_task},
+    destination::choose_spare_holder,
     retry::{Obstacle, record_failure, record_rejection, record_slow_copy},
     scan::PackScan,
     space::SpaceDemand,
@@ -32,15 +36,14 @@ use crate::{
     capacity::Capacity,
     decoding_queue::DecodingQueue,
     queue::{Attempt, Rank, Task, TaskQueue, Wait},
-    risk::{DECODED_VALUE, ENDANGERED_VALUE, Risk},
     scheduler::GatewayScheduler,
     sources::{OFFER_LIFETIME, Sources, is_lost, may_repair_blocks, needs_partial_copy},
 };
 
-/// Tasks of one class that a tick may examine without starting a copy.
+/// Tasks of one band that a tick may examine without starting a copy.
 const MAX_FAILED_START_COUNT: u32 = 512;
 
-/// The same for packs without a source, whose stripes are read from the catalog.
+/// The same for infeasible tasks, whose stripes may be read from the catalog.
 pub(crate) const MAX_STRIPE_LOOKUP_COUNT: u32 = 32;
 
 /// Failed attempts after which one tab decodes a stripe alone.
@@ -48,7 +51,6 @@ const MAX_SHARED_FAILURE_COUNT: u8 = 2;
 
 #[derive(Default)]
 pub(crate) struct Coordinator {
-    mode: ReplicationMode,
     scheduler: GatewayScheduler,
     sources: Sources,
     queue: TaskQueue,
@@ -58,33 +60,20 @@ pub(crate) struct Coordinator {
     mean_pack_length: u32,
     scan: PackScan,
     pub(crate) space: SpaceDemand,
-    /// Packs that had a surplus or excluded replica when they last changed.
-    surplus: BTreeSet<PackSerial>,
+    /// Packs that had a corrupt or excess replica when they last changed.
+    cleanups: BTreeSet<PackSerial>,
     /// Packs of deleted titles that may have replicas on tabs.
     pub(crate) retained: BTreeSet<PackSerial>,
 }
 
 impl Coordinator {
-    pub(crate) fn new(mode: ReplicationMode) -> Self {
-        Self { mode, ..Self::default() }
-    }
-
     pub(crate) fn is_pinned(&self, serial: PackSerial) -> bool {
         self.sources.is_pinned(serial)
     }
 
-    pub(crate) fn list_surplus(&mut self, directory: &Directory) -> &BTreeSet<PackSerial> {
-        self.surplus.retain(|serial| directory.has_extra_replica(*serial));
-        &self.surplus
-    }
-
-    /// See [`SpaceDemand::take_requests`].
-    pub(crate) fn take_space_requests(
-        &mut self,
-        scope: &Scope,
-        deletion_count: usize,
-    ) -> Vec<(i16, PackSerial)> {
-        self.space.take_requests(scope, &self.queue, deletion_count)
+    pub(crate) fn list_cleanups(&mut self, directory: &Directory) -> &BTreeSet<PackSerial> {
+        self.cleanups.retain(|serial| has_cleanup(directory, *serial));
+        &self.cleanups
     }
 
     pub(crate) fn get_task_count(&self) -> u64 {
@@ -102,7 +91,7 @@ impl Coordinator {
         scope: &mut Scope,
         is_failed: impl Fn(RouterId) -> bool,
     ) {
-        self.surplus.retain(|serial| scope.partitions.is_own(*serial));
+        self.cleanups.retain(|serial| scope.partitions.is_own(*serial));
         let tasks = self.queue.list_tasks().filter(|(id, task)| {
             !scope.partitions.is_own(id.serial)
                 || task.attempt.as_ref().is_some_and(|attempt| is_failed(attempt.gateway))
@@ -132,8 +121,8 @@ impl Coordinator {
         if !scope.partitions.is_own(serial) {
             return;
         }
-        if scope.directory.has_extra_replica(serial) {
-            self.surplus.insert(serial);
+        if has_cleanup(scope.directory, serial) {
+            self.cleanups.insert(serial);
         }
         if scope.directory.get_pack(serial).state == PackState::Retained {
             self.retained.insert(serial);
@@ -159,8 +148,8 @@ impl Coordinator {
             return;
         };
         if outcome == PlacementOutcome::NoFastSpace {
-            if task.rank.risk <= Risk::Unsaved {
-                self.space.request_space(id.serial, &task, ENDANGERED_VALUE);
+            if task.get_risk() >= UPLOAD_RISK {
+                self.request_space(scope, id, &task, ENDANGERED_RISK);
             }
             return self.queue.insert_task(id, task);
         }
@@ -190,9 +179,15 @@ impl Coordinator {
         task.shortage_start = (outcome == PlacementOutcome::NoSpace)
             .then(|| task.shortage_start.unwrap_or(scope.now));
         if task.has_shortage(scope.now) {
-            self.space.request_space(id.serial, &task, DECODED_VALUE);
+            self.request_space(scope, id, &task, LOST_RISK);
         }
         self.queue.insert_task(id, Task { wait: Wait::Until(scope.now + delay), ..task });
+    }
+
+    fn request_space(&mut self, scope: &Scope, id: TaskId, task: &Task, max_risk: Risk) {
+        if let Some(pack) = scope.catalog.get_pack(id.serial).to_pack_ref() {
+            self.space.request_space(scope, pack, task, max_risk);
+        }
     }
 
     pub(crate) fn handle_block_repair_failure(
@@ -245,8 +240,9 @@ impl Coordinator {
         self.queue.wake_tasks(scope.now, |key| scope.directory.count_free_transfers(key));
         let mut previous = None;
         while let Some(first @ (rank, _)) = self.queue.find_ready(previous) {
-            if allows_repair || rank.risk == Risk::Unsaved {
-                self.start_class(scope, previous, rank);
+            let upload_rank = Rank { risk: Reverse(UPLOAD_RISK), ..rank };
+            if allows_repair || rank.get_band() == upload_rank.get_band() {
+                self.start_band(scope, previous, rank.get_band());
             }
             previous = Some(first);
         }
@@ -256,11 +252,12 @@ impl Coordinator {
     }
 
     fn update_popularity(&mut self, scope: &mut Scope) {
+        let pack_count = scope.directory.get_packs().get_totals(PackState::Saved).count_archived(0);
         let popularity = &mut scope.directory.popularity;
-        let previous_cutoff = popularity.cutoff_level;
-        let updates = popularity.update_levels(scope.now, &mut self.scan.unevaluated);
+        let previous_thresholds = popularity.get_thresholds();
+        let updates = popularity.update_levels(scope.now, pack_count, &mut self.scan.unevaluated);
         self.scan.is_requested |=
-            self.mode == ReplicationMode::Demand && popularity.cutoff_level != previous_cutoff;
+            !self.archives.is_empty() && popularity.get_thresholds() != previous_thresholds;
         updates.into_iter().for_each(|update| scope.publish_update(update));
     }
 
@@ -290,39 +287,37 @@ impl Coordinator {
         {
             self.space.requests.remove(&serial);
         }
-        let assessment = assess_task(directory, &self.sources, self.mode, id)
+        let assessment = assess_task(directory, &self.sources, id)
             .filter(|_| is_task_possible(scope, &self.sources, &self.archives, id));
         let Some(assessment) = assessment else {
             return previous
                 .into_iter()
                 .for_each(|mut task| self.cancel_attempt(scope, id, &mut task));
         };
-        let task = update_task(scope, id, previous, assessment, self.mean_pack_length);
+        let mut task = update_task(scope, id, previous, assessment, self.mean_pack_length);
+        // The gateway's update ends the task. If that does not arrive, a copy follows.
+        if id.archive.is_none()
+            && let Some(tab) = choose_spare_holder(scope, serial)
+        {
+            scope.send_request(tab.gateway, GatewayRequest::Promote { tab: tab.id, serial });
+            task.wait = Wait::Until(scope.now + SCAN_INTERVAL);
+        }
         self.queue.insert_task(id, task);
     }
 
-    /// Starts the ready tasks of the class of `class`, which follows that of `previous`.
-    fn start_class(&mut self, scope: &mut Scope, previous: Option<(Rank, TaskId)>, class: Rank) {
-        let mut budget =
-            if class.risk == Risk::Lost { MAX_STRIPE_LOOKUP_COUNT } else { MAX_FAILED_START_COUNT };
-        while let Some((rank, id)) = self.queue.find_ready(previous).filter(|_| budget > 0)
-            && (rank.risk, rank.is_for_tab) == (class.risk, class.is_for_tab)
+    /// Starts the ready tasks of `band`, which follows that of `previous`.
+    fn start_band(&mut self, scope: &mut Scope, previous: Option<(Rank, TaskId)>, band: Rank) {
+        let (mut failed_count, mut infeasible_count) = (0, 0);
+        while failed_count < MAX_FAILED_START_COUNT
+            && infeasible_count < MAX_STRIPE_LOOKUP_COUNT
+            && let Some((rank, id)) = self.queue.find_ready(previous)
+            && rank.get_band() == band
         {
             match self.try_start_task(scope, id) {
                 Ok(()) => {}
                 Err(Obstacle::Saturated) => return,
-                Err(Obstacle::NoSpace) => return self.start_shorter_packs(scope, (rank, id)),
-                Err(_) => budget -= 1,
-            }
-        }
-    }
-
-    /// Gives the space that `first` cannot use to the tasks after it.
-    fn start_shorter_packs(&mut self, scope: &mut Scope, first: (Rank, TaskId)) {
-        let count = MAX_FAILED_START_COUNT as usize;
-        for (_, id) in self.space.list_backfill_tasks(scope.now, &self.queue, first, count) {
-            if self.try_start_task(scope, id).is_ok() {
-                self.space.record_backfill(scope.now, id.serial, first.0.value.0);
+                Err(Obstacle::Infeasible) => infeasible_count += 1,
+                Err(_) => failed_count += 1,
             }
         }
     }
@@ -351,6 +346,10 @@ impl Coordinator {
             }
         }
     }
+}
+
+fn has_cleanup(directory: &Directory, serial: PackSerial) -> bool {
+    directory.list_excluded(serial).any(|(holder, reason)| needs_cleanup(holder, reason))
 }
 
 /// Tells every router that the corrupt replicas of `holders` did not restore the pack.

@@ -24,10 +24,8 @@ const UNCONNECTABLE_DELAY: Duration = Duration::from_secs(60);
 
 /// Why a task did not start.
 pub(super) enum Obstacle {
-    /// No task of its class can start in this tick.
+    /// No copy to a tab can start in this tick.
     Saturated,
-    /// No tab has space for this archived pack. It stays first, so that evictions serve it.
-    NoSpace,
     /// Nothing can restore the pack, or take it, until the cluster changes.
     Infeasible,
     NoCredit,
@@ -39,7 +37,7 @@ pub(super) enum Obstacle {
 pub(super) fn postpone_task(scope: &Scope, task: &mut Task, obstacle: &Obstacle) -> Wait {
     let now = scope.now;
     match obstacle {
-        Obstacle::Saturated | Obstacle::NoSpace => Wait::Ready,
+        Obstacle::Saturated => Wait::Ready,
         Obstacle::Busy(keys) => Wait::Transfer(keys.clone()),
         Obstacle::NoCredit => Wait::Until(now + record_rejection(task)),
         Obstacle::Unconnectable => {
@@ -47,7 +45,9 @@ pub(super) fn postpone_task(scope: &Scope, task: &mut Task, obstacle: &Obstacle)
             Wait::Until(now + UNCONNECTABLE_DELAY)
         }
         Obstacle::Infeasible => {
-            task.rank = Rank { is_deferred: true, start_us: now.0 as i64, ..task.rank };
+            // Tasks arise tab by tab. Equal times order them by serial, which spreads their sources.
+            let start_us = (now.0 - now.0 % SCAN_INTERVAL.as_micros() as u64) as i64;
+            task.rank = Rank { is_deferred: true, start_us, ..task.rank };
             Wait::Until(now + SCAN_INTERVAL)
         }
     }

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use blindcast_format::{PackSerial, PeerId};
-use blindcast_protocol::{Timestamp, storage::REPLICA_COUNT};
+use blindcast_protocol::Timestamp;
 use blindcast_router_directory::{PackState, SCAN_INTERVAL, Scope};
 
+use super::has_cleanup;
 use crate::queue::TaskQueue;
 
 /// Packs of a scan per tick. With an empty directory every pack needs a task, and creating
@@ -33,12 +34,13 @@ impl PackScan {
             (self.is_requested, self.last_start) = (false, scope.now);
             let packs = scope.directory.get_packs().list_live().filter(|(serial, entry)| {
                 scope.partitions.is_own(*serial)
-                    && (usize::from(entry.health.domain_count) < REPLICA_COUNT
+                    && (usize::from(entry.health.domain_count)
+                        < scope.directory.get_target_count(*serial)
                         || entry.state == PackState::Retained
                         || archives
                             .iter()
                             .any(|archive| !scope.directory.is_holder(*archive, *serial))
-                        || scope.directory.has_extra_replica(*serial))
+                        || has_cleanup(scope.directory, *serial))
             });
             let queued = queue.list_tasks().map(|(id, _)| id.serial);
             self.unevaluated = packs.map(|(serial, _)| serial).chain(queued).collect();

@@ -1,32 +1,37 @@
 //! A gateway's choice of the tab that stores a replica, and the free space that it advertises.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
-use blindcast_format::{MAX_PACK_LENGTH, PackSerial, PeerId};
+use blindcast_format::{MAX_PACK_LENGTH, PeerId};
 use blindcast_protocol::{
     Timestamp,
-    mesh::{Destination, GatewayLoad, Placement, PlacementOutcome, TabFilter, TaskId, TransferKey},
+    mesh::{
+        Destination, GatewayLoad, Placement, PlacementOutcome, Receiver, Risk, TabFilter, TaskId,
+        TransferKey,
+    },
     storage::{CopySources, REPLICA_COUNT},
 };
-use blindcast_router_directory::{Directory, PackState, Scope};
+use blindcast_router_directory::{Directory, SCAN_INTERVAL, Scope};
 use rustc_hash::FxHashMap;
 
-use super::tab::{LocalTab, Tabs};
+use super::{
+    tab::{LocalTab, Tabs},
+    visits::Visits,
+};
 use crate::{
     capacity::merge_largest,
+    duration::DURATION_TOLERANCE,
     placement::{Candidate, HolderSet, UplinkProfile},
     pool::{Pool, SAMPLE_COUNT},
-    scheduler::has_fast_tab,
-    sources::is_lost,
 };
 
 /// Concurrent copies to relay-only tabs, whose bytes use the router's egress.
-const MAX_RELAYED_COUNT: usize = 2;
+pub(super) const MAX_RELAYED_COUNT: usize = 2;
 
 /// Tabs whose free slots are advertised. They suffice for one tick.
 const ADVERTISED_TAB_COUNT: usize = 256;
 
-/// Time for which evicted space is kept for the unarchived packs that caused the eviction.
+/// Time for which evicted space is kept for copies like the one that caused the eviction.
 const RESERVATION_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -35,9 +40,9 @@ pub(super) struct Destinations {
     pools: [Pool<PeerId>; 2],
     /// The copies in progress to relay-only tabs. An archive has its own `receive_limit`.
     relayed_tasks: Vec<(TaskId, PeerId)>,
-    /// Until when the space that an eviction freed on a tab is kept for unarchived packs, and the
-    /// saved packs without a copy that caused it. No other pack gets the space before those have one.
-    reservations: FxHashMap<PeerId, (Timestamp, Vec<PackSerial>)>,
+    /// For each unused eviction on a tab, until when and for a copy of which risk its space is kept.
+    reservations: FxHashMap<PeerId, Vec<(Timestamp, Risk)>>,
+    pub(super) visits: Visits,
     // Results of the latest scan.
     profile: UplinkProfile,
     load: GatewayLoad,
@@ -56,19 +61,18 @@ impl Destinations {
         self.pools.iter_mut().for_each(|pool| pool.set(peer, 0));
     }
 
+    pub(super) fn record_departure(&mut self, now: Timestamp, tab: &LocalTab) {
+        if !tab.record.is_archive {
+            self.visits.record_departure(now - tab.arrived_at);
+        }
+    }
+
     pub(super) fn finish_task(&mut self, task: TaskId) {
         self.relayed_tasks.retain(|(relayed, _)| *relayed != task);
     }
 
-    pub(super) fn reserve_space(&mut self, scope: &Scope, peer: PeerId, waiting: PackSerial) {
-        let (end, serials) = self.reservations.entry(peer).or_default();
-        *end = scope.now + RESERVATION_DURATION;
-        serials.retain(|serial| *serial != waiting && is_lost(scope.directory, *serial));
-        if scope.directory.get_pack(waiting).state == PackState::Saved
-            && is_lost(scope.directory, waiting)
-        {
-            serials.push(waiting);
-        }
+    pub(super) fn reserve_space(&mut self, now: Timestamp, peer: PeerId, risk: Risk) {
+        self.reservations.entry(peer).or_default().push((now + RESERVATION_DURATION, risk));
     }
 
     pub(super) fn get_load(&self, tabs: &Tabs) -> GatewayLoad {
@@ -88,6 +92,10 @@ impl Destinations {
 
     pub(super) fn scan_tabs(&mut self, scope: &Scope, tabs: &Tabs, mean_pack_length: u32) {
         let (mut load, mut quotas, mut uplinks) = (GatewayLoad::default(), Vec::new(), Vec::new());
+        let volunteers = tabs.values().filter(|tab| !tab.record.is_archive);
+        self.visits
+            .record_presence(SCAN_INTERVAL, volunteers.map(|tab| scope.now - tab.arrived_at));
+        let can_relay = self.can_relay_copy(scope.now, tabs, true);
         for tab in tabs.values().filter(|tab| tab.record.is_counted()) {
             let space = if tab.record.is_direct { &mut load.direct } else { &mut load.relay_only };
             // A quota that neither free space nor packs account for would make space seem short.
@@ -104,35 +112,21 @@ impl Destinations {
             load.largest_quotas = merge_largest(load.largest_quotas, [quota_bytes]);
             load.largest_free_spaces = merge_largest(load.largest_free_spaces, [free_bytes]);
             record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
-            if !tab.is_known_slow(mean_pack_length) {
-                record_free_space(&mut space.emptiest_fast_tabs, tab.record.domain, free_bytes);
-                if !tab.record.is_direct && tab.orders.is_proven_fast(mean_pack_length) {
-                    record_free_space(
-                        &mut load.proven_relay_only_tabs,
-                        tab.record.domain,
-                        free_bytes,
-                    );
-                }
-                if held_count > 0 {
-                    let byte_count = u64::from(MAX_PACK_LENGTH).saturating_sub(free_bytes);
-                    record_free_space(&mut space.fullest_fast_tabs, tab.record.domain, byte_count);
-                }
-            } else if !tab.orders.is_slow() {
-                let byte_count = free_bytes.min(tab.get_free_backlog_bytes());
-                record_free_space(&mut space.emptiest_limited_tabs, tab.record.domain, byte_count);
+            let mut receiver = tab.describe_receiver(scope.now);
+            receiver.has_free_slot &= tab.record.is_direct || can_relay;
+            let duration = |tab: &Receiver| tab.predict_copy_duration(mean_pack_length);
+            record_receiver(&mut space.fastest_tabs, receiver, |tab| {
+                let is_full = tab.free_bytes < mean_pack_length.into();
+                (is_full, duration(tab), !tab.has_free_slot, Reverse(tab.free_bytes))
+            });
+            if held_count > 0 && free_bytes < MAX_PACK_LENGTH.into() {
+                record_receiver(&mut space.fastest_full_tabs, receiver, |tab| {
+                    (duration(tab), tab.free_bytes)
+                });
             }
             space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
             space.free_pack_count += free_bytes / u64::from(mean_pack_length);
             quotas.push(quota_bytes);
-            if tab.record.is_direct && tab.accepts_orders() && tab.count_free_slots() > 0 {
-                if !tab.is_downlink_slow(mean_pack_length) {
-                    record_free_space(&mut load.fast_tabs, tab.record.domain, free_bytes);
-                } else if let Some(rate) = tab.get_limited_copy_rate()
-                    && free_bytes >= mean_pack_length.into()
-                {
-                    record_free_space(&mut load.fastest_limited_tabs, tab.record.domain, rate);
-                }
-            }
             if tab.record.is_direct && tab.record.uplink_kbit_s > 0 {
                 uplinks.push((tab.record.uplink_kbit_s, quota_bytes));
             }
@@ -142,7 +136,10 @@ impl Destinations {
         let used_bytes = load.direct.quota_bytes.saturating_sub(load.direct.free_bytes);
         self.profile = UplinkProfile::compute(uplinks, used_bytes);
         (self.load, self.mean_pack_length) = (load, mean_pack_length);
-        self.reservations.retain(|_, (end, _)| *end > scope.now);
+        self.reservations.retain(|_, reservations| {
+            reservations.retain(|(end, _)| *end > scope.now);
+            !reservations.is_empty()
+        });
     }
 
     /// After a success, the caller starts the copy and later calls `finish_task`.
@@ -155,7 +152,14 @@ impl Destinations {
     ) -> Result<PeerId, PlacementOutcome> {
         let pack = placement.pack;
         let peer = match destination {
-            Destination::AnyTab(filter) => self.choose_tab(scope, tabs, placement, filter)?,
+            Destination::AnyTab(filter) => {
+                let peer = self.choose_tab(scope, tabs, placement, filter)?;
+                if let Some(reservations) = self.reservations.get_mut(&peer) {
+                    reservations.sort_by_key(|(_, risk)| *risk);
+                    reservations.pop();
+                }
+                peer
+            }
             Destination::Node(peer) => {
                 let is_open = |node: &&LocalTab| {
                     node.record.is_reliable()
@@ -175,10 +179,12 @@ impl Destinations {
     }
 
     /// Returns whether a further copy to a relay-only tab may start. For an urgent one, up to
-    /// `max_relayed_count` copies to slow tabs do not count.
-    fn can_relay_copy(&self, tabs: &Tabs, is_urgent: bool) -> bool {
+    /// `MAX_RELAYED_COUNT` copies to slow tabs do not count.
+    fn can_relay_copy(&self, now: Timestamp, tabs: &Tabs, is_urgent: bool) -> bool {
         let destinations = self.relayed_tasks.iter().filter_map(|(_, peer)| tabs.get(peer));
-        let exempt = destinations.filter(|tab| is_urgent && tab.is_known_slow(0));
+        let exempt = destinations.filter(|tab| {
+            is_urgent && tab.describe_receiver(now).predict_copy_duration(0) > DURATION_TOLERANCE
+        });
         let exempt_count = exempt.take(MAX_RELAYED_COUNT).count();
         self.relayed_tasks.len() - exempt_count < MAX_RELAYED_COUNT
     }
@@ -192,25 +198,26 @@ impl Destinations {
         filter: TabFilter,
     ) -> Result<PeerId, PlacementOutcome> {
         let (pack, serial, directory) = (placement.pack, placement.pack.serial, &*scope.directory);
-        let mut holders = HolderSet::default();
+        let mut holders = HolderSet::new(directory.get_sufficient_count(serial));
         for holder in directory.list_counted(serial) {
             holders.add(holder.uplink_kbit_s, holder.nat);
         }
         let is_eligible = |tab: &&LocalTab| {
             tab.get_free_bytes() >= pack.length.into()
-                && self.reservations.get(&tab.session.peer).is_none_or(|(_, serials)| {
-                    filter.allows_reserved_space
-                        && (serials.contains(&serial)
-                            || !serials.iter().any(|other| is_lost(directory, *other)))
-                })
+                // No replica that gave way is worth half as much.
+                && (self.reservations.get(&tab.session.peer).into_iter().flatten())
+                    .all(|(_, risk)| 2 * placement.risk.0 > risk.0)
                 && (filter.allows_shared_domain
                     || !directory.has_replica_in(serial, tab.record.domain))
                 && !directory.is_holder(tab.session.peer, serial)
                 && tab.orders.find_pack(serial).is_none()
         };
-        let is_slow = |tab: &LocalTab| tab.is_downlink_slow(pack.length);
+        let now = scope.now;
+        let predict_duration =
+            |tab: &LocalTab| tab.describe_receiver(now).predict_copy_duration(pack.length);
         let compute_cost = |tab: &LocalTab| {
-            let cost = self.profile.compute_cost(&holders, &create_candidate(tab));
+            let departure_ratio = self.visits.estimate_departure_ratio(now - tab.arrived_at);
+            let cost = self.profile.compute_cost(&holders, &create_candidate(tab, departure_ratio));
             // A partial copy adds nothing on a tab with a damaged replica, and little in its domain.
             let overlap = placement.allows_missing_blocks.then(|| {
                 let damaged = directory.list_excluded(serial).map(|(holder, _)| holder);
@@ -218,10 +225,14 @@ impl Destinations {
                 neighbors.map(|holder| holder.address.id == tab.session.peer).max()
             });
             // Floats that are not negative have the order of their bits.
-            (overlap, is_slow(tab), cost.to_bits())
+            (
+                overlap,
+                predict_duration(tab).as_secs() / DURATION_TOLERANCE.as_secs(),
+                cost.to_bits(),
+            )
         };
         let is_first_replica = matches!(placement.sources, CopySources::Uploaders(_));
-        let is_open = !filter.is_relay_only || self.can_relay_copy(tabs, placement.is_urgent);
+        let is_open = !filter.is_relay_only || self.can_relay_copy(now, tabs, placement.is_urgent);
         // Most of a sample is ineligible only where one household has most of the tabs.
         for _ in (0..SAMPLE_COUNT).filter(|_| is_open) {
             let sample =
@@ -233,9 +244,10 @@ impl Destinations {
                 .filter(|tab| !is_first_replica || can_forward_replica(directory, tab))
                 .min_by_key(|tab| compute_cost(tab));
             if let Some(tab) = best {
-                let is_accepted = (filter.allows_slow_downlink || !is_slow(tab))
-                    && (filter.allows_slow_holders
-                        || !self.profile.is_too_slow(&holders, tab.record.uplink_kbit_s));
+                let is_accepted =
+                    filter.max_duration.is_none_or(|limit| predict_duration(tab) <= limit)
+                        && (filter.allows_slow_holders
+                            || !self.profile.is_too_slow(&holders, tab.record.uplink_kbit_s));
                 return is_accepted.then_some(tab.session.peer).ok_or(PlacementOutcome::Busy);
             }
         }
@@ -243,22 +255,6 @@ impl Destinations {
         let has_space = tabs.any(|tab| tab.record.is_counted() && is_eligible(&tab));
         Err(if has_space { PlacementOutcome::Busy } else { PlacementOutcome::NoSpace })
     }
-}
-
-/// Returns whether `placement`, which `tab` is copying slowly, is urgent and has a fast destination.
-///
-/// Slow sources make every destination appear saturated, and a move discards the copy's progress.
-/// Only a volunteer's limit therefore moves a copy that was already urgent.
-pub(super) fn has_faster_destination(scope: &Scope, tab: &LocalTab, placement: &Placement) -> bool {
-    let is_slow = match tab.orders.is_urgent(placement.pack.serial) {
-        true => tab.exceeds_backlog(tab.status.max_downlink_kbit_s, 0),
-        false => tab.is_downlink_slow(0),
-    };
-    placement.is_urgent
-        && placement.task.archive.is_none()
-        && tab.orders.list_unwritten().any(|pack| pack == placement.pack)
-        && is_slow
-        && scope.list_loads().any(|load| has_fast_tab(scope, load, placement.pack))
 }
 
 /// Returns whether `tab` has a free transfer for one more pack from an uploader. It becomes that
@@ -273,11 +269,12 @@ fn can_forward_replica(directory: &Directory, tab: &LocalTab) -> bool {
     directory.count_free_transfers(key) > tab.orders.count_copies_from_uploaders()
 }
 
-fn create_candidate(tab: &LocalTab) -> Candidate {
+fn create_candidate(tab: &LocalTab, departure_ratio: f32) -> Candidate {
     let free_ratio = tab.get_free_bytes() as f32 / tab.get_quota_bytes().max(1) as f32;
     Candidate {
         uplink_kbit_s: tab.record.uplink_kbit_s,
         nat: tab.record.nat,
+        departure_ratio,
         fill_ratio: 1.0 - free_ratio.min(1.0),
         load_ratio: tab.orders.get_count() as f32 / tab.get_slot_count() as f32,
     }
@@ -289,6 +286,21 @@ fn record_free_space(emptiest: &mut [(u32, u64); REPLICA_COUNT], domain: u32, fr
         emptiest.iter().position(|(other, _)| *other == domain).unwrap_or(REPLICA_COUNT - 1);
     if free_bytes > emptiest[index].1 {
         emptiest[index] = (domain, free_bytes);
-        emptiest.sort_by_key(|(_, free_bytes)| std::cmp::Reverse(*free_bytes));
+        emptiest.sort_by_key(|(_, free_bytes)| Reverse(*free_bytes));
+    }
+}
+
+/// Keeps `best` the receivers with the lowest keys in distinct domains, in ascending order.
+fn record_receiver<K: Ord>(
+    best: &mut [Option<Receiver>; REPLICA_COUNT],
+    receiver: Receiver,
+    get_key: impl Fn(&Receiver) -> K,
+) {
+    let is_replaced =
+        |other: &Option<Receiver>| other.is_none_or(|other| other.domain == receiver.domain);
+    let index = best.iter().position(is_replaced).unwrap_or(REPLICA_COUNT - 1);
+    if best[index].is_none_or(|other| get_key(&receiver) < get_key(&other)) {
+        best[index] = Some(receiver);
+        best.sort_by_key(|tab| (tab.is_none(), tab.as_ref().map(&get_key)));
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_protocol::{Timestamp, capability::RENEWAL_INTERVAL};
 
-use crate::scheduler::MAX_BACKLOG_DURATION;
+use crate::duration::DURATION_TOLERANCE;
 
 /// Steps into which the first attempt of a copy is divided.
 pub(super) const LEASE_STEP_COUNT: u64 = 8;
@@ -83,7 +83,7 @@ impl Lease {
             let elapsed_s = (end - start).as_secs_f64();
             let remaining_s = self.extrapolate_reports(reports);
             let limit_s = (self.max_expected_s * f64::from(MAX_SLOWDOWN_FACTOR))
-                .max(MAX_BACKLOG_DURATION.as_secs_f64());
+                .max(DURATION_TOLERANCE.as_secs_f64());
             // A source sends its copies in turn, so one may get nothing for `max_expected_s`.
             end - start >= RENEWAL_INTERVAL / 2
                 && elapsed_s >= 2.0 * self.max_expected_s

@@ -7,6 +7,7 @@ mod lease;
 mod orders;
 mod reconstruction;
 mod tab;
+mod visits;
 
 use blindcast_catalog::Change;
 use blindcast_format::{PackRef, PackSerial, PeerId};
@@ -22,14 +23,14 @@ use blindcast_protocol::{
         Registration, TabMessage,
     },
 };
-use blindcast_router_audit::{CLAIM_BYTES, ClaimBudget, send_evidence};
-use blindcast_router_directory::{PackState, Scope};
+use blindcast_router_audit::{CLAIM_BYTES, ClaimBudget, PlacementKey, send_evidence};
+use blindcast_router_directory::{ENDANGERED_RISK, PackState, Scope, TabSession};
 use blindcast_router_membership::{RouterConfig, derive_archive_token};
 use rustc_hash::FxHashMap;
 
 use self::{
-    destination::{Destinations, has_faster_destination},
-    orders::send_outcome,
+    destination::Destinations,
+    orders::{Slowdown, send_outcome},
     reconstruction::Reconstructions,
     tab::{LocalTab, Tabs, derive_domain},
 };
@@ -42,6 +43,7 @@ const MAX_MEASUREMENT_KBIT_S: u32 = 480_000;
 
 pub(crate) struct Gateway {
     archive_token: blake3::Hash,
+    placement_key: PlacementKey,
     /// False if unrelated tabs share addresses, as behind a proxy.
     has_client_addresses: bool,
     tabs: Tabs,
@@ -50,6 +52,8 @@ pub(crate) struct Gateway {
     reconstructions: Reconstructions,
     /// The tab that carries out each placement.
     placements: FxHashMap<TaskId, PeerId>,
+    /// Of the tabs that have left. A full downlink often ends a session, and the tab then returns.
+    slowdowns: FxHashMap<PeerId, Slowdown>,
     /// Tabs whose uplink is unknown, in order of registration.
     unmeasured_tabs: Vec<PeerId>,
     /// The result of `Scope::is_catalog_current` at the previous tick.
@@ -60,12 +64,14 @@ impl Gateway {
     pub(crate) fn new(config: &RouterConfig) -> Self {
         Self {
             archive_token: derive_archive_token(&config.cluster_secret).into(),
+            placement_key: PlacementKey::derive(&config.cluster_secret),
             has_client_addresses: config.has_address_limits,
             tabs: Tabs::default(),
             claim_budget: ClaimBudget::default(),
             destinations: Destinations::default(),
             reconstructions: Reconstructions::default(),
             placements: FxHashMap::default(),
+            slowdowns: FxHashMap::default(),
             unmeasured_tabs: Vec::new(),
             was_catalog_current: false,
         }
@@ -77,6 +83,11 @@ impl Gateway {
 
     pub(crate) fn get_order_count(&self) -> u64 {
         self.placements.len() as u64
+    }
+
+    /// Returns the mean and the median length of the visits of this gateway's tabs.
+    pub(crate) fn estimate_visit_lengths_s(&self) -> Option<[u64; 2]> {
+        self.destinations.visits.estimate_lengths_s()
     }
 
     /// Archive nodes are not counted.
@@ -165,6 +176,9 @@ impl Gateway {
                     tab.orders.cancel_order(scope, task.serial, (from, request));
                 });
             }
+            GatewayRequest::Promote { tab, serial } => {
+                self.update_tab(scope, tab, |tab, scope| tab.promote_replica(scope, serial));
+            }
             GatewayRequest::Reconstruct { serial, allows_sharing } => {
                 self.reconstructions.start_stripe(scope, &self.tabs, serial, allows_sharing);
             }
@@ -197,9 +211,9 @@ impl Gateway {
                 );
                 let order = EvictionOrder { pack, sources: *sources, capability };
                 scope.send_to_tab(tab.session, GatewayMessage::EvictDamaged(Box::new(order)));
-                self.destinations.reserve_space(scope, peer, waiting_pack.serial);
+                self.destinations.reserve_space(scope.now, peer, ENDANGERED_RISK);
             }
-            GatewayRequest::Delete { tab, serial, nonce, condition, is_reserved } => {
+            GatewayRequest::Delete { tab, serial, nonce, condition, waiting_risk } => {
                 let tab = self.tabs.get(&tab);
                 let Some(tab) = tab.filter(|tab| tab.allows_deletion(scope, serial, condition))
                 else {
@@ -210,8 +224,8 @@ impl Gateway {
                 if scope.directory.get_pack(serial).state == PackState::Retained {
                     tab.inventory.remove_replica(scope, serial);
                 }
-                if is_reserved && let Some(waiting) = condition.waiting_pack {
-                    self.destinations.reserve_space(scope, tab.session.peer, waiting.serial);
+                if let Some(risk) = waiting_risk {
+                    self.destinations.reserve_space(scope.now, tab.session.peer, risk);
                 }
             }
         }
@@ -263,9 +277,16 @@ impl Gateway {
 
     pub(crate) fn scan_tabs(&mut self, scope: &mut Scope, mean_pack_length: u32) {
         self.destinations.scan_tabs(scope, &self.tabs, mean_pack_length);
+        self.slowdowns.retain(|_, slowdown| slowdown.estimate_rate(scope.now).is_some());
         let due_tabs = self.tabs.values().filter(|tab| tab.is_due(scope.now));
+        // The loads show a moved copy only after the next scan, so each tab takes one until then.
+        let mut used_domains = Vec::new();
         for peer in Vec::from_iter(due_tabs.map(|tab| tab.session.peer)) {
-            self.update_tab(scope, peer, LocalTab::handle_timeouts);
+            self.update_tab(scope, peer, |tab, scope| {
+                tab.handle_timeouts(scope);
+                let receiver = tab.describe_receiver(scope.now);
+                tab.orders.move_slow_copies(scope, receiver, &mut used_domains);
+            });
         }
     }
 
@@ -293,6 +314,9 @@ impl Gateway {
             return;
         }
         let is_moving = is_moving || self.tabs[&peer].is_moving(scope.now);
+        if !is_moving {
+            self.destinations.record_departure(scope.now, &self.tabs[&peer]);
+        }
         self.release_tab(scope, peer);
         scope.statistics.departure_count += u64::from(!is_moving);
         scope.publish_update(match is_moving {
@@ -360,7 +384,9 @@ impl Gateway {
             self.unmeasured_tabs.push(peer);
         }
         let budget_bytes = self.claim_budget.get_remaining_bytes(domain);
-        let tab = LocalTab::register(scope, connection, peer, domain, budget_bytes, registration);
+        let (session, key) = (TabSession { peer, connection }, self.placement_key);
+        let mut tab = LocalTab::register(scope, session, key, domain, budget_bytes, registration);
+        tab.orders.slowdown = self.slowdowns.remove(&peer);
         self.tabs.insert(peer, tab);
         self.update_tab(scope, peer, |_, _| ());
         scope.network.set_monitored(scope.now, connection, true);
@@ -369,6 +395,7 @@ impl Gateway {
     fn release_tab(&mut self, scope: &mut Scope, peer: PeerId) {
         let Some(mut tab) = self.tabs.remove(&peer) else { return };
         self.claim_budget.replace_charge(tab.record.domain, &mut tab.inventory.charged_bytes, 0);
+        self.slowdowns.extend(tab.orders.slowdown.map(|slowdown| (peer, slowdown)));
         tab.orders.release_orders(scope);
         for task in tab.orders.take_finished_tasks() {
             self.placements.remove(&task);
@@ -394,14 +421,9 @@ impl Gateway {
         };
         match choice {
             Ok(peer) => {
-                let is_too_slow = self.placements.insert(placement.task, peer).is_some()
-                    && has_faster_destination(scope, &self.tabs[&peer], &placement);
+                self.placements.insert(placement.task, peer);
                 self.update_tab(scope, peer, |tab, scope| {
-                    let serial = placement.pack.serial;
                     tab.orders.set_order(scope, coordinator, placement);
-                    if is_too_slow {
-                        tab.orders.abort_order(scope, serial);
-                    }
                 });
             }
             Err(outcome) => send_outcome(scope, coordinator, &placement, outcome),

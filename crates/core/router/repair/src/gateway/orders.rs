@@ -6,17 +6,15 @@ use blindcast_format::{PackRef, PackSerial};
 use blindcast_protocol::{
     Priority, RequestId, RouterId, Timestamp,
     capability::RENEWAL_INTERVAL,
-    mesh::{Placement, PlacementOutcome, RouterRequest, TaskId},
+    mesh::{Placement, PlacementOutcome, Receiver, RouterRequest, TaskId},
     signal::Source,
     storage::{CopyFailure, CopyOrder, CopySources, GatewayMessage, MAX_SLOT_COUNT},
 };
-use blindcast_router_directory::{PackState, SCAN_INTERVAL, Scope, TabSession};
+use blindcast_router_directory::{PackState, Scope, TabSession};
 
-use super::lease::{
-    LEASE_STEP_COUNT, LEASE_STEP_TIMEOUT, Lease, MAX_BACKOFF_EXPONENT, MAX_SLOWDOWN_FACTOR,
-};
+use super::lease::{LEASE_STEP_COUNT, LEASE_STEP_TIMEOUT, Lease, MAX_BACKOFF_EXPONENT};
 use crate::{
-    scheduler::{MAX_BACKLOG_DURATION, has_fast_tab, has_limited_tab, is_relay_faster},
+    duration::{DURATION_TOLERANCE, find_faster_tab},
     sources::{is_fallback_only, is_lost, list_recoverable},
 };
 
@@ -26,13 +24,21 @@ const MAX_SOURCE_FAILURE_COUNT: u8 = 3;
 /// Time for which a tab gets no order after `MAX_SOURCE_FAILURE_COUNT` failures.
 const MIN_SUSPENSION: Duration = Duration::from_millis(500);
 
-/// The properties of a tab that decide where its slow copies may move.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum TabKind {
-    Direct,
-    /// A direct tab whose download limit is too low for its copies.
-    Limited,
-    RelayOnly,
+/// Time for which a measured rate holds, unless a later copy finishes promptly.
+const SLOWDOWN_LIFETIME: Duration = Duration::from_secs(120);
+
+/// The total rate of a tab's copies when one was last far slower than its sources.
+#[derive(Clone, Copy)]
+pub(super) struct Slowdown {
+    time: Timestamp,
+    bytes_per_s: f64,
+}
+
+impl Slowdown {
+    /// Returns the bytes per second to which the tab limits copies, until it has recovered.
+    pub(super) fn estimate_rate(self, now: Timestamp) -> Option<u64> {
+        (now - self.time < SLOWDOWN_LIFETIME).then_some(self.bytes_per_s as u64)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +94,16 @@ impl Order {
             })
     }
 
+    /// Returns whether the copy is urgent enough to start again on a tab that is predicted to be faster.
+    fn is_movable(&self) -> bool {
+        self.stage == Stage::Copying
+            && self.placement.as_ref().is_some_and(|(_, placement)| {
+                placement.is_urgent
+                    && placement.task.archive.is_none()
+                    && placement.failure_count < MAX_BACKOFF_EXPONENT
+            })
+    }
+
     /// Returns whether the copy is urgent and far slower than its sources, or an upload's write hangs.
     fn check_slowdown(&mut self, scope: &Scope) -> bool {
         let (Some((_, placement)), Stage::Copying) = (&self.placement, self.stage) else {
@@ -118,21 +134,6 @@ impl Order {
         self.lease.check_slowdown(expected_s, placement.failure_count)
     }
 
-    /// Returns whether this slow copy, on a tab of `kind`, is worth starting again on another tab.
-    /// The tab needs `backlog_s` for all of its copies.
-    fn has_faster_tab(&self, scope: &Scope, kind: TabKind, backlog_s: f64) -> bool {
-        let remaining_s = self.lease.estimate_remaining_s();
-        // A coordinator prefers relay-only tabs to a limited one, so they have had the chance to
-        // prove their rate. A move to a slow one loses the progress, and a wait for its slots.
-        let max_loss = scope.now - self.started + MAX_BACKLOG_DURATION;
-        let requires_proof = kind == TabKind::Limited
-            && remaining_s <= (max_loss * MAX_SLOWDOWN_FACTOR).as_secs_f64();
-        scope.list_loads().any(|load| has_fast_tab(scope, load, self.pack))
-            || is_relay_faster(scope, self.pack, requires_proof)
-            || (kind == TabKind::RelayOnly
-                && has_limited_tab(scope, self.pack, remaining_s.min(backlog_s)))
-    }
-
     fn send_to_tab(&self, scope: &mut Scope, session: TabSession) {
         let (Some((_, placement)), Stage::Copying) = (&self.placement, self.stage) else { return };
         let priority = if placement.is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
@@ -157,12 +158,7 @@ pub(super) struct Orders {
     /// The tab gets no order before this time.
     suspension_end: Option<Timestamp>,
     consecutive_failure_count: u8,
-    /// The period in which the tab counts as slow, because a copy was far slower than its sources.
-    slow_period: Option<std::ops::Range<Timestamp>>,
-    /// The total rate of the copies when `slow_period` was last extended.
-    slow_bytes_per_s: f64,
-    /// The highest rate of the copies that the tab has finished since it last had a slow one.
-    proven_bytes_per_s: f64,
+    pub(super) slowdown: Option<Slowdown>,
 }
 
 impl Orders {
@@ -174,9 +170,7 @@ impl Orders {
             finished_tasks,
             suspension_end: None,
             consecutive_failure_count: 0,
-            slow_period: None,
-            slow_bytes_per_s: 0.0,
-            proven_bytes_per_s: 0.0,
+            slowdown: None,
         }
     }
 
@@ -208,23 +202,9 @@ impl Orders {
         self.find_index(serial).is_some_and(|index| self.orders[index].placement.is_some())
     }
 
-    pub(super) fn is_urgent(&self, serial: PackSerial) -> bool {
-        let order = self.find_index(serial).and_then(|index| self.orders[index].placement.as_ref());
-        order.is_some_and(|(_, placement)| placement.is_urgent)
-    }
-
-    pub(super) fn is_slow(&self) -> bool {
-        self.slow_period.is_some()
-    }
-
-    /// Returns the measured total rate of the copies in bytes per second, while `is_slow`.
-    pub(super) fn get_slow_rate(&self) -> Option<u64> {
-        self.is_slow().then_some(self.slow_bytes_per_s as u64)
-    }
-
-    /// Returns whether a finished copy shows that `pack_length` bytes take at most `max_backlog_duration`.
-    pub(super) fn is_proven_fast(&self, pack_length: u32) -> bool {
-        self.proven_bytes_per_s * MAX_BACKLOG_DURATION.as_secs_f64() >= pack_length.into()
+    /// Returns the bytes that the copies have yet to receive, as far as the tab has reported.
+    pub(super) fn get_backlog_bytes(&self) -> u64 {
+        self.orders.iter().map(|order| order.lease.get_remaining_bytes()).sum()
     }
 
     pub(super) fn is_suspended(&self) -> bool {
@@ -232,8 +212,8 @@ impl Orders {
     }
 
     pub(super) fn is_due(&self, now: Timestamp) -> bool {
-        let is_due = |order: &Order| now - order.started >= RENEWAL_INTERVAL;
-        self.is_suspended() || self.is_slow() || self.orders.iter().any(is_due)
+        let is_due = |order: &Order| order.is_movable() || now - order.started >= RENEWAL_INTERVAL;
+        self.is_suspended() || self.orders.iter().any(is_due)
     }
 
     pub(super) fn suspend_until(&mut self, time: Timestamp) {
@@ -320,7 +300,7 @@ impl Orders {
     }
 
     /// Repeats the orders that are due, or ends them if they have not advanced.
-    pub(super) fn renew_orders(&mut self, scope: &mut Scope, kind: TabKind) {
+    pub(super) fn renew_orders(&mut self, scope: &mut Scope) {
         let (now, mut expired) = (scope.now, Vec::new());
         self.suspension_end.take_if(|end| *end <= now);
         for order in self.orders.iter_mut().filter(|order| order.lease.is_due(now)) {
@@ -336,40 +316,46 @@ impl Orders {
             }
         }
         expired.into_iter().for_each(|serial| self.expire_order(scope, serial));
-        self.end_slow_orders(scope, kind);
     }
 
-    /// Ends the orders that are too slow and that a faster tab can take. The gateway's load may name
-    /// this tab as fast until two scans after it began to count as slow.
-    fn end_slow_orders(&mut self, scope: &mut Scope, kind: TabKind) {
-        let now = scope.now;
-        self.slow_period.take_if(|period| period.end <= now);
-        let leases = self.orders.iter().map(|order| &order.lease);
-        let bytes_per_s: f64 = leases.clone().map(Lease::estimate_rate).sum();
+    /// Ends the orders that would end much sooner on a tab outside `used_domains`, and adds those tabs'
+    /// domains. `receiver` describes this tab.
+    pub(super) fn move_slow_copies(
+        &mut self,
+        scope: &mut Scope,
+        receiver: Receiver,
+        used_domains: &mut Vec<u32>,
+    ) {
+        let bytes_per_s: f64 = self.orders.iter().map(|order| order.lease.estimate_rate()).sum();
         // A relay-only tab makes one copy after another, so a waiting one has no rate of its own.
-        let backlog_s = leases.map(Lease::get_remaining_bytes).sum::<u64>() as f64 / bytes_per_s;
-        let slow_packs = self.orders.iter_mut().filter_map(|order| {
-            order
-                .check_slowdown(scope)
-                .then(|| (order.pack, order.has_faster_tab(scope, kind, backlog_s)))
-        });
-        let slow_packs = Vec::from_iter(slow_packs);
-        if !slow_packs.is_empty() {
-            self.slow_bytes_per_s = bytes_per_s;
-        }
-        for (pack, has_faster_tab) in slow_packs {
-            self.proven_bytes_per_s = 0.0;
-            let period = self.slow_period.get_or_insert(now..now);
-            period.end = now + LEASE_STEP_TIMEOUT;
-            if !has_faster_tab {
-                let order = self.find_index(pack.serial).map(|index| &self.orders[index]);
-                if let Some(Order { placement: Some((coordinator, placement)), .. }) = order {
-                    send_outcome(scope, *coordinator, placement, PlacementOutcome::NoFastSpace);
+        let backlog_s = receiver.backlog_bytes as f64 / bytes_per_s;
+        for index in (0..self.orders.len()).rev() {
+            let order = &mut self.orders[index];
+            let is_measured = order.check_slowdown(scope);
+            let remaining_s = if is_measured {
+                // A tab that answers and receives nothing at all has silent sources.
+                if bytes_per_s > 0.0 || !order.lease.reports_no_progress() {
+                    self.slowdown = Some(Slowdown { time: scope.now, bytes_per_s });
                 }
-            } else if now - period.start >= 2 * SCAN_INTERVAL {
+                order.lease.estimate_remaining_s().min(backlog_s)
+            } else if order.is_movable()
+                && self.slowdown.is_none()
+                && receiver.predict_copy_duration(0) > DURATION_TOLERANCE
+            {
+                // A volunteer's limit needs no measurement, but only a fast tab is worth the progress.
+                DURATION_TOLERANCE.as_secs_f64()
+            } else {
+                continue;
+            };
+            let Order { pack, ref placement, .. } = self.orders[index];
+            let is_allowed = |domain| domain != receiver.domain && !used_domains.contains(&domain);
+            if let Some(domain) = find_faster_tab(scope, pack, is_allowed, remaining_s) {
+                used_domains.push(domain);
                 scope.statistics.canceled_copy_count += 1;
                 scope.send_to_tab(self.session, GatewayMessage::CancelCopy { serial: pack.serial });
                 self.finish_order(scope, pack.serial, PlacementOutcome::TooSlow);
+            } else if is_measured && let Some((coordinator, placement)) = placement {
+                send_outcome(scope, *coordinator, placement, PlacementOutcome::NoFastSpace);
             }
         }
     }
@@ -389,11 +375,9 @@ impl Orders {
         let order = &mut self.orders[index];
         let is_new = order.stage == Stage::Copying;
         if is_new {
-            if order.placement.is_some() {
-                let bytes_per_s =
-                    f64::from(pack.length) / (scope.now - order.started).as_secs_f64();
-                self.proven_bytes_per_s = self.proven_bytes_per_s.max(bytes_per_s);
-            }
+            let is_prompt =
+                order.placement.is_some() && scope.now - order.started < DURATION_TOLERANCE;
+            self.slowdown.take_if(|slowdown| is_prompt && slowdown.time < order.started);
             (order.stage, self.consecutive_failure_count) = (Stage::Written, 0);
             order.lease = Lease::new(scope.now, LEASE_STEP_TIMEOUT, 0, 1);
         }
@@ -471,7 +455,7 @@ impl Orders {
         self.fail_order(scope, serial, CopyFailure::Sources);
     }
 
-    pub(super) fn abort_order(&mut self, scope: &mut Scope, serial: PackSerial) {
+    fn abort_order(&mut self, scope: &mut Scope, serial: PackSerial) {
         scope.send_to_tab(self.session, GatewayMessage::CancelCopy { serial });
         self.finish_order(scope, serial, PlacementOutcome::Busy);
     }

@@ -12,7 +12,7 @@ use blindcast_protocol::{
     capability::RENEWAL_INTERVAL,
     mesh::{Offer, RouterRequest, TabRecord},
     nat::NatBehavior,
-    signal::{BYTES_PER_KBIT, Source},
+    signal::Source,
     storage::{DecodingOrder, DecodingStatus, GatewayMessage, REPLICA_COUNT},
 };
 use blindcast_router_directory::{
@@ -385,10 +385,10 @@ impl Reconstruction {
         if self.stripe.list_packs().any(is_slow_row) {
             return None;
         }
-        rank_helpers(scope, tabs, busy.collect()).first().copied().filter(|helper| {
-            u64::from(tabs[&helper.peer].estimate_downlink_kbit_s()) * BYTES_PER_KBIT
-                > min_bytes_per_s
-        })
+        rank_helpers(scope, tabs, busy.collect())
+            .first()
+            .copied()
+            .filter(|helper| tabs[&helper.peer].estimate_downlink(scope.now) > min_bytes_per_s)
     }
 
     /// Repeats the orders that are due or name a departed source, and replaces failed helpers. Returns false if it cannot.
@@ -479,10 +479,9 @@ fn rank_helpers(scope: &mut Scope, tabs: &Tabs, busy: FxHashSet<PeerId>) -> Vec<
         .collect();
     // The random factor spreads the work over similar tabs.
     candidates.sort_by_cached_key(|(_, tab)| {
-        let rate = u64::from(tab.estimate_downlink_kbit_s()) / (4 + tab.orders.get_count() as u64);
+        let rate = tab.estimate_downlink(scope.now) / (4 + tab.orders.get_count() as u64);
         std::cmp::Reverse((
             tab.auditor.is_clean(),
-            !tab.orders.is_slow(),
             tab.record.nat.ipv4 != NatBehavior::Symmetric,
             rate * scope.random.random_range(64..128),
         ))

@@ -11,21 +11,23 @@ use blindcast_protocol::{
     ConnectionId, PeerAddress, Timestamp,
     mesh::{
         DeletionCondition, DirectoryUpdate, Evidence, EvidenceKind, Exclusion, PlacementOutcome,
-        TabRecord,
+        Receiver, TabRecord,
     },
     signal::{BYTES_PER_KBIT, Source},
-    storage::{Connectivity, MAX_SLOT_COUNT, ReadError, Registration, TabMessage, TabStatus},
+    storage::{
+        Connectivity, GatewayMessage, MAX_SLOT_COUNT, ReadError, Registration, TabMessage,
+        TabStatus,
+    },
     transfer::TransferMessage,
 };
 use blindcast_router_audit::{
-    Auditor, Challenge, EvidenceRequests, Inventory, Measurement, Purpose, Requester, Verdict,
-    send_evidence,
+    Auditor, Challenge, EvidenceRequests, Inventory, Measurement, PlacementKey, Purpose, Requester,
+    Verdict, send_evidence,
 };
 use blindcast_router_directory::{PackState, Scope, TabSession, create_source};
 use rustc_hash::FxHashMap;
 
-use super::orders::{Orders, TabKind};
-use crate::scheduler::MAX_BACKLOG_DURATION;
+use super::{destination::MAX_RELAYED_COUNT, orders::Orders};
 
 /// Cap on the quota that a tab reports, so that one tab cannot inflate the cluster's capacity.
 const MAX_QUOTA_BYTES: u64 = 1 << 40;
@@ -41,13 +43,17 @@ pub(crate) struct LocalTab {
     /// As last published.
     pub(super) record: TabRecord,
     pub(super) status: TabStatus,
+    /// See `TabEntry::arrived_at`.
+    pub(super) arrived_at: Timestamp,
     pub(super) orders: Orders,
     pub(super) auditor: Auditor,
     pub(super) inventory: Inventory,
     pub(super) measurement: Measurement,
     evidence: EvidenceRequests,
-    /// The tab registered untrusted, and none of its replicas has counted since.
-    is_inventory_new: bool,
+    placement_key: PlacementKey,
+    /// The ascending serials with a valid proof, if the tab registered untrusted and none of its
+    /// replicas has counted since.
+    new_inventory: Option<Vec<PackSerial>>,
     /// Replicas that counted until a read failed. They count again once they pass a challenge.
     unreadable_serials: BTreeSet<PackSerial>,
     is_silent: bool,
@@ -61,21 +67,29 @@ impl LocalTab {
     /// Enters the tab into the directory. Its claims may take `budget_bytes`.
     pub(super) fn register(
         scope: &mut Scope,
-        connection: ConnectionId,
-        peer: PeerId,
+        session: TabSession,
+        placement_key: PlacementKey,
         domain: u32,
         budget_bytes: usize,
         registration: Registration,
     ) -> Self {
-        let session = TabSession { peer, connection };
+        let peer = session.peer;
+        let proofs = registration.inventory.iter().zip(&registration.proofs);
+        let mut placed_serials = Vec::from_iter(proofs.filter_map(|(&serial, &proof)| {
+            placement_key.is_valid(peer, serial, proof?).then_some(serial)
+        }));
+        placed_serials.sort_unstable();
         let is_archive = registration.archive_token.is_some();
         let mut inventory = Inventory::new(session, is_archive);
         inventory.budget_bytes = budget_bytes;
         let mut serials = inventory.select_known(scope, registration.inventory);
-        let is_surplus = |serial: &mut PackSerial| {
-            scope.directory.get_exclusion(peer, *serial) == Some(Exclusion::Surplus)
-        };
-        let surplus_serials = Vec::from_iter(serials.extract_if(.., is_surplus));
+        let mut extra_replicas = Vec::new();
+        serials.retain(|&serial| {
+            let reason =
+                scope.directory.get_exclusion(peer, serial).filter(|reason| reason.is_extra());
+            extra_replicas.extend(reason.map(|reason| (serial, reason)));
+            reason.is_none()
+        });
         let is_new_claim = |serial: &&PackSerial| !scope.directory.is_holder(peer, **serial);
         let new_claims: Vec<_> = serials.iter().filter(is_new_claim).copied().collect();
         let previous = scope.directory.get_tab(peer).map(|tab| tab.record);
@@ -108,12 +122,18 @@ impl LocalTab {
             is_trusted,
             is_unverified: !is_trusted
                 && previous.is_none_or(|previous| previous.is_trusted || previous.is_unverified),
+            // After a restart of all routers, the tabs that never left bring their replicas too.
+            has_returned: previous.map_or(
+                !placed_serials.is_empty() && scope.list_loads().any(|load| load.is_established),
+                |previous| previous.has_returned,
+            ),
             unpassed_challenge_count: previous.map_or(0, |record| record.unpassed_challenge_count),
         };
         let mut tab = Self {
             session,
             record,
             status: registration.status,
+            arrived_at: scope.directory.get_arrival_time(&record).unwrap_or(scope.now),
             orders: Orders::new(session),
             auditor: Auditor::new(scope, session, &record),
             inventory,
@@ -124,7 +144,8 @@ impl LocalTab {
                 record.rtt_ms,
             ),
             evidence: EvidenceRequests::new(session, previous.map(|_| scope.now)),
-            is_inventory_new: !is_trusted,
+            placement_key,
+            new_inventory: (!is_trusted).then_some(placed_serials),
             unreadable_serials: BTreeSet::new(),
             is_silent: false,
             is_inventory_complete: false,
@@ -137,8 +158,8 @@ impl LocalTab {
         tab.measurement.handle_timeouts(scope);
         tab.record = tab.derive_record(scope);
         scope.publish_update(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
-        for serial in surplus_serials {
-            tab.inventory.exclude_replica(scope, serial, Exclusion::Surplus);
+        for (serial, reason) in extra_replicas {
+            tab.inventory.exclude_replica(scope, serial, reason);
         }
         if !is_trusted || has_packs {
             tab.auditor.start_audit(scope, None);
@@ -159,47 +180,29 @@ impl LocalTab {
         self.status.capacity.free_bytes.min(MAX_QUOTA_BYTES).saturating_sub(reserved_bytes)
     }
 
-    /// Returns whether the downlink needs long for the copies in progress and `added_bytes`.
-    pub(super) fn is_downlink_slow(&self, added_bytes: u32) -> bool {
-        self.orders.is_slow()
-            || [self.status.max_downlink_kbit_s, self.status.saturated_downlink_kbit_s]
+    pub(super) fn describe_receiver(&self, now: Timestamp) -> Receiver {
+        let limit =
+            self.status.max_downlink_kbit_s.map(|kbit_s| u64::from(kbit_s) * BYTES_PER_KBIT);
+        Receiver {
+            domain: self.record.domain,
+            free_bytes: self.get_free_bytes(),
+            has_free_slot: self.accepts_orders() && self.count_free_slots() > 0,
+            backlog_bytes: self.orders.get_backlog_bytes(),
+            bytes_per_s: limit
                 .into_iter()
-                .any(|kbit_s| self.exceeds_backlog(kbit_s, added_bytes))
+                .chain(self.orders.slowdown.and_then(|slowdown| slowdown.estimate_rate(now)))
+                .min(),
+        }
     }
 
-    /// Like `is_downlink_slow`, but ignores saturation, which heavy repair causes on every tab.
-    pub(super) fn is_known_slow(&self, added_bytes: u32) -> bool {
-        self.orders.is_slow() || self.exceeds_backlog(self.status.max_downlink_kbit_s, added_bytes)
-    }
-
-    /// Returns the uplink, which stands for the downlink, unless the tab reports a lower rate.
-    pub(super) fn estimate_downlink_kbit_s(&self) -> u32 {
-        let TabStatus { max_downlink_kbit_s, saturated_downlink_kbit_s, .. } = self.status;
-        let rates = max_downlink_kbit_s.into_iter().chain(saturated_downlink_kbit_s);
-        rates.fold(self.record.uplink_kbit_s, u32::min)
-    }
-
-    pub(super) fn exceeds_backlog(&self, kbit_s: Option<u32>, added_bytes: u32) -> bool {
-        kbit_s.is_some_and(|kbit_s| {
-            self.get_unwritten_bytes() + u64::from(added_bytes) > compute_max_backlog(kbit_s)
-        })
-    }
-
-    /// Returns the length of the longest further copy that the download limit does not make slow.
-    pub(super) fn get_free_backlog_bytes(&self) -> u64 {
-        self.status.max_downlink_kbit_s.map_or(u64::MAX, |kbit_s| {
-            compute_max_backlog(kbit_s).saturating_sub(self.get_unwritten_bytes())
-        })
-    }
-
-    /// Returns a further copy's share of the download limit, or of a lower measured rate, in bytes
-    /// per second. Returns `None` without a limit.
-    pub(super) fn get_limited_copy_rate(&self) -> Option<u64> {
-        let copy_count = self.orders.list_unwritten().count() as u64 + 1;
-        let TabStatus { max_downlink_kbit_s, saturated_downlink_kbit_s, .. } = self.status;
-        let kbit_s = max_downlink_kbit_s?.min(saturated_downlink_kbit_s.unwrap_or(u32::MAX));
-        let measured_bytes_per_s = self.orders.get_slow_rate().unwrap_or(u64::MAX);
-        Some((u64::from(kbit_s) * BYTES_PER_KBIT).min(measured_bytes_per_s) / copy_count)
+    /// Returns the uplink in bytes per second, which stands for the downlink unless that is known to be slower.
+    pub(super) fn estimate_downlink(&self, now: Timestamp) -> u64 {
+        let kbit_s = self
+            .record
+            .uplink_kbit_s
+            .min(self.status.saturated_downlink_kbit_s.unwrap_or(u32::MAX));
+        let bytes_per_s = self.describe_receiver(now).bytes_per_s.unwrap_or(u64::MAX);
+        bytes_per_s.min(u64::from(kbit_s) * BYTES_PER_KBIT)
     }
 
     fn get_unwritten_bytes(&self) -> u64 {
@@ -211,7 +214,10 @@ impl LocalTab {
     }
 
     pub(super) fn get_slot_count(&self) -> usize {
-        self.status.capacity.slot_count.clamp(1, MAX_SLOT_COUNT).into()
+        // A relay-only tab makes one copy after another.
+        let is_relayed = !self.record.is_direct && !self.record.is_archive;
+        let max_count = if is_relayed { MAX_RELAYED_COUNT } else { MAX_SLOT_COUNT.into() };
+        usize::from(self.status.capacity.slot_count).clamp(1, max_count)
     }
 
     pub(super) fn count_free_slots(&self) -> usize {
@@ -267,8 +273,8 @@ impl LocalTab {
             self.auditor.record_unpassed();
             record = self.derive_record(scope);
         }
-        if record.is_counted() && std::mem::take(&mut self.is_inventory_new) {
-            self.inventory.exclude_surplus_replicas(scope);
+        if let Some(placed_serials) = self.new_inventory.take_if(|_| record.is_counted()) {
+            self.inventory.exclude_extra_replicas(scope, &placed_serials);
         }
         if std::mem::replace(&mut self.record, record) != record {
             scope.publish_update(DirectoryUpdate::SetRecord(Box::new(record)));
@@ -293,14 +299,7 @@ impl LocalTab {
         self.claim_replicas(scope, serials);
         self.inventory.move_excess_replicas(scope, excess_bytes);
         self.inventory.answer_count_request(scope);
-        let kind = if !self.record.is_direct {
-            TabKind::RelayOnly
-        } else if self.exceeds_backlog(self.status.max_downlink_kbit_s, 0) {
-            TabKind::Limited
-        } else {
-            TabKind::Direct
-        };
-        self.orders.renew_orders(scope, kind);
+        self.orders.renew_orders(scope);
         for challenge in self.auditor.take_expired(scope) {
             self.conclude_challenge(scope, challenge, Verdict::Unanswered);
         }
@@ -381,6 +380,17 @@ impl LocalTab {
         scope.directory.get_exclusion(self.session.peer, serial) == exclusion
             && !(exclusion.is_some() && self.evidence.may_be_witness(scope.now, serial))
             && !(waiting_pack.is_some() && self.evidence.has_recent_receipt(scope.now, serial))
+    }
+
+    /// Makes a spare replica count. It is challenged as often as a new one.
+    pub(super) fn promote_replica(&mut self, scope: &mut Scope, serial: PackSerial) {
+        if scope.directory.get_exclusion(self.session.peer, serial) == Some(Exclusion::Spare) {
+            scope.statistics.promoted_replica_count += 1;
+            self.add_replica(scope, serial);
+            if self.auditor.requires_challenge(scope) {
+                self.auditor.start_audit(scope, Some(serial));
+            }
+        }
     }
 
     /// Returns whether only a lack of space keeps the tab from copying `pack`.
@@ -497,7 +507,7 @@ impl LocalTab {
 
     fn exclude_replica(&mut self, scope: &mut Scope, serial: PackSerial, reason: Exclusion) {
         self.withdraw_replica(serial);
-        if !self.is_inventory_new && scope.directory.is_holder(self.session.peer, serial) {
+        if self.new_inventory.is_none() && scope.directory.is_holder(self.session.peer, serial) {
             self.unreadable_serials.insert(serial);
         }
         self.inventory.exclude_replica(scope, serial, reason);
@@ -527,10 +537,15 @@ impl LocalTab {
         if self.orders.is_withdrawn(serial) {
             return self.orders.finish_order(scope, serial, PlacementOutcome::Failed);
         }
-        if !self.orders.is_placed(serial) && self.inventory.is_surplus(scope, serial) {
-            self.inventory.exclude_replica(scope, serial, Exclusion::Surplus);
+        let is_placed = self.orders.is_placed(serial);
+        if !is_placed && self.inventory.is_extra(scope, serial) {
+            self.inventory.exclude_replica(scope, serial, Exclusion::Unordered);
         } else {
             self.add_replica(scope, serial);
+        }
+        if is_placed && outcome == PlacementOutcome::Stored && !self.record.is_archive {
+            let proof = self.placement_key.create_proof(self.session.peer, serial);
+            scope.send_to_tab(self.session, GatewayMessage::Placed { serial, proof });
         }
         self.orders.finish_order(scope, serial, outcome);
     }
@@ -549,7 +564,8 @@ impl LocalTab {
         let is_judged = self.record.is_responsive
             && (challenge.purposes.contains(&Purpose::NewReplica)
                 || challenge.purposes.contains(&Purpose::Claim)
-                || scope.directory.is_holder(self.session.peer, serial)
+                || (scope.directory.get_tab(self.session.peer))
+                    .is_some_and(|tab| tab.is_serving(serial))
                 || self.inventory.is_unavailable(scope, serial));
         let mut needs_follow_up =
             is_judged && self.auditor.record_verdict(scope, &challenge, verdict);
@@ -586,9 +602,9 @@ impl LocalTab {
                 }
                 (Purpose::Claim, Verdict::Passed)
                     if !self.unreadable_serials.contains(&serial)
-                        && self.inventory.is_surplus(scope, serial) =>
+                        && self.inventory.is_extra(scope, serial) =>
                 {
-                    self.inventory.exclude_replica(scope, serial, Exclusion::Surplus);
+                    self.inventory.exclude_replica(scope, serial, Exclusion::Unordered);
                 }
                 (Purpose::Claim, Verdict::Passed) => self.add_replica(scope, serial),
                 (Purpose::Claim, Verdict::Invalid(_)) if is_judged => {}
@@ -602,11 +618,6 @@ impl LocalTab {
         self.auditor.send_queued_challenges(scope);
         self.challenge_claims(scope);
     }
-}
-
-/// Returns the bytes that a downlink of `kbit_s` receives in `max_backlog_duration`.
-fn compute_max_backlog(kbit_s: u32) -> u64 {
-    u64::from(kbit_s) * BYTES_PER_KBIT * MAX_BACKLOG_DURATION.as_secs()
 }
 
 /// Returns the failure domain of a tab: its /24 or /48 network. A tab on the router's own machine,

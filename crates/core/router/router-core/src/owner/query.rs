@@ -390,18 +390,20 @@ fn describe_packs(
     let is_known = |state: &TitleState| is_directory_current || !state.is_unreadable();
     let state = classify_title(context, &title, |_| true);
     let latest_state = classify_title(context, &title, |pack| title.latest_packs.contains(pack));
+    let healths = title.packs.keys().map(|pack| context.storage.get_pack_health(pack.serial));
+    let under_replicated_pack_count =
+        healths.filter(|health| health.replica_count < health.get_required_count()).count() as u64;
     let packs: Vec<_> = (title.packs.into_iter())
         .map(|(pack, is_parity)| {
             let holders = context.storage.get_holders(pack.serial);
             PackHolders { id: pack.id, length: pack.length, is_parity, holders }
         })
         .collect();
-    let count_below = |limit| packs.iter().filter(|pack| pack.holders.len() < limit).count() as u64;
     Ok(Response::Status(Status {
         tab_count: count_tabs(context),
         pack_count: packs.len() as u64,
-        under_replicated_pack_count: count_below(REPLICA_COUNT),
-        unavailable_pack_count: count_below(1),
+        under_replicated_pack_count,
+        unavailable_pack_count: packs.iter().filter(|pack| pack.holders.is_empty()).count() as u64,
         free_bytes: context.storage.get_capacity().free_bytes,
         state: state.filter(is_known),
         latest_state: latest_state.filter(is_known),
