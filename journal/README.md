@@ -27,6 +27,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Segmenting and encoding](segmenting.md)
 - [The layout of a video segment](segment-layout.md)
 - [Packaging version 3](packaging-version-3.md)
+- [Keeping 4K and HDR](uhd-and-hdr.md)
 - [The segment format of `play`](hls-segment-format.md)
 - [The upload protocol](upload-protocol.md)
 - [Deletion, retention and fresh keys](title-lifecycle.md)

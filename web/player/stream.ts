@@ -8,6 +8,7 @@ import { type Remote, transfer } from "comlink";
 
 import type { ErrorView, Playhead, StreamMessage, TrackView, Viewer } from "../generated/viewer";
 import { formatError } from "../shared/format";
+import { listUnsuitableTracks } from "./renditions";
 import { checkMediaSupport, HAS_FRAME_CALLBACKS, IS_MOBILE, isDecodable } from "./support";
 import { publishMeasure } from "./timing";
 import { TrackBuffer } from "./track-buffer";
@@ -220,12 +221,19 @@ export class Stream {
     }
   }
 
-  #createBuffers(): void {
-    this.#source.duration = this.#options.endS;
-    const granted = this.#options.allTracks.filter(
+  #listGrantedTracks(): TrackView[] {
+    return this.#options.allTracks.filter(
       (track) => track.mime_type && track.is_unlocked_by_chapter[this.chapters.start],
     );
-    const decodable = granted.filter(({ index }) => !this.#undecodable.includes(index));
+  }
+
+  #listPlayableTracks(): TrackView[] {
+    return this.#listGrantedTracks().filter(({ index }) => !this.#undecodable.includes(index));
+  }
+
+  #createBuffers(): void {
+    this.#source.duration = this.#options.endS;
+    const [granted, decodable] = [this.#listGrantedTracks(), this.#listPlayableTracks()];
     const missing = granted.find(({ kind }) => !decodable.some((track) => track.kind === kind));
     if (missing !== undefined) {
       const message = `this browser has no decoder for this film's ${missing.kind} (${missing.mime_type})`;
@@ -260,9 +268,11 @@ export class Stream {
   #restart(timeS: number, isPreview = false): void {
     const { viewer, endS } = this.#options;
     const { port1: port, port2: workerPort } = new MessageChannel();
+    const unsuitable =
+      this.#tracks.video === undefined ? listUnsuitableTracks(this.#listPlayableTracks()) : [];
     const options = {
       ...this.#tracks,
-      undecodable: this.#undecodable,
+      undecodable: [...this.#undecodable, ...unsuitable],
       start_s: timeS,
       end_s: endS,
       is_preview: isPreview,

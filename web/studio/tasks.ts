@@ -71,7 +71,7 @@ const UPLOAD_STAGES = {
 };
 
 const EXPORT_ADVICE =
-  "Export it as an MP4 with H.264 video (progressive, Rec. 709, up to 10 Mbit/s, a keyframe " +
+  "Export it as an MP4 with H.264 video (progressive, Rec. 709, up to 40 Mbit/s, a keyframe " +
   "every 2 seconds) and AAC audio, and upload that. You can still keep this file with the film as its original.";
 
 export async function executeTask(context: TaskContext, task: Task): Promise<TaskResult> {

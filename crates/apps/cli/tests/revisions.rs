@@ -1181,3 +1181,21 @@ fn upload_waits_longer_for_its_first_answer_than_other_commands() {
     cluster.assert_failure(&["upload", "--raw", "master.bin"], "not saved: no result within 30 s");
     cluster.routers[0].send_signal(Signal::CONT);
 }
+
+#[test]
+fn encoded_hdr_film_is_repaired_after_its_h264_rendition_was_removed() {
+    let cluster = Cluster::start(1, 3);
+    let source = "-f lavfi -i testsrc2=s=160x96:d=3 -c:v prores -color_primaries bt2020 \
+        -colorspace bt2020nc -color_trc arib-std-b67 {}";
+    run_program("ffmpeg", source, &[&cluster.get_path("hdr.mov")]);
+    let first = cluster.upload_file(&cluster.get_path("hdr.mov"), &["--rendition=64p"]);
+    let expected = hash_frames("", &cluster.download_link(&first.link, "before.mp4"));
+    let edit = cluster.run_command(&["edit", &first.title_id, "--remove-track=video:96p"]);
+
+    let cluster = lose_all_packs(cluster);
+    assert_ne!(cluster.run_command(&["upload", "hdr.mov"])["healed_pack_count"], 0);
+    for (link, name) in [(&*first.link, "first.mp4"), (edit["link"].as_str().unwrap(), "edit.mp4")]
+    {
+        assert_eq!(hash_frames("", &cluster.download_link(link, name)), expected);
+    }
+}

@@ -4,15 +4,18 @@
 use std::ops::Range;
 
 use crate::{
-    SECOND,
+    SECOND, UHD_VERSION,
     plan::{MIN_SEGMENT_DURATION, Plan},
     to_seconds,
 };
 
 pub const MAX_CHAPTER_COUNT: u64 = 1000;
 
-/// Above this mean, segments of the target duration would exceed `MAX_SEGMENT_LENGTH`.
-const MAX_VIDEO_BIT_S: u32 = 12_000_000;
+/// Above this mean, segments of the target duration would exceed `MAX_HD_SEGMENT_LENGTH`.
+pub(crate) const MAX_HD_VIDEO_BIT_S: u32 = 12_000_000;
+
+/// An encoder that aims at 40 Mbit/s can exceed it by a few percent.
+const MAX_UHD_VIDEO_BIT_S: u32 = 42_000_000;
 
 /// Browsers decode several frames past a seek's target, and stall if the next ones are far away.
 const MAX_FRAME_DURATION: i64 = 5 * SECOND / 4;
@@ -35,7 +38,10 @@ pub fn check_video_timing(
     origin: i64,
     duration: i64,
     mean_bit_s: u32,
+    packaging_version: u32,
 ) -> Result<(), String> {
+    let max_bit_s =
+        if packaging_version >= UHD_VERSION { MAX_UHD_VIDEO_BIT_S } else { MAX_HD_VIDEO_BIT_S };
     let ends = times[1..].iter().copied().chain([origin + duration]);
     let max_duration = ends.zip(times).map(|(end, start)| end - start).max().unwrap_or(0);
     Err(if times[0] > origin {
@@ -44,8 +50,8 @@ pub fn check_video_timing(
         format!("its only frame lasts {:.2} s", to_seconds(max_duration))
     } else if max_duration > MAX_FRAME_DURATION {
         format!("one of its frames lasts {:.1} s", to_seconds(max_duration))
-    } else if mean_bit_s > MAX_VIDEO_BIT_S {
-        let [actual, limit] = [mean_bit_s, MAX_VIDEO_BIT_S].map(|bit_s| f64::from(bit_s) / 1e6);
+    } else if mean_bit_s > max_bit_s {
+        let [actual, limit] = [mean_bit_s, max_bit_s].map(|bit_s| f64::from(bit_s) / 1e6);
         format!("its bit rate is {actual:.1} Mbit/s, above the limit of {limit}")
     } else {
         return Ok(());

@@ -40,7 +40,10 @@ pub fn get_color_code(name: &str) -> u8 {
     match name {
         "bt470bg" => 5,
         "smpte170m" => 6,
+        "bt2020" | "bt2020nc" => 9,
         "iec61966-2-1" => 13,
+        "smpte2084" => 16,
+        "arib-std-b67" => 18,
         _ => 1,
     }
 }
@@ -48,10 +51,17 @@ pub fn get_color_code(name: &str) -> u8 {
 impl VideoFormat {
     /// Fails if the frames need a conversion before they are encoded.
     pub fn check_picture(&self) -> Result<(), String> {
+        self.check_picture_with(false)
+    }
+
+    fn check_picture_with(&self, allows_hdr: bool) -> Result<(), String> {
         let Self { matrix, primaries, transfer, .. } = self;
-        let has_standard_colors = !self.is_full_range
-            && [matrix, primaries].iter().all(|name| STANDARD_COLORS.contains(&name.as_str()))
-            && !HDR_TRANSFERS.iter().chain(&OTHER_TRANSFERS).any(|name| name == transfer);
+        let is_sdr =
+            [matrix, primaries].iter().all(|name| STANDARD_COLORS.contains(&name.as_str()))
+                && !HDR_TRANSFERS.iter().chain(&OTHER_TRANSFERS).any(|name| name == transfer);
+        let is_hdr =
+            HDR_TRANSFERS.contains(&&**transfer) && matrix == "bt2020nc" && primaries == "bt2020";
+        let has_standard_colors = !self.is_full_range && (is_sdr || (allows_hdr && is_hdr));
         Err(if let Some(time) = self.change_time {
             format!("its size, aspect ratio or color space changes at {:.1} s", to_seconds(time))
         } else if !has_standard_colors {
@@ -68,15 +78,22 @@ impl VideoFormat {
         })
     }
 
-    /// Accepts H.264 Baseline, Main and High, and the 8-bit 4:2:0 profiles of VP9 and AV1.
-    pub fn check_copy(&self) -> Result<(), String> {
+    /// Accepts H.264 Baseline, Main and High, and the 8-bit 4:2:0 profiles of VP9 and AV1. With
+    /// `has_fallback`, which promises an H.264 rendition, it also accepts HEVC, 10 bits, HDR10 and HLG.
+    pub fn check_copy(&self, has_fallback: bool) -> Result<(), String> {
         let Self { codec, size: [width, height], .. } = self;
-        match Vec::from_iter(codec.to_ascii_lowercase().split('.'))[..] {
-            ["avc1", profile] if matches!(profile.get(..2), Some("42" | "4d" | "64")) => {}
-            ["vp09", "00", ..] | ["av01", "0", _, "08", ..] => {}
+        let has_10_bits = match Vec::from_iter(codec.to_ascii_lowercase().split('.'))[..] {
+            ["avc1", profile] if matches!(profile.get(..2), Some("42" | "4d" | "64")) => false,
+            ["vp09", "00", ..] | ["av01", "0", _, "08", ..] => false,
+            ["hvc1", "1", ..] if has_fallback => false,
+            ["hvc1", "2", ..] | ["vp09", "02", _, "10", ..] | ["av01", "0", _, "10", ..]
+                if has_fallback =>
+            {
+                true
+            }
             _ => return Err(format!("browsers do not all play {codec} in MP4")),
-        }
-        self.check_picture()?;
+        };
+        self.check_picture_with(has_10_bits)?;
         Err(if width % 2 == 1 || height % 2 == 1 {
             format!("its size {width}x{height} is odd")
         } else if self.is_damaged {

@@ -32,14 +32,26 @@ pub use track::SegmentedTrack;
 
 /// Version of the rules that turn a source into stored segments. A repair uses the version of the
 /// saved revision, so that it reproduces that revision's chunks.
-pub const PACKAGING_VERSION: u32 = 4;
+pub const PACKAGING_VERSION: u32 = 5;
 
 /// The first packaging version that cuts audio at the exact samples of an edit list. Everything else
 /// has the chunks of the version before it.
 pub const EXACT_CUT_VERSION: u32 = 4;
 
+/// The first packaging version that keeps 2160p, 40 Mbit/s and HDR. Other films have the chunks of the
+/// version before it. See journal/uhd-and-hdr.md.
+pub const UHD_VERSION: u32 = 5;
+
 /// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.
-pub const MAX_SEGMENT_LENGTH: u64 = 3 << 20;
+pub const MAX_HD_SEGMENT_LENGTH: u64 = 3 << 20;
+
+/// Bytes, which leave room for encryption in a chunk. Only fast links play such a main track.
+const MAX_UHD_SEGMENT_LENGTH: u64 = 15 << 20;
+
+/// Returns the most bytes that a video or audio segment may have.
+pub fn get_max_segment_length(packaging_version: u32) -> u64 {
+    if packaging_version >= UHD_VERSION { MAX_UHD_SEGMENT_LENGTH } else { MAX_HD_SEGMENT_LENGTH }
+}
 
 /// Microseconds per second. Times in this crate are microseconds unless their name says otherwise.
 pub const SECOND: i64 = 1_000_000;

@@ -5,9 +5,13 @@ use std::ops::Range;
 use blindcast_format::SegmentIndex;
 use blindcast_title::{Chapter, Metadata, Timeline};
 
-use crate::{MAX_SEGMENT_LENGTH, SECOND, rescale, to_seconds};
+use crate::{MAX_HD_SEGMENT_LENGTH, SECOND, get_max_segment_length, rescale, to_seconds};
 
 const TARGET_SEGMENT_DURATION: i64 = 2 * SECOND;
+
+/// A segment is not made shorter than this to save bytes, because every rendition then needs more
+/// keyframes. It admits 1 s of frames at an NTSC rate.
+const DENSE_SEGMENT_DURATION: i64 = SECOND + SECOND / 20;
 
 /// Longer than two frames at the lowest encoded frame rate, so no track has an empty segment.
 pub const MIN_SEGMENT_DURATION: i64 = SECOND / 4;
@@ -122,7 +126,12 @@ pub fn list_keyframes(packets: &[Packet], origin: i64, duration: i64) -> Vec<Cut
 
 impl Plan {
     /// Cuts at `points`, the last of which is the end of the film, or says why that is impossible.
-    pub fn create(points: &[CutPoint], marks: &[ChapterMark]) -> Result<Self, String> {
+    pub fn create(
+        points: &[CutPoint],
+        marks: &[ChapterMark],
+        packaging_version: u32,
+    ) -> Result<Self, String> {
+        let max_length = get_max_segment_length(packaging_version);
         if points.len() < 2 || points[0].offset != 0 {
             return Err("it does not start with a keyframe".into());
         }
@@ -146,7 +155,7 @@ impl Plan {
             let end = starts.get(index + 1).copied().unwrap_or(points.len() - 1);
             let mut remaining = &points[start..=end];
             while remaining.len() > 1 {
-                remaining = &remaining[choose_segment_end(remaining)?..];
+                remaining = &remaining[choose_segment_end(remaining, max_length)?..];
                 plan.boundaries.push(remaining[0].time);
             }
         }
@@ -195,7 +204,7 @@ impl Plan {
 }
 
 /// Returns the index in `points` that ends the segment starting at `points[0]`.
-fn choose_segment_end(points: &[CutPoint]) -> Result<usize, String> {
+fn choose_segment_end(points: &[CutPoint], max_length: u64) -> Result<usize, String> {
     let (start, last_index) = (points[0], points.len() - 1);
     let get_duration = |index: usize| points[index].time - start.time;
     let get_length = |index: usize| points[index].offset - start.offset + SEGMENT_OVERHEAD;
@@ -206,13 +215,15 @@ fn choose_segment_end(points: &[CutPoint]) -> Result<usize, String> {
     let candidates = (1..=last_index).filter(leaves_no_short_segment);
     let shortest = candidates.clone().next().unwrap_or(last_index);
     let fits = |&index: &usize| {
-        get_length(index) <= MAX_SEGMENT_LENGTH && get_duration(index) <= MAX_SEGMENT_DURATION
+        let is_short = index == shortest || get_duration(index) <= DENSE_SEGMENT_DURATION;
+        get_length(index) <= if is_short { max_length } else { MAX_HD_SEGMENT_LENGTH }
+            && get_duration(index) <= MAX_SEGMENT_DURATION
     };
     let get_distance = |&index: &usize| (get_duration(index) - TARGET_SEGMENT_DURATION).abs();
     candidates.take_while(fits).min_by_key(get_distance).ok_or_else(|| {
         format!(
             "the keyframe interval at {:.1} s takes {:.1} s and {} bytes, and a segment holds at \
-             most {:.1} s and {MAX_SEGMENT_LENGTH} bytes",
+             most {:.1} s and {max_length} bytes",
             to_seconds(start.time),
             to_seconds(get_duration(shortest)),
             get_length(shortest),
@@ -247,7 +258,8 @@ mod tests {
 
     #[test]
     fn ends_segments_at_chapters_and_leaves_no_short_remainder() {
-        let plan = Plan::create(&create_points(100, 9100, 1), &create_marks(&[0, 3040])).unwrap();
+        let plan =
+            Plan::create(&create_points(100, 9100, 1), &create_marks(&[0, 3040]), 4).unwrap();
         assert_eq!(Vec::from(plan.to_timeline()), [2000, 1000, 2000, 2000, 2100]);
         assert_eq!(plan.chapters[1].first_segment, SegmentIndex(2));
     }
@@ -289,14 +301,24 @@ mod tests {
 
     #[test]
     fn shortens_segments_to_fit_the_byte_limit() {
-        let plan = Plan::create(&create_points(500, 3000, 2500), &[]).unwrap();
+        let plan = Plan::create(&create_points(500, 3000, 2500), &[], 4).unwrap();
         assert_eq!(Vec::from(plan.to_timeline()), [1000; 3]);
+    }
+
+    #[test]
+    fn cuts_dense_video_at_one_second_or_at_its_keyframe_interval() {
+        for (interval_ms, expected_ms) in [(500, 1000), (2000, 2000), (3000, 3000)] {
+            let points = create_points(interval_ms, 6000, 5000);
+            let durations_ms = Vec::from(Plan::create(&points, &[], 5).unwrap().to_timeline());
+            assert!(durations_ms.iter().all(|ms| *ms == expected_ms), "{durations_ms:?}");
+        }
+        assert!(Plan::create(&create_points(3400, 6800, 5000), &[], 5).is_err());
     }
 
     #[test]
     fn names_the_reason_that_prevents_copying() {
         let create_error = |points: Vec<_>, starts_ms| {
-            Plan::create(&points, &create_marks(starts_ms)).unwrap_err()
+            Plan::create(&points, &create_marks(starts_ms), 4).unwrap_err()
         };
         assert!(create_error(create_points(2000, 8000, 1), &[0, 3000]).contains("chapter 2"));
         assert!(create_error(create_points(2000, 8000, 2000), &[]).contains("4000128 bytes"));
@@ -305,7 +327,7 @@ mod tests {
 
     #[test]
     fn divides_a_film_without_chapters_into_parts() {
-        let plan = Plan::create(&create_points(2000, 900_020, 1), &[]).unwrap();
+        let plan = Plan::create(&create_points(2000, 900_020, 1), &[], 4).unwrap();
         let starts: Vec<_> = plan.chapters.iter().map(|chapter| chapter.first_segment.0).collect();
         assert_eq!(starts, [0, 150, 300]);
     }

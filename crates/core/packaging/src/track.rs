@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use blindcast_title::{Timeline, Track, TrackKind};
+use blindcast_title::{Metadata, Timeline, Track, TrackKind};
 
 use crate::{
-    MAX_SEGMENT_LENGTH, PackagingError, check_limit,
+    PackagingError, check_limit, get_max_segment_length,
     mp4::{Sample, TrackHeader, write_fragment_header, write_initialization},
     plan::find_nearest,
 };
@@ -103,21 +103,28 @@ impl SegmentedTrack {
         &self,
         name: String,
         [width, height]: [u32; 2],
-        timeline: &Timeline,
+        Metadata { timeline, packaging_version, .. }: &Metadata,
     ) -> Result<Track, PackagingError> {
-        let (codec, peak_bit_s) =
-            (self.header.get_video_codec()?, self.measure_peak_bit_s(timeline)?);
+        let (codec, peak_bit_s) = (
+            self.header.get_video_codec()?,
+            self.measure_peak_bit_s(timeline, *packaging_version)?,
+        );
         let kind = TrackKind::Video { codec, peak_bit_s, width, height };
-        Ok(Track { name, label: format!("{}p", width.min(height)), language: None, kind })
+        let suffix = if self.header.is_hdr() { " HDR" } else { "" };
+        Ok(Track { name, label: format!("{}p{suffix}", width.min(height)), language: None, kind })
     }
 
-    /// Returns the bit rate of the densest segment. Fails if one exceeds `MAX_SEGMENT_LENGTH`.
-    pub fn measure_peak_bit_s(&self, timeline: &Timeline) -> Result<u32, PackagingError> {
+    /// Returns the bit rate of the densest segment. Fails if one exceeds its version's limit.
+    pub fn measure_peak_bit_s(
+        &self,
+        timeline: &Timeline,
+        packaging_version: u32,
+    ) -> Result<u32, PackagingError> {
         let mut peak_bit_s = 0;
         for (segment, times_ms) in timeline.iter().enumerate() {
             let length = self.get_segment_length(segment) as u64;
             let subject = format!("the size in bytes of segment {segment}");
-            check_limit(&subject, length, MAX_SEGMENT_LENGTH)?;
+            check_limit(&subject, length, get_max_segment_length(packaging_version))?;
             // A short last segment that is mostly a keyframe does not represent the track.
             let duration_ms = (times_ms.end - times_ms.start).max(1000);
             peak_bit_s = peak_bit_s.max((length * 8000 / duration_ms) as u32);

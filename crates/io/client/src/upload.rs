@@ -15,7 +15,7 @@ use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadEr
 use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
-use blindcast_packaging::PACKAGING_VERSION;
+use blindcast_packaging::{PACKAGING_VERSION, UHD_VERSION};
 use blindcast_protocol::owner::{Request, Response};
 use blindcast_title::{Metadata, Track};
 
@@ -421,6 +421,7 @@ impl Upload {
                 let sizes = BTreeSet::from_iter(list_renditions(latest).chain(options.renditions));
                 (options.no_renditions, options.renditions) =
                     (sizes.is_empty(), Vec::from_iter(sizes));
+                options.replaces_hd_revision = latest.packaging_version < UHD_VERSION;
             }
             options.keeps_shadowed_streams = true;
             options.saved_duration_ms = Some(latest.timeline.get_duration_ms());

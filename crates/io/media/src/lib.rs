@@ -18,6 +18,7 @@ mod package;
 mod picture;
 mod probe;
 mod progress;
+mod renditions;
 mod scan;
 mod source;
 mod spool;

@@ -30,7 +30,8 @@ pub struct PackageOptions {
     /// Add a smaller video track, such as 480p, in place of the default renditions
     #[arg(long = "rendition", value_name = "SIZE", group = "media")]
     pub renditions: Vec<Rendition>,
-    /// Add no smaller video tracks, although slow links may then be unable to play the film
+    /// Add no smaller video tracks, although slow links may then be unable to play the film.
+    /// HEVC, 10-bit and HDR video still gets one H.264 track
     #[arg(long, conflicts_with = "renditions", group = "media")]
     pub no_renditions: bool,
     /// Name of the title [default: the file's title tag, or else its name]
@@ -39,6 +40,9 @@ pub struct PackageOptions {
     /// The packaging version of a saved revision whose chunks are to be reproduced
     #[arg(skip)]
     pub packaging_version: Option<u32>,
+    /// Whether `renditions` has those of a latest revision from before `UHD_VERSION`
+    #[arg(skip)]
+    pub replaces_hd_revision: bool,
     /// The audio lead of a saved revision whose chunks are to be reproduced
     #[arg(skip)]
     pub audio_lead_ms: Option<u32>,

@@ -1,10 +1,10 @@
 //! Packages a source's streams and an owner's track files, and describes the result.
 
-use std::{collections::BTreeSet, io, path::Path};
+use std::{io, path::Path};
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::{
-    EXACT_CUT_VERSION, PackagingError, SegmentedTrack,
+    EXACT_CUT_VERSION, PackagingError, SegmentedTrack, UHD_VERSION,
     ladder::{EncodingTarget, Ladder},
     language::{SHADOWED_STREAM_SUFFIX, describe_track, get_display_title},
     number_duplicate_labels,
@@ -19,6 +19,7 @@ use crate::{
     audio::{AudioPackager, AudioTrack},
     input::Input,
     progress::{ProgressCallback, ProgressTracker},
+    renditions::{DecoderSupport, choose_renditions},
     source::{Film, Source, check_track_count},
     spool::SpooledTrack,
     subtitles::{SubtitleTracks, add_embedded_tracks, read_files},
@@ -176,34 +177,56 @@ fn package_source(
     let main = match &copy {
         Ok(track) => {
             notes.push(format!("video: copied ({})", film.video.stream.codec_name));
-            let peak_bit_s = track.table.measure_peak_bit_s(&plan.to_timeline())?;
+            let peak_bit_s =
+                track.table.measure_peak_bit_s(&plan.to_timeline(), film.packaging_version)?;
             EncodingTarget {
                 size: film.video.decoded.runs[0].1.size,
                 peak_bit_s,
                 is_rendition: false,
+                is_hdr: track.table.get_header().is_hdr(),
             }
         }
         Err(reason) => {
-            let target @ EncodingTarget { size: [width, height], .. } = ladder.create_main_target();
-            notes.push(format!("video: re-encoded as H.264 at {width}x{height}, because {reason}"));
-            notes.extend(encoder.list_alterations().iter().map(|text| format!("video: {text}")));
+            let target @ EncodingTarget { size: [width, height], .. } =
+                ladder.create_main_target(encoder.is_source_hdr(), film.packaging_version);
+            let codec = if target.is_hdr { "10-bit HEVC" } else { "H.264" };
+            notes.push(format!(
+                "video: re-encoded as {codec} at {width}x{height}, because {reason}"
+            ));
+            notes.extend(
+                encoder.list_alterations(target).iter().map(|text| format!("video: {text}")),
+            );
             target
         }
     };
     for index in 0..film.audio.len() {
         notes.push(format!("{}: {}", get_audio_name(index), audio.describe_stream(index)));
     }
-    let default_sides = ladder.list_default_sides(main.peak_bit_s, audio.get_max_bit_s());
-    let renditions = choose_renditions(options, &ladder, default_sides, &mut notes);
+    let default_sides =
+        ladder.list_default_sides(main.peak_bit_s, audio.get_max_bit_s(), film.packaging_version);
+    let support = match &copy {
+        Ok(track) => DecoderSupport::from_codec(&track.table.get_header().get_video_codec()?),
+        Err(_) if main.is_hdr => DecoderSupport::Limited,
+        Err(_) => DecoderSupport::Universal,
+    };
+    let renditions = choose_renditions(options, &ladder, default_sides, support, &mut notes);
+    if main.is_hdr {
+        notes.push("video: keeps its HDR, and its renditions are tone-mapped to SDR".into());
+    }
     let file_count = files.audio.len() + files.subtitles.len();
     check_track_count(1 + film.audio.len() + renditions.len() + file_count)?;
 
     let mut targets = Vec::from_iter(copy.is_err().then_some(main));
     targets.extend(renditions.iter().map(|(_, target)| target));
+    // Earlier versions keep their seeks, so that a repair runs the commands that made its chunks.
+    let has_index = source.probe.format.is_mp4() || source.probe.format.is_matroska();
+    let seeks_exactly = copy.is_ok() && has_index && film.packaging_version >= UHD_VERSION;
     let total_cost = encoder.estimate_cost(&targets) + audio.estimate_cost();
     let tracker = ProgressTracker::new("Encoding", total_cost, report_progress);
-    let (audio_tracks, encoded_tracks) =
-        rayon::join(|| audio.finish(&tracker), || encoder.encode_tracks(&plan, &targets, &tracker));
+    let (audio_tracks, encoded_tracks) = rayon::join(
+        || audio.finish(&tracker),
+        || encoder.encode_tracks(&plan, &targets, seeks_exactly, &tracker),
+    );
     let mut video_tracks = copy.into_iter().chain(encoded_tracks?);
 
     let name = options.name.as_deref().or(source.probe.format.tags.get_text("title"));
@@ -263,7 +286,11 @@ fn plan_video(
     let (plan, copy) = match copy_video(film, &marks)? {
         Ok((plan, track)) => (plan, Ok(track)),
         Err(reason) => {
-            let plan = Plan::create(&VideoEncoder::new(film).list_cut_points(), &marks);
+            let plan = Plan::create(
+                &VideoEncoder::new(film).list_cut_points(),
+                &marks,
+                film.packaging_version,
+            );
             (plan.map_err(|cause| source.create_unsupported_error(cause))?, Err(reason))
         }
     };
@@ -312,29 +339,6 @@ fn get_audio_name(index: usize) -> String {
     if index == 0 { "audio".into() } else { format!("audio:{}", index + 1) }
 }
 
-/// Returns the track name and the target of each rendition, largest first.
-fn choose_renditions(
-    options: &PackageOptions,
-    ladder: &Ladder,
-    default_sides: Vec<u32>,
-    notes: &mut Vec<String>,
-) -> Vec<(String, EncodingTarget)> {
-    let mut sides: BTreeSet<_> = options.renditions.iter().map(|size| size.short_side).collect();
-    if sides.is_empty() && !options.no_renditions {
-        sides.extend(default_sides);
-    }
-    let choose_target = |short_side| {
-        let name = format!("video:{short_side}p");
-        let target = ladder.create_rendition_target(short_side);
-        notes.push(match target.map(|target| target.size) {
-            Some([width, height]) => format!("{name}: encoded as H.264 at {width}x{height}"),
-            None => format!("{name}: left out, because the source is smaller"),
-        });
-        Some((name, target?))
-    };
-    sides.into_iter().rev().filter_map(choose_target).collect()
-}
-
 /// Warns about a master that stores each channel of one mix as a stream.
 fn describe_separate_channels(metadata: &Metadata) -> Option<String> {
     let tracks: Vec<_> = metadata.tracks.iter().filter(|track| track.is_audio()).collect();
@@ -358,11 +362,7 @@ impl PackagedFilm {
         size: [u32; 2],
         samples: SpooledTrack,
     ) -> Result<(), MediaError> {
-        self.metadata.tracks.push(samples.table.describe_video(
-            name,
-            size,
-            &self.metadata.timeline,
-        )?);
+        self.metadata.tracks.push(samples.table.describe_video(name, size, &self.metadata)?);
         self.tracks.push(TrackContent::Samples(samples));
         Ok(())
     }
@@ -374,7 +374,9 @@ impl PackagedFilm {
         title: Option<&str>,
         AudioTrack { codec, channel_count, samples }: AudioTrack,
     ) -> Result<(), MediaError> {
-        let peak_bit_s = samples.table.measure_peak_bit_s(&self.metadata.timeline)?;
+        let peak_bit_s = samples
+            .table
+            .measure_peak_bit_s(&self.metadata.timeline, self.metadata.packaging_version)?;
         let channel_count = channel_count as u8;
         let kind = TrackKind::Audio { codec, peak_bit_s, channel_count };
         self.metadata.tracks.push(describe_track(name, language, title, kind));

@@ -97,7 +97,12 @@ impl Color {
             || !(self.matrix == "gbr" || STANDARD_COLORS.contains(&&*self.matrix))
     }
 
-    /// Returns the nearest color space that browsers display correctly.
+    /// Returns BT.2020 with this color's HDR transfer, which is HDR10 or HLG.
+    pub(crate) fn normalize_hdr(&self) -> Self {
+        Self::create_limited("bt2020nc", "bt2020", &self.transfer)
+    }
+
+    /// Returns the nearest SDR color space that browsers display correctly.
     pub(crate) fn normalize(&self) -> Self {
         if self.needs_linear_conversion() {
             return Self::create_bt709();
@@ -296,6 +301,20 @@ impl PictureFormat {
         }
         filters.extend(orientation.list_filters());
         let mut color = self.resolve_color();
+        let padding = format!(
+            "pad={output_width}:{output_height}:-1:-1,sidedata=delete,{}",
+            output_color.to_filter()
+        );
+        if output_color.is_hdr() {
+            // 203 nits are the white of SDR within HDR (ITU-R BT.2408).
+            filters.push(format!(
+                "{},zscale=w={width}:h={height}:f=bicubic:p=bt2020:m=bt2020nc:r=tv:t={}:npl=203,\
+                 format=yuv420p10le,{padding}",
+                color.to_filter(),
+                output_color.transfer,
+            ));
+            return filters.join(",");
+        }
         if color.needs_linear_conversion() {
             let tone_mapping = if color.is_hdr() { "tonemap=hable:desat=0," } else { "" };
             filters.push(format!(
@@ -306,10 +325,8 @@ impl PictureFormat {
             color = Color::create_bt709();
         }
         filters.push(format!(
-            "scale={width}:{height}:{},format=yuv420p,pad={output_width}:{output_height}:-1:-1,\
-             sidedata=delete,{}",
+            "scale={width}:{height}:{},format=yuv420p,{padding}",
             color.create_scale_options(output_color),
-            output_color.to_filter(),
         ));
         filters.join(",")
     }

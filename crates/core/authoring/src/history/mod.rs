@@ -10,8 +10,10 @@ use anyhow::{Context, ensure};
 use blindcast_client_core::owner::{FilmMatcher, Source};
 use blindcast_format::{Fingerprint, Revision, Segment, TrackIndex};
 use blindcast_keys::RootSecret;
-use blindcast_packaging::{EXACT_CUT_VERSION, PACKAGING_VERSION, language::is_language_tag};
-use blindcast_title::{FilmOrigin, Metadata, Track};
+use blindcast_packaging::{
+    EXACT_CUT_VERSION, PACKAGING_VERSION, UHD_VERSION, language::is_language_tag,
+};
+use blindcast_title::{FilmOrigin, Metadata, Track, TrackKind};
 
 use crate::{
     chapter_titles::{
@@ -95,9 +97,20 @@ fn is_track_edit(pair: &RevisionPair, name: &str) -> bool {
     is_edit(pair) || pair[1].has_override(name)
 }
 
-/// Returns whether two packaging versions yield the same chapters, labels and subtitle chunks.
+/// Returns whether two packaging versions yield the same chapters, labels and subtitle chunks, as long
+/// as they yield the same segments.
 fn has_comparable_rules(first: u32, second: u32) -> bool {
-    first == second || [first.min(second) + 1, first.max(second)] == [EXACT_CUT_VERSION; 2]
+    first == second || first.min(second) + 1 >= EXACT_CUT_VERSION
+}
+
+/// Returns whether `film` keeps a size, a codec or keyframes of its file that the rules of `saved` did not.
+fn has_upgraded_video(saved: &Metadata, film: &Metadata) -> bool {
+    let describe_video = |metadata: &Metadata| match &metadata.tracks.first()?.kind {
+        TrackKind::Video { codec, height, .. } => Some((codec.starts_with("avc1"), *height)),
+        _ => None,
+    };
+    (saved.packaging_version < UHD_VERSION && film.packaging_version >= UHD_VERSION)
+        && (saved.timeline != film.timeline || describe_video(saved) != describe_video(film))
 }
 
 fn has_same_times(first: &Metadata, second: &Metadata) -> bool {
@@ -362,6 +375,7 @@ impl TitleHistory {
         let is_same_file = self.is_latest_from_file(changes.file)
             && (!changes.is_replacement
                 || has_comparable_rules(latest.packaging_version, PACKAGING_VERSION))
+            && !has_upgraded_video(latest, packaged)
             && !is_remapped(latest, packaged);
         let edited = if is_same_file && packaged.chapters.len() == latest.chapters.len() {
             list_chapters(latest)

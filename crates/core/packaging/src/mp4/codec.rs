@@ -1,10 +1,15 @@
 //! Decoder configurations, and the properties of samples that containers do not declare.
 
+use std::ops::RangeInclusive;
+
 use super::{
     TrackHeader,
     read::{create_malformed_error, find_box},
 };
-use crate::PackagingError;
+use crate::{
+    PackagingError,
+    formats::{HDR_TRANSFERS, get_color_code},
+};
 
 /// Bytes of a video sample entry before its child boxes.
 const VISUAL_SAMPLE_ENTRY_LENGTH: usize = 78;
@@ -18,6 +23,15 @@ const OPUS_SAMPLE_RATE: u32 = 48_000;
 const IDR_UNIT_TYPE: u8 = 5;
 const PARAMETER_SET_UNIT_TYPES: [u8; 2] = [7, 8];
 
+/// HEVC NAL unit types: leading pictures that refer to an earlier GOP, random access points, and
+/// the three parameter sets.
+const HEVC_SKIPPED_UNIT_TYPES: RangeInclusive<u8> = 8..=9;
+const HEVC_ACCESS_UNIT_TYPES: RangeInclusive<u8> = 16..=21;
+const HEVC_PARAMETER_SET_UNIT_TYPES: RangeInclusive<u8> = 32..=34;
+
+/// Bytes by which `hvcC` has the size of a NAL unit's length later than `avcC`.
+const HEVC_LENGTH_FIELD_SHIFT: usize = 17;
+
 /// The `nal_ref_idc` bits of a NAL unit header.
 const REFERENCE_INDICATOR_MASK: u8 = 0x60;
 
@@ -27,9 +41,29 @@ pub(crate) fn split_unit<'a>(configuration: &[u8], data: &'a [u8]) -> Option<(&'
     rest.split_at_checked(prefix.iter().fold(0, |length, byte| length << 8 | usize::from(*byte)))
 }
 
+/// Returns the codec string for the start of an `hvcC` body (ISO/IEC 14496-15, E.3).
+fn format_hevc_codec([_, profile, a, b, c, d, constraints @ .., level]: [u8; 13]) -> String {
+    let compatibility = u32::from_be_bytes([a, b, c, d]).reverse_bits();
+    let tier = if profile & 0x20 == 0 { 'L' } else { 'H' };
+    let length = constraints.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
+    let suffix: String = constraints[..length].iter().map(|byte| format!(".{byte:X}")).collect();
+    format!("hvc1.{}.{compatibility:X}.{tier}{level}{suffix}", profile & 0x1f)
+}
+
 impl TrackHeader {
     pub fn is_h264(&self) -> bool {
         self.find_configuration("avc1", "avcC").is_some()
+    }
+
+    /// Returns whether the `colr` box declares the transfer function of HDR10 or HLG.
+    pub fn is_hdr(&self) -> bool {
+        ["hvc1", "vp09", "av01"].iter().any(|entry_name| {
+            matches!(
+                self.find_configuration(entry_name, "colr"),
+                Some([b'n', b'c', b'l', _, _, _, 0, transfer, ..])
+                    if HDR_TRANSFERS.map(get_color_code).contains(transfer)
+            )
+        })
     }
 
     /// Returns the parameter sets of an H.264 or HEVC track. Other codecs have them in keyframes.
@@ -90,12 +124,15 @@ impl TrackHeader {
         }
     }
 
-    /// Returns why the H.264 sample `data` could break a seek, or `None` for other codecs.
+    /// Returns why the H.264 or HEVC sample `data` could break a seek, or `None` for other codecs.
     ///
     /// Containers also flag the recovery points of open GOPs as keyframes. The frames after those
     /// refer to earlier ones, and Chromium stops with a decode error when it seeks there.
     pub fn find_seek_hazard(&self, mut data: &[u8], is_sync: bool) -> Option<&'static str> {
-        let configuration = self.find_configuration("avc1", "avcC")?;
+        let is_hevc = !self.is_h264();
+        let configuration = self.get_decoder_description()?;
+        let configuration =
+            configuration.get(if is_hevc { HEVC_LENGTH_FIELD_SHIFT } else { 0 }..)?;
         let mut is_idr = false;
         while !data.is_empty() {
             let Some((mut unit @ [unit_header, ..], rest)) = split_unit(configuration, data) else {
@@ -105,22 +142,39 @@ impl TrackHeader {
             while let [start @ .., 0] = unit {
                 unit = start;
             }
-            if PARAMETER_SET_UNIT_TYPES.contains(&(unit_header & 0x1f))
+            let unit_type = if is_hevc { unit_header >> 1 & 0x3f } else { unit_header & 0x1f };
+            let (is_parameter_set, is_access_point) = match is_hevc {
+                true => (
+                    HEVC_PARAMETER_SET_UNIT_TYPES.contains(&unit_type),
+                    HEVC_ACCESS_UNIT_TYPES.contains(&unit_type),
+                ),
+                false => {
+                    (PARAMETER_SET_UNIT_TYPES.contains(&unit_type), unit_type == IDR_UNIT_TYPE)
+                }
+            };
+            if is_hevc && HEVC_SKIPPED_UNIT_TYPES.contains(&unit_type) {
+                return Some("is in an open GOP");
+            }
+            if is_parameter_set
                 && !configuration.windows(unit.len()).any(|declared| declared == unit)
             {
                 return Some("changes the decoder configuration");
             }
-            is_idr |= unit_header & 0x1f == IDR_UNIT_TYPE;
+            is_idr |= is_access_point;
             data = rest;
         }
         (is_sync && !is_idr).then_some("starts an open GOP")
     }
 
-    /// Returns the RFC 6381 codec string of an H.264, VP9 or AV1 track.
+    /// Returns the RFC 6381 codec string of an H.264, HEVC, VP9 or AV1 track.
     pub fn get_video_codec(&self) -> Result<String, PackagingError> {
         if let Some([_, profile, constraints, level, ..]) = self.find_configuration("avc1", "avcC")
         {
             Ok(format!("avc1.{profile:02x}{constraints:02x}{level:02x}"))
+        } else if let Some(configuration) =
+            self.find_configuration("hvc1", "hvcC").and_then(<[u8]>::first_chunk)
+        {
+            Ok(format_hevc_codec(*configuration))
         } else if let Some([_, _, _, _, profile, level, depth, ..]) =
             self.find_configuration("vp09", "vpcC")
         {
@@ -131,7 +185,7 @@ impl TrackHeader {
             let depth = if flags & 0x40 == 0 { 8 } else { 10 };
             Ok(format!("av01.{}.{:02}{tier}.{depth:02}", sequence >> 5, sequence & 0x1f))
         } else {
-            Err(create_malformed_error("no H.264, VP9 or AV1 decoder configuration"))
+            Err(create_malformed_error("no H.264, HEVC, VP9 or AV1 decoder configuration"))
         }
     }
 }

@@ -53,7 +53,7 @@ pub fn create_segment(cues: &[Cue], times_ms: Range<u64>) -> Result<Vec<u8>, Pac
     let mut bytes = write_document(&clipped).into_bytes();
     let padded_length = bytes.len().next_power_of_two().max(MIN_SEGMENT_LENGTH);
     let subject = "the padded size in bytes of one chapter's subtitles";
-    check_limit(subject, padded_length as u64, crate::MAX_SEGMENT_LENGTH)?;
+    check_limit(subject, padded_length as u64, crate::MAX_HD_SEGMENT_LENGTH)?;
     bytes.resize(padded_length, b'\n');
     Ok(bytes)
 }

@@ -1,7 +1,7 @@
 //! Copies a video stream if browsers can play and seek every part of it.
 
 use blindcast_packaging::{
-    SECOND,
+    SECOND, UHD_VERSION,
     checks::check_video_timing,
     formats::{VideoFormat, get_color_code, get_default_matrix},
     plan::{ChapterMark, Plan, list_keyframes},
@@ -26,8 +26,9 @@ pub(crate) fn copy_video(
     film: &Film,
     marks: &[ChapterMark],
 ) -> Result<Result<(Plan, SpooledTrack), String>, MediaError> {
-    let plan = check_picture(&film.video).and_then(|()| check_packets(film)).and_then(|()| {
-        Plan::create(&list_keyframes(&film.video.scan.packets, film.origin, film.duration), marks)
+    let plan = check_picture(film).and_then(|()| check_packets(film)).and_then(|()| {
+        let points = list_keyframes(&film.video.scan.packets, film.origin, film.duration);
+        Plan::create(&points, marks, film.packaging_version)
     });
     match plan {
         Ok(plan) => Ok(separate_copy_failure(copy_track(film, plan))?.flatten()),
@@ -46,16 +47,22 @@ fn copy_track(film: &Film, plan: Plan) -> Result<Result<(Plan, SpooledTrack), St
         }
     }
     let track = SpooledTrack::join_parts(vec![part], &plan)?;
-    track.table.measure_peak_bit_s(&plan.to_timeline())?;
+    track.table.measure_peak_bit_s(&plan.to_timeline(), film.packaging_version)?;
     Ok(Ok((plan, track)))
 }
 
-fn check_picture(VideoStream { stream, scan, decoded }: &VideoStream) -> Result<(), String> {
+fn check_picture(film: &Film) -> Result<(), String> {
+    let VideoStream { stream, scan, decoded } = &film.video;
     let (codec, profile, format) = (&stream.codec_name, &stream.profile, &decoded.runs[0].1);
     let is_8_bit_420 = matches!(&*format.pixel_format, "yuv420p" | "yuvj420p")
         && !profile.contains("4:")
         && !profile.contains("10");
+    let is_10_bit_420 = format.pixel_format == "yuv420p10le";
     let codec = match &**codec {
+        "hevc" if profile == "Main" => "hvc1.1",
+        "hevc" if profile == "Main 10" && is_10_bit_420 => "hvc1.2",
+        "vp9" if is_10_bit_420 => "vp09.02.00.10",
+        "av1" if is_10_bit_420 => "av01.0.00M.10",
         "h264" | "vp9" | "av1" if !is_8_bit_420 => {
             &format!("profile {profile} with pixel format {}", format.pixel_format)
         }
@@ -81,7 +88,7 @@ fn check_picture(VideoStream { stream, scan, decoded }: &VideoStream) -> Result<
             .get(1)
             .map(|(frames, _)| decoded.times[frames.start] - decoded.times[0]),
     };
-    description.check_copy()?;
+    description.check_copy(film.packaging_version >= UHD_VERSION)?;
     if format.is_cropped() { Err("its container crops it".into()) } else { Ok(()) }
 }
 
@@ -92,7 +99,13 @@ fn check_packets(film: &Film) -> Result<(), String> {
     } else if scan.lacks_timestamps {
         "it lacks presentation timestamps".into()
     } else {
-        return check_video_timing(times, film.origin, film.duration, scan.get_mean_bit_s());
+        return check_video_timing(
+            times,
+            film.origin,
+            film.duration,
+            scan.get_mean_bit_s(),
+            film.packaging_version,
+        );
     })
 }
 
@@ -104,10 +117,15 @@ fn create_metadata_options(codec_name: &str, format: &PictureFormat) -> String {
         [&matrix, &primaries, &transfer].map(|name| get_color_code(name));
     let [width, height] = format.sample_aspect_ratio;
     match codec_name {
-        "h264" => format!(
-            "-bsf:v h264_metadata=sample_aspect_ratio={width}/{height}:matrix_coefficients=\
+        "h264" | "hevc" => format!(
+            "-bsf:v {codec_name}_metadata=sample_aspect_ratio={width}/{height}:matrix_coefficients=\
              {matrix_code}:colour_primaries={primaries_code}:transfer_characteristics={transfer_code}"
         ),
+        "av1" if matrix == "bt2020nc" => format!(
+            "-bsf:v av1_metadata=matrix_coefficients={matrix_code}:color_primaries={primaries_code}:\
+             transfer_characteristics={transfer_code}"
+        ),
+        "vp9" if matrix == "bt2020nc" => "-bsf:v vp9_metadata=color_space=bt2020".into(),
         "vp9" if matrix == "bt709" => "-bsf:v vp9_metadata=color_space=bt709".into(),
         "vp9" => "-bsf:v vp9_metadata=color_space=smpte170".into(),
         _ => String::new(),
@@ -118,7 +136,12 @@ fn remux_stream(film: &Film) -> Result<TrackPart, MediaError> {
     let VideoStream { stream, scan, decoded } = &film.video;
     let mut invocation = (film.input.add_to(Invocation::new_ffmpeg()))
         .add_options(&format!("-map 0:{} -c copy", stream.index))
-        .add_options(if stream.codec_name == "h264" { "-tag:v avc1" } else { "" });
+        .add_options(match &*stream.codec_name {
+            "h264" => "-tag:v avc1",
+            // Safari refuses the tag `hev1`.
+            "hevc" => "-tag:v hvc1",
+            _ => "",
+        });
     let format = &decoded.runs[0].1;
     let color = format.resolve_color();
     let is_bt709 = color == Color::create_bt709();

@@ -1,4 +1,4 @@
-//! Encodes video as H.264.
+//! Encodes video as H.264, and an HDR main track as HEVC.
 //!
 //! x264 with a rate limit is deterministic only on one thread. Encoding therefore runs as
 //! independent single-threaded spans, which gives resumed and concurrent uploads the same chunks.
@@ -8,20 +8,23 @@ use std::{collections::BTreeMap, ops::Range};
 
 use blindcast_format::MAX_TRACK_COUNT;
 use blindcast_packaging::{
-    SECOND,
-    ladder::{EncodingTarget, compute_main_size},
+    SECOND, UHD_VERSION,
+    ladder::{EncodingTarget, compute_hd_size},
     plan::{CutPoint, Plan, find_nearest},
     schedule::{FrameSchedule, Rational},
     to_seconds,
 };
 use rayon::prelude::*;
 
-use super::timing::{check_frame_times, create_filters};
+use super::{
+    codecs::{create_codec_options, read_hdr_parameters},
+    timing::{check_frame_times, create_filters},
+};
 use crate::{
     MediaError,
     decode::DecodedVideo,
     ffmpeg::Invocation,
-    picture::PictureFormat,
+    picture::{Color, PictureFormat},
     progress::ProgressTracker,
     source::Film,
     spool::{SpooledTrack, TrackPart},
@@ -29,6 +32,13 @@ use crate::{
 
 /// Segments per encoder process. Each process also decodes and discards up to two keyframe intervals.
 const SPAN_SEGMENT_COUNT: usize = 10;
+
+/// A short film in 4K or HDR has shorter spans, until it has this many. A number that depended on the
+/// machine's cores would change the chunks.
+const MIN_UHD_SPAN_COUNT: usize = 32;
+
+/// For most containers, ffmpeg seeks up to 3/23 s earlier than it is asked to.
+const SEEK_MARGIN: i64 = SECOND * 3 / 22;
 
 /// Bytes of one argument of a Linux process, with its terminator.
 const MAX_ARGUMENT_LENGTH: usize = 128 << 10;
@@ -43,7 +53,7 @@ const COST_PER_PIXEL: f64 = 3e-8;
 struct Seek {
     /// On the source's clock.
     time: i64,
-    /// A later source frame. It is recognized by its timestamp, and frames are counted from it.
+    /// A source frame that decoding then reaches. It is recognized by its timestamp, and frames are counted from it.
     anchor_index: usize,
 }
 
@@ -95,11 +105,20 @@ impl<'a> VideoEncoder<'a> {
         self.schedule.list_cut_points()
     }
 
-    /// Describes how an encoding looks different from the source.
-    pub(crate) fn list_alterations(&self) -> Vec<String> {
+    pub(crate) fn is_source_hdr(&self) -> bool {
+        self.main_format.color.is_hdr()
+    }
+
+    fn get_output_color(&self, is_hdr: bool) -> Color {
+        let color = self.main_format.resolve_color();
+        if is_hdr { color.normalize_hdr() } else { color.normalize() }
+    }
+
+    /// Describes how the encoding of `target` looks different from the source.
+    pub(crate) fn list_alterations(&self, target: EncodingTarget) -> Vec<String> {
         let decoded = &self.film.video.decoded;
         let mut alterations = Vec::new();
-        if decoded.runs.iter().any(|(_, format)| format.color.is_hdr()) {
+        if !target.is_hdr && decoded.runs.iter().any(|(_, format)| format.color.is_hdr()) {
             alterations.push("tone-mapped from HDR to SDR".into());
         }
         if let Some(error) = &decoded.error {
@@ -118,11 +137,13 @@ impl<'a> VideoEncoder<'a> {
         self.schedule.frames.len() as f64 * f64::from(pixel_count) * COST_PER_PIXEL
     }
 
-    /// Returns a track for each of `targets`, the first of which is the largest.
+    /// Returns a track for each of `targets`, the first of which is the largest. `seeks_exactly`
+    /// requires a progressive source with an index, and a closed GOP at each segment's start.
     pub(crate) fn encode_tracks(
         &self,
         plan: &Plan,
         targets: &[EncodingTarget],
+        seeks_exactly: bool,
         tracker: &ProgressTracker,
     ) -> Result<Vec<SpooledTrack>, MediaError> {
         if targets.is_empty() {
@@ -133,18 +154,26 @@ impl<'a> VideoEncoder<'a> {
             .map(|time| find_nearest(frames, *time, |frame| self.schedule.to_time(frame.tick)))
             .collect();
         let cost_per_frame = self.estimate_cost(targets) / frames.len() as f64;
+        let hdr_parameters =
+            if targets[0].is_hdr { read_hdr_parameters(self.film)? } else { String::new() };
         let encode_span = |span: Range<usize>| {
             let starts = segment_starts.iter().filter(|start| span.contains(start));
             let keyframes: Vec<_> = starts.map(|start| start - span.start).collect();
             tracker.track_step(cost_per_frame * span.len() as f64, |report_ratio| {
-                let mut encode_from =
-                    |seek| self.encode_span(&span, &keyframes, targets, seek, report_ratio);
-                let seek = self.plan_seek(&span);
-                match encode_from(seek) {
-                    // The container's index or keyframe flags are wrong, so the seek missed its anchor.
-                    Err(MediaError::Mismatch(_)) if seek.is_some() => encode_from(None),
-                    result => result,
+                let mut encode_from = |seek| {
+                    let invocation =
+                        self.create_invocation(&span, &keyframes, targets, seek, &hdr_parameters);
+                    self.encode_span(&span, invocation, targets.len(), report_ratio)
+                };
+                let exact_seek = seeks_exactly.then(|| self.plan_exact_seek(&span)).flatten();
+                for seek in exact_seek.into_iter().chain(self.plan_seek(&span)) {
+                    match encode_from(Some(seek)) {
+                        // The container's index or keyframe flags are wrong, so the seek missed its anchor.
+                        Err(MediaError::Mismatch(_)) => {}
+                        result => return result,
+                    }
                 }
+                encode_from(None)
             })
         };
         let spans = self.list_spans(&segment_starts).into_iter();
@@ -166,7 +195,13 @@ impl<'a> VideoEncoder<'a> {
     /// Divides the output frames at every few of `segment_starts`, and at each change of format.
     fn list_spans(&self, segment_starts: &[usize]) -> Vec<Range<usize>> {
         let (frame_count, segment_count) = (self.schedule.frames.len(), segment_starts.len());
-        let span_count = segment_count.div_ceil(SPAN_SEGMENT_COUNT);
+        let mut span_count = segment_count.div_ceil(SPAN_SEGMENT_COUNT);
+        let size = self.get_source_size();
+        if self.film.packaging_version >= UHD_VERSION
+            && (self.is_source_hdr() || compute_hd_size(size)[0] + 2 < size[0])
+        {
+            span_count = span_count.max(segment_count.min(MIN_UHD_SPAN_COUNT));
+        }
         let mut boundaries: Vec<_> = (0..span_count)
             .map(|index| segment_starts[index * segment_count / span_count])
             .chain(
@@ -214,6 +249,18 @@ impl<'a> VideoEncoder<'a> {
         start..run.end.min(frames[span.end - 1].source_index + 2)
     }
 
+    /// Returns a seek that decodes nothing before `span`, if that starts at a keyframe of the source.
+    fn plan_exact_seek(&self, span: &Range<usize>) -> Option<Seek> {
+        let DecodedVideo { timestamps, times, .. } = &self.film.video.decoded;
+        let anchor_index = self.schedule.frames[span.start].source_index;
+        let time = timestamps[anchor_index].filter(|time| *time == times[anchor_index])?;
+        let index = self.keyframe_times.binary_search(&time).ok().filter(|index| *index > 0)?;
+        // An index by decode times must not lead to the next keyframe.
+        let is_isolated =
+            self.keyframe_times.get(index + 1).is_none_or(|next| next - time > 3 * SEEK_MARGIN);
+        is_isolated.then_some(Seek { time: time + SEEK_MARGIN, anchor_index })
+    }
+
     /// Returns `None` if `span` has to be decoded from the start of the source.
     fn plan_seek(&self, span: &Range<usize>) -> Option<Seek> {
         let DecodedVideo { timestamps, times, .. } = &self.film.video.decoded;
@@ -226,18 +273,17 @@ impl<'a> VideoEncoder<'a> {
         (count > 1).then(|| Seek { time: self.keyframe_times[count - 1], anchor_index })
     }
 
-    /// Returns one part for each of `targets`. `keyframes` count from the start of `span`.
+    /// Returns one part for each output of `invocation`.
     fn encode_span(
         &self,
         span: &Range<usize>,
-        keyframes: &[usize],
-        targets: &[EncodingTarget],
-        seek: Option<Seek>,
+        invocation: Invocation,
+        output_count: usize,
         report_ratio: &mut dyn FnMut(f64),
     ) -> Result<Vec<TrackPart>, MediaError> {
         let [start, end] = [span.start, span.end].map(|index| self.schedule.get_frame_time(index));
         let directory = self.film.input.run_encoding(
-            vec![self.create_invocation(span, keyframes, targets, seek)],
+            vec![invocation],
             &format!("encoding the video from {:.1} s", to_seconds(start)),
             &mut |time| report_ratio(time as f64 / (end - start) as f64),
         )?;
@@ -256,15 +302,17 @@ impl<'a> VideoEncoder<'a> {
             last.duration = (part.header.to_ticks(end) - last.decode_time) as u32;
             Ok(part)
         };
-        (0..targets.len()).map(read_part).collect()
+        (0..output_count).map(read_part).collect()
     }
 
+    /// `keyframes` count from the start of `span`.
     fn create_invocation(
         &self,
         span: &Range<usize>,
         keyframes: &[usize],
         targets: &[EncodingTarget],
         seek: Option<Seek>,
+        hdr_parameters: &str,
     ) -> Invocation {
         let mut invocation = Invocation::new_ffmpeg()
             .add_options("-copyts -filter_complex_threads 1 -threads 1")
@@ -277,24 +325,19 @@ impl<'a> VideoEncoder<'a> {
             .add_argument("-filter_complex", self.create_filter_graph(span, targets, seek));
         let Rational { numerator, denominator } = self.schedule.tick_rate;
         let conditions: String = keyframes.iter().map(|index| format!("+eq(n,{index})")).collect();
-        for (index, &EncodingTarget { peak_bit_s, is_rendition, .. }) in targets.iter().enumerate()
-        {
-            // A segment of 2 s holds at most twice the rate plus the buffer.
-            let [rate, buffer] = if is_rendition && self.film.packaging_version >= 3 {
-                [peak_bit_s / 5 * 4, peak_bit_s / 5 * 2]
-            } else {
-                [peak_bit_s; 2]
-            };
+        for (index, &target) in targets.iter().enumerate() {
             invocation = invocation
                 .add_options(&format!(
                     "-map [output{index}] -fps_mode passthrough \
-                     -enc_time_base {denominator}/{numerator} -force_key_frames expr:0{conditions} \
-                     -c:v libx264 -threads 1 -preset faster -crf 20 -forced-idr 1 -g 1000 \
-                     -maxrate {rate} -bufsize {buffer} -x264-params \
-                     scenecut=0:stitchable=1:cpu-independent=1:chromaloc=0:fps={}",
-                    self.peak_frame_rate,
+                     -enc_time_base {denominator}/{numerator} -force_key_frames expr:0{conditions}"
                 ))
-                .add_options(&self.main_format.resolve_color().normalize().to_options())
+                .add_options(&create_codec_options(
+                    target,
+                    self.film.packaging_version,
+                    self.peak_frame_rate,
+                    hdr_parameters,
+                ))
+                .add_options(&self.get_output_color(target.is_hdr).to_options())
                 .add_track_output(index);
         }
         invocation
@@ -307,9 +350,10 @@ impl<'a> VideoEncoder<'a> {
         seek: Option<Seek>,
     ) -> String {
         let (stream, decoded) = (self.film.video.stream, &self.film.video.decoded);
-        let (source_frames, (_, format)) =
+        let (mut source_frames, (_, format)) =
             (self.get_source_frames(span), self.find_run(span.start));
         let anchor_index = seek.map_or(0, |seek| seek.anchor_index);
+        source_frames.start = source_frames.start.max(anchor_index);
         let mut filters = Vec::new();
         if seek.is_some() {
             let anchor_time = decoded.times[anchor_index];
@@ -333,17 +377,40 @@ impl<'a> VideoEncoder<'a> {
             &self.schedule.frames[span.clone()],
             source_frames.start,
         ));
-        let color = self.main_format.resolve_color().normalize();
-        // From version 3 on, a track does not depend on which others are encoded with it.
-        let size = match self.film.packaging_version {
-            ..3 => targets[0].size,
-            _ => compute_main_size(self.get_source_size()),
+        format!(
+            "[0:{}]{},{}",
+            stream.index,
+            filters.join(","),
+            self.create_outputs(format, targets)
+        )
+    }
+
+    /// Returns the end of a filter graph, which turns frames of `format` into each of `targets`.
+    fn create_outputs(&self, format: &PictureFormat, targets: &[EncodingTarget]) -> String {
+        let convert_to = |size, is_hdr| {
+            let orientation = self.film.video.stream.get_orientation();
+            format.create_conversion_filters(orientation, size, &self.get_output_color(is_hdr))
         };
-        filters.push(format.create_conversion_filters(stream.get_orientation(), size, &color));
-        let mut graph =
-            format!("[0:{}]{},split={}", stream.index, filters.join(","), targets.len());
-        graph.extend((0..targets.len()).map(|index| format!("[full{index}]")));
-        for (index, EncodingTarget { size: [width, height], .. }) in targets.iter().enumerate() {
+        // From version 3 on, a track does not depend on which others are encoded with it.
+        let hd_size = match self.film.packaging_version {
+            ..3 => targets[0].size,
+            _ => compute_hd_size(self.get_source_size()),
+        };
+        let (mut graph, mut indices) = (String::new(), 0..targets.len());
+        if let Some(main) = targets.first().filter(|target| !target.is_rendition)
+            && (main.is_hdr || main.size != hd_size)
+        {
+            let output = format!("{},setsar=1[output0]", convert_to(main.size, main.is_hdr));
+            indices.start = 1;
+            if indices.is_empty() {
+                return output;
+            }
+            graph = format!("split[main][rest];[main]{output};[rest]");
+        }
+        graph += &format!("{},split={}", convert_to(hd_size, false), indices.len());
+        graph.extend(indices.clone().map(|index| format!("[full{index}]")));
+        for index in indices {
+            let [width, height] = targets[index].size;
             graph += &format!(";[full{index}]scale={width}:{height},setsar=1[output{index}]");
         }
         graph

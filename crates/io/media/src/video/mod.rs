@@ -1,5 +1,6 @@
 //! A film's video tracks: a copy where that is safe, and encodings at one or more sizes.
 
+mod codecs;
 mod copy;
 mod encoder;
 mod timing;

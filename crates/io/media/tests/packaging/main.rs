@@ -11,4 +11,5 @@ mod streams;
 mod subtitles;
 mod support;
 mod timing;
+mod uhd;
 mod versions;

@@ -34,7 +34,10 @@ fn copies_playable_streams_with_identical_frames() {
     ] {
         let source = workspace.generate_source(name, &format!("{VIDEO} {options}"));
         let film = workspace.package_checked(&source, &PackageOptions::default());
-        assert!(film.notes.iter().all(|note| note.contains("copied")), "{name}: {:?}", film.notes);
+        let (fallbacks, notes): (Vec<_>, Vec<_>) =
+            film.notes.iter().partition(|note| note.starts_with("video:90p: encoded as H.264"));
+        assert!(notes.iter().all(|note| note.contains("copied")), "{name}: {notes:?}");
+        assert_eq!(fallbacks.len(), usize::from(matches!(name, "vp9.webm" | "av1.mkv")), "{name}");
         let exported = workspace.export_film(&film);
         assert_eq!(workspace.hash_frames(&exported), workspace.hash_frames(&source), "{name}");
         let options = "-select_streams a -count_packets -show_entries stream=nb_read_packets";
@@ -55,8 +58,8 @@ fn encodes_other_video_and_says_why() {
     let noise = "-f lavfi -i color=s=640x360:r=25:d=2,noise=alls=100:allf=t -preset ultrafast";
     for (name, arguments, reason, size, frame_count) in [
         ("a.mov", format!("{VIDEO} -c:v prores"), "prores", (160, 90), 175),
-        ("a.mkv", format!("{VIDEO} {hevc}"), "hevc", (160, 90), 175),
-        ("hdr.mkv", format!("{VIDEO} {hevc} {hdr}"), "tone-mapped", (160, 90), 175),
+        ("a.mkv", format!("{VIDEO} {hevc} -pix_fmt yuv422p"), "hevc", (160, 90), 175),
+        ("hdr.mkv", format!("{VIDEO} {hevc} {hdr}"), "10-bit HEVC", (160, 90), 175),
         (
             "a.webm",
             format!("{VIDEO} -s 161x91 -c:v vp9 -deadline realtime"),
@@ -67,7 +70,7 @@ fn encodes_other_video_and_says_why() {
         (
             "hlg.mkv",
             format!("{VIDEO} {H264} -vf setparams=color_trc=arib-std-b67"),
-            "tone-mapped",
+            "10-bit HEVC",
             (160, 90),
             175,
         ),

@@ -11,7 +11,7 @@ use blindcast_media::{
     PackagedFilm, WorkDirectory, package_film,
 };
 use blindcast_packaging::{
-    MAX_SEGMENT_LENGTH, MuxTrack, TrackHeader, mux_clip, parse_initialization,
+    MuxTrack, TrackHeader, get_max_segment_length, mux_clip, parse_initialization,
 };
 use tempfile::TempDir;
 
@@ -128,7 +128,10 @@ impl Workspace {
         for (index, _) in film.metadata.iter_tracks().filter(|(_, track)| track.is_video()) {
             for (segment, times_ms) in (0..).zip(film.metadata.timeline.iter()) {
                 let content = read_content(&film, index, segment);
-                assert!(content.1.len() as u64 <= MAX_SEGMENT_LENGTH);
+                assert!(
+                    content.1.len() as u64
+                        <= get_max_segment_length(film.metadata.packaging_version)
+                );
                 assert_eq!(content.1.len(), film.get_segment_length(index, SegmentIndex(segment)));
                 let clip = mux_clip(&[to_mux_track(&content)], times_ms.start).unwrap();
                 let clip_path = self.write_file("clip.mp4", clip);

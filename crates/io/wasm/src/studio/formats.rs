@@ -32,7 +32,7 @@ pub fn needs_conversion(format: Ts<VideoFormat>) -> StudioResult<bool> {
 /// Throws the reason why the stream must be encoded.
 #[wasm_bindgen(js_name = checkVideoFormat)]
 pub fn check_video_format(format: Ts<VideoFormat>) -> StudioResult {
-    Ok(format.to_rust()?.0.check_copy().map_err(anyhow::Error::msg)?)
+    Ok(format.to_rust()?.0.check_copy(false).map_err(anyhow::Error::msg)?)
 }
 
 /// Throws the reason why the stream must be encoded.

@@ -6,7 +6,7 @@ use blindcast_packaging::{
     checks::{MAX_CHAPTER_COUNT, check_video_timing},
     ladder::{EncodingTarget, Ladder},
     plan::{
-        ChapterMark, Packet, Plan, SourceChapter, compute_audio_lead_ms, find_nearest,
+        ChapterMark, CutPoint, Packet, Plan, SourceChapter, compute_audio_lead_ms, find_nearest,
         list_chapter_marks, list_keyframes,
     },
     schedule::{FrameSchedule, Rational},
@@ -126,20 +126,18 @@ impl FilmPlanner {
             *origin,
             *duration,
             table.get_mean_bit_s(*duration),
+            self.film.packaging_version,
         )
         .map_err(anyhow::Error::msg)?;
         let packets: Vec<_> = (table.times.into_iter().zip(table.lengths).zip(table.is_key))
             .map(|((time, length), is_key)| Packet { time, length, is_key })
             .collect();
-        self.create_track_set(Plan::create(
-            &list_keyframes(&packets, *origin, *duration),
-            &self.marks,
-        ))
+        self.create_track_set(&list_keyframes(&packets, *origin, *duration))
     }
 
     #[wasm_bindgen(js_name = planEncoding)]
     pub fn plan_encoding(&self) -> StudioResult<TrackSet> {
-        self.create_track_set(Plan::create(&self.schedule.list_cut_points(), &self.marks))
+        self.create_track_set(&self.schedule.list_cut_points())
     }
 
     /// The renditions depend on the main video and the audio that `tracks` has.
@@ -156,11 +154,13 @@ impl FilmPlanner {
         let ladder = Ladder::new(self.film.size, &tracks.plan);
         let name_target =
             |name, EncodingTarget { size, peak_bit_s, .. }| VideoTarget { name, size, peak_bit_s };
-        let renditions = (ladder.list_default_sides(video_bit_s, audio_bit_s).into_iter())
-            .filter_map(|side| {
-                Some(name_target(format!("video:{side}p"), ladder.create_rendition_target(side)?))
-            });
-        let main = name_target("video".into(), ladder.create_main_target());
+        let renditions = (ladder
+            .list_default_sides(video_bit_s, audio_bit_s, self.film.packaging_version)
+            .into_iter())
+        .filter_map(|side| {
+            Some(name_target(format!("video:{side}p"), ladder.create_rendition_target(side)?))
+        });
+        let main = name_target("video".into(), ladder.create_hd_target());
         Ok(VideoTargets { main, renditions: renditions.collect() }.into_ts()?)
     }
 
@@ -209,7 +209,8 @@ impl FilmPlanner {
 }
 
 impl FilmPlanner {
-    fn create_track_set(&self, plan: Result<Plan, String>) -> StudioResult<TrackSet> {
+    fn create_track_set(&self, points: &[CutPoint]) -> StudioResult<TrackSet> {
+        let plan = Plan::create(points, &self.marks, self.film.packaging_version);
         let plan = plan.map_err(anyhow::Error::msg)?;
         let lead_ms = compute_audio_lead_ms(self.film.origin, self.film.audio_start);
         let mut origin = FilmOrigin::from_audio_lead(lead_ms);

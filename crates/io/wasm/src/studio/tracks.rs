@@ -113,7 +113,9 @@ impl TrackSet {
             .map_err(anyhow::Error::msg)?;
         let track = self.cut_segments(stream)?;
         track.table.get_header().check_channel_configuration().map_err(anyhow::Error::msg)?;
-        let peak_bit_s = track.table.measure_peak_bit_s(&self.metadata.timeline)?;
+        let peak_bit_s = track
+            .table
+            .measure_peak_bit_s(&self.metadata.timeline, self.metadata.packaging_version)?;
         let kind = TrackKind::Audio { codec, peak_bit_s, channel_count };
         self.metadata.tracks.push(describe_track(
             name,
@@ -221,11 +223,7 @@ impl TrackSet {
             disposable_flags.push(header.is_disposable(&data));
         }
         track.table.set_disposable_flags(disposable_flags);
-        self.metadata.tracks.push(track.table.describe_video(
-            name,
-            size,
-            &self.metadata.timeline,
-        )?);
+        self.metadata.tracks.push(track.table.describe_video(name, size, &self.metadata)?);
         self.contents.push(TrackContent::Samples(track));
         Ok(())
     }

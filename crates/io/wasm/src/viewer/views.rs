@@ -7,6 +7,7 @@ use blindcast_client_core::{
     reader::ReadReport,
 };
 use blindcast_format::{SegmentIndex, TrackIndex};
+use blindcast_packaging::parse_initialization;
 use blindcast_title::{OpenTitle, Track, TrackKind};
 use bytes::Bytes;
 use serde::Serialize;
@@ -57,6 +58,8 @@ struct PictureView {
     width: u32,
     height: u32,
     peak_bit_s: u32,
+    /// False for a track that the link does not grant.
+    is_hdr: bool,
 }
 
 #[derive(Serialize, Tsify)]
@@ -126,7 +129,10 @@ impl TrackView {
             mime_type: codec.map(|(codec, _)| format!("{kind}/mp4; codecs=\"{codec}\"")),
             picture: match track.kind.clone() {
                 TrackKind::Video { codec, peak_bit_s, width, height } => {
-                    Some(PictureView { codec, width, height, peak_bit_s })
+                    let is_hdr = (title.decrypt_initialization(index).ok()).is_some_and(|bytes| {
+                        parse_initialization(&bytes).is_ok_and(|header| header.is_hdr())
+                    });
+                    Some(PictureView { codec, width, height, peak_bit_s, is_hdr })
                 }
                 _ => None,
             },

@@ -1,0 +1,43 @@
+# Keeping 4K and HDR
+
+## Problem
+
+Every film above 12 Mbit/s, and every HDR or HEVC film, became H.264 of at most 1080p in SDR. Segments were limited to
+3 MiB. Stored films must still repair from their source, so the new rules are packaging version 5.
+
+## The main track
+
+| Option for HDR that cannot be copied | Result |
+| --- | --- |
+| Tone-map it, and keep only HDR that can be copied | Not chosen. x265's default GOPs are open and 10 s long, and masters are ProRes, so few real files would stay HDR |
+| VP9 or AV1 at 10 bits | Not built. Most iPhones and older TVs, which have the HDR screens, lack those decoders |
+| HEVC at 10 bits, with x265 on one thread | Chosen. It repeats its output exactly, so it repairs |
+
+The first design let `--no-renditions` turn an HDR film into one H.264 track. But a repair derives that flag from the
+tracks that the revision still has, so removing the last rendition would have made the main track irreparable. The main
+track therefore never depends on an option, and the H.264 rendition is always added.
+
+Copying up to 40 Mbit/s at first took 1080p away from viewers on ordinary links: a 1080p source had no 1080p rendition,
+because its encoded main track had served as one. A main track above 12 Mbit/s now gets a rendition of its own size. A
+test with films that 0.3.0 had uploaded showed the same gap for `--revision-of`, which inherits the saved renditions:
+a 20 Mbit/s copy replaced an encoding that had needed none. Such a revision now also gets the defaults.
+
+That test also deleted every pack of four films from 0.3.0 (HDR10 HEVC, 1440p, 20 Mbit/s and VP9). Uploading their
+sources with the new code restored downloads that were identical to the earlier ones.
+
+A dense track is cut at 1 s where its keyframes allow it, and otherwise at each keyframe, in segments of up to 15 MiB.
+Below 3 MiB, the cuts are those of version 4.
+
+HDR is declared only by the `colr` box in the track's encrypted header, and by its label. The metadata keeps its format.
+
+## The player
+
+"Auto" leaves out HDR on an SDR screen, because browsers tone-map it differently or not at all. It leaves out more than
+1080p on a screen with fewer than 1440 rows, which saves volunteers three quarters of the bytes.
+
+## Time
+
+Spans had 10 segments and one thread each, so a clip of 24 s used two cores. A 4K or HDR film now has at least 32 spans
+if it has that many segments. Each span used to decode up to two earlier GOPs, which would triple the decoding of a
+span of one segment, so a copied MP4 or Matroska source is sought to the exact keyframe. MPEG-TS is not: a seek that
+misses its keyframe decodes to the end of the file before it fails.
