@@ -62,6 +62,9 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Prefetching a premiere's scene](scene-prefetch.md)
 - [What routers send, and in which order](egress-scheduling.md)
 - [Routers under the full control load](router-load.md)
+- [Locating several segments per request](locating-ahead.md)
+- [The order of work in an overloaded router](ordered-overload.md)
+- [The cost of a viewer on the core thread](core-thread-cost.md)
 
 ## Connections
 

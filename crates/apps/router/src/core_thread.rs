@@ -18,6 +18,10 @@ use crate::{raft::Replica, store::files::run_blocking};
 /// Concurrent jobs of the core. One may decode a million-leaf manifest for a third of a second.
 const MAX_JOB_COUNT: usize = 4;
 
+/// Signatures that the socket workers have verified for the core, and the capabilities that it has signed.
+/// It holds those of several seconds of a premiere, in 5 MiB.
+const SIGNATURE_CACHE_SLOT_COUNT: usize = 1 << 17;
+
 /// Dropping it stops the thread.
 pub(crate) struct CoreThread {
     replica: Arc<Replica>,
@@ -32,6 +36,7 @@ impl CoreThread {
         config: DriverConfig,
         freshness: CatalogFreshness,
     ) -> anyhow::Result<Self> {
+        blindcast_format::enable_signature_cache(SIGNATURE_CACHE_SLOT_COUNT);
         let core_replica = replica.clone();
         let (driver, core) = run_blocking(move || create_core(&core_replica, config)).await?;
         core.call(|router, now| router.set_catalog_freshness(now, freshness));

@@ -9,8 +9,9 @@ static SLOTS: OnceLock<Box<[Mutex<Option<Entry>>]>> = OnceLock::new();
 
 /// Makes this process remember up to `slot_count` signatures that it has created or verified.
 ///
-/// It changes no result. It is off by default, because only a process that runs many nodes sees a
-/// signature repeatedly. There it saves a tenth of the CPU time (journal/simulator-speed.md).
+/// It changes no result. It is off by default, because most processes see each signature once. It saves
+/// a simulation a tenth of its CPU time (journal/simulator-speed.md), and lets a router verify on its
+/// socket workers (journal/core-thread-cost.md).
 pub fn enable_signature_cache(slot_count: usize) {
     SLOTS.get_or_init(|| (0..slot_count.max(1)).map(|_| Mutex::default()).collect());
 }

@@ -239,6 +239,13 @@ impl Ticket {
         let ticket = VerifiedTicket { claims, rental_ids, owner, delegate, credential_digest };
         ticket.check_expiry(now_s).map(|()| ticket)
     }
+
+    /// Checks only the signatures of [`Self::verify`], which needs no title.
+    pub fn verify_signatures(&self) -> Result<(), TicketError> {
+        self.verify_claims()?;
+        self.delegation.as_ref().map(|signed| signed.verify()).transpose()?;
+        Ok(())
+    }
 }
 
 /// A ticket with a valid signature chain. Only [`Ticket::verify`] constructs this type.

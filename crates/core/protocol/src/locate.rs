@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     PeerAddress, Priority, RequestId, RouterId,
-    capability::SignedCapability,
+    capability::{RENEWAL_INTERVAL, SignedCapability},
     nat::NatProfile,
     range::RangeOffer,
     seek_layout::SeekLayout,
@@ -29,6 +29,15 @@ pub const LANE_COUNT: usize = 12;
 
 /// Chunks that are at most this many blocks apart in a pack are granted and fetched as one range.
 const MAX_GAP_BLOCK_COUNT: u32 = 2;
+
+/// A reader repeats a request to the same router only after this time, when that router has dropped it.
+pub const LOCATE_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Time for which a reply's sources and lanes apply to its `Located::later_chunks`.
+pub const LOCATION_LIFETIME: Duration = RENEWAL_INTERVAL;
+
+/// Playback with a shorter buffer has `Priority::Prefill`, because one slow read may stall it.
+pub const MIN_SAFE_BUFFER: Duration = Duration::from_secs(5);
 
 pub type ChunkPosition = (TrackIndex, SegmentIndex);
 
@@ -75,6 +84,10 @@ pub enum LocateMessage {
     /// The reply is `Located` or `LocateRefused`.
     Locate(Box<Locate>),
     Located(Box<Located>),
+    /// The reader no longer needs the reply. A busy router then drops the request.
+    CancelLocate {
+        request: RequestId,
+    },
     LocateRefused {
         request: RequestId,
         denial: Denial,
@@ -214,6 +227,8 @@ pub struct Locate {
     pub downlink_bytes_per_s: Option<u32>,
     /// Time for which the reader has already waited, for example to connect.
     pub elapsed: Duration,
+    /// Time by which a busy router lets the seeks of others precede this request.
+    pub slack: Duration,
     /// The router forwards these to the sources that are neither connected nor failed.
     pub offers: Vec<PreparedOffer>,
     /// Peers to which the reader has a channel.
@@ -225,6 +240,43 @@ pub struct Locate {
 }
 
 impl Locate {
+    /// Returns the request of a reader without data channels, which asks for no push.
+    pub fn new(
+        request: RequestId,
+        root: MerkleRoot,
+        chunks: Vec<ChunkPosition>,
+        mode: ReadMode,
+    ) -> Self {
+        Self {
+            request,
+            root,
+            chunks,
+            mode,
+            urgent_percent: None,
+            layout: None,
+            other_router: None,
+            elapsed: Duration::ZERO,
+            slack: Duration::ZERO,
+            downlink_bytes_per_s: None,
+            offers: Vec::new(),
+            connected_peers: Vec::new(),
+            failed_peers: Vec::new(),
+            lanes: Vec::new(),
+        }
+    }
+
+    /// Returns about the bytes that the request occupies in memory.
+    pub fn estimate_size(&self) -> usize {
+        let descriptions = self.offers.iter().map(|offer| offer.description.0.len());
+        size_of::<Self>()
+            + size_of_val(&self.chunks[..])
+            + size_of_val(&self.offers[..])
+            + descriptions.sum::<usize>()
+            + size_of_val(&self.connected_peers[..])
+            + size_of_val(&self.failed_peers[..])
+            + size_of_val(&self.lanes[..])
+    }
+
     /// Returns whether the reader, whose network is `nat`, would read `source` over a data channel.
     pub fn can_connect(&self, nat: NatProfile, source: &Source) -> bool {
         !self.lanes.is_empty()
@@ -240,8 +292,11 @@ pub struct Located {
     pub request: RequestId,
     /// In the order of the request.
     pub chunks: Vec<LocatedChunk>,
+    /// For the playback of a large audience: the same tracks of the following segments in `packs`, segment
+    /// by segment. For `LOCATION_LIFETIME` the reader may play them without a further request.
+    pub later_chunks: Vec<LocatedChunk>,
     pub packs: Vec<PackSources>,
-    /// Grants the chunks' blocks. Repeating the request renews it.
+    /// Grants the blocks of `chunks` and `later_chunks`. Repeating the request renews it.
     pub capability: SignedCapability,
     /// Replacements for the request's lanes, by lane index.
     pub lanes: Vec<Option<Source>>,

@@ -24,7 +24,8 @@ const OVERLOAD_WINDOW: Duration = Duration::from_millis(500);
 pub struct FairQueue {
     /// The waiting connections of each network in `order`, and since when each waits.
     connections: FxHashMap<IpAddr, VecDeque<(ConnectionId, Timestamp)>>,
-    order: VecDeque<IpAddr>,
+    /// Each with the time since which it waits for its turn.
+    order: VecDeque<(IpAddr, Timestamp)>,
     /// Start of the first network's turn.
     turn_start: Option<Timestamp>,
     /// Since when every connection has waited too long.
@@ -46,10 +47,15 @@ impl FairQueue {
         self.last_wait
     }
 
+    /// Returns the time since the first network began to wait for its turn. A flood does not lengthen it.
+    pub(crate) fn get_turn_delay(&self, now: Timestamp) -> Duration {
+        self.order.front().map_or(Duration::ZERO, |(_, since)| now - *since)
+    }
+
     /// Adds a connection that is not waiting yet.
     pub fn push(&mut self, network: IpAddr, connection: ConnectionId, now: Timestamp) {
         let connections = self.connections.entry(network).or_insert_with(|| {
-            self.order.push_back(network);
+            self.order.push_back((network, now));
             VecDeque::new()
         });
         connections.push_back((connection, now));
@@ -57,11 +63,13 @@ impl FairQueue {
 
     /// Removes and returns the connection whose messages are next.
     pub fn pop(&mut self, now: Timestamp) -> Option<ConnectionId> {
-        if self.turn_start.take_if(|start| now - *start >= TURN_DURATION).is_some() {
-            self.order.rotate_left(1);
+        if self.turn_start.take_if(|start| now - *start >= TURN_DURATION).is_some()
+            && let Some((network, _)) = self.order.pop_front()
+        {
+            self.order.push_back((network, now));
         }
         loop {
-            let Some(network) = self.order.front() else {
+            let Some((network, _)) = self.order.front() else {
                 self.late_since = None;
                 return None;
             };

@@ -55,6 +55,19 @@ pub(crate) fn split_into_frames(priority: Priority, stream: &[u8]) -> Vec<Bytes>
     stream.chunks(MAX_FRAME_LENGTH - 1).map(|part| [&header, part].concat().into()).collect()
 }
 
+/// Returns the whole messages at the start of a control frame. If the frame continues an earlier message,
+/// they are none or arbitrary.
+pub fn peek_control_messages(frame: &[u8]) -> impl Iterator<Item = Message> {
+    let control = parse_frame(frame).ok().filter(|(priority, _)| *priority == Priority::Control);
+    let mut stream = control.map_or(&[][..], |(_, stream)| stream);
+    std::iter::from_fn(move || {
+        let (prefix, rest) = stream.split_first_chunk()?;
+        let bytes;
+        (bytes, stream) = rest.split_at_checked(u32::from_le_bytes(*prefix) as usize)?;
+        Message::decode(bytes).ok()
+    })
+}
+
 /// What a [`Multiplexer`](crate::Multiplexer) sends: bytes in a driver, and only lengths and whole
 /// messages in the simulator.
 pub trait Frame {

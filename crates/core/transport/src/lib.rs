@@ -7,6 +7,7 @@ mod limits;
 mod multiplexer;
 mod pacer;
 pub mod range;
+mod request_queue;
 mod saturation;
 mod schedule;
 mod sctp;
@@ -18,8 +19,9 @@ pub use description::{
     Candidate, CandidateAddress, CandidateKind, Description, DescriptionError, DtlsRole,
 };
 pub use fair_queue::{FairQueue, MAX_INPUTS_PER_TURN};
-pub use frame::{Frame, FrameError, MAX_FRAME_LENGTH};
+pub use frame::{Frame, FrameError, MAX_FRAME_LENGTH, peek_control_messages};
 pub use limits::{ConnectionError, Limits};
 pub use multiplexer::{ConnectionKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit};
+pub use request_queue::RequestQueue;
 pub use sctp::{SctpAssociation, SctpError};
 pub use traffic::{Traffic, TrafficCounters};

@@ -7,6 +7,7 @@ use std::time::Duration;
 use blindcast_protocol::{ConnectionId, EgressRate, Priority, RequestId, Timestamp};
 use blindcast_transport::{
     ConnectionError, ConnectionKind, FrameError, Limits, MAX_FRAME_LENGTH, Multiplexer, Transmit,
+    peek_control_messages,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use support::{CONNECTIONS, START, create_data, create_multiplexer, create_ping, drain_frames};
@@ -355,4 +356,15 @@ fn earlier_deadline_overtakes_the_queued_data_of_its_connection() {
     let messages = receive_all(&drain_frames(&mut sender, START));
     assert_eq!(messages[0], (CONNECTIONS[0], create_data(2, 100).encode()));
     assert_eq!(messages.len(), 4);
+}
+
+#[test]
+fn peeking_returns_the_whole_messages_of_a_control_frame() {
+    for (priority, expected_count) in [(Priority::Control, 2), (Priority::Seek, 0)] {
+        let mut sender = create_multiplexer(Limits::default());
+        (0..2).for_each(|_| sender.send(CONNECTIONS[0], priority, create_data(1, 10)));
+        let (_, frame) = poll_frame(&mut sender);
+        assert_eq!(peek_control_messages(&frame).count(), expected_count);
+        assert_eq!(peek_control_messages(&frame[..frame.len() - 1]).count(), expected_count / 2);
+    }
 }

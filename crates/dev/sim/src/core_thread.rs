@@ -1,14 +1,19 @@
 //! A router's core thread as one server, behind which its inputs wait.
 //!
 //! Inputs are served in the native driver's order: those of trusted connections first, and then
-//! the others in turns. Timeouts do not wait. Work takes effect when it starts, and then keeps
-//! the thread busy for its cost.
+//! the others in turns, and locate requests by `RequestQueue`. Timeouts do not wait. Work takes effect
+//! when it starts, and then keeps the thread busy for its cost.
 
-use std::{collections::VecDeque, net::IpAddr, sync::LazyLock, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::IpAddr,
+    sync::LazyLock,
+    time::Duration,
+};
 
 use blindcast_protocol::{ConnectionId, Input, Output, Timestamp, session::get_client_network};
-use blindcast_testkit::router_costs::{CostTable, Work};
-use blindcast_transport::{FairQueue, MAX_INPUTS_PER_TURN};
+use blindcast_testkit::router_costs::{CostTable, Work, WorkKind};
+use blindcast_transport::{FairQueue, MAX_INPUTS_PER_TURN, RequestQueue};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
@@ -36,6 +41,7 @@ pub(crate) struct CoreThread {
     clients: FxHashMap<ConnectionId, Client>,
     range_connections: FxHashSet<ConnectionId>,
     fair_queue: FairQueue,
+    requests: RequestQueue,
     /// In nanoseconds, because many costs are near the resolution of a `Timestamp`.
     busy_until_ns: u64,
     last_timeout: Option<Timestamp>,
@@ -43,6 +49,8 @@ pub(crate) struct CoreThread {
     /// The second in which the latest work started, and the cost of all work that started in it.
     current_second: u64,
     current_busy_ns: u64,
+    /// Only for the debug log.
+    current_work_counts: BTreeMap<WorkKind, u32>,
     max_busy_ns: u64,
 }
 
@@ -70,33 +78,47 @@ impl CoreThread {
         client.inputs.push_back(input);
     }
 
-    /// Returns the next input and charges for it, unless the thread is busy at `now`.
-    pub(crate) fn pop_input(&mut self, now: Timestamp) -> Option<Input> {
-        if self.get_idle_time() > now {
-            return None;
-        }
-        while self.ready_inputs.is_empty() {
-            let connection = self.fair_queue.pop(now)?;
-            let Some(Client { network, inputs }) = self.clients.get_mut(&connection) else {
-                continue;
+    /// Returns the next input with its delay and charges for it, unless the thread is busy at `now`.
+    pub(crate) fn pop_input(&mut self, now: Timestamp) -> Option<(Input, Duration)> {
+        while self.get_idle_time() <= now {
+            let next = if let Some(input) = self.ready_inputs.pop_front() {
+                let is_range_input = self.range_connections.contains(&input.get_connection());
+                if let Input::Closed { connection, .. } = input {
+                    self.clients.remove(&connection);
+                    self.range_connections.remove(&connection);
+                }
+                if is_range_input {
+                    self.charge_cpu_time(now, RANGE_COSTS.node_input_us);
+                    return Some((input, self.fair_queue.get_last_wait()));
+                }
+                self.charge_work(now, Work::for_reception(&input));
+                let delay = self.fair_queue.get_last_wait();
+                self.requests.admit_input(now, delay, input).map(|input| (input, delay))
+            } else if let Some(request) = self.requests.pop_input(now, &self.fair_queue) {
+                Some(request)
+            } else if self.take_turn(now) || !self.requests.is_empty() {
+                None
+            } else {
+                break;
             };
+            if let Some((input, delay)) = next {
+                self.charge_work(now, Work::for_input(&input));
+                return Some((input, delay));
+            }
+        }
+        None
+    }
+
+    /// Returns false if no connection is waiting.
+    fn take_turn(&mut self, now: Timestamp) -> bool {
+        let Some(connection) = self.fair_queue.pop(now) else { return false };
+        if let Some(Client { network, inputs }) = self.clients.get_mut(&connection) {
             self.ready_inputs.extend(inputs.drain(..inputs.len().min(MAX_INPUTS_PER_TURN)));
             if !inputs.is_empty() {
                 self.fair_queue.push(*network, connection, now);
             }
         }
-        let input = self.ready_inputs.pop_front()?;
-        if self.range_connections.contains(&input.get_connection()) {
-            self.charge_cpu_time(now, RANGE_COSTS.node_input_us);
-        } else {
-            self.charge_work(now, Work::for_reception(&input));
-            self.charge_work(now, Work::for_input(&input));
-        }
-        if let Input::Closed { connection, .. } = input {
-            self.clients.remove(&connection);
-            self.range_connections.remove(&connection);
-        }
-        Some(input)
+        true
     }
 
     pub(crate) fn trust_connection(&mut self, connection: ConnectionId) {
@@ -114,6 +136,7 @@ impl CoreThread {
             self.charge_work(now, work);
         } else if let Output::Close { connection } = output {
             self.clients.remove(connection);
+            self.requests.remove_connection(*connection);
             self.ready_inputs.retain(|input| input.get_connection() != *connection);
         }
     }
@@ -128,11 +151,6 @@ impl CoreThread {
         self.last_timeout = None;
     }
 
-    /// See `Node::set_input_delay`.
-    pub(crate) fn get_input_delay(&self) -> Duration {
-        self.fair_queue.get_last_wait()
-    }
-
     /// See `Node::handle_overload`.
     pub(crate) fn is_overloaded(&self, now: Timestamp) -> bool {
         self.fair_queue.is_overloaded(now)
@@ -140,7 +158,8 @@ impl CoreThread {
 
     /// Schedules a `Signal::CoreThreadTimer` for the next waiting input.
     pub(crate) fn arm_timer(&mut self, context: &mut Context<'_>) {
-        if !self.ready_inputs.is_empty() || !self.fair_queue.is_empty() {
+        if !self.ready_inputs.is_empty() || !self.fair_queue.is_empty() || !self.requests.is_empty()
+        {
             let time = self.get_idle_time();
             self.timer.arm(context, time, || Signal::CoreThreadTimer);
         }
@@ -157,6 +176,9 @@ impl CoreThread {
 
     fn charge_work(&mut self, now: Timestamp, work: Work) {
         self.charge_cpu_time(now, COSTS.get_cpu_us(work));
+        if tracing::enabled!(tracing::Level::DEBUG) {
+            *self.current_work_counts.entry(work.kind).or_default() += 1;
+        }
     }
 
     fn charge_cpu_time(&mut self, now: Timestamp, cpu_us: f64) {
@@ -165,6 +187,8 @@ impl CoreThread {
         self.busy_until_ns = start_ns + cost_ns;
         let second = start_ns / NANOSECONDS_PER_SECOND;
         if std::mem::replace(&mut self.current_second, second) != second {
+            let work_counts = std::mem::take(&mut self.current_work_counts);
+            tracing::debug!(second, busy_ms = self.current_busy_ns / 1_000_000, ?work_counts);
             self.current_busy_ns = 0;
         }
         self.current_busy_ns += cost_ns;
@@ -198,7 +222,7 @@ mod tests {
     /// Returns the connection of the next input, which it serves as early as possible.
     fn serve_input(thread: &mut CoreThread) -> Option<u64> {
         let now = thread.get_idle_time().max(START_TIME);
-        thread.pop_input(now).map(|input| input.get_connection().0)
+        thread.pop_input(now).map(|(input, _)| input.get_connection().0)
     }
 
     #[test]

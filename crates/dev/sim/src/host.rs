@@ -202,8 +202,10 @@ impl<A: Application> Host<A> {
                     thread.push_input(context.now, input);
                     continue;
                 }
-                (Some(thread), None) => (thread.pop_input(context.now))
-                    .inspect(|_| node.set_input_delay(thread.get_input_delay())),
+                (Some(thread), None) => thread.pop_input(context.now).map(|(input, delay)| {
+                    node.set_input_delay(delay);
+                    input
+                }),
                 (None, input) => input,
             };
             let Some(mut input) = input else { break };

@@ -170,7 +170,10 @@ impl<N: Node> Driver<N> {
             }
             if let Some(event) = node.poll_event() {
                 handle_event(&mut node, now, event);
-            } else if let Some(input) = self.network.pop_input() {
+            } else if let Some((input, delay)) =
+                self.network.pop_input().or_else(|| self.network.pop_request())
+            {
+                node.set_input_delay(delay);
                 self.report_activity(Activity::Input(&input));
                 if let Input::RangeAccepted { connection, .. } = input {
                     let is_trusted = node.is_connection_trusted(connection);
@@ -182,7 +185,6 @@ impl<N: Node> Driver<N> {
                 let Network { websockets, context, .. } = &mut *self.network;
                 websockets.finish_turn(context, connection, node.is_connection_trusted(connection));
             } else if let Some(connection) = self.network.take_turn() {
-                node.set_input_delay(self.network.websockets.get_input_delay());
                 last_turn = Some(connection);
             } else {
                 let deadline = node.poll_timeout();

@@ -10,11 +10,11 @@ use std::{
 use blindcast_protocol::{
     ConnectionId, Input, Message, Output, Timestamp, transfer::TransferMessage,
 };
-use blindcast_transport::{ConnectionKind, Limits, Multiplexer, Transmit};
+use blindcast_transport::{ConnectionKind, Limits, Multiplexer, RequestQueue, Transmit};
 use rustc_hash::FxHashSet;
 
 use crate::{
-    clock::{find_earliest, get_time},
+    clock::{find_earliest, get_time, to_timestamp},
     config::DriverConfig,
     context::{ConnectionContext, Outage},
     range::RangeLinks,
@@ -37,6 +37,7 @@ pub(crate) struct Network {
     pub(crate) ranges: RangeLinks,
     /// The connections that the node has neither closed nor been told are closed.
     pub(crate) known_connections: FxHashSet<ConnectionId>,
+    requests: RequestQueue,
     turns_share: TimeShare,
     transmit_share: TimeShare,
 }
@@ -61,6 +62,7 @@ impl Network {
             channels: Channels::new(&config),
             ranges: RangeLinks::default(),
             known_connections: FxHashSet::default(),
+            requests: RequestQueue::default(),
             turns_share: TimeShare::default(),
             transmit_share: TimeShare::default(),
         })
@@ -92,17 +94,28 @@ impl Network {
         }
     }
 
-    pub(crate) fn pop_input(&mut self) -> Option<Input> {
+    /// Returns the next input that does not wait in `requests`, and its delay.
+    pub(crate) fn pop_input(&mut self) -> Option<(Input, Duration)> {
         loop {
             let input = self.context.inputs.pop_front()?;
             let is_known = match &input {
                 Input::Closed { connection, .. } => self.known_connections.remove(connection),
                 input => self.known_connections.contains(&input.get_connection()),
             };
-            if is_known {
-                return Some(input);
+            let delay = self.websockets.fair_queue.get_last_wait();
+            if is_known
+                && let Some(input) = self.requests.admit_input(self.context.now, delay, input)
+            {
+                return Some((input, delay));
             }
         }
+    }
+
+    /// Returns the next request and its delay, unless it yields to a turn or the step's time is over.
+    pub(crate) fn pop_request(&mut self) -> Option<(Input, Duration)> {
+        let now = (!self.requests.is_empty()).then(Instant::now)?;
+        let has_time = self.turns_share.has_time(now, MIN_TURNS_DURATION);
+        has_time.then(|| self.requests.pop_input(to_timestamp(now), &self.websockets.fair_queue))?
     }
 
     pub(crate) fn apply_output(&mut self, output: Output) {
@@ -158,6 +171,7 @@ impl Network {
     }
 
     fn close_connection(&mut self, connection: ConnectionId) {
+        self.requests.remove_connection(connection);
         self.context.multiplexer.close_connection(connection);
         self.websockets.begin_closing(&mut self.context, connection);
         self.channels.begin_closing(&mut self.context, connection);
@@ -179,7 +193,10 @@ impl Network {
         {
             has_frames = self.transmit_batch(task);
         }
-        has_frames || !self.context.inputs.is_empty() || self.websockets.has_waiting_connection()
+        has_frames
+            || !self.context.inputs.is_empty()
+            || !self.requests.is_empty()
+            || self.websockets.has_waiting_connection()
     }
 
     /// Returns whether more frames may be ready.

@@ -112,6 +112,7 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
         other_router: None,
         downlink_bytes_per_s: None,
         elapsed: Default::default(),
+        slack: Default::default(),
         connected_peers: Vec::new(),
         failed_peers: Vec::new(),
         lanes: vec![None; offer_count as usize],

@@ -1,11 +1,15 @@
 //! The command line, and one machine's share of the routers, tabs and viewers.
 
-use std::{ops::Range, path::PathBuf};
+use std::{
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use anyhow::ensure;
 use blindcast_process::ports::find_free_ports;
 use blindcast_protocol::RouterId;
-use blindcast_router::{RouterConfig, Secret};
+use blindcast_router::{RouterConfig, Secret, TlsConfig};
 
 use crate::{burst::Burst, catalog::DATA_PACK_COUNT};
 
@@ -36,6 +40,9 @@ pub(crate) struct Arguments {
     /// Runs the routers in this program, and writes their CPU costs during the bursts to this file
     #[arg(long, requires = "bursts")]
     pub(crate) cost_table: Option<PathBuf>,
+    /// Serves all connections over TLS, with a generated certificate
+    #[arg(long, conflicts_with = "machines")]
+    tls: bool,
     /// Multiples of the departure rate of tabs that live 40 minutes, measured in this order
     #[arg(long, value_delimiter = ',', default_value = "1")]
     pub(crate) churn_factors: Vec<f64>,
@@ -96,10 +103,11 @@ impl Arguments {
 
     pub(crate) fn create_router_configs(
         &self,
-        directory: &std::path::Path,
+        directory: &Path,
         secret: &Secret,
     ) -> anyhow::Result<Vec<RouterConfig>> {
         let (mut configs, mut urls) = (Vec::new(), Vec::new());
+        let tls = self.tls.then(|| create_certificate(directory)).transpose()?;
         for id in 0..self.router_count {
             let host = self.machines.get(usize::from(id) % self.router_machines);
             let address = match host {
@@ -113,6 +121,8 @@ impl Arguments {
                 secret.clone(),
             );
             config.public_url = host.map(|host| format!("ws://{host}:{}", address.port()));
+            config.trusted_certificates_file = tls.as_ref().map(|tls| tls.certificate_file.clone());
+            config.tls.clone_from(&tls);
             urls.push(config.to_record()?.url);
             config.router_urls.clone_from(&urls);
             config.uplink_mbit_s = Some(1000.0);
@@ -121,4 +131,13 @@ impl Arguments {
         }
         Ok(configs)
     }
+}
+
+fn create_certificate(directory: &Path) -> anyhow::Result<TlsConfig> {
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let [certificate_file, private_key_file] =
+        ["certificate.pem", "key.pem"].map(|name| directory.join(name));
+    fs::write(&certificate_file, certified.cert.pem())?;
+    fs::write(&private_key_file, certified.signing_key.serialize_pem())?;
+    Ok(TlsConfig { certificate_file, private_key_file })
 }

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use blindcast_format::{
-    BlockRange, ChunkId, ChunkLocation, Manifest, PackId, PackRef, PackSerial, PackTree, Payload,
-    Revision, RevisionDescription, Segment, SegmentRange, SigningKey, Slice, Stripe,
-    StripeGeometry, Ticket, TicketClaims, TicketId, TitleId, TrackHeader, TrackIndex,
+    BlockRange, ChunkId, ChunkLocation, Delegation, Manifest, PackId, PackRef, PackSerial,
+    PackTree, Payload, Revision, RevisionDescription, Segment, SegmentRange, SigningKey, Slice,
+    Stripe, StripeGeometry, Ticket, TicketClaims, TicketId, TitleId, TrackHeader, TrackIndex,
     get_parity_pack_length,
 };
 use bytes::Bytes;
@@ -83,15 +83,23 @@ fn derive_owner_key(title_index: u32) -> SigningKey {
     SigningKey::from_seed(blake3::hash(&(title_index % OWNER_COUNT).to_le_bytes()).as_bytes())
 }
 
-/// Returns a ticket for all of the first title.
-pub(crate) fn issue_ticket(segment_count: u32) -> Ticket {
+/// Returns a function that issues a new ticket for all of the first title.
+pub(crate) fn create_ticket_issuer(segment_count: u32) -> impl Fn() -> Ticket {
     let revision = generate_revisions(1, segment_count).next().expect("one title is generated");
+    let (root, key) = (revision.get_root(), derive_owner_key(0));
     let create_range =
-        |track| SegmentRange { track: TrackIndex(track), start: 0, end: segment_count };
-    let ranges = (0..TRACK_COUNT as u16).map(create_range).collect();
-    let claims =
-        TicketClaims { id: TicketId(0), root: revision.get_root(), ranges, expiry_s: None };
-    Ticket::issue(&derive_owner_key(0), None, claims)
+        move |track| SegmentRange { track: TrackIndex(track), start: 0, end: segment_count };
+    let claims = Delegation {
+        delegate: key.get_public_key(),
+        title_id: revision.get_header().get_title_id(),
+        expiry_s: None,
+    };
+    let delegation = key.sign(claims);
+    move || {
+        let ranges = (0..TRACK_COUNT as u16).map(create_range).collect();
+        let claims = TicketClaims { id: TicketId(rand::random()), root, ranges, expiry_s: None };
+        Ticket::issue(&key, Some(delegation.clone()), claims)
+    }
 }
 
 fn generate_manifest(

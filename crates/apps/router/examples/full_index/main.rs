@@ -26,7 +26,8 @@ use std::{
 use anyhow::{Context, ensure};
 use blindcast_format::{PackSerial, PublicKey};
 use blindcast_router::{
-    OperatorClient, RouterConfig, RouterStatus, bootstrap_with_revisions, open_catalog,
+    OperatorClient, OperatorConfig, RouterConfig, RouterStatus, bootstrap_with_revisions,
+    open_catalog,
 };
 use blindcast_router_core::RouterStatistics;
 use clap::Parser;
@@ -127,6 +128,8 @@ impl Benchmark {
             status.is_ready && status.statistics.as_ref().is_some_and(&mut is_done)
         };
         while !self.client.get_status(&self.urls[router]).await.is_ok_and(&mut is_reached) {
+            let has_ended = self.routers.get(&router).is_some_and(Process::has_ended);
+            ensure!(!has_ended, "router {router} has ended");
             ensure!(started.elapsed() < READY_TIMEOUT, "timed out waiting for router {router}");
             sleep(Duration::from_millis(100)).await;
         }
@@ -163,6 +166,10 @@ impl Benchmark {
             let load = create_load(start..own_peers.end.min(start + peers_per_process));
             let population = Population { router_urls: self.urls.clone(), load };
             let mut command = Command::new(std::env::current_exe()?);
+            // Each peer loads the system's certificates, so these replace them.
+            if let Some(path) = &self.configs[0].trusted_certificates_file {
+                command.env("SSL_CERT_FILE", path).env_remove("SSL_CERT_DIR");
+            }
             command.env(POPULATION_VARIABLE, serde_json::to_string(&population)?);
             Ok(Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?))
         };
@@ -355,7 +362,11 @@ async fn run_benchmark() -> anyhow::Result<()> {
     let secret = arguments.get_secret();
     let configs = arguments.create_router_configs(directory.path(), &secret)?;
     let urls = configs.last().context("no router")?.router_urls.clone();
-    let client = OperatorClient::new(urls.clone(), secret.to_signing_key())?;
+    let client = OperatorClient::from_config(&OperatorConfig {
+        router_urls: urls.clone(),
+        operator_secret: secret,
+        trusted_certificates_file: configs[0].trusted_certificates_file.clone(),
+    })?;
     let pack_count = catalog::count_packs(arguments.title_count);
     Benchmark { arguments, configs, urls, client, pack_count, routers: BTreeMap::new() }.run().await
 }

@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     burst::{BURST_DURATION, Burst, VIEWER_LIFETIME},
-    catalog::{Contents, PACK_LENGTH, issue_ticket},
+    catalog::{Contents, PACK_LENGTH, create_ticket_issuer},
     tab::LoadTab,
     viewer::LoadViewer,
 };
@@ -116,11 +116,12 @@ async fn run_viewers(
     count: usize,
     segment_count: u32,
 ) -> anyhow::Result<()> {
-    let (ticket, end) = (issue_ticket(segment_count), Instant::now() + PREMIERE_DURATION);
+    let (issue_ticket, end) =
+        (create_ticket_issuer(segment_count), Instant::now() + PREMIERE_DURATION);
     let create_viewer = |_| {
         LoadViewer::new(
             router_urls.clone(),
-            ticket.clone(),
+            issue_ticket(),
             None,
             get_time() + ARRIVAL_WINDOW,
             get_time(),
@@ -138,11 +139,12 @@ async fn run_burst(
     segment_count: u32,
     burst: Burst,
 ) -> anyhow::Result<()> {
-    let (ticket, start, mut tasks) = (issue_ticket(segment_count), Instant::now(), Vec::new());
+    let (issue_ticket, start, mut tasks) =
+        (create_ticket_issuer(segment_count), Instant::now(), Vec::new());
     for index in 0..count {
         sleep_until(start + BURST_DURATION.mul_f64(index as f64 / count as f64)).await;
         let now = get_time();
-        let viewer = LoadViewer::new(router_urls.clone(), ticket.clone(), Some(burst), now, now);
+        let viewer = LoadViewer::new(router_urls.clone(), issue_ticket(), Some(burst), now, now);
         let handle = start_node(viewer)?;
         tasks.push(tokio::spawn(async move {
             sleep(VIEWER_LIFETIME).await;

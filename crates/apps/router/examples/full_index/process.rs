@@ -36,6 +36,10 @@ impl Process {
         procfs::process::Process::new(self.0.id() as i32)
     }
 
+    pub(crate) fn has_ended(&self) -> bool {
+        self.open_procfs().and_then(|process| process.stat()).is_ok_and(|stat| stat.state == 'Z')
+    }
+
     pub(crate) fn read_peak_rss_mib(&self) -> anyhow::Result<u64> {
         Ok(self.open_procfs()?.status()?.vmhwm.context("no VmHWM")? >> 10)
     }

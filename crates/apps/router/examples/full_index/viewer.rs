@@ -33,6 +33,8 @@ pub(crate) struct LoadViewer {
     seek_time: Timestamp,
     /// Request 0 is the seek, and the others continue the playback.
     request_count: u32,
+    /// The segments that the latest reply has located in advance, and the viewer has not played.
+    later_segment_count: usize,
     /// Time from the seek to the router's answer.
     pub(crate) locate_latency: Option<Duration>,
 }
@@ -57,6 +59,7 @@ impl LoadViewer {
             lanes: vec![None; LANE_COUNT],
             seek_time,
             request_count: 0,
+            later_segment_count: 0,
             locate_latency: None,
         }
     }
@@ -76,6 +79,9 @@ impl LoadViewer {
     fn send_locate(&mut self) {
         let (index, is_seek) = (self.request_count, self.request_count == 0);
         self.request_count += 1;
+        if let Some(count) = self.later_segment_count.checked_sub(1) {
+            return self.later_segment_count = count;
+        }
         let Some(address) = self.address else { return };
         // Outside a burst, a viewer stays at each position for the 30 s of a pack.
         let offset = if self.burst.is_some() { index } else { index / 15 };
@@ -99,6 +105,7 @@ impl LoadViewer {
             other_router: None,
             downlink_bytes_per_s: None,
             elapsed: Default::default(),
+            slack: Default::default(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),
             lanes: if has_lanes { self.lanes.clone() } else { Vec::new() },
@@ -167,6 +174,9 @@ impl LoadViewer {
                     self.locate_latency.get_or_insert(now - self.seek_time);
                     if self.get_delivery() == Delivery::Relay {
                         self.send_reads(&located);
+                    } else {
+                        self.later_segment_count =
+                            located.later_chunks.len() / located.chunks.len();
                     }
                     for (lane, cache) in self.lanes.iter_mut().zip(located.lanes) {
                         *lane = cache.map(|cache| cache.get_id()).or(*lane);

@@ -1,19 +1,26 @@
 //! Asks routers where the chunks of a read are, with a hedge to the standby and retries.
+//!
+//! A session loses no message, so a router is not asked again while it holds a request. A repetition would
+//! only lengthen its queue (journal/ordered-overload.md).
 
 use std::time::Duration;
 
 use blindcast_protocol::{
     Priority, RequestId, RouterId, Timestamp,
     capability::RENEWAL_INTERVAL,
-    locate::{Denial, Locate, LocateMessage, Located, MAX_LOCATE_PEER_COUNT, ReadMode},
+    locate::{
+        Denial, LOCATE_TIMEOUT, Locate, LocateMessage, Located, MAX_LOCATE_PEER_COUNT, ReadMode,
+    },
 };
 
-use crate::reader::{ReadError, ReadId, Reader};
+use crate::reader::{
+    ReadError, ReadId, Reader, later_segments::LaterSegments, read::PLAYBACK_DEADLINE,
+};
 
 /// Added to the expected round trip before a seek also asks the other router.
 const SEEK_HEDGE_MARGIN: Duration = Duration::from_millis(20);
 
-/// Interval between further requests, and the hedge margin of other reads.
+/// Least interval between retries, the hedge margin of other reads, and the slack of a hedge.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Reader {
@@ -26,14 +33,25 @@ impl Reader {
         };
         active.locate_at = Some(now + RETRY_INTERVAL);
         let mut routers = self.endpoint.list_request_routers();
+        (active.asked_routers).retain(|(router, sent_at)| {
+            routers.contains(router) && now - *sent_at < LOCATE_TIMEOUT
+        });
         // A router whose reply failed verification is asked again only if there is no other.
         if routers.iter().any(|router| Some(*router) != active.distrusted_router) {
             routers.retain(|router| Some(*router) != active.distrusted_router);
         }
-        if routers.is_empty() {
-            return;
-        }
-        let router = routers[active.report.locate_count as usize % routers.len()];
+        let mut rotation = (routers.iter().copied().cycle())
+            .skip(active.report.locate_count as usize)
+            .take(routers.len());
+        let is_unasked =
+            |router: &RouterId| active.asked_routers.iter().all(|asked| asked.0 != *router);
+        let Some(router) = rotation.find(is_unasked) else {
+            // Each timeout pings the routers, so their interval grows with the wait.
+            let wait =
+                active.asked_routers.last().map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
+            let retry_at = (now + wait / 2).min(active.fails_at);
+            return active.locate_at = active.locate_at.max(Some(retry_at));
+        };
         if let Some(rtt) =
             self.endpoint.get_gateway_rtt().filter(|_| active.report.locate_count == 0)
         {
@@ -42,22 +60,24 @@ impl Reader {
             } else {
                 RETRY_INTERVAL
             };
-            active.locate_at = Some(now + rtt.mul_f64(1.25) + margin);
+            let load = self.endpoint.get_router_load(now, router).unwrap_or_default();
+            let queue_delay = load.request_delay.min(RETRY_INTERVAL);
+            active.locate_at = Some(now + rtt.mul_f64(1.25) + margin + queue_delay);
         }
         if active.offers.is_empty() && active.parts.is_empty() {
             active.offers = self.endpoint.lend_offers(now);
         }
         active.report.locate_count += 1;
-        active.asked_router = Some((router, now));
+        let slack = match active.options.mode {
+            ReadMode::Seek => Duration::ZERO,
+            _ => active.started_at + active.options.deadline.unwrap_or(PLAYBACK_DEADLINE) / 2 - now,
+        };
+        let hedge_slack = RETRY_INTERVAL * active.asked_routers.len() as u32;
+        active.asked_routers.push((router, now));
 
         let failed_peers: Vec<_> = self.endpoint.list_failed_peers(now).collect();
         let connected_peers: Vec<_> = self.endpoint.list_connected_peers().collect();
-        for lane in &mut title.lanes {
-            lane.take_if(|source| {
-                failed_peers.contains(&source.get_id())
-                    || !connected_peers.contains(&source.get_id())
-            });
-        }
+        title.remove_failed_lanes(now, &self.endpoint);
         let lanes = title
             .lanes
             .iter()
@@ -76,6 +96,7 @@ impl Reader {
                 .find(|other| *other != router && active.report.locate_count == 1),
             downlink_bytes_per_s,
             elapsed: now - active.started_at,
+            slack: slack + hedge_slack,
             offers: active.offers.clone(),
             connected_peers: connected_peers
                 .into_iter()
@@ -97,7 +118,8 @@ impl Reader {
         let routers = self.endpoint.list_request_routers();
         let waiting = self.reads.iter().filter(|(_, active)| active.locate_at.is_some());
         let lost = waiting.filter(|(_, active)| {
-            active.asked_router.is_none_or(|(router, _)| !routers.contains(&router))
+            active.asked_routers.is_empty()
+                || active.asked_routers.iter().any(|(router, _)| !routers.contains(router))
         });
         for read in lost.map(|(&read, _)| read).collect::<Vec<_>>() {
             self.send_locate(now, read);
@@ -117,16 +139,8 @@ impl Reader {
                 self.fail_read(read, error);
                 continue;
             }
-            if active.asked_router.is_some() {
-                // Both routers have the request and have not reached the ping behind it. A repetition
-                // would only lengthen their queues (journal/real-machines.md).
-                let is_queued =
-                    active.report.locate_count >= 2 && self.endpoint.are_all_routers_pinged();
+            if !active.asked_routers.is_empty() {
                 self.endpoint.check_routers(now);
-                if is_queued {
-                    active.locate_at = Some(now + RETRY_INTERVAL);
-                    continue;
-                }
             }
             self.send_locate(now, read);
         }
@@ -143,7 +157,8 @@ impl Reader {
         if !matches!(denial, Denial::NotOpen | Denial::Unavailable) {
             return self.fail_read(read, denial.into());
         }
-        (active.last_error, active.asked_router) = (Some(denial.into()), None);
+        active.remove_request(router);
+        active.last_error = Some(denial.into());
         let root = active.root;
         self.reopen_title(now, root, router);
     }
@@ -156,13 +171,14 @@ impl Reader {
         located: &mut Located,
     ) {
         let read = ReadId(located.request.0);
-        let Some(active) = self.reads.get_mut(&read).filter(|active| active.locate_at.is_some())
-        else {
+        let Some(active) = self.reads.get_mut(&read) else { return };
+        let sent_at = active.remove_request(router).unwrap_or(now);
+        if active.locate_at.is_none() {
             return;
-        };
+        }
         let Some(title) = self.titles.get_mut(&active.root) else { return };
         let Some(header) = &title.header else { return };
-        let sent_at = active.asked_router.take().map_or(now, |(_, sent_at)| sent_at);
+        active.cancel_requests(read, &mut self.endpoint);
         for &(offer, peer) in &located.forwarded_offers {
             self.endpoint.bind_offer(sent_at, offer, router, peer);
         }
@@ -170,6 +186,7 @@ impl Reader {
         for (lane, replacement) in title.lanes.iter_mut().zip(&located.lanes) {
             *lane = replacement.or(*lane);
         }
+        title.later_segments = LaterSegments::new(now, router, &active.positions, located);
         (active.locate_at, active.renew_at) = (None, Some(now + RENEWAL_INTERVAL));
         // During a failover the holders register again within a few round trips.
         if located.packs.iter().any(|sources| sources.holders.is_empty()) && now < active.fails_at {
@@ -199,7 +216,6 @@ impl Reader {
         if let ReadError::InvalidReply { router, .. } = error {
             active.distrusted_router = Some(router);
         }
-        active.asked_router = None;
         active.locate_at = Some(now + RETRY_INTERVAL);
         if active.last_error.replace(error).is_none() {
             self.send_locate(now, read);

@@ -2,6 +2,7 @@
 //! root, or an explicit error, and holds no decryption key.
 
 mod error;
+mod later_segments;
 mod locating;
 mod premiere;
 mod progress;
@@ -176,7 +177,9 @@ impl Reader {
     ) -> ReadId {
         let read = ReadId(self.allocate_request().0);
         self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), options));
-        self.send_locate(now, read);
+        if !self.try_start_located_read(now, read) {
+            self.send_locate(now, read);
+        }
         self.process_endpoint_events(now);
         read
     }
@@ -196,6 +199,7 @@ impl Reader {
 
     fn remove_read(&mut self, read: ReadId) {
         if let Some(mut active) = self.reads.remove(&read) {
+            active.cancel_requests(read, &mut self.endpoint);
             active.cancel_fetches(&mut self.endpoint);
             active.offers.iter().for_each(|offer| self.endpoint.release_offer(offer.id));
         }
@@ -234,6 +238,11 @@ impl Reader {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 EndpointEvent::SessionsChanged { .. } | EndpointEvent::HelloSent { .. } => {
+                    if let EndpointEvent::HelloSent { router } = event {
+                        self.reads
+                            .values_mut()
+                            .for_each(|active| _ = active.remove_request(router));
+                    }
                     self.open_titles_on_new_routers(now);
                     self.resend_lost_locates(now);
                     self.offer_sharing();

@@ -7,7 +7,7 @@ use blindcast_format::{
     VerifiedHeader, VerifiedLeaf,
 };
 use blindcast_protocol::{
-    Priority, RouterId, Timestamp,
+    Priority, RequestId, RouterId, Timestamp,
     locate::{
         ChunkPosition, LocateMessage, Located, Push, ReadMode, get_chunk_blocks, list_block_ranges,
     },
@@ -27,7 +27,7 @@ const MAX_SEEK_DEADLINE: Duration = Duration::from_millis(1600);
 const MAX_SEEK_LATENCY: Duration = Duration::from_secs(2);
 
 /// Shorter than the two seconds that the previous segment plays.
-const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);
+pub(crate) const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);
 
 /// A failed attempt is repeated until this time after the start.
 const INTERACTIVE_RETRY_DURATION: Duration = Duration::from_secs(6);
@@ -75,14 +75,16 @@ pub(crate) struct ActiveRead {
     pub(crate) root: MerkleRoot,
     pub(crate) positions: Vec<ChunkPosition>,
     pub(crate) options: ReadOptions,
+    /// Limits the priority that the capability grants to playback.
+    pub(crate) max_priority: Priority,
     pub(crate) started_at: Timestamp,
     pub(crate) fails_at: Timestamp,
     /// When to send the next locate request. `None` while no reply is needed.
     pub(crate) locate_at: Option<Timestamp>,
     /// When to repeat the request, for a new capability.
     pub(crate) renew_at: Option<Timestamp>,
-    /// The router and send time of the latest unanswered request.
-    pub(crate) asked_router: Option<(RouterId, Timestamp)>,
+    /// The routers that hold an unanswered request, and its send time.
+    pub(crate) asked_routers: Vec<(RouterId, Timestamp)>,
     pub(crate) distrusted_router: Option<RouterId>,
     pub(crate) offers: Vec<PreparedOffer>,
     pub(crate) parts: Vec<Part>,
@@ -113,11 +115,12 @@ impl ActiveRead {
             progress: vec![ChunkProgress::default(); progress_count],
             positions,
             options,
+            max_priority: Priority::Control,
             started_at: now,
             fails_at: now + retry_duration,
             locate_at: None,
             renew_at: None,
-            asked_router: None,
+            asked_routers: Vec::new(),
             distrusted_router: None,
             offers: Vec::new(),
             parts: Vec::new(),
@@ -132,6 +135,21 @@ impl ActiveRead {
 
     pub(crate) fn get_locate_time(&self) -> Option<Timestamp> {
         self.locate_at.or(self.renew_at)
+    }
+
+    /// Returns the send time of the request that `router` has answered or lost.
+    pub(crate) fn remove_request(&mut self, router: RouterId) -> Option<Timestamp> {
+        self.asked_routers
+            .extract_if(.., |(asked, _)| *asked == router)
+            .next()
+            .map(|(_, time)| time)
+    }
+
+    pub(crate) fn cancel_requests(&mut self, read: ReadId, endpoint: &mut Endpoint) {
+        for (router, _) in self.asked_routers.drain(..) {
+            let cancel = LocateMessage::CancelLocate { request: RequestId(read.0) };
+            endpoint.send_to_router(router, Priority::Control, cancel);
+        }
     }
 
     pub(crate) fn cancel_fetches(&mut self, endpoint: &mut Endpoint) {
@@ -195,7 +213,7 @@ impl ActiveRead {
                         now,
                         pack,
                         blocks,
-                        located.capability.get_unverified().grant.priority,
+                        located.capability.get_unverified().grant.priority.max(self.max_priority),
                         sources,
                         deadline,
                     )

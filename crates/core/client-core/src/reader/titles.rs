@@ -8,8 +8,9 @@ use blindcast_protocol::{
     locate::{Denial, LANE_COUNT, LocateMessage},
     signal::Source,
 };
+use blindcast_transfer::Endpoint;
 
-use crate::reader::{ReadError, Reader, ReaderEvent, ReplyError};
+use crate::reader::{ReadError, Reader, ReaderEvent, ReplyError, later_segments::LaterSegments};
 
 /// Covers a failover and the election of a leader, which a router needs for a title that it lacks.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +31,7 @@ pub(crate) struct Title {
     pending: Option<PendingOpen>,
     pub(crate) premiere: Option<Premiere>,
     pub(crate) lanes: Vec<Option<Source>>,
+    pub(crate) later_segments: Option<Box<LaterSegments>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +60,17 @@ struct PendingOpen {
 }
 
 impl Title {
+    /// The next read then asks a router, which replaces those lanes.
+    pub(crate) fn remove_failed_lanes(&mut self, now: Timestamp, endpoint: &Endpoint) {
+        let has_failed = |source: &mut Source| {
+            endpoint.list_failed_peers(now).any(|peer| peer == source.get_id())
+                || endpoint.list_connected_peers().all(|peer| peer != source.get_id())
+        };
+        if self.lanes.iter_mut().filter_map(|lane| lane.take_if(has_failed)).count() > 0 {
+            self.later_segments = None;
+        }
+    }
+
     pub(crate) fn get_timeout(&self) -> Option<Timestamp> {
         self.get_retry_time()
             .into_iter()
@@ -95,6 +108,7 @@ impl Reader {
                 pending: Some(pending),
                 premiere: None,
                 lanes,
+                later_segments: None,
             },
         );
         self.open_titles_on_new_routers(now);

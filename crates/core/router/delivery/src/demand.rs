@@ -26,6 +26,9 @@ const HOT_DURATION: Duration = Duration::from_millis(2500);
 const SCORE_TIME_CONSTANT_S: f64 = 3.0;
 const MIN_POPULAR_SCORE: f64 = 5.0;
 
+/// The score of about 30 viewers. Their requests keep a pack hot even if each covers many segments.
+const MIN_LARGE_AUDIENCE_SCORE: f64 = 45.0;
+
 /// Playback requests are shared with other routers if another local viewer requested the pack
 /// within this time.
 const SHARED_PLAYBACK_WINDOW: Duration = Duration::from_secs(2);
@@ -111,6 +114,12 @@ impl DemandTracker {
         self.packs.get(&serial).is_some_and(|pack| pack.is_popular(now))
     }
 
+    pub(crate) fn has_large_audience(&self, now: Timestamp, serial: PackSerial) -> bool {
+        self.packs.get(&serial).is_some_and(|pack| {
+            now < pack.hot_until && pack.get_score(now) >= MIN_LARGE_AUDIENCE_SCORE
+        })
+    }
+
     pub(crate) fn record_remote(&mut self, now: Timestamp, demand: Demand, holders: &[Source]) {
         let pack = self.packs.entry(demand.serial).or_default();
         if !pack.is_repetition(now, &demand) {
@@ -132,7 +141,7 @@ impl DemandTracker {
         let previous = pack.last_local_request.replace(now);
         let was_hot = now < pack.hot_until;
         pack.record(now, demand, holders);
-        pack.unreported_count += 1;
+        pack.unreported_count += demand.request_count;
         let is_reported = if was_hot {
             now - pack.reported_at >= REPORT_INTERVAL
         } else {

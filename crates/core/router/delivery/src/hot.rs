@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, Revision};
 use blindcast_protocol::{
     ConnectionId, Priority, RequestId,
-    locate::{LANE_COUNT, Locate, Located, ReadMode},
+    locate::{LANE_COUNT, Locate, Located, ReadMode, list_block_ranges},
     signal::Source,
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
 };
@@ -29,9 +29,8 @@ impl Delivery {
         let mut lane_units: [Vec<BlockRange>; LANE_COUNT] = Default::default();
         let is_reading = locate.mode != ReadMode::Prepare;
         let capability = located.capability.clone();
-        let granted = capability.get_unverified().grant.ranges.iter();
-        let units: Vec<_> = granted
-            .filter(|(serial, _)| is_reading && *serial == pack.serial)
+        let units: Vec<_> = (list_block_ranges(&located.chunks).into_iter())
+            .filter(|(other, _)| is_reading && *other == pack)
             .flat_map(|(_, blocks)| blocks.split_aligned(UNIT_BLOCK_COUNT))
             .collect();
         for &unit in &units {
@@ -69,6 +68,7 @@ impl Delivery {
             pack,
             units: &units,
             lane_bytes: lane_units.each_ref().map(count_lane_bytes),
+            segment_count: 1 + (located.later_chunks.len() / located.chunks.len()) as u32,
             is_seek: locate.mode == ReadMode::Seek,
             is_in_demand,
             is_reading,
@@ -76,6 +76,7 @@ impl Delivery {
         };
         let fill_backlog = self.lanes.get_fill_backlog(context.now);
         let Some(new_caches) = self.lanes.assign(context, &request) else {
+            located.later_chunks.clear();
             // An audience that prepares must not connect to the holders.
             return located.packs.iter_mut().for_each(|pack| pack.is_hot &= !is_reading);
         };

@@ -5,10 +5,11 @@ use std::time::Duration;
 use blindcast_format::{BlockRange, MerkleRoot, PackRef, PeerId, TitleId};
 use blindcast_protocol::{
     ConnectionId, Timestamp,
-    locate::{CacheParent, LANE_COUNT, LocateMessage},
+    locate::{CacheParent, LANE_COUNT, LOCATION_LIFETIME, LocateMessage},
     nat::{NatBehavior, NatProfile},
     signal::Source,
 };
+use rustc_hash::FxHashMap;
 
 use crate::{access::Access, context::Context};
 
@@ -53,6 +54,8 @@ pub(crate) struct LaneRequest<'a> {
     pub(crate) units: &'a [BlockRange],
     /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
     pub(crate) lane_bytes: [u64; LANE_COUNT],
+    /// Segments of about that size that the viewer reads before its next request.
+    pub(crate) segment_count: u32,
     pub(crate) is_seek: bool,
     /// False if the pack is hot only because its title is announced or awaited.
     pub(crate) is_in_demand: bool,
@@ -76,6 +79,7 @@ pub(crate) struct Cache {
     pub(crate) source: Source,
     /// The cache is a viewer that shares, and not a tab.
     pub(crate) is_viewer: bool,
+    /// Each with the time of its latest request, or the time until which that reply applies.
     pub(crate) viewers: Vec<(ConnectionId, Timestamp)>,
     /// When the cache would finish the seeks that were sent to it, and all reads at its share of the
     /// uplink.
@@ -121,8 +125,9 @@ impl Cache {
 
     pub(crate) fn record_read(&mut self, now: Timestamp, request: &LaneRequest, byte_count: f64) {
         self.viewers.retain(|(connection, _)| *connection != request.connection);
-        self.viewers.push((request.connection, now));
-        let duration = self.get_send_duration(byte_count);
+        let lifetime = if request.segment_count > 1 { LOCATION_LIFETIME } else { Duration::ZERO };
+        self.viewers.push((request.connection, now + lifetime));
+        let duration = self.get_send_duration(byte_count) * request.segment_count;
         self.busy_until = self.busy_until.max(now) + duration.div_f64(UPLINK_SHARE);
         if request.is_seek {
             self.seeks_until = self.seeks_until.max(now) + duration;
@@ -134,14 +139,24 @@ impl Cache {
 ///
 /// `is_renewal` also names the unchanged parents, which keeps the channels to them open.
 pub(crate) fn assign_parents(context: &mut Context, caches: &mut [Cache], is_renewal: bool) {
+    let indices: FxHashMap<_, _> =
+        caches.iter().enumerate().map(|(index, cache)| (cache.source.get_id(), index)).collect();
+    let find_index = |id: Option<PeerId>| indices.get(&id?).copied();
+    let mut child_counts = vec![0; caches.len()];
+    for parent_index in caches.iter().filter_map(|cache| find_index(cache.parent)) {
+        child_counts[parent_index] += 1;
+    }
     for index in 0..caches.len() {
         let Cache { source, parent: previous, remote_parent, .. } = caches[index];
-        let earlier = caches[..index].iter().map(|cache| cache.source);
-        let mut reachable = earlier.filter(|parent| parent.nat.can_connect(source.nat));
-        let count_children = |id| caches.iter().filter(|cache| cache.parent == Some(id)).count();
-        let parent = (reachable.clone().find(|parent| Some(parent.get_id()) == previous))
-            .or_else(|| reachable.find(|parent| count_children(parent.get_id()) < MAX_CHILD_COUNT))
-            .map(|source| CacheParent { source, is_playback_only: false })
+        let is_valid =
+            |other: &usize| *other < index && caches[*other].source.nat.can_connect(source.nat);
+        let previous_index = find_index(previous).inspect(|other| child_counts[*other] -= 1);
+        let parent = (previous_index.filter(is_valid))
+            .or_else(|| {
+                (0..index).find(|other| child_counts[*other] < MAX_CHILD_COUNT && is_valid(other))
+            })
+            .inspect(|other| child_counts[*other] += 1)
+            .map(|other| CacheParent { source: caches[other].source, is_playback_only: false })
             .or(remote_parent.map(|source| CacheParent { source, is_playback_only: true }));
         caches[index].parent = parent.map(|parent| parent.source.get_id());
         if (caches[index].parent != previous || (is_renewal && parent.is_some()))

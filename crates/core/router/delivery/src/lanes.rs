@@ -4,7 +4,7 @@
 //! segment from the router therefore supplies `LANE_COUNT` uplinks, and each of a viewer's channels
 //! carries little enough to finish in a few slow-start rounds.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
 use blindcast_protocol::{
@@ -53,10 +53,17 @@ struct TitleLanes {
     /// Until when the caches have viewers that are only connected.
     waiting_until: Timestamp,
     scenes: RecentScenes,
+    /// The candidates for new caches, the best one last, if they were ranked since the latest refresh.
+    idle_peers: Option<Vec<IdlePeer>>,
     /// When each holder would finish the reads that it got instead of the lanes.
     holders_until: FxHashMap<PeerId, Timestamp>,
     /// The latest viewer that read each segment from the holders, by the segment's first unit.
     holder_reads: FxHashMap<(PackSerial, BlockRange), (PeerId, Timestamp)>,
+}
+
+struct IdlePeer {
+    source: Source,
+    is_viewer: bool,
 }
 
 /// The part of a viewer's read that one cache serves: its own lane, and the empty ones next to it.
@@ -199,6 +206,7 @@ impl Lanes {
             refresh_at: now,
             waiting_until: now,
             scenes: RecentScenes::default(),
+            idle_peers: None,
             holders_until: FxHashMap::default(),
             holder_reads: FxHashMap::default(),
         });
@@ -207,7 +215,7 @@ impl Lanes {
             title.waiting_until = now + VIEWER_TIMEOUT;
         }
         if now >= title.refresh_at {
-            title.refresh_at = now + REFRESH_INTERVAL;
+            (title.refresh_at, title.idle_peers) = (now + REFRESH_INTERVAL, None);
             for caches in &mut title.lanes {
                 self.refresh_caches(context, request, caches);
                 assign_parents(context, caches, false);
@@ -226,8 +234,6 @@ impl Lanes {
         let is_symmetric = request.nat.ipv4 == NatBehavior::Restricted
             && request.failed_peers.len() >= MIN_SYMMETRIC_FAILURE_COUNT;
         let request = strict.as_ref().filter(|_| is_symmetric).unwrap_or(request);
-        let mut attempts: Vec<_> =
-            strict.iter().chain([request]).map(|request| (request, None)).collect();
         let mut new_caches = [None; LANE_COUNT];
         let (mut shares, mut empty_lanes) = (Vec::new(), Vec::new());
         // A new cache's fill competes with the fills in progress, so a busy cache may be the faster one.
@@ -250,11 +256,11 @@ impl Lanes {
                 continue;
             }
             let index = current_index.or_else(|| {
-                attempts.iter_mut().find_map(|(request, idle_peers)| {
+                strict.iter().chain([request]).find_map(|request| {
                     if let Some(index) = find_cache(now, caches, request, Some(slack)) {
                         return Some(index);
                     }
-                    caches.push(self.allocate_cache(context, request, idle_peers)?);
+                    caches.push(self.allocate_cache(context, request, &mut title.idle_peers)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
                     assign_parents(context, caches, false);
@@ -371,18 +377,21 @@ impl Lanes {
         )
     }
 
-    /// `idle_peers` keeps the ranking of idle peers between the lanes of one request.
     fn allocate_cache(
         &mut self,
         context: &Context,
         request: &LaneRequest,
-        idle_peers: &mut Option<Vec<Source>>,
+        idle_peers: &mut Option<Vec<IdlePeer>>,
     ) -> Option<Cache> {
-        let source =
-            idle_peers.get_or_insert_with(|| self.rank_idle_peers(context, request)).pop()?;
+        let peers = idle_peers.get_or_insert_with(|| self.rank_idle_peers(context, request));
+        let index = peers.iter().rposition(|peer| {
+            (request.is_sharing || !peer.is_viewer)
+                && request.allows(&peer.source)
+                && !self.unavailable.contains_key(&peer.source.get_id())
+        })?;
+        let IdlePeer { source, is_viewer } = peers.remove(index);
         self.unavailable.insert(source.get_id(), None);
         tracing::debug!(cache = ?source.get_id(), source.uplink_kbit_s, source.rtt_ms, "allocated a cache");
-        let is_viewer = context.directory.get_cache_tab(source.get_id()).is_none();
         Some(Cache::new(context.now, source, is_viewer))
     }
 
@@ -407,43 +416,32 @@ impl Lanes {
         });
     }
 
-    /// Returns up to `LANE_COUNT` idle peers, the best one last.
-    fn rank_idle_peers(&self, context: &Context, request: &LaneRequest) -> Vec<Source> {
+    /// Returns the peers that are neither caches nor retired, the best one last.
+    fn rank_idle_peers(&self, context: &Context, request: &LaneRequest) -> Vec<IdlePeer> {
         let sharers = (self.sharers.iter())
-            .filter(|(id, _)| request.is_sharing && has_open_title(context, request, **id))
-            .map(|(_, source)| *source);
-        let candidates = context.directory.list_cache_tabs().chain(sharers).filter(|source| {
-            let id = source.get_id();
-            request.allows(source) && !self.unavailable.contains_key(&id)
-        });
-        let mut ranked: Vec<_> = candidates
-            .map(|source| {
-                let is_holder =
-                    request.holders.iter().any(|holder| holder.get_id() == source.get_id());
-                // Seconds for a seek while the cache serves a few others.
-                let transfer_s = request.playback_bytes_per_s.max(request.lane_bytes.iter().sum())
-                    as f64
-                    / source.get_payload_bytes_per_s() as f64;
-                let seek_s = SEEK_RTT_COUNT * source.get_rtt().as_secs_f64() + transfer_s;
-                // A sharing viewer's uplink is not measured, and its own playback has priority.
-                (
-                    (
-                        is_holder,
-                        source.nat.ipv4 == NatBehavior::Symmetric,
-                        source.uplink_kbit_s == 0,
-                        (seek_s * 1e6) as u64,
-                        source.get_id(),
-                    ),
-                    source,
-                )
-            })
+            .filter(|(id, _)| has_open_title(context, request, **id))
+            .map(|(_, &source)| IdlePeer { source, is_viewer: true });
+        let tabs = context.directory.list_cache_tabs();
+        let mut peers: Vec<_> = (tabs.map(|source| IdlePeer { source, is_viewer: false }))
+            .chain(sharers)
+            .filter(|peer| !self.unavailable.contains_key(&peer.source.get_id()))
             .collect();
-        if ranked.len() > LANE_COUNT {
-            ranked.select_nth_unstable_by_key(LANE_COUNT, |(rank, _)| *rank);
-            ranked.truncate(LANE_COUNT);
-        }
-        ranked.sort_unstable_by_key(|(rank, _)| *rank);
-        ranked.into_iter().rev().map(|(_, source)| source).collect()
+        let byte_count = request.playback_bytes_per_s.max(request.lane_bytes.iter().sum()) as f64;
+        peers.sort_by_cached_key(|IdlePeer { source, .. }| {
+            let is_holder = request.holders.iter().any(|holder| holder.get_id() == source.get_id());
+            // Seconds for a seek while the cache serves a few others.
+            let seek_s = SEEK_RTT_COUNT * source.get_rtt().as_secs_f64()
+                + byte_count / source.get_payload_bytes_per_s() as f64;
+            // A sharing viewer's uplink is not measured, and its own playback has priority.
+            Reverse((
+                is_holder,
+                source.nat.ipv4 == NatBehavior::Symmetric,
+                source.uplink_kbit_s == 0,
+                (seek_s * 1e6) as u64,
+                source.get_id(),
+            ))
+        });
+        peers
     }
 
     pub(crate) fn is_cache(&self, peer: PeerId) -> bool {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId};
+use blindcast_format::{
+    BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId, Revision, SegmentIndex, VerifiedTicket,
+};
 use blindcast_protocol::{
     ConnectionId, PeerAddress,
     capability::ReadGrant,
@@ -28,14 +30,18 @@ const MIN_CHANNEL_BYTES: u64 = 48 * 1024;
 /// viewer's own round trip and Chromium's slower growth about triple it.
 const MAX_SLOW_START_SHARE: f64 = 0.25;
 
+/// Segments in the reply to a large audience's playback (journal/locating-ahead.md).
+const MAX_SEGMENT_COUNT: usize = 8;
+
 impl Delivery {
     pub(crate) fn handle_locate(
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
         peer: PeerId,
-        locate: Locate,
+        mut locate: Locate,
     ) {
+        locate.elapsed = locate.elapsed.saturating_add(self.input_delay);
         self.statistics.locate_count += 1;
         let mut located = match self.locate_chunks(context, connection, peer, &locate) {
             Ok(located) => located,
@@ -109,6 +115,18 @@ impl Delivery {
             && self.relay.budget.uplink.get_backlog(context.now) > MAX_PUSH_BACKLOG;
         let mode = if is_rebuffering { ReadMode::Playback } else { locate.mode };
         let (priority, buffer) = title.playhead.record_request(context.now, mode, &chunks);
+        let is_located_ahead = locate.mode == ReadMode::Playback
+            && chunks
+                .iter()
+                .all(|chunk| self.demand.has_large_audience(context.now, chunk.pack.serial));
+        let later_chunks = match is_located_ahead {
+            true => list_later_chunks(&revision, &title.ticket, locate, &chunks),
+            false => Vec::new(),
+        };
+        if let Some(last_segment) = later_chunks.rchunks(chunks.len()).next() {
+            title.playhead.record_later_segment(last_segment);
+        }
+        let segment_count = 1 + (later_chunks.len() / chunks.len()) as u32;
         if locate.mode != ReadMode::Download {
             title.record_viewing(context.now);
         }
@@ -128,9 +146,8 @@ impl Delivery {
             let mut holders =
                 context.network.routers.add_distances(context.directory.get_sources(pack.serial));
             if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
-                context
-                    .directory
-                    .record_demand(pack.serial, blocks.to_byte_range(pack.length).len() as u64);
+                let byte_count = blocks.to_byte_range(pack.length).len() as u64;
+                context.directory.record_demand(pack.serial, u64::from(segment_count) * byte_count);
                 let is_seek = locate.mode == ReadMode::Seek;
                 let demand = Demand {
                     serial: pack.serial,
@@ -138,7 +155,7 @@ impl Delivery {
                     blocks,
                     is_seek,
                     is_hot: is_following,
-                    request_count: 1,
+                    request_count: segment_count,
                 };
                 if let Some(demand) = self.demand.record_local(context.now, demand, &holders) {
                     context.broadcast(&LocateMessage::Demand(demand));
@@ -160,9 +177,9 @@ impl Delivery {
         }
         let seek_deadline = self.relay.budget.get_hedge_deadline(context.now);
         if locate.mode != ReadMode::Prepare {
-            self.relay.budget.record_demand(count_bytes(&chunks));
+            self.relay.budget.record_demand(count_bytes(&chunks) + count_bytes(&later_chunks));
         }
-        let ranges = list_block_ranges(&chunks).into_iter();
+        let ranges = list_block_ranges(chunks.iter().chain(&later_chunks)).into_iter();
         let grant = ReadGrant {
             peer,
             ranges: ranges.map(|(pack, blocks)| (pack.serial, blocks)).collect(),
@@ -172,6 +189,7 @@ impl Delivery {
         let mut located = Located {
             request: locate.request,
             chunks,
+            later_chunks,
             packs,
             capability: context.network.issuer.issue_capability(context.now, grant),
             lanes: Vec::new(),
@@ -191,6 +209,26 @@ impl Delivery {
         }
         Ok(located)
     }
+}
+
+/// Returns `Located::later_chunks`. They end with the packs of `chunks`, so they have the same sources.
+fn list_later_chunks(
+    revision: &Revision,
+    ticket: &VerifiedTicket,
+    locate: &Locate,
+    chunks: &[LocatedChunk],
+) -> Vec<LocatedChunk> {
+    let locate_segment = |offset: usize| {
+        let later_chunks = locate.chunks.iter().map(|&(track, segment)| {
+            let segment = SegmentIndex(segment.0.checked_add(offset as u32)?);
+            let later =
+                ticket.allows(track, segment).then(|| revision.locate(track, segment))??;
+            chunks.iter().any(|chunk| chunk.pack == later.pack).then_some(later)
+        });
+        later_chunks.collect::<Option<Vec<_>>>()
+    };
+    let segment_count = MAX_SEGMENT_COUNT.min(MAX_LOCATE_CHUNK_COUNT / chunks.len());
+    (1..segment_count).map_while(locate_segment).flatten().collect()
 }
 
 /// Returns the addressee of each offer: every new source once, and for a seek or a prepared one,

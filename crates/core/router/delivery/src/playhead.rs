@@ -3,19 +3,21 @@
 use std::time::Duration;
 
 use blindcast_format::LocatedChunk;
-use blindcast_protocol::{Priority, Timestamp, locate::ReadMode};
+use blindcast_protocol::{
+    Priority, Timestamp,
+    locate::{MIN_SAFE_BUFFER, ReadMode},
+};
 
 /// A player loads this much of a title before its viewer starts it.
 const OPENING_DURATION_MS: u64 = 6000;
 
-/// A shorter buffer may run out during one slow read.
-const MIN_SAFE_BUFFER: Duration = Duration::from_secs(5);
-
 #[derive(Default)]
 pub(crate) struct Playhead {
-    /// When the viewer will have played everything that it has requested since its last seek.
-    buffered_until: Timestamp,
-    /// The media time at which the latest request ends.
+    /// When the viewer reaches `start_ms`, unless it pauses.
+    reached_at: Timestamp,
+    /// The media time at which the latest request starts.
+    start_ms: u64,
+    /// The media time at which the latest reply ends.
     end_ms: u64,
 }
 
@@ -32,10 +34,17 @@ impl Playhead {
         self.end_ms <= OPENING_DURATION_MS
     }
 
-    /// Returns whether `chunks` continue the latest request.
+    /// Returns whether `chunks` follow the latest request, and at most one segment follows its reply.
     pub(crate) fn is_next(&self, chunks: &[LocatedChunk]) -> bool {
         let (start_ms, duration_ms) = get_media_span(chunks);
-        self.end_ms > 0 && start_ms.abs_diff(self.end_ms) < duration_ms / 2
+        let margin_ms = duration_ms / 2;
+        self.end_ms > 0 && (self.start_ms + margin_ms..self.end_ms + margin_ms).contains(&start_ms)
+    }
+
+    /// Records that the viewer may read up to the end of `chunks` without a request.
+    pub(crate) fn record_later_segment(&mut self, chunks: &[LocatedChunk]) {
+        let (start_ms, duration_ms) = get_media_span(chunks);
+        self.end_ms = start_ms + duration_ms;
     }
 
     /// Returns the priority of the request, and the buffer that precedes its chunks.
@@ -51,12 +60,12 @@ impl Playhead {
             ReadMode::Playback => {}
             ReadMode::Download | ReadMode::Prepare => return (mode.get_priority(), Duration::ZERO),
         }
-        let duration = Duration::from_millis(duration_ms);
-        // A repeated request adds nothing.
-        if std::mem::replace(&mut self.end_ms, start_ms + duration_ms) != self.end_ms {
-            self.buffered_until = self.buffered_until.max(now) + duration;
-        }
-        let buffer = (self.buffered_until - now).saturating_sub(duration);
+        // Media beyond the latest reply was skipped, and an earlier segment replaces a buffered one.
+        let buffered_ms = start_ms.min(self.end_ms).saturating_sub(self.start_ms);
+        let replaced = Duration::from_millis(self.start_ms.saturating_sub(start_ms));
+        let buffer =
+            (self.reached_at + Duration::from_millis(buffered_ms) - now).saturating_sub(replaced);
+        *self = Self { reached_at: now + buffer, start_ms, end_ms: start_ms + duration_ms };
         let limit = if buffer < MIN_SAFE_BUFFER { Priority::Prefill } else { Priority::Playback };
         (mode.get_priority().min(limit), buffer)
     }

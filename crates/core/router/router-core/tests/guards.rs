@@ -184,6 +184,7 @@ impl Fixture {
             other_router: None,
             downlink_bytes_per_s: None,
             elapsed: Default::default(),
+            slack: Default::default(),
             offers: Vec::new(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),

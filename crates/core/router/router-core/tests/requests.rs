@@ -160,6 +160,7 @@ fn create_locate(fixture: &Fixture) -> LocateMessage {
         other_router: None,
         downlink_bytes_per_s: None,
         elapsed: Default::default(),
+        slack: Default::default(),
         offers,
         connected_peers,
         failed_peers,

@@ -8,6 +8,7 @@ mod edges;
 mod failover;
 mod fixture;
 mod late_seeks;
+mod locating;
 mod nat;
 mod packet_loss;
 mod peer;

@@ -62,6 +62,7 @@ impl Peer {
             other_router: None,
             downlink_bytes_per_s: None,
             elapsed: Default::default(),
+            slack: Default::default(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),
             lanes: Vec::new(),

@@ -1,9 +1,6 @@
 //! Accepted connections, which are read only in their turns until the node trusts them.
 
-use std::{
-    net::IpAddr,
-    time::{Duration, Instant},
-};
+use std::{net::IpAddr, time::Instant};
 
 use blindcast_protocol::{ConnectionId, Input, session::get_client_network};
 use blindcast_transport::{ConnectionKind, MAX_INPUTS_PER_TURN};
@@ -26,8 +23,8 @@ const MAX_FRAMES_PER_TURN: usize = 2;
 pub(crate) struct AcceptedSocket {
     pub(crate) socket: BoxedSocket,
     pub(crate) remote_ip: IpAddr,
-    /// Where to move the socket's I/O if its first message leaves it untrusted. A trusted connection stays
-    /// with the driver, so that a router's heartbeats never queue behind the clients' sockets.
+    /// Where to move the socket's I/O while it is untrusted. A trusted connection returns
+    /// to the driver, so that a router's heartbeats never queue behind the clients' sockets.
     pub(crate) runtime: Option<tokio::runtime::Handle>,
 }
 
@@ -46,20 +43,15 @@ impl WebSockets {
             network: get_client_network(remote_ip),
             inputs: [Input::Accepted { connection, remote_ip }].into(),
             is_waiting: false,
-            has_sent_message: false,
-            runtime,
         };
-        let stream = FrameStream::new(socket, context, None);
+        let mut stream = FrameStream::new(socket, context, None);
+        runtime.iter().for_each(|runtime| stream.offload_socket(runtime));
         self.insert(connection, State::Open(stream), Some(client));
         connection
     }
 
     pub(crate) fn has_waiting_connection(&self) -> bool {
         !self.fair_queue.is_empty()
-    }
-
-    pub(crate) fn get_input_delay(&self) -> Duration {
-        self.fair_queue.get_last_wait()
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
@@ -85,7 +77,6 @@ impl WebSockets {
         if let Some(client) =
             self.connections.get_mut(&connection).and_then(|entry| entry.client.as_mut())
         {
-            client.has_sent_message |= !context.inputs.is_empty();
             client.inputs.extend(context.inputs.drain(..));
             context
                 .inputs
@@ -108,12 +99,10 @@ impl WebSockets {
         if let Some(client) = entry.client.take_if(|_| is_trusted) {
             context.multiplexer.set_trusted(connection, true);
             context.inputs.extend(client.inputs);
+            if let State::Open(stream) = &mut entry.state {
+                stream.reclaim_socket();
+            }
             entry.waker.wake_by_ref();
-        } else if let (Some(client), State::Open(stream)) = (&mut entry.client, &mut entry.state)
-            && client.has_sent_message
-            && client.runtime.take_if(|runtime| stream.try_offload(runtime)).is_some()
-        {
-            client.request_turn(&mut self.fair_queue, connection);
         }
     }
 }

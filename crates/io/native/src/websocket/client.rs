@@ -13,8 +13,6 @@ pub(super) struct Client {
     pub(super) inputs: VecDeque<Input>,
     /// The connection is in `WebSockets::fair_queue`.
     pub(super) is_waiting: bool,
-    pub(super) has_sent_message: bool,
-    pub(super) runtime: Option<tokio::runtime::Handle>,
 }
 
 impl Client {

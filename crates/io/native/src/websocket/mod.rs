@@ -3,6 +3,7 @@
 mod accepted;
 mod client;
 mod offload;
+mod signatures;
 mod socket;
 mod stream;
 mod table;

@@ -1,4 +1,4 @@
-//! Moves a socket's system calls, TLS and WebSocket framing from the driver to a task of its own.
+//! Moves a socket's system calls, TLS, WebSocket framing and signature checks from the driver to a task of its own.
 //!
 //! Both directions buffer little, so that backpressure and send priorities work as on the socket.
 
@@ -15,7 +15,7 @@ use blindcast_transport::MAX_FRAME_LENGTH;
 use bytes::Bytes;
 use futures_util::{Sink, Stream};
 
-use super::socket::BoxedSocket;
+use super::{signatures::cache_signatures, socket::BoxedSocket};
 
 /// Bytes of received frames at which reading pauses. Each frame counts as the minimum at least.
 const MAX_INBOUND_LENGTH: usize = 3 * MAX_FRAME_LENGTH;
@@ -61,12 +61,34 @@ fn count_length(item: &Item) -> usize {
     item.iter().flatten().map(Bytes::len).fold(MIN_COUNTED_LENGTH, usize::max)
 }
 
-/// Moves `socket`, whose writes are flushed, to a task that ends when its replacement is dropped.
-pub(super) fn offload_socket(socket: &mut BoxedSocket, runtime: &tokio::runtime::Handle) {
-    let shared = SharedExchange::default();
-    let socket = std::mem::replace(socket, Box::pin(DriverEnd(shared.clone())));
-    let mut task = SocketTask { socket, shared, unflushed_length: 0 };
-    runtime.spawn(poll_fn(move |context| task.poll(context)));
+/// The task of an offloaded socket.
+pub(super) struct Offload(Arc<Mutex<Option<SocketTask>>>);
+
+impl Offload {
+    /// Moves `socket` to a task that ends when its replacement is dropped.
+    pub(super) fn start(socket: &mut BoxedSocket, runtime: &tokio::runtime::Handle) -> Self {
+        let shared = SharedExchange::default();
+        let socket = std::mem::replace(socket, Box::pin(DriverEnd(shared.clone())));
+        let task = Arc::new(Mutex::new(Some(SocketTask { socket, shared, unflushed_length: 0 })));
+        let offload = Self(task.clone());
+        runtime.spawn(poll_fn(move |context| {
+            let mut task = task.lock().expect("a socket's task does not panic");
+            let result = task.as_mut().map_or(Poll::Ready(()), |task| task.poll(context));
+            result.map(|()| *task = None)
+        }));
+        offload
+    }
+
+    /// Returns the socket, unless frames are buffered or it has ended.
+    pub(super) fn reclaim_socket(self) -> Option<BoxedSocket> {
+        let is_idle = |task: &mut SocketTask| {
+            let exchange = task.shared.lock();
+            exchange.inbound.is_empty()
+                && exchange.unsent_length == 0
+                && !(exchange.has_read_ended || exchange.write_end.is_some())
+        };
+        Some(self.0.lock().ok()?.take_if(is_idle)?.socket)
+    }
 }
 
 struct SocketTask {
@@ -124,6 +146,9 @@ impl SocketTask {
         while has_capacity(&self.shared.lock())
             && let Poll::Ready(item) = self.socket.as_mut().poll_next(context)
         {
+            if let Some(Ok(Some(frame))) = &item {
+                cache_signatures(frame);
+            }
             let mut exchange = self.shared.lock();
             exchange.has_read_ended = !matches!(item, Some(Ok(_)));
             exchange.inbound_length += item.as_ref().map_or(0, count_length);

@@ -13,7 +13,7 @@ use blindcast_transport::{
 };
 use bytes::Bytes;
 
-use super::{offload::offload_socket, socket::BoxedSocket};
+use super::{offload::Offload, socket::BoxedSocket};
 use crate::{
     clock::find_earliest,
     context::{ConnectionContext, Outage},
@@ -24,6 +24,7 @@ const MAX_UNFLUSHED_LENGTH: usize = 4 * MAX_FRAME_LENGTH;
 
 pub(super) struct FrameStream {
     socket: BoxedSocket,
+    offload: Option<Offload>,
     /// Frames that the socket has not taken yet.
     outbound: VecDeque<Bytes>,
     /// Bytes in `outbound` and in the socket's write buffer.
@@ -43,6 +44,7 @@ impl FrameStream {
         let open_stream = |direction| context.shaper.as_ref()?.open_stream(url, direction);
         Self {
             socket,
+            offload: None,
             outbound: VecDeque::new(),
             unflushed_length: 0,
             is_blocked: false,
@@ -53,13 +55,16 @@ impl FrameStream {
         }
     }
 
-    /// Returns false if a write is in progress.
-    pub(super) fn try_offload(&mut self, runtime: &tokio::runtime::Handle) -> bool {
-        if self.is_blocked {
-            return false;
+    /// Call it before the first write.
+    pub(super) fn offload_socket(&mut self, runtime: &tokio::runtime::Handle) {
+        self.offload = Some(Offload::start(&mut self.socket, runtime));
+    }
+
+    /// Ends the offload of an idle socket. A router that has dialed is idle until its hello is answered.
+    pub(super) fn reclaim_socket(&mut self) {
+        if let Some(socket) = self.offload.take().and_then(Offload::reclaim_socket) {
+            self.socket = socket;
         }
-        offload_socket(&mut self.socket, runtime);
-        true
     }
 
     pub(super) fn has_capacity(&self) -> bool {

@@ -83,7 +83,7 @@ pub(crate) struct WebSockets {
     ready: Arc<ReadyConnections>,
     unflushed_connections: Vec<ConnectionId>,
     timers: ConnectionTimers,
-    pub(super) fair_queue: FairQueue,
+    pub(crate) fair_queue: FairQueue,
     dialer: Dialer,
     pub(super) next_accepted_connection: ConnectionId,
     local_ips: Vec<IpAddr>,

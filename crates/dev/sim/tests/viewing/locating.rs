@@ -1,0 +1,73 @@
+//! How many locate requests a viewer sends.
+
+use std::{
+    sync::mpsc::{self, Receiver},
+    time::Duration,
+};
+
+use blindcast_client_core::reader::{ReadMode, Reader};
+use blindcast_protocol::{Message, locate::LocateMessage};
+use blindcast_sim::{AccessLink, NodeHandle};
+
+use crate::fixture::{Cluster, TARGET};
+
+/// Returns whether each request or cancellation of `viewer` is a request. `is_delivered` applies to requests.
+fn record_requests(
+    cluster: &mut Cluster,
+    viewer: NodeHandle<Reader>,
+    is_delivered: bool,
+) -> Receiver<bool> {
+    let (sender, receiver) = mpsc::channel();
+    cluster.world.intercept_sent(viewer.host, move |_, message| match message {
+        Message::Locate(LocateMessage::Locate(_)) => sender.send(true).is_ok() && is_delivered,
+        Message::Locate(LocateMessage::CancelLocate { .. }) => sender.send(false).is_ok(),
+        _ => true,
+    });
+    cluster.world.run_for(Duration::from_millis(100));
+    receiver
+}
+
+/// Returns the requests of one viewer for the four segments after one that an audience has just played.
+fn count_playback_requests(audience_size: usize, interval: Duration) -> usize {
+    let mut cluster = Cluster::start_with_overrides(1, &["catalog.video_mbit_s=0.5".into()]);
+    let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
+    let viewers = Vec::from_iter(
+        (0..=audience_size).map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), true)),
+    );
+    cluster.world.run_for(Duration::from_secs(5));
+    for &viewer in &viewers[1..] {
+        (cluster.world)
+            .call(viewer, |reader, now| reader.read(now, root, &positions[..1], ReadMode::Seek));
+    }
+    let requests = record_requests(&mut cluster, viewers[0], true);
+    for &position in &positions[1..5] {
+        (cluster.world).call(viewers[0], |reader, now| {
+            reader.read(now, root, &[position], ReadMode::Playback)
+        });
+        cluster.finish_read(viewers[0], &[position]).unwrap();
+        cluster.world.run_for(interval);
+    }
+    requests.try_iter().count()
+}
+
+#[test]
+fn one_request_locates_several_segments_for_a_large_audience_until_it_expires() {
+    assert_eq!(count_playback_requests(60, Duration::ZERO), 1);
+    assert_eq!(count_playback_requests(60, Duration::from_secs(4)), 2);
+    assert_eq!(count_playback_requests(3, Duration::ZERO), 4);
+}
+
+#[test]
+fn router_that_holds_a_request_is_not_asked_again_and_learns_of_its_end() {
+    let mut cluster = Cluster::start();
+    let viewer = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+    cluster.world.run_for(Duration::from_secs(5));
+    let (requests, root) =
+        (record_requests(&mut cluster, viewer, false), cluster.title.link.get_root());
+    let read =
+        cluster.world.call(viewer, |reader, now| reader.read(now, root, &TARGET, ReadMode::Seek));
+    cluster.world.run_for(Duration::from_secs(4));
+    cluster.world.call(viewer, |reader, _| reader.cancel(read));
+    cluster.world.run_for(Duration::from_secs(1));
+    assert_eq!(Vec::from_iter(requests.try_iter()), [true, true, false, false]);
+}
