@@ -5,6 +5,7 @@ use std::time::Duration;
 use blindcast_protocol::Timestamp;
 
 use super::{
+    overload::RouterPressure,
     policy::{DECODER_LEAD, PlaybackPolicy},
     throughput::Throughput,
     tracks::Variant,
@@ -58,6 +59,7 @@ impl SegmentTiming {
 pub(super) struct Adaptation {
     pub(super) policy: PlaybackPolicy,
     pub(super) throughput: Throughput,
+    pub(super) pressure: RouterPressure,
     /// The bit rate of recent video segments over their tracks' peaks, which are all that a title's
     /// metadata has.
     density: f64,
@@ -67,7 +69,13 @@ pub(super) struct Adaptation {
 impl Adaptation {
     pub(super) fn new(policy: PlaybackPolicy) -> Self {
         let throughput = Throughput::new(policy.initial_bit_s);
-        Self { policy, throughput, density: 1.0, density_sample_count: 0.0 }
+        Self {
+            policy,
+            throughput,
+            pressure: RouterPressure::default(),
+            density: 1.0,
+            density_sample_count: 0.0,
+        }
     }
 
     /// Records that a segment of the video of `variant` has `bit_s`.
@@ -108,7 +116,8 @@ impl Adaptation {
             let bit_count = self.predict_bits(variant, timing.duration);
             let start_s = FIRST_FRAME_SHARE * bit_count / bit_s;
             let end_s = variant.get_peak_bit_s() * duration_s / bit_s;
-            bit_count * timing.speedup <= share * bit_s * duration_s
+            self.pressure.allows_variant(variant.get_peak_bit_s(), previous_bit_s)
+                && bit_count * timing.speedup <= share * bit_s * duration_s
                 && timing.predict_stall_s(start_s, end_s) + self.throughput.get_latency_s() <= 0.0
         })
     }
@@ -137,13 +146,16 @@ impl Adaptation {
         };
         let transfer = predict_transfer(self.predict_bits(variant, duration));
         let latency = Duration::from_secs_f64(self.throughput.get_latency_s());
-        // New channels take about twice as long as the routers do for a seek.
-        if lead < duration.min(2 * (DECODER_LEAD + latency + transfer)) {
+        // New channels take about twice as long as idle routers do for a seek.
+        let min_lead = duration.min(2 * (DECODER_LEAD + latency + transfer));
+        if lead < if self.pressure.is_busy() { min_lead.min(duration / 2) } else { min_lead } {
             return PlaybackPolicy::plan_seek(offset, duration);
         }
         let max_transfer = predict_transfer(variant.get_peak_bit_s() * duration.as_secs_f64());
         let mut options = PlaybackPolicy::plan_read(lead, duration, max_transfer);
-        if !is_best && now - self.throughput.get_measurement_time() >= PROBE_INTERVAL {
+        if self.pressure.is_busy() {
+            options.deadline = options.deadline.map(|deadline| deadline.max(lead * 2 / 3));
+        } else if !is_best && now - self.throughput.get_measurement_time() >= PROBE_INTERVAL {
             options.deadline = options.deadline.map(|deadline| deadline.min(transfer / 2));
         }
         options

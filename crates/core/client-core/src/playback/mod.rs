@@ -6,6 +6,7 @@ mod events;
 mod fragments;
 mod keyframe;
 mod load;
+mod overload;
 mod policy;
 mod source;
 mod stream;

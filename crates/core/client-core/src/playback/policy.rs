@@ -78,7 +78,7 @@ impl PlaybackPolicy {
             return Self::plan_seek(Duration::ZERO, duration);
         }
         // Where channels are slower than playback, routers fill the buffer to three segments.
-        let deadline = Some(transfer_duration.max(lead / 3));
+        let deadline = Some(transfer_duration.max(lead / 3).max(lead.min(duration) / 2));
         ReadOptions { deadline, ..ReadOptions::new(ReadMode::Playback) }
     }
 }

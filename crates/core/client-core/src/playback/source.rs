@@ -30,6 +30,8 @@ pub trait ChunkSource {
     fn get_progress(&self, read: ReadId) -> Option<ReadProgress>;
     /// Returns the rate that the link has shown, which may be less than its capacity.
     fn get_downlink_bit_s(&self) -> Option<f64>;
+    /// Returns the time for which the gateway has lately said that urgent bytes wait.
+    fn get_router_delay(&self, now: Timestamp) -> Duration;
     /// Returns the round-trip time to the nearest router.
     fn get_rtt(&self) -> Duration;
 }
@@ -59,6 +61,13 @@ impl ChunkSource for Reader {
 
     fn get_downlink_bit_s(&self) -> Option<f64> {
         self.get_downlink_bytes_per_s().map(|bytes_per_s| 8.0 * bytes_per_s)
+    }
+
+    fn get_router_delay(&self, now: Timestamp) -> Duration {
+        let endpoint = self.get_endpoint();
+        let gateway = endpoint.list_request_routers().first().copied();
+        let load = gateway.and_then(|router| endpoint.get_router_load(now, router));
+        load.map_or(Duration::ZERO, |load| load.request_delay.saturating_add(load.backlog))
     }
 
     fn get_rtt(&self) -> Duration {

@@ -299,6 +299,7 @@ impl<W: ChunkWriter> Stream<W> {
                 load.set_progress(progress);
             }
         }
+        self.adaptation.pressure.record_delay(now, source.get_router_delay(now));
         self.abandon_slow_load(now, source);
         let segment = SegmentIndex(self.unread_segments.start);
         let lead = self.get_lead(segment);
@@ -306,16 +307,15 @@ impl<W: ChunkWriter> Stream<W> {
             lead <= DECODER_LEAD
         } else {
             let played = self.playhead.saturating_sub(self.request.start);
-            self.read_ahead =
-                self.read_ahead.max(self.adaptation.policy.get_read_ahead(self.state, played));
+            let policy = &self.adaptation.policy;
+            // Filling a buffer takes twice the bit rate.
+            let growth = played * u32::from(!self.adaptation.pressure.is_contributing());
+            self.read_ahead = self.read_ahead.max(policy.get_read_ahead(self.state, growth));
             let previous = self.find_previous_variant(segment).unwrap_or_default();
             let bit_s = previous.get_peak_bit_s();
             lead <= self.conditions.adjust_read_ahead(self.read_ahead, played, bit_s)
         };
-        // The next read delivers nothing for a round trip. Until a seek is complete, none may compete.
-        let is_seeking = segment.0 == self.find_segment(self.request.start).0 + 1;
-        let overlap_s = source.get_rtt().as_secs_f64() * if is_seeking { 1.0 } else { 3.0 };
-        let overlap_bits = overlap_s * self.adaptation.throughput.get_bit_s().unwrap_or(0.0);
+        let overlap_bits = self.count_overlap_bits(segment, source.get_rtt());
         let is_downlink_free =
             self.loads.len() < 2 && self.loads.iter().all(|load| load.is_ending(overlap_bits));
         let is_yielding = !self.is_imminent(segment)
@@ -334,6 +334,17 @@ impl<W: ChunkWriter> Stream<W> {
             }
         }
         self.loads = loads;
+    }
+
+    /// Returns the bits that a read may still lack when the one of the next `segment` starts.
+    fn count_overlap_bits(&self, segment: SegmentIndex, rtt: Duration) -> f64 {
+        let throughput = &self.adaptation.throughput;
+        // A read delivers after one to six round trips. A seek shares the link only if it must.
+        let rtt_count = match segment.0 == self.find_segment(self.request.start).0 + 1 {
+            true => f64::from(self.is_imminent(segment) && throughput.has_sample()),
+            false => 3.0,
+        };
+        rtt_count * rtt.as_secs_f64() * throughput.get_bit_s().unwrap_or(0.0)
     }
 
     fn start_load(
@@ -385,6 +396,8 @@ impl<W: ChunkWriter> Stream<W> {
             }
             if load.segment == first_segment {
                 self.events.push_back(StreamEvent::SeekCompleted(report));
+            } else {
+                self.adaptation.pressure.record_read(&report);
             }
             self.appended_variants.insert(load.segment, load.variant);
             self.loads.pop_front();

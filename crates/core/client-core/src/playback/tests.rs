@@ -95,6 +95,8 @@ struct Source {
     latency: Duration,
     /// The rate of a read that need not be faster for its deadline.
     channel_bit_s: f64,
+    router_delay: Duration,
+    is_relayed: bool,
     bit_s: f64,
     available_bits: f64,
     measured_bit_s: Option<f64>,
@@ -129,6 +131,10 @@ impl ChunkSource for Source {
         Some(ReadProgress { received_bytes: offset.into(), total_bytes })
     }
 
+    fn get_router_delay(&self, _: Timestamp) -> Duration {
+        self.router_delay
+    }
+
     fn get_rtt(&self) -> Duration {
         self.latency / 2
     }
@@ -160,6 +166,7 @@ impl Source {
                         located: self.latency / 2,
                         first_slice: self.latency,
                         completed: now - started_at,
+                        relayed_bytes: u64::from(self.is_relayed) * u64::from(leaf.length),
                         ..ReadReport::default()
                     },
                 });
@@ -293,6 +300,8 @@ impl Player {
                 starts: Vec::new(),
                 latency: STEP,
                 channel_bit_s: f64::INFINITY,
+                router_delay: Duration::ZERO,
+                is_relayed: false,
                 bit_s,
                 available_bits: 0.0,
                 measured_bit_s: None,

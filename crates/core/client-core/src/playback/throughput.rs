@@ -73,6 +73,10 @@ impl Throughput {
         self.latency_s.unwrap_or(0.0)
     }
 
+    pub(super) fn has_sample(&self) -> bool {
+        self.latency_s.is_some()
+    }
+
     pub(super) fn get_measurement_time(&self) -> Timestamp {
         self.measured_at
     }
@@ -93,22 +97,28 @@ impl Throughput {
         let bit_count = bit_count.max(1.0);
         // A later first slice has shared the downlink with others, which then complete with it.
         let latency = report.first_slice.clamp(report.located, report.located + 2 * rtt);
+        // Nothing but a push moves before the first channel is open.
+        let is_direct = report.direct_bytes > report.relayed_bytes;
+        let ready = report.connected.filter(|_| is_direct).unwrap_or_default().max(report.located);
         // The link was busy with the previous read until that completed.
         let max_duration = now - std::mem::replace(&mut self.completed_at, now);
         let get_seconds_after =
             |start| report.completed.saturating_sub(start).min(max_duration).as_secs_f64();
-        let transfer_s = get_seconds_after(latency);
+        let transfer_s = get_seconds_after(report.first_slice.clamp(ready, ready + 2 * rtt));
         if deadline.is_none() && report.completed <= max_duration {
             self.latency_s =
                 Some(blend_sample(self.latency_s, latency.as_secs_f64(), SAMPLE_WEIGHT));
-            self.seek_bit_duration_s =
-                Some(blend_sample(self.seek_bit_duration_s, transfer_s / bit_count, SAMPLE_WEIGHT));
+            self.seek_bit_duration_s = Some(blend_sample(
+                self.seek_bit_duration_s,
+                get_seconds_after(latency) / bit_count,
+                SAMPLE_WEIGHT,
+            ));
         }
         // Slow start spends a round trip on each doubling, however fast the link is.
         let slow_start_s = rtt.as_secs_f64() * (bit_count / self.max_bit_count).max(1.0).log2();
         self.max_bit_count = self.max_bit_count.max(bit_count);
-        let min_duration_s = MIN_TRANSFER_SHARE
-            * report.completed.saturating_sub(report.located).max(rtt).as_secs_f64();
+        let min_duration_s =
+            MIN_TRANSFER_SHARE * report.completed.saturating_sub(ready).max(rtt).as_secs_f64();
         // A browser's clock cannot measure less than a millisecond.
         let duration_s = (transfer_s - slow_start_s).max(min_duration_s).max(1e-3);
         let bit_s = bit_count / duration_s;

@@ -137,6 +137,10 @@ impl ChunkSource for RecordingSource<'_> {
         self.client.reader.get_downlink_bit_s()
     }
 
+    fn get_router_delay(&self, now: Timestamp) -> Duration {
+        self.client.reader.get_router_delay(now)
+    }
+
     fn get_rtt(&self) -> Duration {
         self.client.reader.get_rtt()
     }

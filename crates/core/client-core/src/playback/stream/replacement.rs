@@ -51,6 +51,7 @@ impl<W: ChunkWriter> Stream<W> {
         };
         if self.upgrade_at <= now
             && !self.is_replacing_start
+            && !self.adaptation.pressure.is_busy()
             && let Some((&segment, _)) = self.appended_variants.iter().find(is_inferior)
         {
             if now - self.upgrade_at > self.adaptation.policy.buffer_duration {
