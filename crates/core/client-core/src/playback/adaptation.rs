@@ -15,6 +15,9 @@ use crate::reader::ReadOptions;
 /// The share of a segment's bytes before its first frames: the audio and a keyframe.
 const FIRST_FRAME_SHARE: f64 = 0.25;
 
+/// Those frames cover the decoder's lead, so they are needed only this long before the first is shown.
+const KEYFRAME_LEAD: Duration = Duration::from_millis(50);
+
 /// Segments over which the density is averaged.
 const DENSITY_SAMPLE_COUNT: f64 = 8.0;
 
@@ -37,9 +40,12 @@ impl SegmentTiming {
     /// Returns the seconds for which playback waits for a read, which are negative if it is early.
     /// The read has the first frames after `start_s`, and all of them after `end_s`.
     pub(super) fn predict_stall_s(&self, start_s: f64, end_s: f64) -> f64 {
-        let lead_s = self.lead.as_secs_f64() - DECODER_LEAD.as_secs_f64();
-        let rest_s = self.duration.saturating_sub(self.offset).as_secs_f64();
-        (start_s - lead_s / self.speedup).max(end_s - (lead_s + rest_s) / self.speedup)
+        let get_seconds = |media: Duration, margin: Duration| {
+            (media.as_secs_f64() - margin.as_secs_f64()) / self.speedup
+        };
+        let rest = self.duration.saturating_sub(self.offset);
+        (start_s - get_seconds(self.lead, KEYFRAME_LEAD))
+            .max(end_s - get_seconds(self.lead + rest, DECODER_LEAD))
     }
 
     /// Returns the same for a read that delivers `bit_count` in order, and has `received_bits`.

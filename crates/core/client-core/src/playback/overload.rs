@@ -11,7 +11,7 @@ use crate::reader::ReadReport;
 const BUSY_DELAY: Duration = Duration::from_millis(100);
 
 /// Its delay from which it cannot carry the renditions that its viewers play.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(400);
+const OVERLOAD_DELAY: Duration = Duration::from_millis(200);
 
 /// Time constant of a report. A backlog comes and goes within the time between two reads.
 const REPORT_MEMORY: Duration = Duration::from_secs(4);
