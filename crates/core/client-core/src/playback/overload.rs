@@ -13,6 +13,9 @@ const BUSY_DELAY: Duration = Duration::from_millis(100);
 /// Its delay from which it cannot carry the renditions that its viewers play.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(200);
 
+/// Longer delays count as this one, so that a report is forgotten within about 10 s.
+const MAX_DELAY: Duration = Duration::from_secs(1);
+
 /// Time constant of a report. A backlog comes and goes within the time between two reads.
 const REPORT_MEMORY: Duration = Duration::from_secs(4);
 
@@ -28,8 +31,9 @@ pub(super) struct RouterPressure {
 impl RouterPressure {
     pub(super) fn record_delay(&mut self, now: Timestamp, delay: Duration) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        self.delay =
-            delay.max(self.delay.mul_f64((-elapsed.div_duration_f64(REPORT_MEMORY)).exp()));
+        self.delay = delay
+            .min(MAX_DELAY)
+            .max(self.delay.mul_f64((-elapsed.div_duration_f64(REPORT_MEMORY)).exp()));
     }
 
     pub(super) fn record_read(&mut self, report: &ReadReport) {

@@ -161,3 +161,32 @@ fn higher_bit_rate_ranks_above_a_rendition_of_the_same_size() {
     player.advance_time(2000);
     assert_eq!(player.list_segment_tracks(), [SMALL, LARGE, LARGE]);
 }
+
+/// Returns a player that has played for 16 s while its router reports `router_delay_ms`.
+fn play_with_busy_router(router_delay_ms: u64, is_relayed: bool) -> Player {
+    let mut player = create_player(20e6, 100);
+    player.source.router_delay = Duration::from_millis(router_delay_ms);
+    player.source.is_relayed = is_relayed;
+    player.seek_to(0, false);
+    play_for(&mut player, 16_000);
+    player
+}
+
+#[test]
+fn busy_router_gets_fewer_and_later_reads_of_the_same_rendition() {
+    let [idle, busy] = [0, 150].map(|delay_ms| play_with_busy_router(delay_ms, true));
+    assert!(busy.source.requests.len() + 5 < idle.source.requests.len());
+    assert!(busy.source.starts[1].1 > idle.source.starts[1].1);
+    assert_eq!(busy.list_segment_tracks()[1..9], [LARGE; 8]);
+}
+
+#[test]
+fn overloaded_router_lowers_the_quality_of_its_relayed_viewers_until_it_recovers() {
+    let direct = play_with_busy_router(800, false);
+    assert_eq!(direct.list_segment_tracks()[1..9], [LARGE; 8]);
+    let mut relayed = play_with_busy_router(800, true);
+    assert_eq!(relayed.list_segment_tracks()[3..9], [SMALL; 6]);
+    relayed.source.router_delay = Duration::ZERO;
+    play_for(&mut relayed, 10_000);
+    assert_eq!(relayed.list_segment_tracks().last(), Some(&LARGE));
+}
