@@ -56,7 +56,7 @@ fn start_session() -> Session {
     tab.handle_input(START, Input::Opened { connection });
     router.handle_input(
         START,
-        Input::Accepted { connection: accepted, remote_ip: [10, 0, 0, 1].into() },
+        Input::Accepted { connection: accepted, remote_ip: [10, 0, 0, 1].into(), early_open: None },
     );
     let (mut now, mut router_messages) = (START, Vec::new());
     for _ in 0..SETUP_ROUND_COUNT {

@@ -34,6 +34,7 @@ export class ChannelPool {
       proxy({
         handleCandidates: (id, sdp, isSufficient) =>
           this.#channels.get(id)?.handleCandidates(sdp, isSufficient),
+        handleStunAnswered: (id, address) => this.#channels.get(id)?.handleStunAnswered(address),
         handleFailed: (id, reason) => this.#channels.get(id)?.fail(reason),
       }),
     );
@@ -59,9 +60,13 @@ export class ChannelPool {
     return this.#createChannel(offerSdp);
   }
 
-  #createChannel(offerSdp: string | undefined): Channel {
+  createProbe(stunAddresses: string[]): Channel {
+    return this.#createChannel(undefined, stunAddresses);
+  }
+
+  #createChannel(offerSdp: string | undefined, stunAddresses?: string[]): Channel {
     const id = nextChannelId++;
-    const channel = new Channel(this.#connections, id, offerSdp, () => {
+    const channel = new Channel(this.#connections, id, offerSdp, stunAddresses, () => {
       this.#channels.delete(id);
       this.#spareOffers.delete(channel);
     });

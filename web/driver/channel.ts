@@ -14,6 +14,7 @@ const CLOSE_DELAY_MS = 250;
 export interface ChannelListener extends SocketListener {
   /** An answer is reported at once. Every description is reported with each new public address. */
   handleDescribed(sdp: string): void;
+  handleStunAnswered?(address: string | undefined): void;
 }
 
 export class Channel implements Socket {
@@ -27,11 +28,12 @@ export class Channel implements Socket {
   #isGathered = false;
   #isReleased = false;
 
-  /** Answers `offerSdp`, or else creates an offer. */
+  /** Answers `offerSdp`, or else creates an offer. With `stunAddresses`, it is a probe of those. */
   constructor(
     connections: Remote<Connections>,
     id: number,
     offerSdp: string | undefined,
+    stunAddresses: string[] | undefined,
     handleReleased: () => void,
   ) {
     this.#connections = connections;
@@ -44,7 +46,7 @@ export class Channel implements Socket {
       handleWritable: () => this.#listener?.handleWritable(),
       handleClosed: (reason) => this.fail(reason),
     };
-    connections.createChannel(id, offerSdp).then(
+    connections.createChannel(id, offerSdp, stunAddresses).then(
       (endpoint) => {
         this.#socket =
           endpoint instanceof MessagePort
@@ -79,6 +81,10 @@ export class Channel implements Socket {
   fail(reason: string): void {
     this.#release();
     this.#listener?.handleClosed(reason);
+  }
+
+  handleStunAnswered(address: string | undefined): void {
+    this.#listener?.handleStunAnswered?.(address);
   }
 
   handleCandidates(sdp: string, isSufficient: boolean): void {

@@ -11,6 +11,8 @@ const CONNECTIONS_PER_COLLECTION = 100;
 export interface ConnectionListener {
   /** Reports the local description each time it gains a candidate. */
   handleCandidates(id: number, sdp: string, isSufficient: boolean): void;
+  /** Reports the first answer to a probe. Some browsers do not name the server's `address`. */
+  handleStunAnswered(id: number, address: string | undefined): void;
   handleFailed(id: number, reason: string): void;
 }
 
@@ -18,7 +20,7 @@ export interface ConnectionListener {
 export class Connections {
   readonly #active = new Map<number, RTCPeerConnection>();
   readonly #answered = new WeakSet<RTCPeerConnection>();
-  #iceServers: RTCIceServer[] = [];
+  #stunAddresses: string[] = [];
   #isChannelTransferable?: boolean;
   #constructedCount = 0;
   #listener?: ConnectionListener;
@@ -28,12 +30,12 @@ export class Connections {
   }
 
   setStunServers(addresses: string[]): void {
-    this.#iceServers = addresses.map((address) => ({ urls: `stun:${address}` }));
+    this.#stunAddresses = addresses;
   }
 
   /** Returns the connection's data channel, or a port that forwards it if it is not transferable. */
-  createChannel(id: number, offerSdp: string | undefined): RTCDataChannel | MessagePort {
-    const connection = this.#createConnection();
+  createChannel(id: number, offerSdp: string | undefined, probedAddresses?: string[]): RTCDataChannel | MessagePort {
+    const connection = this.#createConnection(probedAddresses ?? this.#stunAddresses);
     this.#active.set(id, connection);
     const channel = connection.createDataChannel("", { negotiated: true, id: 0 });
     connection.onconnectionstatechange = () => {
@@ -42,6 +44,9 @@ export class Connections {
       }
     };
     this.#watchNegotiation(id, this.#describe(id, connection, offerSdp));
+    if (probedAddresses !== undefined) {
+      this.#watchProbe(id, connection);
+    }
     this.#isChannelTransferable ??= detectChannelTransfer();
     const endpoint = this.#isChannelTransferable ? channel : forwardChannel(channel);
     return transfer(endpoint, [endpoint]);
@@ -78,6 +83,18 @@ export class Connections {
     negotiation.catch((error: unknown) => this.#listener?.handleFailed(id, String(error)));
   }
 
+  /** An answer that equals a host candidate yields no other, and only ends the gathering. */
+  #watchProbe(id: number, connection: RTCPeerConnection): void {
+    const handleCandidate = (event: RTCPeerConnectionIceEvent & { url?: string | null }) => {
+      const candidate: (RTCIceCandidate & { url?: string | null }) | null = event.candidate;
+      if (candidate === null || candidate.type === "srflx") {
+        connection.removeEventListener("icecandidate", handleCandidate);
+        this.#listener?.handleStunAnswered(id, (candidate?.url ?? event.url)?.replace("stun:", ""));
+      }
+    };
+    connection.addEventListener("icecandidate", handleCandidate);
+  }
+
   async #describe(id: number, connection: RTCPeerConnection, offerSdp: string | undefined) {
     const types = new Set<RTCIceCandidateType | null>();
     const report = (isComplete: boolean) => {
@@ -96,12 +113,13 @@ export class Connections {
     report(false);
   }
 
-  #createConnection(): RTCPeerConnection {
+  #createConnection(stunAddresses: string[]): RTCPeerConnection {
     if (++this.#constructedCount % CONNECTIONS_PER_COLLECTION === 0) {
       requestGarbageCollection();
     }
     try {
-      return new RTCPeerConnection({ iceServers: this.#iceServers });
+      const iceServers = stunAddresses.map((address) => ({ urls: `stun:${address}` }));
+      return new RTCPeerConnection({ iceServers });
     } catch (error) {
       // The link fails, so its transfer uses a router's relay until the collection has run.
       requestGarbageCollection();

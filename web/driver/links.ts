@@ -49,13 +49,13 @@ export class Links implements Host {
     void this.#connections.setStunServers(addresses);
   }
 
-  connect(id: number, url: string): void {
+  connect(id: number, url: string, protocols: string[]): void {
     this.#channels.renewSpareOffers();
     // A new session may be on another network.
     this.#isAddressProbeDue = !this.#hasSpareOffers;
     this.#links.set(id, undefined);
     try {
-      this.#links.set(id, openWebSocket(url, this.#createListener(id)));
+      this.#links.set(id, openWebSocket(url, protocols, this.#createListener(id)));
     } catch (error) {
       queueMicrotask(() => this.#fail(id, String(error)));
     }
@@ -81,6 +81,15 @@ export class Links implements Host {
     if (link instanceof RangeLink) {
       link.abortRequest(request);
     }
+  }
+
+  probeStunServers(id: number, addresses: string[]): void {
+    const probe = this.#channels.createProbe(addresses);
+    this.#links.set(id, probe);
+    probe.setListener({
+      ...this.#createListener(id),
+      handleStunAnswered: (address) => this.#getEvents(id)?.handleProbed(id, address),
+    });
   }
 
   createChannel(id: number, offerSdp: string | undefined): void {

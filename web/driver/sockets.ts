@@ -33,8 +33,8 @@ function deliverMessage(listener: SocketListener, { data }: MessageEvent<unknown
 /** By URL, the sockets that no node has adopted yet, and the messages that they have received. */
 const preconnectedSockets = new Map<string, { socket: WebSocket; messages: MessageEvent[] }>();
 
-function createWebSocket(url: string) {
-  const socket = new WebSocket(url);
+function createWebSocket(url: string, protocols: string[] = []) {
+  const socket = new WebSocket(url, protocols);
   const messages: MessageEvent[] = [];
   socket.binaryType = "arraybuffer";
   socket.onmessage = (event) => messages.push(event);
@@ -50,11 +50,12 @@ export function preconnectWebSocket(url: string): void {
   }
 }
 
-export function openWebSocket(url: string, listener: SocketListener): Socket {
+/** A preconnected socket has sent its upgrade without `protocols`. */
+export function openWebSocket(url: string, protocols: string[], listener: SocketListener): Socket {
   const preconnected = preconnectedSockets.get(url);
   preconnectedSockets.delete(url);
   const isUsable = preconnected !== undefined && preconnected.socket.readyState <= WebSocket.OPEN;
-  const { socket, messages } = isUsable ? preconnected : createWebSocket(url);
+  const { socket, messages } = isUsable ? preconnected : createWebSocket(url, protocols);
   if (socket.readyState === WebSocket.OPEN) {
     queueMicrotask(() => {
       listener.handleOpened();

@@ -68,7 +68,7 @@ impl Generator {
             let id = key.get_public_key().to_peer_id();
             addresses.push(PeerAddress { id, gateway: ROUTER, standby: None });
             let connection = outbox.allocate_connection();
-            outbox.push(Output::Connect { connection, url: url.to_owned() });
+            outbox.push(Output::Connect { connection, url: url.to_owned(), early_open: None });
         }
         Self {
             keys,

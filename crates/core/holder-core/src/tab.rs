@@ -337,6 +337,7 @@ impl Tab {
                 EndpointEvent::SessionsChanged { address } => {
                     self.update_gateway(address.map(|address| address.gateway));
                 }
+                EndpointEvent::HeaderReceived { .. } => {}
                 EndpointEvent::SessionRefused { reason } => {
                     self.events.push_back(TabEvent::Refused { reason })
                 }

@@ -17,6 +17,7 @@ pub mod signal;
 pub mod storage;
 pub mod time;
 pub mod transfer;
+pub mod upgrade;
 
 pub use message::{Message, Priority, RequestId};
 pub use node::{ConnectionId, EgressRate, Input, Node, Outbox, Output};

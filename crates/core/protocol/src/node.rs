@@ -6,7 +6,10 @@
 
 use std::{collections::VecDeque, net::IpAddr, ops::Range, time::Duration};
 
-use crate::{Message, Priority, RequestId, Timestamp, signal::SessionDescription, time::WallTime};
+use crate::{
+    Message, Priority, RequestId, Timestamp, signal::SessionDescription, time::WallTime,
+    upgrade::EarlyOpen,
+};
 
 /// Identifies a connection within one node. IDs are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,6 +65,12 @@ pub enum Input {
     Accepted {
         connection: ConnectionId,
         remote_ip: IpAddr,
+        early_open: Option<Box<EarlyOpen>>,
+    },
+    /// The first answer to `Output::ProbeStunServers`. Some browsers do not name its sender's `address`.
+    Probed {
+        connection: ConnectionId,
+        address: Option<String>,
     },
     /// A range endpoint accepted a connection. Each HTTP request on it is received as a
     /// `RangeMessage::Read`, and its abortion as a `Cancel`. The node replies with `Data` or `Refuse`.
@@ -94,6 +103,7 @@ impl Input {
     pub fn get_connection(&self) -> ConnectionId {
         let (Self::Accepted { connection, .. }
         | Self::RangeAccepted { connection, .. }
+        | Self::Probed { connection, .. }
         | Self::Described { connection, .. }
         | Self::Opened { connection }
         | Self::Received { connection, .. }
@@ -109,6 +119,13 @@ pub enum Output {
     Connect {
         connection: ConnectionId,
         url: String,
+        early_open: Option<Box<EarlyOpen>>,
+    },
+    /// Sends a binding request to each `host:port` of `addresses` at once. Until it is closed, `connection` is
+    /// described with the public addresses in their answers.
+    ProbeStunServers {
+        connection: ConnectionId,
+        addresses: Vec<String>,
     },
     /// Opens the other end of `Input::RangeAccepted`. A browser does not see its handshakes, so the
     /// node sends at once, and must not wait for `Input::Opened`.

@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Timestamp, nat::NatProfile};
 
+/// Routers within this round trip of each other are at one site, and may fail together.
+pub const MAX_SITE_RTT: Duration = Duration::from_millis(10);
+
 /// Identifies a router across restarts and disk replacements. It is also its Raft node ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RouterId(pub u16);
@@ -75,11 +78,13 @@ pub fn is_local_network(network: IpAddr) -> bool {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SessionMessage {
-    /// The router's first message on every accepted link.
+    /// The router's first message on every accepted link, apart from its reply to an `EarlyOpen`.
     Challenge {
         cluster: ClusterId,
         router: RouterId,
         nonce: [u8; 16],
+        /// See [`RouterInfo::stun_address`].
+        stun_address: Option<String>,
     },
     /// The peer's reply. Its ID is derived from the signer.
     Hello(Box<Signed<Hello>>),
@@ -225,4 +230,6 @@ pub struct RouterInfo {
     /// `host:port` of the router's STUN server.
     pub stun_address: Option<String>,
     pub is_live: bool,
+    /// The round trip from the sender of the view.
+    pub rtt_ms: u16,
 }

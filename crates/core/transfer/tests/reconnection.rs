@@ -13,8 +13,13 @@ fn new_session_with_the_same_gateway_is_reported_as_a_change() {
     let identity = SigningKey::from_seed(&[1; 32]);
     let config = EndpointConfig::new(vec!["ws://alias".into()], identity, Role::Tab, 1);
     let mut endpoint = Endpoint::new(EndpointConfig { is_relay_only: true, ..config }, now);
-    let info =
-        RouterInfo { id: router, url: "ws://router".into(), stun_address: None, is_live: true };
+    let info = RouterInfo {
+        id: router,
+        url: "ws://router".into(),
+        stun_address: None,
+        is_live: true,
+        rtt_ms: 0,
+    };
     let view = ClusterView { routers: vec![info], is_degraded: false };
     let (mut session_count, mut gateways) = (0, Vec::new());
     // The router completes each handshake, and then nothing more arrives on that connection.
@@ -23,7 +28,15 @@ fn new_session_with_the_same_gateway_is_reported_as_a_change() {
             Some(Output::Connect { connection, .. }) => {
                 endpoint.handle_input(now, Input::Opened { connection });
                 let cluster = ClusterId([0; 16]);
-                (connection, SessionMessage::Challenge { cluster, router, nonce: [0; 16] })
+                (
+                    connection,
+                    SessionMessage::Challenge {
+                        cluster,
+                        router,
+                        nonce: [0; 16],
+                        stun_address: None,
+                    },
+                )
             }
             Some(Output::Send {
                 connection,

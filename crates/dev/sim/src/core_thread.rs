@@ -213,7 +213,10 @@ mod tests {
         let mut thread = CoreThread::new(cpu_factor);
         for index in 1..=count {
             let (connection, remote_ip) = (ConnectionId(index.into()), index.to_be_bytes().into());
-            thread.push_input(START_TIME, Input::Accepted { connection, remote_ip });
+            thread.push_input(
+                START_TIME,
+                Input::Accepted { connection, remote_ip, early_open: None },
+            );
             thread.push_input(START_TIME, create_request(connection.0));
         }
         thread

@@ -90,6 +90,10 @@ impl Environment<'_, '_> {
         self.interface.range_workers.cpu_factor = cpu_factor;
     }
 
+    pub(crate) fn get_access_link(&self) -> AccessLink {
+        self.interface.get_access_link()
+    }
+
     /// Returns the bytes of all IP packets that the process has sent.
     pub(crate) fn get_sent_bytes(&self) -> u64 {
         self.interface.get_sent_bytes()

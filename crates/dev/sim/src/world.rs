@@ -22,7 +22,9 @@ use crate::{
     consensus::Consensus,
     engine::{ActorId, Engine, Grouping},
     host::{Application, Environment, Host},
-    network::{AccessLink, MIN_LATENCY, format_range_url, format_url, get_latency},
+    network::{
+        AccessLink, MIN_LATENCY, format_range_url, format_stun_address, format_url, get_latency,
+    },
     signal::{Control, START_TIME, Signal, consensus::ConsensusSignal},
 };
 
@@ -94,7 +96,7 @@ impl World {
             Command::SetRouter(RouterRecord {
                 id: RouterId(id),
                 url: url.clone(),
-                stun_address: Some(format!("router-{id}:3478")),
+                stun_address: Some(format_stun_address(ActorId(id.into()))),
             })
         });
         for command in records.chain([Command::SetCluster(Cluster { id, operator })]) {

@@ -76,9 +76,12 @@ impl Work {
     /// Returns the state machine's work for `input`.
     pub fn for_input(input: &Input) -> Self {
         let (kind, unit_count) = match input {
+            Input::Accepted { early_open: Some(_), .. } => (WorkKind::Open, 0.0),
             Input::Accepted { .. } | Input::RangeAccepted { .. } => (WorkKind::Accept, 0.0),
             Input::Closed { .. } => (WorkKind::Close, 0.0),
-            Input::Opened { .. } | Input::Described { .. } => (WorkKind::Other, 0.0),
+            Input::Opened { .. } | Input::Probed { .. } | Input::Described { .. } => {
+                (WorkKind::Other, 0.0)
+            }
             Input::Received { message, .. } => classify_message(message),
         };
         Self { kind, unit_count }

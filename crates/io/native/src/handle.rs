@@ -141,9 +141,14 @@ impl<N: Send + 'static> Handle<N> {
     /// Answers a WebSocket request and passes the connection to the node as `Input::Accepted`.
     pub fn upgrade(&self, request: WebSocketUpgrade, remote_ip: IpAddr) -> Response {
         let shared = self.guard.0.clone();
-        upgrade_request(request, move |socket| {
+        upgrade_request(request, move |socket, early_open| {
             let runtime = has_several_cores().then(tokio::runtime::Handle::current);
-            let accepted = AcceptedSocket { socket, remote_ip: remote_ip.to_canonical(), runtime };
+            let accepted = AcceptedSocket {
+                socket,
+                remote_ip: remote_ip.to_canonical(),
+                early_open: early_open.map(Box::new),
+                runtime,
+            };
             shared.update_control(|control| {
                 if !control.is_stopping {
                     control.accepted_sockets.push(accepted);

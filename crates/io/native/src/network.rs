@@ -120,9 +120,14 @@ impl Network {
 
     pub(crate) fn apply_output(&mut self, output: Output) {
         match output {
-            Output::Connect { connection, url } => {
+            Output::Connect { connection, url, early_open } => {
                 self.add_connection(connection, ConnectionKind::WebSocket);
-                self.websockets.connect(&self.context, connection, url);
+                let protocols = early_open.map(|open| open.to_protocols()).unwrap_or_default();
+                self.websockets.connect(&self.context, connection, url, protocols);
+            }
+            Output::ProbeStunServers { connection, addresses } => {
+                self.add_connection(connection, ConnectionKind::DataChannel);
+                self.channels.start_probe(connection, addresses);
             }
             Output::ConnectRange { connection, url } => {
                 self.add_connection(connection, ConnectionKind::WebSocket);

@@ -188,6 +188,7 @@ async fn write_errors_before_the_read_side_ends_only_close_the_connection() {
 async fn invalid_url_is_named() {
     let mut peer = Peer::start(DriverConfig::default());
     peer.create_connection(|connection| Output::Connect {
+        early_open: None,
         connection,
         url: "ftp://127.0.0.1/".to_owned(),
     });

@@ -5,7 +5,7 @@ mod support;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use blindcast_native::{DriverConfig, serve_stun};
-use blindcast_protocol::Output;
+use blindcast_protocol::{Input, Output};
 use blindcast_testkit::{
     network::{AccessLink, Nat},
     shaping::{RemoteHosts, Shaper},
@@ -48,4 +48,26 @@ async fn pairs_connect_exactly_when_the_simulator_lets_them() {
     let links = links.as_flattened();
     let pairs = links.iter().flat_map(|offerer| links.iter().map(|answerer| [*offerer, *answerer]));
     join_all(pairs.map(|pair| check_pair(pair, server))).await;
+}
+
+#[tokio::test]
+async fn probe_names_the_server_that_answers_before_any_websocket_is_open() {
+    let (silent, running) = (
+        UdpSocket::bind("127.0.0.1:0").await.unwrap(),
+        UdpSocket::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let addresses =
+        Vec::from([&silent, &running].map(|socket| socket.local_addr().unwrap().to_string()));
+    let expected = addresses[1].clone();
+    tokio::spawn(serve_stun(running));
+    let (handle, inputs) =
+        blindcast_native::spawn(Default::default(), DriverConfig::default()).unwrap();
+    let mut peer = Peer { handle, inputs };
+    peer.create_connection(|connection| Output::ProbeStunServers { connection, addresses });
+    peer.expect_description().await;
+    let input = peer.receive_input().await;
+    assert!(
+        matches!(&input, Input::Probed { address: Some(actual), .. } if *actual == expected),
+        "{input:?}"
+    );
 }

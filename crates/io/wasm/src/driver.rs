@@ -101,9 +101,14 @@ impl<N: Node> State<N> {
 
     fn execute_output(&mut self, now: Timestamp, output: Output) {
         match output {
-            Output::Connect { connection, url } => {
+            Output::Connect { connection, url, early_open } => {
                 self.multiplexer.add_connection(connection, ConnectionKind::WebSocket);
-                self.host.connect(encode_connection(connection), &url);
+                let protocols = early_open.map(|open| open.to_protocols()).unwrap_or_default();
+                self.host.connect(encode_connection(connection), &url, protocols);
+            }
+            Output::ProbeStunServers { connection, addresses } => {
+                self.multiplexer.add_connection(connection, ConnectionKind::DataChannel);
+                self.host.probe_stun_servers(encode_connection(connection), addresses);
             }
             Output::ConnectRange { connection, url } => {
                 self.ranges.insert(connection, BTreeMap::new());
@@ -227,6 +232,9 @@ impl<N: Node> State<N> {
                 }
                 Err(error) => self.fail_connection(now, connection, error.to_string()),
             },
+            HostEvent::Probed(connection, address) => {
+                self.node.handle_input(now, Input::Probed { connection, address })
+            }
             HostEvent::Opened(connection) => {
                 self.multiplexer.set_writable(connection, true);
                 self.node.handle_input(now, Input::Opened { connection });

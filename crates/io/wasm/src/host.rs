@@ -15,7 +15,9 @@ export interface Host {
     /** Replaces the timer that calls `handleTimeout`. */
     setTimer(delayMs: number): void;
     setStunServers(addresses: string[]): void;
-    connect(connection: number, url: string): void;
+    connect(connection: number, url: string, protocols: string[]): void;
+    /** Describes an offer that uses all `addresses`, and calls `handleProbed` when the first answers. */
+    probeStunServers(connection: number, addresses: string[]): void;
     /** Prepares for requests to the range endpoint at `url`. It reports no `handleOpened`. */
     connectRange(connection: number, url: string): void;
     /** Copies `body` into a POST request, whose response goes to `handleResponse`. */
@@ -45,7 +47,9 @@ extern "C" {
     #[wasm_bindgen(method, js_name = setStunServers)]
     pub(crate) fn set_stun_servers(this: &Host, addresses: Vec<String>);
     #[wasm_bindgen(method)]
-    pub(crate) fn connect(this: &Host, connection: f64, url: &str);
+    pub(crate) fn connect(this: &Host, connection: f64, url: &str, protocols: Vec<String>);
+    #[wasm_bindgen(method, js_name = probeStunServers)]
+    pub(crate) fn probe_stun_servers(this: &Host, connection: f64, addresses: Vec<String>);
     #[wasm_bindgen(method, js_name = connectRange)]
     pub(crate) fn connect_range(this: &Host, connection: f64, url: &str);
     #[wasm_bindgen(method, js_name = postRequest)]

@@ -17,6 +17,7 @@ fn decode_connection(connection: f64) -> ConnectionId {
 pub(crate) enum HostEvent<'a> {
     Timeout,
     Described(ConnectionId, &'a str),
+    Probed(ConnectionId, Option<String>),
     Opened(ConnectionId),
     Writable(ConnectionId),
     Frame(ConnectionId, &'a [u8]),
@@ -44,6 +45,11 @@ impl ConnectionEvents {
     #[wasm_bindgen(js_name = handleDescribed)]
     pub fn handle_described(&self, connection: f64, sdp: &str) {
         self.0.clone().dispatch_event(HostEvent::Described(decode_connection(connection), sdp));
+    }
+
+    #[wasm_bindgen(js_name = handleProbed)]
+    pub fn handle_probed(&self, connection: f64, address: Option<String>) {
+        self.0.clone().dispatch_event(HostEvent::Probed(decode_connection(connection), address));
     }
 
     #[wasm_bindgen(js_name = handleOpened)]

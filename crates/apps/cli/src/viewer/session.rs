@@ -126,6 +126,8 @@ pub(super) struct Session {
     pub(super) title: Arc<OpenTitle>,
     handle: Handle<Reader>,
     pending_reads: PendingReads,
+    /// Until it has remembered the cluster's routers.
+    client: Arc<Mutex<Option<Arc<ClientConfig>>>>,
 }
 
 /// Cancels a read whose future is dropped, such as when a player abandons a request.
@@ -167,12 +169,20 @@ impl Session {
             ReaderEvent::ReadFailed { read, error } => reads.complete_read(read, Err(error)),
         }));
         let header = open_receiver.await?.context("cannot open the title")?;
-        if let Some(client) = client {
+        let (title, client) =
+            (Arc::new(OpenTitle::open(&link, header)?), Arc::new(Mutex::new(client)));
+        Ok(Self { title, handle, pending_reads, client })
+    }
+
+    /// The header may precede the first session, and so the list of routers.
+    fn remember_cluster_urls(&self) {
+        if let Some(client) =
+            self.client.lock().expect("no code panics while it holds the lock").take()
+        {
             client.remember_cluster_urls(
-                handle.call(|reader, _| reader.get_endpoint().get_cluster_urls().to_vec()),
+                self.handle.call(|reader, _| reader.get_endpoint().get_cluster_urls().to_vec()),
             );
         }
-        Ok(Self { title: Arc::new(OpenTitle::open(&link, header)?), handle, pending_reads })
     }
 
     /// Like `open`, but waits for unreachable routers to return.
@@ -205,6 +215,7 @@ impl Session {
             let first_segment = positions.first().map_or(0, |(_, segment)| segment.0);
             format!("cannot read {} chunks from segment {first_segment}", positions.len())
         })?;
+        self.remember_cluster_urls();
         let title = self.title.clone();
         let decrypt_chunks = move || -> Result<Vec<_>, _> {
             chunks.into_iter().map(|chunk| decode_chunk(&title, &chunk)).collect()

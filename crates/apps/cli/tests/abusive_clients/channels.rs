@@ -108,7 +108,11 @@ impl Viewer {
         let (mut outbox, pack) = (Outbox::default(), target.located.chunks[0].pack);
         let sources = target.located.packs.iter().find(|sources| sources.serial == pack.serial);
         let session = outbox.allocate_connection();
-        outbox.push(Output::Connect { connection: session, url: target.urls[0].clone() });
+        outbox.push(Output::Connect {
+            connection: session,
+            url: target.urls[0].clone(),
+            early_open: None,
+        });
         Self {
             behavior,
             identity: generate_identity(),
@@ -231,7 +235,7 @@ impl Node for Viewer {
             }
             Input::Received { connection, message } => self.handle_message(connection, message),
             Input::Closed { connection, .. } => _ = self.channels.remove(&connection),
-            Input::Accepted { .. } | Input::RangeAccepted { .. } => {}
+            Input::Accepted { .. } | Input::Probed { .. } | Input::RangeAccepted { .. } => {}
         }
     }
 

@@ -247,6 +247,9 @@ impl Reader {
                     self.resend_lost_locates(now);
                     self.offer_sharing();
                 }
+                EndpointEvent::HeaderReceived { request, header } => {
+                    self.handle_early_header(now, request, *header)
+                }
                 EndpointEvent::ReachabilityChanged { .. } => self.offer_sharing(),
                 EndpointEvent::Message { router, message: Message::Locate(message) } => {
                     self.handle_reply(now, router, message)
@@ -342,7 +345,13 @@ impl Node for Reader {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.endpoint.poll_output()
+        let mut output = self.endpoint.poll_output()?;
+        if let Output::Connect { connection, early_open, .. } = &mut output
+            && self.endpoint.is_session_attempt(*connection)
+        {
+            *early_open = self.create_early_open();
+        }
+        Some(output)
     }
 
     fn poll_event(&mut self) -> Option<ReaderEvent> {

@@ -7,6 +7,7 @@ use blindcast_protocol::{
     Priority, RequestId, RouterId, Timestamp,
     locate::{Denial, LANE_COUNT, LocateMessage},
     signal::Source,
+    upgrade::EarlyOpen,
 };
 use blindcast_transfer::Endpoint;
 
@@ -166,17 +167,43 @@ impl Reader {
             (Ok(None), None) => Err(ReadError::from_reply(router, ReplyError::MissingHeader)),
         };
         match result {
-            Ok(header) => {
-                (title.header, title.pending) = (Some(header.clone()), None);
-                self.events.push_back(ReaderEvent::TitleOpened { header });
-                self.resend_lost_locates(now);
-            }
+            Ok(header) => self.complete_open(now, header),
             // The other router, or a later attempt, may succeed.
             Err(
                 error @ (ReadError::InvalidReply { .. } | ReadError::Denied(Denial::Unavailable)),
             ) => pending.error = Some(error),
             Err(error) => self.fail_open(root, error),
         }
+    }
+
+    /// A player needs the header before it can name the chunks of its first seek.
+    pub(crate) fn create_early_open(&self) -> Option<Box<EarlyOpen>> {
+        let title = self.titles.values().find(|title| title.header.is_none())?;
+        Some(Box::new(EarlyOpen { request: title.request, ticket: title.ticket.clone() }))
+    }
+
+    /// Ignores an invalid `header`. The title is opened again behind the hello, where errors are reported.
+    pub(crate) fn handle_early_header(
+        &mut self,
+        now: Timestamp,
+        request: RequestId,
+        header: SignedHeader,
+    ) {
+        let mut titles = self.titles.iter();
+        if let Some((&root, _)) =
+            titles.find(|(_, title)| title.request == request && title.pending.is_some())
+            && let Ok(header) = VerifiedHeader::verify(header, root)
+        {
+            self.complete_open(now, header);
+        }
+    }
+
+    fn complete_open(&mut self, now: Timestamp, header: VerifiedHeader) {
+        if let Some(title) = self.titles.get_mut(&header.get_root()) {
+            (title.header, title.pending) = (Some(header.clone()), None);
+        }
+        self.events.push_back(ReaderEvent::TitleOpened { header });
+        self.resend_lost_locates(now);
     }
 
     fn fail_reads(&mut self, root: MerkleRoot, error: &ReadError) {

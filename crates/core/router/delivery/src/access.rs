@@ -1,17 +1,19 @@
 //! The titles that each session has opened with a ticket.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use blindcast_catalog::AccessError;
-use blindcast_format::{MerkleRoot, PackSerial, Ticket, TitleId, VerifiedTicket};
+use blindcast_format::{MerkleRoot, PackSerial, Revision, Ticket, TitleId, VerifiedTicket};
 use blindcast_protocol::{
     ConnectionId, RequestId, Timestamp,
     locate::{Denial, LocateMessage, RouterLoad},
     session::CredentialId,
+    upgrade::EarlyOpen,
 };
 use rustc_hash::FxHashMap;
 
 use crate::{
+    Delivery,
     context::{BarrierId, Context},
     playhead::Playhead,
 };
@@ -154,20 +156,7 @@ impl Access {
     }
 
     fn try_open(&mut self, context: &mut Context, open: &PendingOpen) -> Result<(), AccessError> {
-        let (revision, ticket) = context.catalog.check_ticket(context.wall_time, &open.ticket)?;
-        context.network.denials.check_ticket(
-            context.catalog,
-            revision.get_header().get_title_id(),
-            &ticket,
-        )?;
-        context.catalog_client.register_credential(context.catalog, (&ticket).into());
-        if ticket.get_delegate().is_some() {
-            let (owner, title) = (ticket.get_owner(), revision.get_header().get_title_id());
-            context.catalog_client.register_credential(
-                context.catalog,
-                CredentialId::for_delegated_title(owner, title),
-            );
-        }
+        let (revision, ticket) = accept_ticket(context, &open.ticket)?;
         let titles = self.sessions.entry(open.connection).or_default();
         titles.retain(|title| title.get_root() != revision.get_root());
         if titles.len() == MAX_TITLE_COUNT {
@@ -193,6 +182,46 @@ impl Access {
     pub(crate) fn remove_session(&mut self, connection: ConnectionId) {
         self.sessions.remove(&connection);
     }
+}
+
+impl Delivery {
+    /// Sends the header if the ticket is valid. The sender is not authenticated, so `connection` gets no state.
+    pub fn answer_early_open(
+        &self,
+        context: &mut Context,
+        connection: ConnectionId,
+        open: &EarlyOpen,
+    ) {
+        if let Ok((revision, _)) = accept_ticket(context, &open.ticket) {
+            let header = Some(Box::new(revision.get_header().get_signed().clone()));
+            let load = Box::new(self.get_load(context.now));
+            context.network.send_control(
+                connection,
+                LocateMessage::Opened { request: open.request, header, load },
+            );
+        }
+    }
+}
+
+/// Checks `ticket`, and registers its credentials.
+fn accept_ticket(
+    context: &mut Context,
+    ticket: &Ticket,
+) -> Result<(Arc<Revision>, VerifiedTicket), AccessError> {
+    let (revision, ticket) = context.catalog.check_ticket(context.wall_time, ticket)?;
+    context.network.denials.check_ticket(
+        context.catalog,
+        revision.get_header().get_title_id(),
+        &ticket,
+    )?;
+    context.catalog_client.register_credential(context.catalog, (&ticket).into());
+    if ticket.get_delegate().is_some() {
+        let (owner, title) = (ticket.get_owner(), revision.get_header().get_title_id());
+        context
+            .catalog_client
+            .register_credential(context.catalog, CredentialId::for_delegated_title(owner, title));
+    }
+    Ok((revision, ticket))
 }
 
 /// The local replica may lack a revision that has just been saved, or the command that has just

@@ -62,6 +62,7 @@ impl Network {
                 id: record.id,
                 url: record.url,
                 stun_address: record.stun_address,
+                rtt_ms: 0,
             })
             .collect();
         if routers != self.routers.view.routers {

@@ -46,7 +46,11 @@ impl Network {
                         connection,
                         Connection::Dialed(Dial { router, expected_mac: None }),
                     );
-                    self.outbox.push(Output::Connect { connection, url: remote.url.clone() });
+                    self.outbox.push(Output::Connect {
+                        connection,
+                        url: remote.url.clone(),
+                        early_open: None,
+                    });
                 }
                 _ => {}
             }
@@ -62,9 +66,12 @@ impl Network {
         message: Message,
     ) {
         match message {
-            Message::Session(SessionMessage::Challenge { cluster, router, nonce: challenge })
-                if Some(cluster) == self.cluster && router == dial.router =>
-            {
+            Message::Session(SessionMessage::Challenge {
+                cluster,
+                router,
+                nonce: challenge,
+                ..
+            }) if Some(cluster) == self.cluster && router == dial.router => {
                 let (own_id, nonce) = (self.config.id, self.random.random());
                 let expected_mac = Some(self.compute_mac(router, own_id, [challenge, nonce]));
                 self.connections

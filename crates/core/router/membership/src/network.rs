@@ -183,14 +183,17 @@ impl Network {
     ) -> Option<(ConnectionId, Sender, Message)> {
         self.detect_stall(now);
         match input {
-            Input::Accepted { connection, remote_ip } => {
+            Input::Accepted { connection, remote_ip, .. } => {
                 self.challenge_connection(now, connection, remote_ip)
             }
             Input::Received { connection, message } => {
                 return self.handle_message(now, connection, message);
             }
             Input::Closed { connection, .. } => self.remove_connection(connection),
-            Input::RangeAccepted { .. } | Input::Described { .. } | Input::Opened { .. } => {}
+            Input::Probed { .. }
+            | Input::RangeAccepted { .. }
+            | Input::Described { .. }
+            | Input::Opened { .. } => {}
         }
         None
     }
@@ -234,9 +237,12 @@ impl Network {
         self.connections
             .insert(connection, Connection::Challenged { nonce, remote_ip, sent_at: now });
         self.checks.push(now + HANDSHAKE_TIMEOUT, connection);
+        let router = self.config.id;
+        let own_info = self.routers.view.routers.iter().find(|info| info.id == router);
+        let stun_address = own_info.and_then(|info| info.stun_address.clone());
         self.send_control(
             connection,
-            SessionMessage::Challenge { cluster, router: self.config.id, nonce },
+            SessionMessage::Challenge { cluster, router, nonce, stun_address },
         );
     }
 
@@ -264,7 +270,9 @@ impl Network {
                 self.send_control(connection, SessionMessage::Pong { sequence });
             }
             (&Connection::Mesh(router), Message::Session(SessionMessage::Pong { sequence })) => {
-                self.routers.handle_router_pong(now, router, sequence);
+                if self.routers.handle_router_pong(now, router, sequence) {
+                    self.broadcast_view();
+                }
             }
             (&Connection::Mesh(router), message) => {
                 // A heartbeat may be waiting behind megabytes that this router has yet to apply.

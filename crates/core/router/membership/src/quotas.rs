@@ -49,6 +49,12 @@ struct Quota {
     contended_reads: TokenBucket,
 }
 
+impl Quota {
+    fn try_spend_locate(&mut self, now: Timestamp) -> bool {
+        self.locates.try_spend(now, 1.0, LOCATES_PER_S, LOCATE_BURST)
+    }
+}
+
 /// A quota outlives its sessions until it is full again, so that reconnecting gains nothing.
 #[derive(Default)]
 pub(crate) struct Quotas {
@@ -82,16 +88,31 @@ impl Network {
         connection: ConnectionId,
         try_spend: impl FnOnce(&mut Quota) -> bool,
     ) -> bool {
-        let session = self.get_session(connection).filter(|_| self.config.has_address_limits);
-        let network = session.map(|session| get_client_network(session.remote_ip));
-        (network.filter(|network| !is_local_network(*network)))
-            .is_none_or(|network| try_spend(self.quotas.by_network.entry(network).or_default()))
+        let remote_ip = self.get_session(connection).map(|session| session.remote_ip);
+        remote_ip.is_none_or(|remote_ip| self.spend_address_quota(remote_ip, try_spend))
+    }
+
+    fn spend_address_quota(
+        &mut self,
+        remote_ip: IpAddr,
+        try_spend: impl FnOnce(&mut Quota) -> bool,
+    ) -> bool {
+        let network = get_client_network(remote_ip);
+        !self.config.has_address_limits
+            || is_local_network(network)
+            || try_spend(self.quotas.by_network.entry(network).or_default())
     }
 
     pub(crate) fn admit_locate(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
-        self.spend_quota(connection, |quota| {
-            quota.locates.try_spend(now, 1.0, LOCATES_PER_S, LOCATE_BURST)
-        })
+        self.spend_quota(connection, |quota| quota.try_spend_locate(now))
+    }
+
+    /// Returns whether to answer a request from `remote_ip` that precedes its session.
+    pub fn admit_early_open(&mut self, now: Timestamp, remote_ip: IpAddr) -> bool {
+        self.cluster.is_some()
+            && self.routers.catalog_freshness.describe_refusal().is_none()
+            && self.peer_connections.len() < self.config.max_session_count
+            && self.spend_address_quota(remote_ip, |quota| quota.try_spend_locate(now))
     }
 
     pub fn admit_signal(

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use blindcast_protocol::{
     ConnectionId, RouterId, Timestamp,
     mesh::{CatalogProgress, Heartbeat},
-    session::ClusterView,
+    session::{ClusterView, MAX_SITE_RTT},
     signal::Source,
 };
 
@@ -210,6 +210,15 @@ impl RouterTable {
         self.remotes.get(&router).and_then(|remote| remote.rtt).unwrap_or_default()
     }
 
+    /// Returns the view with the current round trips, whose changes are not announced.
+    pub(crate) fn create_view(&self) -> ClusterView {
+        let mut view = self.view.clone();
+        for info in &mut view.routers {
+            info.rtt_ms = self.get_router_rtt(info.id).as_millis().try_into().unwrap_or(u16::MAX);
+        }
+        view
+    }
+
     /// Makes each `Source::rtt_ms` the round trip from this router. A peer's gateway is near it.
     pub fn add_distances(&self, mut sources: Vec<Source>) -> Vec<Source> {
         for source in &mut sources {
@@ -219,12 +228,18 @@ impl RouterTable {
         sources
     }
 
-    pub(crate) fn handle_router_pong(&mut self, now: Timestamp, router: RouterId, sequence: u32) {
+    /// Returns whether this is the first measurement, and shows that `router` is at another site.
+    pub(crate) fn handle_router_pong(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        sequence: u32,
+    ) -> bool {
         let sample = Duration::from_micros((now.0 as u32).wrapping_sub(sequence).into());
-        if let Some(remote) = self.remotes.get_mut(&router) {
-            // The lowest sample excludes queueing delay; its growth forgets an old route.
-            remote.rtt = Some(remote.rtt.map_or(sample, |rtt| sample.min(rtt + rtt / 8)));
-        }
+        let Some(remote) = self.remotes.get_mut(&router) else { return false };
+        // The lowest sample excludes queueing delay; its growth forgets an old route.
+        let rtt = remote.rtt.map_or(sample, |rtt| sample.min(rtt + rtt / 8));
+        remote.rtt.replace(rtt).is_none() && rtt > MAX_SITE_RTT
     }
 
     /// Counts the sessions that the router had at each recent death too: those may have left it

@@ -136,7 +136,7 @@ impl Network {
         self.connections.insert(connection, Connection::Session(session));
         self.peer_connections.insert(peer, connection);
         self.schedule_check(connection, now + PING_INTERVAL);
-        self.send_control(connection, SessionMessage::Welcome(self.routers.view.clone()));
+        self.send_control(connection, SessionMessage::Welcome(self.routers.create_view()));
         self.send_clocks(now, connection);
         // Peers allow a large router the same extra time as its fellow routers do.
         let margin = self
@@ -262,7 +262,7 @@ impl Network {
             && let Some(connection) = self.outdated_connections.pop()
         {
             self.remaining_view_count = self.remaining_view_count.saturating_sub(1);
-            self.send_control(connection, SessionMessage::Welcome(self.routers.view.clone()));
+            self.send_control(connection, SessionMessage::Welcome(self.routers.create_view()));
         }
     }
 

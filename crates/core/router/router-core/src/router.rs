@@ -360,6 +360,13 @@ impl Node for Router {
     type Event = RouterEvent;
 
     fn handle_input(&mut self, now: Timestamp, input: Input) {
+        if let Input::Accepted { connection, remote_ip, early_open: Some(open) } = &input
+            && !self.shared.catalog.needs_loading(open.ticket.get_root())
+            && self.shared.network.admit_early_open(now, *remote_ip)
+        {
+            let context = &mut self.shared.create_delivery_context(now);
+            self.delivery.answer_early_open(context, *connection, open);
+        }
         if self.delivery.is_range_input(&input) {
             self.delivery.handle_range_input(&mut self.shared.create_delivery_context(now), input);
         } else if let Some((connection, sender, message)) =

@@ -108,7 +108,7 @@ impl Cluster {
             self.connections.iter().position(|[from, _]| *from == (sender, connection))
         };
         match output {
-            Output::Connect { connection, url } => {
+            Output::Connect { connection, url, .. } => {
                 let ends = [
                     (sender, connection),
                     (url.parse().unwrap(), to_accepted_connection(sender, connection)),
@@ -116,6 +116,7 @@ impl Cluster {
                 self.connections.extend([ends, [ends[1], ends[0]]]);
                 self.batch_counts.extend([0, 0]);
                 let input = Input::Accepted {
+                    early_open: None,
                     connection: ends[1].1,
                     remote_ip: Ipv4Addr::LOCALHOST.into(),
                 };

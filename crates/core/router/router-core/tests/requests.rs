@@ -28,6 +28,7 @@ use blindcast_protocol::{
     },
     session::SessionMessage,
     signal::{OfferId, SessionDescription, SignalBody, SignalMessage},
+    upgrade::EarlyOpen,
 };
 use blindcast_router_core::{Router, RouterEvent};
 use support::{
@@ -409,4 +410,68 @@ fn revision_that_is_evicted_during_a_read_barrier_is_loaded_in_another_job() {
     fixture.run_job();
     assert!(matches!(take_messages(&mut fixture.router)[..], [(_, Message::Owner(_))]));
     assert!(fixture.router.poll_event().is_none());
+}
+
+/// Accepts `connection` with a request for the header, and returns what the router sends.
+fn open_early(
+    fixture: &mut Fixture,
+    connection: ConnectionId,
+    signer: &SigningKey,
+) -> Vec<(ConnectionId, Message)> {
+    let ticket = create_ticket(signer, &fixture.revision, TicketId(1));
+    let early_open = Some(Box::new(EarlyOpen { request: RequestId(1), ticket }));
+    let remote_ip = [192, 0, 2, 2].into();
+    fixture.router.handle_input(START, Input::Accepted { connection, remote_ip, early_open });
+    take_messages(&mut fixture.router)
+}
+
+#[test]
+fn replayed_early_open_gets_only_the_header() {
+    let mut fixture = Fixture::start();
+    fixture.catalog.is_loaded.store(true, Ordering::Relaxed);
+    let owner = fixture.owner.clone();
+    let victim = PeerAddress {
+        id: derive_session_key(SESSION).get_public_key().to_peer_id(),
+        gateway: RouterId(0),
+        standby: None,
+    };
+    let body = SignalBody::Offer(SessionDescription(Default::default()));
+    let offer = SignalMessage { from: victim, to: victim, offer: OfferId(1), body };
+    for (index, request) in [(1, create_locate(&fixture).into()), (2, Message::from(offer))] {
+        let connection = ConnectionId(SESSION.0 + index);
+        let actual = open_early(&mut fixture, connection, &owner);
+        assert!(
+            matches!(
+                actual[..],
+                [
+                    (_, Message::Locate(LocateMessage::Opened { header: Some(_), .. })),
+                    (_, Message::Session(SessionMessage::Challenge { .. }))
+                ]
+            ),
+            "{actual:?}"
+        );
+        fixture.send(connection, request);
+        let actual = take_messages(&mut fixture.router);
+        assert!(
+            matches!(actual[..], [(to, Message::Session(SessionMessage::Refuse { .. }))] if to == connection),
+            "{actual:?}"
+        );
+        assert_eq!(fixture.router.get_statistics().network.session_count, 1);
+    }
+}
+
+#[test]
+fn early_open_gets_no_header_without_a_valid_ticket_and_loads_no_revision() {
+    let mut fixture = Fixture::start();
+    let signers = [(false, fixture.owner.clone()), (true, SigningKey::from_seed(&[3; 32]))];
+    for (index, (is_loaded, signer)) in (1..).zip(signers) {
+        fixture.catalog.is_loaded.store(is_loaded, Ordering::Relaxed);
+        let actual = open_early(&mut fixture, ConnectionId(SESSION.0 + index), &signer);
+        assert!(
+            matches!(actual[..], [(_, Message::Session(SessionMessage::Challenge { .. }))]),
+            "{actual:?}"
+        );
+        assert_eq!(fixture.catalog.is_loaded.load(Ordering::Relaxed), is_loaded);
+        assert!(fixture.router.poll_event().is_none());
+    }
 }

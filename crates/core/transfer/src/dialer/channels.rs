@@ -210,6 +210,18 @@ impl Channels {
         prepared.map(|(&connection, _)| connection)
     }
 
+    /// Returns the prepared offers that no router holds, the oldest first.
+    pub(crate) fn list_available(
+        &self,
+        now: Timestamp,
+    ) -> impl DoubleEndedIterator<Item = ConnectionId> {
+        let is_available = move |channel: &Channel| matches!(channel.kind, Kind::Prepared { lent_until } if lent_until <= now);
+        self.channels
+            .iter()
+            .filter(move |(_, channel)| is_available(channel))
+            .map(|(&connection, _)| connection)
+    }
+
     /// Returns the offers that a router may forward to peers of its choice.
     pub(crate) fn lend_offers(&mut self, now: Timestamp) -> Vec<PreparedOffer> {
         let lend = |(connection, channel): (&ConnectionId, &mut Channel)| match (
@@ -292,12 +304,7 @@ impl Channels {
         sessions: &Sessions,
         outbox: &mut Outbox,
     ) -> ConnectionId {
-        let is_available = |channel: &Channel| matches!(channel.kind, Kind::Prepared { lent_until } if lent_until <= now);
-        let prepared = self
-            .channels
-            .iter()
-            .find(|(_, channel)| is_available(channel))
-            .map(|(&connection, _)| connection);
+        let prepared = self.list_available(now).next();
         let connection = prepared.unwrap_or_else(|| self.create_offer(now, outbox));
         self.start_handshake(now, OfferId(connection.0), peer, OfferRoutes::default());
         self.send_description(now, connection, sessions, outbox);

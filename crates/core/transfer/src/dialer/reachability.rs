@@ -59,6 +59,21 @@ impl Reachability {
         is_waiting
     }
 
+    /// Presumes that UDP is blocked, until the test at the start of a session has a result.
+    pub(crate) fn handle_stun_silence(&mut self, now: Timestamp) {
+        if self.is_direct.is_none() {
+            self.is_direct = Some(false);
+            if matches!(self.phase, Phase::Idle) {
+                self.phase = Phase::Waiting { until: now + REACHABILITY_TIMEOUT };
+            }
+        }
+    }
+
+    /// Ends the presumption of `handle_stun_silence`.
+    pub(crate) fn handle_stun_answer(&mut self) {
+        self.is_direct.take_if(|is_direct| !*is_direct);
+    }
+
     pub(crate) fn handle_channel_opened(&mut self) {
         *self = Self { is_direct: Some(true), ..Self::new(false) };
     }

@@ -4,6 +4,7 @@ mod bulk;
 mod edge;
 mod fetching;
 mod pacing;
+mod probing;
 mod ranges;
 mod seeking;
 mod serving;
@@ -15,11 +16,11 @@ use std::{
 };
 
 use blindcast_format::{
-    BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey, VerifiedSlice,
+    BlockRange, ClusterId, PackRef, Payload, PeerId, SignedHeader, SigningKey, VerifiedSlice,
 };
 use blindcast_protocol::{
     ConnectionId, EgressRate, Input, Message, Node, Outbox, Output, PeerAddress, Priority,
-    RouterId, Timestamp,
+    RequestId, RouterId, Timestamp,
     locate::{CacheParent, LocateMessage, RouterLoad},
     message::VersionMismatch,
     nat::NatProfile,
@@ -30,7 +31,7 @@ use blindcast_protocol::{
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
-use self::{fetching::ActiveFetch, warm_up::WarmUp};
+use self::{fetching::ActiveFetch, probing::RouterProbe, warm_up::WarmUp};
 use crate::{
     FetchId, FetchReport, Fetcher, Proxy, ReadAuthorizer,
     access_link::AccessLink,
@@ -98,6 +99,11 @@ pub enum EndpointEvent {
     /// Requests to `router` may follow the hello, a round trip before the first session starts.
     HelloSent {
         router: RouterId,
+    },
+    /// A router has answered the `EarlyOpen` of a connection.
+    HeaderReceived {
+        request: RequestId,
+        header: Box<SignedHeader>,
     },
     SessionRefused {
         reason: String,
@@ -169,6 +175,7 @@ pub struct Endpoint {
     is_serving: bool,
     prepared_offer_count: usize,
     sessions: Sessions,
+    probe: Option<RouterProbe>,
     dialer: Dialer,
     is_tab: bool,
     paced_unit_duration: Duration,
@@ -210,6 +217,7 @@ impl Endpoint {
             is_serving: true,
             prepared_offer_count: 0,
             sessions: Sessions::new(config.router_urls, config.identity, config.role, rng),
+            probe: None,
             dialer: Dialer::new(config.role, config.is_relay_only, config.is_filter_test_repeated),
             is_tab: config.role == Role::Tab,
             paced_unit_duration: config.paced_unit_duration,
@@ -263,11 +271,17 @@ impl Endpoint {
             .map_or_else(|| self.list_routers(), |(router, _)| vec![router])
     }
 
+    /// Returns whether `connection` is to become a session, and does not only time a router.
+    pub fn is_session_attempt(&self, connection: ConnectionId) -> bool {
+        self.sessions.is_attempt(connection)
+    }
+
     /// Ends `EndpointConfig::is_relay_only`, and replaces `EndpointConfig::is_caching`.
     pub fn allow_peers(&mut self, now: Timestamp, is_caching: bool) {
         self.is_caching = is_caching;
         if std::mem::take(&mut self.is_relay_only) {
             self.dialer.allow_peers(now);
+            self.start_probe(now);
         }
         self.process_changes(now);
     }
@@ -378,6 +392,7 @@ impl Endpoint {
     /// Keeps `offer_count` offers ready, so that a seek does not wait for their creation.
     pub fn set_prepared_offer_count(&mut self, now: Timestamp, offer_count: usize) {
         self.prepared_offer_count = offer_count;
+        self.start_probe(now);
         self.process_changes(now);
     }
 
@@ -421,6 +436,12 @@ impl Endpoint {
         match (message, router) {
             (Message::Session(message), _) => {
                 let is_challenge = matches!(message, SessionMessage::Challenge { .. });
+                if let (SessionMessage::Challenge { stun_address: Some(address), .. }, Some(probe)) =
+                    (&message, &mut self.probe)
+                    && self.sessions.is_router_connection(connection)
+                {
+                    probe.record_challenge(address);
+                }
                 let refusal =
                     self.sessions.handle_message(now, connection, message, &mut self.outbox);
                 let greeted = self
@@ -505,6 +526,12 @@ impl Endpoint {
                 }
                 self.events.push_back(EndpointEvent::Message { router, message })
             }
+            (
+                Message::Locate(LocateMessage::Opened { request, header: Some(header), .. }),
+                None,
+            ) if self.sessions.is_attempt(connection) => {
+                self.events.push_back(EndpointEvent::HeaderReceived { request, header })
+            }
             (_, None) => {}
         }
     }
@@ -527,13 +554,6 @@ impl Endpoint {
         self.dialer.nat.get_measured_profile()
     }
 
-    fn report_nat(&mut self) {
-        let nat = self.get_nat();
-        for session in self.sessions.list().iter().filter(|_| nat != NatProfile::default()) {
-            self.outbox.send_control(session.connection, SessionMessage::Nat(nat));
-        }
-    }
-
     fn close_channel(&mut self, now: Timestamp, connection: ConnectionId) {
         self.outbox.push(Output::Close { connection });
         self.remove_connection(now, connection);
@@ -549,6 +569,7 @@ impl Endpoint {
 
     /// Propagates the effects of an input or call between the parts, and reports them.
     fn process_changes(&mut self, now: Timestamp) {
+        self.update_probe(now);
         self.sessions.set_queue_delay(self.access_link.get_session_queue_delay());
         while let Some(connection) = self.sessions.poll_closed_connection() {
             self.remove_connection(now, connection);
@@ -569,10 +590,10 @@ impl Endpoint {
             self.dialer.reachability.handle_session_started(now);
             self.measure_new_sessions(now);
             self.refresh_paths(now);
-            self.report_nat();
             // The description of its replacement shows whether the public address has changed.
-            let offer = self.dialer.channels.list_prepared().next_back();
+            let offer = self.dialer.channels.list_available(now).next_back();
             if address.is_some()
+                && self.probe.is_none()
                 && self.dialer.nat.suspect_move()
                 && let Some(connection) = offer
             {
@@ -581,15 +602,15 @@ impl Endpoint {
         }
         let reachability = (self.get_reachability(), self.get_nat());
         let previous = std::mem::replace(&mut self.reported_reachability, reachability);
-        if previous.1 != reachability.1 {
-            self.report_nat();
-        }
+        self.sessions.set_nat(reachability.1, &mut self.outbox);
         if let Some(is_direct) = reachability.0.filter(|_| previous != reachability) {
             self.events.push_back(EndpointEvent::ReachabilityChanged { is_direct });
         }
         self.process_fetch_events(now);
         self.retained_blocks.remove_expired(now);
-        if self.prepared_offer_count > 0 && address.is_some() && self.is_direct() {
+        let has_stun_servers =
+            address.is_some() || self.probe.as_ref().is_some_and(RouterProbe::is_answered);
+        if self.prepared_offer_count > 0 && has_stun_servers && self.is_direct() {
             self.dialer.channels.prepare_offers(now, self.prepared_offer_count, &mut self.outbox);
         }
     }
@@ -606,6 +627,7 @@ impl Node for Endpoint {
             Input::Accepted { connection, .. } | Input::RangeAccepted { connection, .. } => {
                 self.outbox.push(Output::Close { connection })
             }
+            Input::Probed { address, .. } => self.handle_probed(now, address),
             Input::Described { connection, description } => {
                 for connection in self.dialer.handle_described(
                     now,
@@ -677,6 +699,7 @@ impl Node for Endpoint {
     fn poll_timeout(&self) -> Option<Timestamp> {
         let timeouts = [
             self.sessions.poll_timeout(),
+            self.probe.as_ref().map(RouterProbe::get_timeout),
             self.dialer.channels.poll_timeout(),
             self.dialer.reachability.poll_timeout(),
             self.dialer.nat.poll_timeout(),

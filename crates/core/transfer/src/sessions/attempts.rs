@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_protocol::{ConnectionId, RouterId, Timestamp, session::SessionSlot};
 
-use super::backoff::Phase;
+use super::{backoff::Phase, state::Sessions};
 
 /// Routers that are slow and not dead would be overloaded if every peer tried all of them.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
@@ -51,12 +51,15 @@ impl Attempt {
     }
 }
 
-/// Returns when to start an attempt beside `attempts`, or `None` if there are none.
-pub(super) fn get_hedge_time(attempts: &[Attempt], is_new_peer: bool) -> Option<Timestamp> {
-    let last_started_at = attempts.last()?.started_at;
-    if !is_new_peer || attempts.len() < 2 {
-        return Some(last_started_at + HEDGE_DELAY * attempts.len().min(2) as u32);
+impl Sessions {
+    /// Returns when to start a further attempt, or `None` if there is none.
+    pub(super) fn get_hedge_time(&self, is_new_peer: bool) -> Option<Timestamp> {
+        let attempts = &self.attempts;
+        let last_started_at = attempts.last()?.started_at;
+        if !is_new_peer || (attempts.len() < 2 && self.proximity.nearest_url.is_none()) {
+            return Some(last_started_at + HEDGE_DELAY * attempts.len().min(2) as u32);
+        }
+        let welcome_times = attempts.iter().filter_map(Attempt::get_expected_welcome_time);
+        welcome_times.chain([last_started_at + NEW_PEER_HEDGE_DELAY]).max()
     }
-    let welcome_times = attempts.iter().filter_map(Attempt::get_expected_welcome_time);
-    welcome_times.chain([last_started_at + NEW_PEER_HEDGE_DELAY]).max()
 }

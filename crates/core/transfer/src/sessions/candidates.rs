@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{RouterId, Timestamp};
 use rand::{RngExt, rngs::StdRng};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -11,6 +11,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub(super) struct Candidate {
     pub(super) url: String,
+    /// `None` until a view lists it.
+    pub(super) router: Option<RouterId>,
     pub(super) is_live: bool,
     /// It was among the first to answer the survey.
     pub(super) is_near: bool,
@@ -30,11 +32,12 @@ impl Candidates {
         self.0.iter_mut().find(|candidate| candidate.url == url)
     }
 
-    pub(super) fn update(&mut self, url: String, is_live: bool) {
+    pub(super) fn update(&mut self, url: String, router: Option<RouterId>, is_live: bool) {
         match self.find(&url) {
-            Some(candidate) => candidate.is_live = is_live,
+            Some(candidate) => (candidate.router, candidate.is_live) = (router, is_live),
             None => self.0.push(Candidate {
                 url,
+                router,
                 is_live,
                 is_near: false,
                 retry_at: Timestamp::default(),

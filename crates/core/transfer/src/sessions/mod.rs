@@ -9,6 +9,7 @@ mod candidates;
 mod proximity;
 mod redirection;
 mod session;
+mod sites;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -20,15 +21,17 @@ use blindcast_protocol::{
     ConnectionId, Outbox, Output, PeerAddress, RouterId, Timestamp,
     locate::RouterLoad,
     message::VersionMismatch,
+    nat::NatProfile,
     session::{ClusterView, Hello, Role, SessionMessage, SessionSlot},
 };
 use rand::{rngs::StdRng, seq::IndexedRandom};
 
 use self::{
-    attempts::{Attempt, MAX_ATTEMPT_COUNT, get_hedge_time},
+    attempts::{Attempt, MAX_ATTEMPT_COUNT},
     backoff::Backoff,
     candidates::{Candidate, Candidates},
     session::{PingPolicy, SESSION_COUNT},
+    sites::Distances,
     state::Proximity,
 };
 
@@ -55,10 +58,12 @@ impl Sessions {
             attempts: Vec::new(),
             backoff: Backoff::default(),
             sessions: Vec::new(),
+            last_distances: Distances::default(),
             retired: None,
             connect_at: None,
             closed_connections: Vec::new(),
             stun_addresses: Vec::new(),
+            nat: NatProfile::default(),
             cluster_id: None,
             cluster_urls: Vec::new(),
             is_url_order_kept: false,
@@ -66,7 +71,7 @@ impl Sessions {
             last_refusal: None,
             required_upgrade: None,
         };
-        router_urls.into_iter().for_each(|url| sessions.candidates.update(url, true));
+        router_urls.into_iter().for_each(|url| sessions.candidates.update(url, None, true));
         sessions
     }
 
@@ -142,6 +147,16 @@ impl Sessions {
         self.sessions.iter().map(|session| session.get_request_delay(now)).max().unwrap_or_default()
     }
 
+    pub(crate) fn set_nat(&mut self, nat: NatProfile, outbox: &mut Outbox) {
+        if std::mem::replace(&mut self.nat, nat) != nat && nat != NatProfile::default() {
+            let greeted = self.attempts.iter().filter(|attempt| attempt.hello.is_some());
+            let connections = self.sessions.iter().map(|session| session.connection);
+            for connection in connections.chain(greeted.map(|attempt| attempt.connection)) {
+                outbox.send_control(connection, SessionMessage::Nat(nat));
+            }
+        }
+    }
+
     pub(crate) fn set_queue_delay(&mut self, queue_delay: Duration) {
         self.ping_policy.queue_delay = queue_delay;
     }
@@ -149,7 +164,7 @@ impl Sessions {
     /// Tries another router at once if the standby is degraded, because the holders that a read
     /// needs may be in another partition.
     pub(crate) fn expedite_replacement(&mut self, now: Timestamp) {
-        let time = get_hedge_time(&self.attempts, false).unwrap_or(now).max(now);
+        let time = self.get_hedge_time(false).unwrap_or(now).max(now);
         if let Some(standby) = self.sessions.get_mut(1) {
             standby.degraded_check_at = standby.degraded_check_at.min(Some(time));
         }
@@ -177,7 +192,7 @@ impl Sessions {
             return None;
         }
         match message {
-            SessionMessage::Challenge { cluster, router, nonce } => {
+            SessionMessage::Challenge { cluster, router, nonce, .. } => {
                 self.record_challenge(now, connection);
                 let attempt =
                     self.attempts.iter_mut().find(|attempt| attempt.connection == connection)?;
@@ -185,6 +200,9 @@ impl Sessions {
                 self.cluster_id = Some(cluster);
                 let hello = self.identity.sign(Hello { router, nonce, role: self.role });
                 outbox.send_control(connection, SessionMessage::Hello(Box::new(hello)));
+                if self.nat != NatProfile::default() {
+                    outbox.send_control(connection, SessionMessage::Nat(self.nat));
+                }
             }
             SessionMessage::Welcome(view) => self.handle_welcome(now, connection, view, outbox),
             SessionMessage::Refuse { reason } => {
@@ -294,6 +312,7 @@ impl Sessions {
         session.degraded_check_at =
             view.is_degraded.then(|| session.degraded_check_at.unwrap_or(now + DEGRADED_TIMEOUT));
         session.partition_urls = list_partition_urls(&view);
+        session.distances = Distances::from_view(&view);
         let dead_routers = view.routers.iter().filter(|info| !info.is_live);
         session.dead_routers = dead_routers.map(|info| info.id).collect();
         // Two routers that fail together are probably on the smaller side of a split. Both
@@ -308,7 +327,7 @@ impl Sessions {
         }
         for info in &view.routers {
             let is_live = info.is_live || view.is_degraded;
-            self.candidates.update(info.url.clone(), is_live);
+            self.candidates.update(info.url.clone(), Some(info.id), is_live);
             let other = self
                 .sessions
                 .iter()
@@ -327,6 +346,9 @@ impl Sessions {
         }
         self.close_unreachable_session(now, outbox);
         self.promote_standby();
+        if is_new_session {
+            self.cancel_distant_attempts(outbox);
+        }
         self.update_stun_servers(&view, outbox);
         self.cluster_urls = view.routers.into_iter().map(|info| info.url).collect();
         self.connect(now, outbox);
@@ -398,11 +420,15 @@ impl Sessions {
             || self.retired.as_ref().is_some_and(|retired| retired.connection == connection)
     }
 
+    pub(crate) fn is_attempt(&self, connection: ConnectionId) -> bool {
+        self.attempts.iter().any(|attempt| attempt.connection == connection)
+    }
+
     fn has_router(&self, router: RouterId) -> bool {
         self.sessions.iter().any(|session| session.router == router)
     }
 
-    /// Uses the gateway and the next live router. Two servers reveal a symmetric NAT.
+    /// Uses the gateway and the next live router.
     fn update_stun_servers(&mut self, view: &ClusterView, outbox: &mut Outbox) {
         let gateway = self.sessions.first().map(|session| session.router);
         let Some(index) = view.routers.iter().position(|info| Some(info.id) == gateway) else {
@@ -411,8 +437,16 @@ impl Sessions {
         let (earlier, later) = view.routers.split_at(index);
         let routers =
             later.iter().chain(earlier).filter(|info| info.is_live || Some(info.id) == gateway);
-        let addresses: Vec<_> =
-            routers.filter_map(|info| info.stun_address.clone()).take(2).collect();
+        self.set_stun_servers(routers.filter_map(|info| info.stun_address.clone()), outbox);
+    }
+
+    /// Uses the first two of `addresses`, which reveal a symmetric NAT.
+    pub(crate) fn set_stun_servers(
+        &mut self,
+        addresses: impl Iterator<Item = String>,
+        outbox: &mut Outbox,
+    ) {
+        let addresses = Vec::from_iter(addresses.take(2));
         if addresses != self.stun_addresses {
             self.stun_addresses.clone_from(&addresses);
             outbox.push(Output::SetStunServers { addresses });
@@ -428,6 +462,11 @@ impl Sessions {
         outbox: &mut Outbox,
     ) -> bool {
         self.reset_backoff(now);
+        if let Some(gateway) =
+            self.sessions.first().filter(|session| session.connection == connection)
+        {
+            self.last_distances.clone_from(&gateway.distances);
+        }
         let session_url = self
             .sessions
             .extract_if(.., |session| session.connection == connection)
@@ -495,8 +534,7 @@ impl Sessions {
                 [only] => only.is_isolated(),
                 _ => false,
             };
-            let hedge_at =
-                get_hedge_time(&self.attempts, self.last_error.is_none()).filter(|_| is_urgent);
+            let hedge_at = self.get_hedge_time(self.last_error.is_none()).filter(|_| is_urgent);
             self.connect_at = hedge_at.filter(|hedge_at| *hedge_at > now);
             let is_complete =
                 !is_urgent && self.sessions.len() + self.attempts.len() >= SESSION_COUNT;
@@ -534,27 +572,21 @@ impl Sessions {
             return false;
         }
         let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
-        let is_across_split =
-            |url| self.sessions.iter().all(|session| !session.partition_urls.contains(url));
-        let mut urls: Vec<_> = ready
-            .map(|candidate| (candidate.url.clone(), is_across_split(&candidate.url)))
-            .collect();
+        let is_across_split = |url: &String| {
+            self.sessions.iter().all(|session| !session.partition_urls.contains(url))
+        };
+        let mut urls = Vec::from_iter(ready.map(|candidate| candidate.url.clone()));
         let degraded = self.sessions.iter().filter(|session| session.degraded_check_at.is_some());
-        if degraded.count() == SESSION_COUNT
-            && urls.iter().any(|(_, is_across_split)| *is_across_split)
+        if degraded.count() == SESSION_COUNT && urls.iter().any(&is_across_split) {
+            urls.retain(is_across_split);
+        } else if self.needs_near_router(SessionSlot::Standby)
+            || !self.sessions.iter().any(Session::is_healthy)
         {
-            urls.retain(|(_, is_across_split)| *is_across_split);
-        } else if self.attempts.is_empty()
-            && self.sessions.iter().any(Session::is_healthy)
-            && self.needs_near_router(SessionSlot::Standby)
-            && urls.iter().any(|(url, _)| !self.candidates.is_distant(url))
-        {
-            // Without a healthy session, the whole region may have failed.
-            urls.retain(|(url, _)| !self.candidates.is_distant(url));
+            self.retain_best_routers(&mut urls);
         }
         let is_ordered = self.is_url_order_kept && self.last_error.is_none();
         let chosen = if is_ordered { urls.first() } else { urls.choose(&mut self.rng) };
-        let Some((url, _)) = chosen.cloned() else { return false };
+        let Some(url) = chosen.cloned() else { return false };
         self.open_connection(now, url, None, outbox);
         true
     }
@@ -568,7 +600,7 @@ impl Sessions {
     ) {
         let connection = outbox.allocate_connection();
         tracing::debug!(peer = ?self.peer_id, ?now, url, "connecting to a router");
-        outbox.push(Output::Connect { connection, url: url.clone() });
+        outbox.push(Output::Connect { connection, url: url.clone(), early_open: None });
         let phase = self.backoff.record_attempt(now, &mut self.rng);
         self.attempts.push(Attempt { connection, url, started_at: now, phase, slot, hello: None });
     }

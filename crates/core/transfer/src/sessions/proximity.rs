@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use blindcast_protocol::{
     ConnectionId, Outbox, Output, Timestamp,
-    session::{Role, SessionSlot},
+    session::{MAX_SITE_RTT, Role, SessionSlot},
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -16,6 +16,7 @@ use super::{
     attempts::{Attempt, MAX_GATEWAY_RTT_EXCESS},
     backoff::Phase,
     session::{SESSION_COUNT, Session},
+    sites::MAX_STANDBY_DISTANCE,
     state::{Proximity, Sessions, Stage},
 };
 
@@ -58,6 +59,29 @@ impl Sessions {
     pub(super) fn postpone_moves(&mut self, now: Timestamp) {
         let factor = 1.0 + f64::from(self.peer_id.0[1]) / 64.0;
         self.proximity.settled_at = now + SETTLING_DELAY.mul_f64(factor);
+    }
+
+    /// Returns up to `count` routers in a random order.
+    pub(crate) fn sample_urls(&mut self, count: usize) -> Vec<String> {
+        let mut urls =
+            Vec::from_iter(self.candidates.iter().map(|candidate| candidate.url.clone()));
+        urls.shuffle(&mut self.rng);
+        urls.truncate(count);
+        urls
+    }
+
+    /// Connects to the router at `url`, which is the nearest that runs, unless another has answered already.
+    pub(crate) fn prefer_router(&mut self, now: Timestamp, url: &str, outbox: &mut Outbox) {
+        self.proximity.nearest_url = Some(url.to_owned());
+        if self.sessions.is_empty()
+            && self.get_first_greeted().is_none()
+            && self
+                .list_unused_candidates()
+                .any(|candidate| candidate.url == url && candidate.retry_at <= now)
+        {
+            self.open_connection(now, url.to_owned(), None, outbox);
+        }
+        self.connect(now, outbox);
     }
 
     /// One tab in eight takes a standby in any region, to carry heartbeats if the regions split.
@@ -103,25 +127,57 @@ impl Sessions {
             }
             Stage::New => self.proximity.stage = Stage::Unsurveyed,
             Stage::RaceAt(race_at) if race_at <= now => self.start_race(now, outbox),
-            Stage::Unsurveyed
-                if is_settled && self.sessions.iter().any(|session| session.rtt > NEAR_RTT) =>
-            {
-                (self.proximity.stage, self.proximity.is_racing) = (Stage::Surveyed, false);
-                let live = self.candidates.iter().filter(|candidate| candidate.is_live);
-                let urls = live.map(|candidate| candidate.url.clone()).collect();
-                self.open_timing_connections(now, urls, SURVEY_TIMEOUT, outbox);
+            Stage::Unsurveyed if is_settled && self.sessions[0].rtt > NEAR_RTT => {
+                self.start_survey(now, outbox)
             }
-            Stage::Surveyed if is_settled && self.attempts.is_empty() && self.retired.is_none() => {
+            Stage::Unsurveyed | Stage::Surveyed
+                if is_settled && self.attempts.is_empty() && self.retired.is_none() =>
+            {
                 self.move_distant_session(now, outbox);
             }
             _ => {}
         }
     }
 
+    /// Needs no connection if a STUN probe has found the nearest router.
+    fn start_survey(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        (self.proximity.stage, self.proximity.is_racing) = (Stage::Surveyed, false);
+        if let Some(nearest_url) = &self.proximity.nearest_url {
+            let is_gateway_near = self.get_distance(nearest_url) <= MAX_STANDBY_DISTANCE;
+            self.candidates.mark_near(if is_gateway_near {
+                &self.sessions[0].url
+            } else {
+                nearest_url
+            });
+            return;
+        }
+        let live = self.candidates.iter().filter(|candidate| candidate.is_live);
+        let urls = live.map(|candidate| candidate.url.clone()).collect();
+        self.open_timing_connections(now, urls, SURVEY_TIMEOUT, outbox);
+    }
+
+    /// Closes the unanswered attempts that a healthy gateway's view shows to be poor standbys.
+    pub(super) fn cancel_distant_attempts(&mut self, outbox: &mut Outbox) {
+        if !matches!(&self.sessions[..], [only] if only.is_healthy())
+            || self.last_error.is_some()
+            || !self.needs_near_router(SessionSlot::Standby)
+        {
+            return;
+        }
+        for attempt in std::mem::take(&mut self.attempts) {
+            let is_nearest = self.proximity.nearest_url.as_ref() == Some(&attempt.url);
+            if attempt.hello.is_none() && !is_nearest && self.has_better_standby(&attempt.url) {
+                outbox.push(Output::Close { connection: attempt.connection });
+            } else {
+                self.attempts.push(attempt);
+            }
+        }
+    }
+
     fn start_race(&mut self, now: Timestamp, outbox: &mut Outbox) {
         self.proximity.stage = Stage::Unsurveyed;
         let is_unanswered = self.sessions.is_empty() && self.get_first_greeted().is_none();
-        if is_unanswered && self.last_error.is_none() {
+        if is_unanswered && self.last_error.is_none() && self.proximity.nearest_url.is_none() {
             let mut urls: Vec<_> =
                 self.list_unused_candidates().map(|candidate| candidate.url.clone()).collect();
             urls.shuffle(&mut self.rng);
@@ -163,7 +219,7 @@ impl Sessions {
         self.proximity.close_at = Some(now + timeout);
         for url in urls {
             let connection = outbox.allocate_connection();
-            outbox.push(Output::Connect { connection, url: url.clone() });
+            outbox.push(Output::Connect { connection, url: url.clone(), early_open: None });
             let timing = Attempt {
                 connection,
                 url,
@@ -179,16 +235,28 @@ impl Sessions {
     fn move_distant_session(&mut self, now: Timestamp, outbox: &mut Outbox) {
         let is_distant =
             |session: &Session| session.rtt > NEAR_RTT && self.candidates.is_distant(&session.url);
-        let slot = match (is_distant(&self.sessions[0]), is_distant(&self.sessions[1])) {
-            (false, false) => return,
-            (true, true) => SessionSlot::Gateway,
-            (is_gateway_distant, _) => {
-                self.sessions.swap(0, usize::from(is_gateway_distant));
-                SessionSlot::Standby
-            }
+        let [gateway, standby] = [&self.sessions[0], &self.sessions[1]];
+        // A new viewer's round trips include the routers' queues, and its lanes would change with its gateway.
+        let is_measured = self.role == Role::Tab || self.last_error.is_some();
+        let distance = self.get_distance(&standby.url);
+        let is_standby_nearer =
+            is_measured && distance > MAX_SITE_RTT && standby.rtt + distance / 2 < gateway.rtt;
+        if is_standby_nearer || (is_distant(gateway) && !self.candidates.is_distant(&standby.url)) {
+            self.sessions.swap(0, 1);
+        }
+        let unused = self.list_unused_candidates();
+        let (slot, urls) = if self.sessions[0].rtt > NEAR_RTT
+            && self.candidates.is_distant(&self.sessions[0].url)
+        {
+            let near = unused.filter(|candidate| candidate.is_near);
+            (SessionSlot::Gateway, Vec::from_iter(near.map(|candidate| candidate.url.clone())))
+        } else if self.has_better_standby(&self.sessions[1].url) {
+            let mut urls = Vec::from_iter(unused.map(|candidate| candidate.url.clone()));
+            self.retain_best_routers(&mut urls);
+            (SessionSlot::Standby, urls)
+        } else {
+            return;
         };
-        let near = self.list_unused_candidates().filter(|candidate| candidate.is_near);
-        let urls: Vec<_> = near.map(|candidate| candidate.url.clone()).collect();
         if self.needs_near_router(slot)
             && let Some(url) = urls.choose(&mut self.rng)
         {

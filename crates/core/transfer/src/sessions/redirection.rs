@@ -28,7 +28,10 @@ impl Sessions {
         outbox: &mut Outbox,
     ) {
         let is_idle = self.attempts.is_empty() && self.retired.is_none();
-        let is_distant = self.needs_near_router(slot) && self.candidates.is_distant(&url);
+        let is_distant = match slot {
+            SessionSlot::Gateway => self.candidates.is_distant(&url),
+            SessionSlot::Standby => self.needs_near_router(slot) && self.has_better_standby(&url),
+        };
         if is_distant
             || !(is_idle && self.are_all_healthy() && self.sessions[0].connection == connection)
         {
@@ -61,7 +64,6 @@ impl Sessions {
         true
     }
 
-    /// A distant standby is accepted, and then starts the survey of the routers.
     fn is_near_enough(&self, session: &Session, slot: SessionSlot) -> bool {
         slot == SessionSlot::Standby || session.rtt <= self.sessions[0].rtt + MAX_GATEWAY_RTT_EXCESS
     }

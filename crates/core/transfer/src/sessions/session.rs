@@ -6,6 +6,8 @@ use blindcast_protocol::{
     ConnectionId, Outbox, RouterId, Timestamp, locate::RouterLoad, session::SessionMessage,
 };
 
+use super::sites::Distances;
+
 /// A gateway and a standby.
 pub(super) const SESSION_COUNT: usize = 2;
 
@@ -91,6 +93,7 @@ pub(crate) struct Session {
     pub(super) partition_urls: Vec<String>,
     /// The load that the router's latest reply reported or, as an overdue pong, showed, and when that arrived.
     pub(super) load: Option<(Timestamp, RouterLoad)>,
+    pub(super) distances: Distances,
     /// The routers that this one does not reach.
     pub(crate) dead_routers: Vec<RouterId>,
 }
@@ -116,6 +119,7 @@ impl Session {
             degraded_check_at: None,
             partition_urls: Vec::new(),
             load: None,
+            distances: Distances::default(),
             dead_routers: Vec::new(),
         }
     }

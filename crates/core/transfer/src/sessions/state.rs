@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_format::{ClusterId, PeerId, SigningKey};
 use blindcast_protocol::{
-    ConnectionId, RouterId, Timestamp, message::VersionMismatch, session::Role,
+    ConnectionId, RouterId, Timestamp, message::VersionMismatch, nat::NatProfile, session::Role,
 };
 use rand::rngs::StdRng;
 
@@ -13,6 +13,7 @@ use super::{
     backoff::Backoff,
     candidates::Candidates,
     session::{PingPolicy, Session},
+    sites::Distances,
 };
 
 #[derive(Debug)]
@@ -28,11 +29,15 @@ pub(crate) struct Sessions {
     pub(super) backoff: Backoff,
     /// The gateway first.
     pub(super) sessions: Vec<Session>,
+    /// Those of the latest gateway, while there is no session.
+    pub(super) last_distances: Distances,
     pub(super) retired: Option<RetiredSession>,
     /// When another attempt may become possible.
     pub(super) connect_at: Option<Timestamp>,
     pub(super) closed_connections: Vec<ConnectionId>,
     pub(super) stun_addresses: Vec<String>,
+    /// What every router that has the hello has been told.
+    pub(super) nat: NatProfile,
     pub(crate) cluster_id: Option<ClusterId>,
     /// The routers of the latest cluster view.
     pub(crate) cluster_urls: Vec<String>,
@@ -47,6 +52,8 @@ pub(crate) struct Sessions {
 #[derive(Debug, Default)]
 pub(super) struct Proximity {
     pub(super) stage: Stage,
+    /// The router that has answered a STUN request first.
+    pub(super) nearest_url: Option<String>,
     pub(super) timing_connections: Vec<Attempt>,
     pub(super) close_at: Option<Timestamp>,
     /// The timing connections are those of a race, whose winners become attempts.

@@ -35,7 +35,7 @@ fn establish_sessions(outbox: &mut Outbox) -> Sessions {
 
 fn create_challenge(router: u16) -> SessionMessage {
     let (cluster, router) = (ClusterId(Default::default()), RouterId(router));
-    SessionMessage::Challenge { cluster, router, nonce: Default::default() }
+    SessionMessage::Challenge { cluster, router, nonce: Default::default(), stun_address: None }
 }
 
 fn run_until(sessions: &mut Sessions, elapsed_ms: u64, outbox: &mut Outbox) {
@@ -224,7 +224,8 @@ fn standby_that_a_degraded_gateway_reports_as_dead_is_promoted_only_after_a_pong
         let [gateway_connection, standby_connection] =
             [0, 1].map(|index| sessions.sessions[index].connection);
         let url = "ws://router1".to_owned();
-        let routers = vec![RouterInfo { id: RouterId(1), url, stun_address: None, is_live }];
+        let routers =
+            vec![RouterInfo { id: RouterId(1), url, stun_address: None, is_live, rtt_ms: 0 }];
         let view = SessionMessage::Welcome(ClusterView { routers, is_degraded: true });
         sessions.handle_message(START, gateway_connection, view, outbox);
         assert_eq!(sessions.list_router_ids(), expected);
@@ -298,6 +299,7 @@ fn overdue_ping_confirms_the_report_of_a_degraded_router() {
             url: format!("ws://router{id}"),
             stun_address: None,
             is_live: id == 0,
+            rtt_ms: 0,
         }));
         let view = SessionMessage::Welcome(ClusterView { routers, is_degraded: true });
         sessions.handle_message(START, gateway, view, outbox);

@@ -19,7 +19,7 @@ use blindcast_testkit::{
 };
 
 use crate::{
-    ActorId,
+    AccessLink, ActorId,
     host::{Application, Environment},
     signal::{Control, Signal},
 };
@@ -68,6 +68,13 @@ impl Application for ViewerApplication {
         environment: &mut Environment<'_, '_>,
         event: Event,
     ) {
+        if let EventKind::SeekFinished(seek) = &event.kind {
+            let (host, load, link) = (environment.context.actor.0, self.plan.load, self.plan.link);
+            let start_s = (seek.scheduled_at - self.measurement_start).as_secs_f64();
+            let latency_ms = (event.time - seek.scheduled_at).as_millis();
+            let AccessLink { region, nat, .. } = environment.get_access_link();
+            tracing::debug!(host, load, link, region, ?nat, start_s, latency_ms, ?seek.phases_ms, seek.details, "seek finished");
+        }
         environment.context.record(event.kind);
     }
 

@@ -10,6 +10,7 @@ mod range;
 mod receive;
 mod send;
 mod setup;
+mod stun;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -26,6 +27,7 @@ use self::{
 pub(crate) use self::{
     path::{MIN_LATENCY, get_latency},
     setup::refuse_packet,
+    stun::format_stun_address,
 };
 use crate::{
     engine::ActorId,
@@ -117,7 +119,9 @@ pub(crate) struct Interface {
     pacer_timer: Timer,
     connections: FxHashMap<ConnectionId, Connection>,
     last_accepted_connection: ConnectionId,
-    stun_server_count: usize,
+    stun_servers: Vec<ActorId>,
+    /// The connection of `Output::ProbeStunServers`, and the number of its answers.
+    probe: Option<(ConnectionId, usize)>,
     inputs: VecDeque<Input>,
     pub(crate) egress: Egress,
     pub(crate) range_workers: RangeWorkers,
@@ -138,7 +142,8 @@ impl Interface {
             pacer_timer: Timer::default(),
             connections: FxHashMap::default(),
             last_accepted_connection: ConnectionId::FIRST_ACCEPTED,
-            stun_server_count: 0,
+            stun_servers: Vec::new(),
+            probe: None,
             inputs: VecDeque::new(),
             egress: Egress::default(),
             range_workers: RangeWorkers::default(),
@@ -147,9 +152,14 @@ impl Interface {
 
     pub(crate) fn handle_output(&mut self, context: &mut Context<'_>, output: Output) {
         match output {
-            Output::Connect { connection, url } => self.connect(context, connection, &url),
             Output::ConnectRange { connection, url } => {
                 self.connect_range(context, connection, &url)
+            }
+            Output::Connect { connection, url, early_open } => {
+                self.connect(context, connection, &url, early_open)
+            }
+            Output::ProbeStunServers { connection, addresses } => {
+                self.probe_stun_servers(context, connection, &addresses)
             }
             Output::CreateOffer { connection } => self.create_offer(context, connection),
             Output::AcceptOffer { connection, offer } => {
@@ -165,9 +175,13 @@ impl Interface {
                 self.multiplexer.discard(connection, request, blocks)
             }
             Output::Close { connection } => self.close(context, connection),
-            Output::SetStunServers { addresses } => self.stun_server_count = addresses.len(),
+            Output::SetStunServers { addresses } => self.set_stun_servers(&addresses),
             Output::SetEgressRate(rate) => self.multiplexer.set_egress_rate(context.now, rate),
         }
+    }
+
+    pub(crate) fn get_access_link(&self) -> AccessLink {
+        self.modem.access_link
     }
 
     pub(crate) fn has_input(&self) -> bool {

@@ -27,7 +27,9 @@ impl Interface {
     /// Returns whether one of `hosts` sent `packet`.
     pub(crate) fn is_from(&mut self, packet: &Packet, hosts: &[ActorId]) -> bool {
         let sender = match packet {
-            Packet::Connect(caller)
+            Packet::StunResponse { server, .. } => return hosts.contains(server),
+            Packet::Connect { caller, .. }
+            | Packet::StunRequest(caller)
             | Packet::ConnectRange(caller)
             | Packet::Handshake { caller, .. }
             | Packet::Established { caller, .. } => Some(caller.socket),
@@ -41,7 +43,9 @@ impl Interface {
     pub(crate) fn handle_packet(&mut self, context: &mut Context<'_>, packet: Packet) {
         let now = context.now;
         match packet {
-            Packet::Connect(_)
+            Packet::StunRequest(caller) => self.answer_stun_request(context, &caller),
+            Packet::StunResponse { to, server } => self.handle_stun_response(to, server),
+            Packet::Connect { .. }
             | Packet::ConnectRange(_)
             | Packet::Handshake { .. }
             | Packet::Established { .. } => self.handle_setup_packet(context, packet),
@@ -141,9 +145,10 @@ impl Interface {
         let socket = Socket { host: context.actor, incarnation, connection };
         let Some(state) = self.find_connection(socket) else { return };
         match action {
+            Deferred::Upgrade(early_open) => self.send_upgrade(context, connection, early_open),
             Deferred::Describe => {
                 let description =
-                    describe_socket(socket, &self.modem.access_link, self.stun_server_count);
+                    describe_socket(socket, &self.modem.access_link, self.stun_servers.len());
                 self.inputs.push_back(Input::Described { connection, description });
             }
             Deferred::Open => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{ConnectionId, Input, signal::SessionDescription};
+use blindcast_protocol::{ConnectionId, Input, signal::SessionDescription, upgrade::EarlyOpen};
 use blindcast_testkit::network::{Flow, Nat};
 use blindcast_transport::ConnectionKind;
 use rand::RngExt;
@@ -18,8 +18,8 @@ use crate::{
     signal::{Context, Signal},
 };
 
-/// Round trips until a router accepts a WebSocket: TCP, TLS 1.3 and the upgrade request.
-const WEBSOCKET_ACCEPT_ROUND_TRIPS: f64 = 2.5;
+/// Round trips before a WebSocket's upgrade request: TCP and TLS 1.3.
+const WEBSOCKET_SETUP_ROUND_TRIPS: u32 = 2;
 
 /// Round trips from accepting an answer to an open data channel: ICE, DTLS 1.3 and SCTP.
 const CHANNEL_SETUP_ROUND_TRIPS: u32 = 3;
@@ -46,6 +46,7 @@ impl Interface {
         context: &mut Context<'_>,
         connection: ConnectionId,
         url: &str,
+        early_open: Option<Box<EarlyOpen>>,
     ) {
         let Some(host) = url.strip_prefix(URL_PREFIX).and_then(|number| number.parse().ok()) else {
             return self
@@ -55,22 +56,50 @@ impl Interface {
         // No process has incarnation 0, so until the reply this socket names only the host.
         self.add_connection(connection, ConnectionKind::WebSocket).remote =
             Some(Socket { host: ActorId(host), incarnation: 0, connection });
+        let rtt = 2 * self.get_router_latency(ActorId(host))
+            + self.modem.get_round_trip_delay(context.now, ConnectionKind::WebSocket);
+        let time = context.now + rtt * WEBSOCKET_SETUP_ROUND_TRIPS;
+        self.defer(context, time, connection, Deferred::Upgrade(early_open));
+    }
+
+    pub(super) fn send_upgrade(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        early_open: Option<Box<EarlyOpen>>,
+    ) {
+        let Some(Socket { host, .. }) = self.connections[&connection].remote else { return };
+        let caller = self.describe_caller(context, connection, self.get_router_latency(host));
+        let length = early_open
+            .iter()
+            .flat_map(|open| open.to_protocols())
+            .map(|protocol| protocol.len())
+            .sum::<usize>();
+        let exit_time =
+            self.modem.uplink.push(context.now, ConnectionKind::WebSocket, length as u32);
+        let time = exit_time.max(context.now + caller.queue_delay / 2) + caller.latency;
+        let early_open = early_open.filter(|_| length > 0);
+        self.egress.transmit(
+            context,
+            host,
+            time,
+            Signal::Packet(Packet::Connect { caller, early_open }),
+        );
+    }
+
+    pub(super) fn get_router_latency(&self, router: ActorId) -> Duration {
         let own = self.modem.access_link;
-        let region = self.internet.get_router_region(host as usize);
-        let latency =
-            get_latency(&self.internet, &own, &AccessLink { region, is_router: true, ..own });
-        let caller = self.describe_caller(context, connection, latency);
-        let delay = (2 * latency + caller.queue_delay).mul_f64(WEBSOCKET_ACCEPT_ROUND_TRIPS);
-        let signal = Signal::Packet(Packet::Connect(caller));
-        self.egress.transmit(context, ActorId(host), context.now + delay, signal);
+        let region = self.internet.get_router_region(router.0 as usize);
+        get_latency(&self.internet, &own, &AccessLink { region, is_router: true, ..own })
     }
 
     /// As in a browser, each offer waits for a STUN server.
     pub(super) fn create_offer(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
         self.add_connection(connection, ConnectionKind::DataChannel);
-        let rtt = Duration::from_secs_f64(self.modem.access_link.rtt_s)
-            + self.modem.get_round_trip_delay(context.now, ConnectionKind::DataChannel);
-        let time = context.now + rtt * (self.stun_server_count > 0).into();
+        let latency = self.stun_servers.iter().map(|server| self.get_router_latency(*server)).min();
+        let queue_delay = self.modem.get_round_trip_delay(context.now, ConnectionKind::DataChannel);
+        let time =
+            context.now + latency.map_or(Duration::ZERO, |latency| 2 * latency + queue_delay);
         self.deliver(context, self.get_socket(context, connection), time, Deferred::Describe);
     }
 
@@ -132,7 +161,9 @@ impl Interface {
     pub(super) fn handle_setup_packet(&mut self, context: &mut Context<'_>, packet: Packet) {
         let own = self.modem.access_link;
         match &packet {
-            Packet::Connect(caller) => self.accept_websocket(context, caller),
+            Packet::Connect { caller, early_open } => {
+                self.accept_websocket(context, caller, early_open.clone())
+            }
             Packet::ConnectRange(caller) => self.accept_range(context, caller),
             Packet::Handshake { to, caller } => {
                 if let Some(connection) = self.find_connection(*to)
@@ -154,7 +185,12 @@ impl Interface {
         }
     }
 
-    fn accept_websocket(&mut self, context: &mut Context<'_>, caller: &Caller) {
+    fn accept_websocket(
+        &mut self,
+        context: &mut Context<'_>,
+        caller: &Caller,
+        early_open: Option<Box<EarlyOpen>>,
+    ) {
         self.last_accepted_connection.0 += 1;
         let connection = self.last_accepted_connection;
         self.add_connection(connection, ConnectionKind::WebSocket).is_open = true;
@@ -163,7 +199,7 @@ impl Interface {
         self.send_established(context, connection, caller.socket, Duration::ZERO, latency);
         self.advance_flow(context, connection, None);
         let remote_ip = get_public_ip(caller.socket.host, &caller.access_link).into();
-        self.inputs.push_back(Input::Accepted { connection, remote_ip });
+        self.inputs.push_back(Input::Accepted { connection, remote_ip, early_open });
     }
 
     fn complete_handshake(
@@ -223,7 +259,7 @@ impl Interface {
 
 /// Answers a packet for which a host has no connection, or no running process.
 pub(crate) fn refuse_packet(context: &mut Context<'_>, packet: &Packet) {
-    if let Packet::Connect(caller)
+    if let Packet::Connect { caller, .. }
     | Packet::ConnectRange(caller)
     | Packet::Established { caller, .. } = packet
     {

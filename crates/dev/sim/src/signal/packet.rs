@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{ConnectionId, Message};
+use blindcast_protocol::{ConnectionId, Message, upgrade::EarlyOpen};
 use blindcast_testkit::network::AccessLink;
 
 use crate::engine::ActorId;
@@ -43,7 +43,15 @@ pub(crate) struct Frames {
 
 pub(crate) enum Packet {
     /// Requests a WebSocket.
-    Connect(Box<Caller>),
+    Connect {
+        caller: Box<Caller>,
+        early_open: Option<Box<EarlyOpen>>,
+    },
+    StunRequest(Box<Caller>),
+    StunResponse {
+        to: Socket,
+        server: ActorId,
+    },
     /// Requests a connection to a range endpoint.
     ConnectRange(Box<Caller>),
     /// Starts the handshake of a data channel.
@@ -74,6 +82,8 @@ pub(crate) enum Packet {
 
 /// Something that a host's own network interface does later.
 pub(crate) enum Deferred {
+    /// Sends the upgrade request of a WebSocket whose TCP and TLS handshakes have ended.
+    Upgrade(Option<Box<EarlyOpen>>),
     Describe,
     Open,
     /// Ends a data channel that has not opened.

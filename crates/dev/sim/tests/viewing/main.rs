@@ -6,6 +6,7 @@ mod capabilities;
 mod download_limit;
 mod edges;
 mod failover;
+mod first_seek;
 mod fixture;
 mod late_seeks;
 mod locating;

@@ -15,7 +15,7 @@ use futures_util::future::{BoxFuture, join_all};
 use super::stun::BindingRequest;
 
 /// Exceeds a usual round trip, and bounds how long the first description waits.
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Attempts of one refresh. Descriptions wait for those of the first refresh, and after `restart`.
 const ATTEMPT_COUNT: u32 = 3;
@@ -140,7 +140,7 @@ impl Gatherer {
 }
 
 /// Names that do not resolve promptly are skipped.
-async fn resolve_servers(names: Vec<String>) -> Vec<SocketAddr> {
+pub(super) async fn resolve_servers(names: Vec<String>) -> Vec<SocketAddr> {
     const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(2);
     let lookups = names.iter().map(|name| async move {
         let (host, port) = name.rsplit_once(':')?;

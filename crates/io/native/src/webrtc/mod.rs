@@ -4,6 +4,7 @@ mod channel;
 mod dtls;
 mod gatherer;
 mod ice;
+mod probe;
 mod stun;
 mod table;
 mod udp;
@@ -20,7 +21,12 @@ use blindcast_transport::{
 pub use stun::serve_stun;
 pub use udp::bind_udp_socket;
 
-use self::{gatherer::Gatherer, table::ChannelTable, udp::DatagramSocket};
+use self::{
+    gatherer::Gatherer,
+    probe::{Probe, ProbeAnswer},
+    table::ChannelTable,
+    udp::DatagramSocket,
+};
 use crate::{clock::find_earliest, config::DriverConfig, context::ConnectionContext};
 
 /// The most recent addresses are kept when the host moves between networks.
@@ -29,6 +35,7 @@ const MAX_HOST_ADDRESS_COUNT: usize = 4;
 pub(crate) struct Channels {
     table: ChannelTable,
     gatherer: Gatherer,
+    probe: Option<Probe>,
     /// Bound at first use, so a router has none.
     socket: Option<DatagramSocket>,
     /// A bind without a free port is slow, so after a failure only a new connection causes another.
@@ -46,6 +53,7 @@ impl Channels {
         Self {
             table: ChannelTable::default(),
             gatherer: Gatherer::default(),
+            probe: None,
             socket: None,
             has_bind_failed: false,
             bind_ip: config.udp_ip,
@@ -66,13 +74,21 @@ impl Channels {
         find_earliest([
             self.table.get_deadline(),
             self.gatherer.get_deadline(),
+            self.probe.as_ref().and_then(|probe| probe.retry_at),
             self.socket.as_ref().and_then(|socket| socket.get_deadline(context, outbound)),
         ])
     }
 
     /// Records the local address of a WebSocket as a host candidate.
     pub(crate) fn add_local_ip(&mut self, ip: IpAddr) {
-        self.gatherer.restart();
+        // While a probe runs, the public addresses are recent.
+        if self.probe.is_none() {
+            self.gatherer.restart();
+        }
+        self.add_host_ip(ip);
+    }
+
+    fn add_host_ip(&mut self, ip: IpAddr) {
         let bound_ip = self.socket.as_ref().map(|socket| socket.get_local_address().ip());
         let is_bound_to_all = bound_ip.or(self.bind_ip).is_none_or(|ip| ip.is_unspecified());
         if is_bound_to_all && !self.host_ips.contains(&ip) {
@@ -83,6 +99,11 @@ impl Channels {
 
     pub(crate) fn set_stun_servers(&mut self, addresses: Vec<String>) {
         self.gatherer.set_servers(addresses);
+    }
+
+    pub(crate) fn start_probe(&mut self, connection: ConnectionId, addresses: Vec<String>) {
+        self.table.insert(connection, true);
+        self.probe = Some(Probe::new(connection, addresses));
     }
 
     pub(crate) fn create_offer(&mut self, connection: ConnectionId) {
@@ -134,6 +155,7 @@ impl Channels {
         connection: ConnectionId,
     ) {
         let now = context.now;
+        self.probe.take_if(|probe| probe.connection == connection);
         self.table.update(context, connection, |channel| {
             channel.begin_closing(now);
             Ok(())
@@ -161,24 +183,45 @@ impl Channels {
         task: &mut Context<'_>,
         context: &mut ConnectionContext,
     ) -> bool {
+        let mut answers = Vec::new();
         let has_more = self.socket.as_mut().is_some_and(|socket| {
             socket.receive(task, context, |context, source, datagram| {
                 // The first byte tells STUN from DTLS (RFC 7983).
                 if datagram.first().is_some_and(|byte| *byte > 3) {
                     self.table.handle_dtls(context, source, datagram);
-                } else if self.gatherer.is_server(source) {
+                } else if self.gatherer.is_server(source)
+                    || self.probe.as_ref().is_some_and(|probe| probe.is_server(source))
+                {
                     self.gatherer.handle_response(context.now, source, datagram);
+                    answers.extend(
+                        self.probe
+                            .as_mut()
+                            .and_then(|probe| probe.handle_response(source, datagram)),
+                    );
                 } else {
                     self.table.handle_stun(context, source, datagram);
                 }
             })
         });
+        answers.into_iter().for_each(|answer| self.report_probe_answer(context, answer));
         self.table.handle_timeouts(context);
         has_more
     }
 
+    fn report_probe_answer(&mut self, context: &mut ConnectionContext, answer: ProbeAnswer) {
+        answer.local_ip.into_iter().for_each(|ip| self.add_host_ip(ip));
+        let Some(Probe { connection, reflexive_addresses, .. }) = &self.probe else { return };
+        let (connection, candidates) =
+            (*connection, self.list_candidates(context, reflexive_addresses.iter().copied()));
+        self.describe_connection(context, connection, candidates);
+        if let address @ Some(_) = answer.first_name {
+            context.inputs.push_back(Input::Probed { connection, address });
+        }
+    }
+
     /// Completes pending descriptions and sends the datagrams that are due.
     pub(crate) fn flush(&mut self, task: &mut Context<'_>, context: &mut ConnectionContext) {
+        self.probe.iter_mut().for_each(|probe| probe.poll_resolutions(task));
         let is_preparing = self.gatherer.has_servers() && !self.has_bind_failed;
         if self.socket.is_none() && (is_preparing || !self.table.is_empty()) {
             self.bind_socket(context);
@@ -188,15 +231,23 @@ impl Channels {
         self.gatherer.poll(task, context.now, |server, request| {
             outbound.send(context, server, &[], request);
         });
+        if let Some(probe) = &mut self.probe {
+            probe.send_requests(context.now, |server, request| {
+                outbound.send(context, server, &[], request)
+            });
+        }
         socket.flush(task, context, outbound);
-        let port = socket.get_local_address().port();
         if !self.undescribed_connections.is_empty() && !self.gatherer.is_gathering() {
-            self.describe_connections(context, port);
+            let candidates = self.list_candidates(context, self.gatherer.list_addresses());
+            for connection in std::mem::take(&mut self.undescribed_connections) {
+                self.describe_connection(context, connection, candidates.clone());
+            }
         }
     }
 
     fn bind_socket(&mut self, context: &mut ConnectionContext) {
-        let Some(&host_ip) = self.host_ips.first() else { return };
+        let probe_ip = self.probe.as_ref().and_then(|probe| probe.bind_ip);
+        let Some(host_ip) = self.host_ips.first().copied().or(probe_ip) else { return };
         let default_ip = if host_ip.is_loopback() { host_ip } else { Ipv6Addr::UNSPECIFIED.into() };
         let address = SocketAddr::new(self.bind_ip.unwrap_or(default_ip), self.bind_port);
         match DatagramSocket::bind(address) {
@@ -207,6 +258,8 @@ impl Channels {
             }
             Err(error) => {
                 self.has_bind_failed = true;
+                self.undescribed_connections
+                    .extend(self.probe.take().map(|probe| probe.connection));
                 for connection in std::mem::take(&mut self.undescribed_connections) {
                     tracing::warn!(%address, %error, "cannot bind the UDP socket");
                     self.table.remove(context, connection);
@@ -217,22 +270,34 @@ impl Channels {
         }
     }
 
-    fn describe_connections(&mut self, context: &mut ConnectionContext, port: u16) {
+    fn list_candidates(
+        &self,
+        context: &ConnectionContext,
+        reflexive_addresses: impl Iterator<Item = SocketAddr>,
+    ) -> Vec<Candidate> {
+        let Some(socket) = &self.socket else { return Vec::new() };
         let ips = self.host_ips.iter().flat_map(|&ip| {
             context.shaper.as_ref().map_or(vec![ip], |shaper| shaper.list_host_ips(ip))
         });
-        let hosts: Vec<_> = ips.map(|ip| SocketAddr::new(ip, port)).collect();
-        let reflexive = self.gatherer.list_addresses().filter(|address| !hosts.contains(address));
-        let candidates: Vec<_> = (hosts.iter().map(|address| (CandidateKind::Host, *address)))
+        let hosts: Vec<_> =
+            ips.map(|ip| SocketAddr::new(ip, socket.get_local_address().port())).collect();
+        let reflexive = reflexive_addresses.filter(|address| !hosts.contains(address));
+        (hosts.iter().map(|address| (CandidateKind::Host, *address)))
             .chain(reflexive.map(|address| (CandidateKind::ServerReflexive, address)))
             .map(|(kind, address)| Candidate { kind, address: CandidateAddress::Ip(address) })
-            .collect();
+            .collect()
+    }
+
+    fn describe_connection(
+        &mut self,
+        context: &mut ConnectionContext,
+        connection: ConnectionId,
+        candidates: Vec<Candidate>,
+    ) {
         let fingerprint = self.table.resources.get_identity().fingerprint;
-        for connection in std::mem::take(&mut self.undescribed_connections) {
-            if let Some(channel) = self.table.get_channel(connection) {
-                let description = channel.describe(fingerprint, candidates.clone()).encode();
-                context.inputs.push_back(Input::Described { connection, description });
-            }
+        if let Some(channel) = self.table.get_channel(connection) {
+            let description = channel.describe(fingerprint, candidates).encode();
+            context.inputs.push_back(Input::Described { connection, description });
         }
     }
 }

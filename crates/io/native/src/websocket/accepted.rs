@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, time::Instant};
 
-use blindcast_protocol::{ConnectionId, Input, session::get_client_network};
+use blindcast_protocol::{ConnectionId, Input, session::get_client_network, upgrade::EarlyOpen};
 use blindcast_transport::{ConnectionKind, MAX_INPUTS_PER_TURN};
 
 use super::{
@@ -23,6 +23,7 @@ const MAX_FRAMES_PER_TURN: usize = 2;
 pub(crate) struct AcceptedSocket {
     pub(crate) socket: BoxedSocket,
     pub(crate) remote_ip: IpAddr,
+    pub(crate) early_open: Option<Box<EarlyOpen>>,
     /// Where to move the socket's I/O while it is untrusted. A trusted connection returns
     /// to the driver, so that a router's heartbeats never queue behind the clients' sockets.
     pub(crate) runtime: Option<tokio::runtime::Handle>,
@@ -34,14 +35,14 @@ impl WebSockets {
         context: &mut ConnectionContext,
         accepted: AcceptedSocket,
     ) -> ConnectionId {
-        let AcceptedSocket { socket, remote_ip, runtime } = accepted;
+        let AcceptedSocket { socket, remote_ip, early_open, runtime } = accepted;
         let connection = self.next_accepted_connection;
         self.next_accepted_connection.0 += 1;
         context.multiplexer.add_connection(connection, ConnectionKind::WebSocket);
         context.multiplexer.set_trusted(connection, false);
         let client = Client {
             network: get_client_network(remote_ip),
-            inputs: [Input::Accepted { connection, remote_ip }].into(),
+            inputs: [Input::Accepted { connection, remote_ip, early_open }].into(),
             is_waiting: false,
         };
         let mut stream = FrameStream::new(socket, context, None);

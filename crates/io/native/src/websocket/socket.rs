@@ -11,6 +11,7 @@ use std::{
 };
 
 use axum::{extract::ws, http::Uri, response::Response};
+use blindcast_protocol::upgrade::{EarlyOpen, PROTOCOL_NAME};
 use blindcast_transport::{MAX_FRAME_LENGTH, shaping::LinkShaper};
 use bytes::Bytes;
 use futures_util::{Sink, SinkExt, Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
@@ -95,18 +96,23 @@ where
 
 pub(crate) fn upgrade_request(
     request: ws::WebSocketUpgrade,
-    accept: impl FnOnce(BoxedSocket) + Send + 'static,
+    accept: impl FnOnce(BoxedSocket, Option<EarlyOpen>) + Send + 'static,
 ) -> Response {
+    let early_open = request
+        .requested_protocols()
+        .find_map(|protocol| EarlyOpen::from_protocol(protocol.as_bytes()));
     request
+        .protocols([PROTOCOL_NAME])
         .read_buffer_size(SERVER_READ_BUFFER_LENGTH)
         .max_write_buffer_size(MAX_WRITE_BUFFER_LENGTH)
         .max_frame_size(MAX_FRAME_LENGTH)
         .max_message_size(MAX_FRAME_LENGTH)
         .on_upgrade(|socket| async move {
-            accept(box_socket(socket, |message| {
+            let socket = box_socket(socket, |message| {
                 matches!(message, ws::Message::Binary(_) | ws::Message::Text(_))
                     .then(|| message.into_data())
-            }));
+            });
+            accept(socket, early_open);
         })
 }
 
@@ -140,12 +146,13 @@ impl Dialer {
     pub(super) async fn connect(
         self,
         url: String,
+        protocols: Vec<String>,
         shaper: Option<Arc<dyn LinkShaper>>,
     ) -> io::Result<(BoxedSocket, IpAddr)> {
         let connection = async {
             // TCP, TLS 1.3 and the upgrade request, and then the response.
             let delay = wait_for_shaped_path(shaper.as_deref(), &url, 2.5).await;
-            let result = self.open_websocket(&url, !delay.is_zero()).await;
+            let result = self.open_websocket(&url, protocols, !delay.is_zero()).await;
             wait_for_shaped_path(shaper.as_deref(), &url, 0.5).await;
             result
         };
@@ -158,6 +165,7 @@ impl Dialer {
     async fn open_websocket(
         &self,
         url: &str,
+        protocols: Vec<String>,
         is_shaped: bool,
     ) -> io::Result<(BoxedSocket, IpAddr)> {
         let uri: Uri = url.parse().map_err(io::Error::other)?;
@@ -175,8 +183,9 @@ impl Dialer {
             .max_write_buffer_size(MAX_WRITE_BUFFER_LENGTH)
             .max_frame_size(Some(MAX_FRAME_LENGTH))
             .max_message_size(Some(MAX_FRAME_LENGTH));
+        let request = tungstenite::ClientRequestBuilder::new(uri);
         let handshake = tokio_tungstenite::client_async_tls_with_config(
-            uri,
+            protocols.into_iter().fold(request, |request, name| request.with_sub_protocol(name)),
             stream,
             Some(config),
             Some(connector),

@@ -130,8 +130,9 @@ impl WebSockets {
         context: &ConnectionContext,
         connection: ConnectionId,
         url: String,
+        protocols: Vec<String>,
     ) {
-        let handshake = self.dialer.clone().connect(url.clone(), context.shaper.clone());
+        let handshake = self.dialer.clone().connect(url.clone(), protocols, context.shaper.clone());
         self.insert(connection, State::Connecting(url, Box::pin(handshake)), None);
     }
 

@@ -214,7 +214,7 @@ impl Peer {
     /// Opens a WebSocket and returns its ID on this peer and on `server`.
     pub async fn open_websocket(&mut self, server: &mut Peer) -> (ConnectionId, ConnectionId) {
         let url = server.listen();
-        self.create_connection(|connection| Output::Connect { connection, url });
+        self.create_connection(|connection| Output::Connect { connection, url, early_open: None });
         (self.expect_open().await, server.expect_open().await)
     }
 }

@@ -66,7 +66,7 @@ pub(crate) fn open_session_as(
     connection: ConnectionId,
     remote_ip: IpAddr,
 ) {
-    router.handle_input(now, Input::Accepted { connection, remote_ip });
+    router.handle_input(now, Input::Accepted { connection, remote_ip, early_open: None });
     let Some((_, Message::Session(SessionMessage::Challenge { router: id, nonce, .. }))) =
         take_messages(router).pop()
     else {

@@ -1,0 +1,93 @@
+//! Chooses a standby, and the routers to try after a failure, by the gateway's round trips to them.
+//!
+//! The routers of one site fail together, so the best standby is at another site that is near
+//! (journal/region-failover.md).
+
+use std::time::Duration;
+
+use blindcast_protocol::{
+    RouterId,
+    session::{ClusterView, MAX_SITE_RTT},
+};
+
+use super::{attempts::MAX_GATEWAY_RTT_EXCESS, state::Sessions};
+
+/// A more distant standby would make the seeks during a single router's failure late.
+pub(super) const MAX_STANDBY_DISTANCE: Duration = Duration::from_millis(50);
+
+/// Silent routers of one rank after which those of the next are tried first.
+const MAX_SILENT_COUNT: usize = 2;
+
+/// One router's round trips to all routers.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Distances(Vec<(RouterId, u16)>);
+
+impl Distances {
+    pub(super) fn from_view(view: &ClusterView) -> Self {
+        Self(view.routers.iter().map(|info| (info.id, info.rtt_ms)).collect())
+    }
+}
+
+/// How well a router replaces the gateway. The best is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    NearSite,
+    SameSite,
+    /// In steps of `MAX_GATEWAY_RTT_EXCESS`.
+    Distant(u128),
+}
+
+impl Rank {
+    fn from_distance(distance: Duration) -> Self {
+        match distance {
+            _ if distance <= MAX_SITE_RTT => Self::SameSite,
+            _ if distance <= MAX_STANDBY_DISTANCE => Self::NearSite,
+            _ => Self::Distant(distance.as_millis() / MAX_GATEWAY_RTT_EXCESS.as_millis()),
+        }
+    }
+}
+
+impl Sessions {
+    /// Returns the round trip to `router` from the present or latest gateway, or zero if it is unknown.
+    fn get_router_distance(&self, router: Option<RouterId>) -> Duration {
+        let distances =
+            self.sessions.first().map_or(&self.last_distances, |session| &session.distances);
+        let entry = distances.0.iter().find(|(id, _)| Some(*id) == router);
+        Duration::from_millis(entry.map_or(0, |(_, rtt_ms)| *rtt_ms).into())
+    }
+
+    pub(super) fn get_distance(&self, url: &str) -> Duration {
+        let candidate = self.candidates.iter().find(|candidate| candidate.url == url);
+        self.get_router_distance(candidate.and_then(|candidate| candidate.router))
+    }
+
+    fn get_rank(&self, url: &str) -> Rank {
+        Rank::from_distance(self.get_distance(url))
+    }
+
+    /// Returns whether another live router would be a better standby than the one at `url`.
+    pub(super) fn has_better_standby(&self, url: &str) -> bool {
+        let (rank, gateway) =
+            (self.get_rank(url), self.sessions.first().map(|session| session.router));
+        let mut others =
+            self.candidates.iter().filter(|other| other.is_live && other.router != gateway);
+        others.any(|other| {
+            other.router.is_some()
+                && Rank::from_distance(self.get_router_distance(other.router)) < rank
+        })
+    }
+
+    /// Keeps the best of `urls`. Attempts that run together reach several sites, and the first to answer wins.
+    pub(super) fn retain_best_routers(&self, urls: &mut Vec<String>) {
+        let overdue =
+            self.sessions.iter().filter(|session| session.is_overdue).map(|session| &session.url);
+        let silent = overdue.chain(self.attempts.iter().map(|attempt| &attempt.url));
+        let silent_ranks = Vec::from_iter(silent.map(|url| self.get_rank(url)));
+        let get_key = |url: &String| {
+            let rank = self.get_rank(url);
+            (silent_ranks.iter().filter(|other| **other == rank).count() / MAX_SILENT_COUNT, rank)
+        };
+        let best = urls.iter().map(get_key).min();
+        urls.retain(|url| Some(get_key(url)) == best);
+    }
+}

@@ -1,0 +1,96 @@
+//! The round trips before a new viewer's first request for a seek.
+
+use std::{sync::mpsc, time::Duration};
+
+use blindcast_client_core::reader::{ReadMode, Reader, ReaderEvent};
+use blindcast_protocol::{
+    Message,
+    locate::{Locate, LocateMessage},
+    nat::NatBehavior,
+    session::{Role, SessionMessage},
+};
+use blindcast_sim::{AccessLink, Control, WorldConfig};
+use blindcast_testkit::{
+    Scenario,
+    network::{Internet, Nat},
+};
+
+use crate::fixture::{Cluster, TARGET};
+
+const RTT_MS: f64 = 40.0;
+
+struct FirstRequest {
+    round_trip_count: f64,
+    locate: Box<Locate>,
+    /// The latest that the viewer had reported.
+    nat: NatBehavior,
+}
+
+/// Starts a viewer that, like the player, seeks once it has the header.
+fn start_viewer(cluster: &mut Cluster, link: AccessLink) -> FirstRequest {
+    let config = cluster.create_endpoint_config(Role::Client, false);
+    let (ticket, started_at) = (cluster.title.link.ticket.clone(), cluster.world.get_time());
+    let reader = cluster.world.spawn(
+        link,
+        move |now| {
+            let mut reader = Reader::new(config.clone(), now);
+            reader.open_title(now, ticket.clone());
+            reader
+        },
+        |reader, now, event| {
+            if let ReaderEvent::TitleOpened { header } = &event {
+                reader.read(now, header.get_root(), &TARGET, ReadMode::Seek);
+            }
+            Some(event)
+        },
+    );
+    let (sender, requests) = mpsc::channel();
+    let mut nat = NatBehavior::Unknown;
+    cluster.world.intercept_sent(reader.host, move |now, message| {
+        match message {
+            Message::Session(SessionMessage::Nat(profile)) => nat = profile.ipv4,
+            Message::Locate(LocateMessage::Locate(locate)) => {
+                let round_trip_count = (now - started_at).as_secs_f64() * 1e3 / RTT_MS;
+                sender.send(FirstRequest { round_trip_count, locate: locate.clone(), nat }).ok();
+            }
+            _ => {}
+        }
+        true
+    });
+    cluster.finish_seek(reader).unwrap();
+    requests.try_recv().unwrap()
+}
+
+#[test]
+fn first_request_leaves_with_the_hello_and_has_offers_and_the_nat() {
+    let link = AccessLink { nat: Nat::Symmetric, ..AccessLink::new(100.0, RTT_MS) };
+    let request = start_viewer(&mut Cluster::start(), link);
+    assert!(request.round_trip_count < 3.5, "{}", request.round_trip_count);
+    assert_eq!((request.locate.offers.len(), request.nat), (12, NatBehavior::Symmetric));
+}
+
+#[test]
+fn first_request_without_udp_asks_for_no_lanes() {
+    let link = AccessLink { is_relay_only: true, ..AccessLink::new(100.0, RTT_MS) };
+    let request = start_viewer(&mut Cluster::start(), link);
+    assert!(request.round_trip_count < 3.5, "{}", request.round_trip_count);
+    assert_eq!(request.locate.lanes, []);
+}
+
+#[test]
+fn finding_the_only_near_router_that_runs_costs_one_round_trip() {
+    let scenario =
+        Scenario::parse(include_str!("../../../../../scenarios/premiere-30k.toml"), &[]).unwrap();
+    let config =
+        WorldConfig { internet: Internet::new(&scenario).into(), ..WorldConfig::new(1, 12) };
+    let mut cluster = Cluster::start_world(config, &[]);
+    for router in cluster.world.list_routers().split_off(10) {
+        cluster.world.control(router, Control::Pause);
+    }
+    cluster.world.run_for(Duration::from_secs(10));
+    for _ in 0..10 {
+        let request =
+            start_viewer(&mut cluster, AccessLink { region: 3, ..AccessLink::new(100.0, RTT_MS) });
+        assert!(request.round_trip_count < 4.5, "{}", request.round_trip_count);
+    }
+}
