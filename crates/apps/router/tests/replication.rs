@@ -12,7 +12,12 @@ use blindcast_router::{
     start_router,
 };
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -49,6 +54,14 @@ async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 
 impl Cluster {
     async fn start(router_count: u16, has_tls: bool) -> Self {
+        Self::start_with(router_count, has_tls, |_| ()).await
+    }
+
+    async fn start_with(
+        router_count: u16,
+        has_tls: bool,
+        configure: impl FnMut(&mut RouterConfig),
+    ) -> Self {
         let (directory, secret) = (TempDir::new().unwrap(), Secret::generate());
         let tls = has_tls.then(|| create_certificate(directory.path()));
         let certificates_file = tls.as_ref().map(|tls| tls.certificate_file.clone());
@@ -59,6 +72,7 @@ impl Cluster {
                 ..create_config(directory.path(), id, &secret)
             })
             .collect();
+        configs.iter_mut().for_each(configure);
         let router_urls: Vec<_> =
             configs.iter().map(|config| config.to_record().unwrap().url).collect();
         let operator = OperatorConfig {
@@ -233,4 +247,36 @@ async fn repeated_deletion_names_the_skipped_router() {
     let command = Command::DeleteTitleVersion { requester, title, updated: Default::default() };
     let receipt = client.execute(&command).await.unwrap();
     assert_eq!(receipt.skipped_routers, [cluster.routers[isolated].get_status().id]);
+}
+
+/// Puts a firewall before the router. At each change of `drops`, it silently drops the established connections.
+fn start_firewall(config: &mut RouterConfig, drops: watch::Sender<()>) {
+    let listener = blindcast_native::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    config.public_url = Some(format!("ws://{}", TcpListener::local_addr(&listener).unwrap()));
+    let address = config.listen_address;
+    tokio::spawn(async move {
+        while let Ok((mut inbound, _)) = listener.accept().await {
+            let mut drops = drops.subscribe();
+            tokio::spawn(async move {
+                let Ok(mut outbound) = TcpStream::connect(address).await else { return };
+                outbound.set_nodelay(true).unwrap();
+                tokio::select! {
+                    _ = copy_bidirectional(&mut inbound, &mut outbound) => {}
+                    _ = drops.changed() => std::future::pending().await,
+                }
+            });
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_keeps_its_term_when_a_firewall_drops_the_established_connections() {
+    let drops = watch::Sender::new(());
+    let cluster =
+        Cluster::start_with(3, false, |config| start_firewall(config, drops.clone())).await;
+    let leader = &cluster.routers[cluster.find_leader().await];
+    let expected = leader.get_status().catalog.term;
+    drops.send_replace(());
+    sleep(Duration::from_secs(4)).await;
+    assert_eq!((leader.get_status().is_leader, leader.get_status().catalog.term), (true, expected));
 }

@@ -74,6 +74,14 @@ pub(crate) enum Request {
 }
 
 impl Request {
+    /// Returns whether this is a heartbeat or a vote, which is short and may be repeated.
+    pub(crate) fn is_hedged(&self) -> bool {
+        match self {
+            Self::Append(request) => request.entries.is_empty(),
+            request => matches!(request, Self::Vote(..) | Self::PreVote(..)),
+        }
+    }
+
     /// Returns the sender's vote, if the request can change the receiver's log or catalog.
     pub(super) fn get_leader_vote(&self) -> Option<Vote> {
         match self {

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use super::messages::{Request, Response};
 use crate::{
     RouterConfig,
-    http_client::create_client,
+    http_client::{create_client, create_unpooled_client},
     raft_types::NodeId,
     store::{catalog::DiskCatalog, tables::History},
 };
@@ -62,6 +62,11 @@ pub(crate) struct Rpc {
     request_key: [u8; 32],
     response_key: [u8; 32],
     pub(crate) client: reqwest::Client,
+    unpooled_client: reqwest::Client,
+    /// Time after which a request that an election depends on is repeated on a new connection. A firewall may have
+    /// dropped the pooled ones, and openraft sends no further heartbeat while one is in flight. Its `soft_ttl`
+    /// cannot be the timeout, because a distant router's round trip exceeds it.
+    hedge_delay: Duration,
     catalog: Arc<DiskCatalog>,
     /// URLs that routers reported themselves. They take precedence over the catalog's.
     learned_urls: Mutex<BTreeMap<NodeId, String>>,
@@ -82,6 +87,8 @@ impl Rpc {
             request_key: blake3::derive_key("blindcast v1 replication request", secret),
             response_key: blake3::derive_key("blindcast v1 replication response", secret),
             client: create_client(config.trusted_certificates_file.as_deref())?,
+            unpooled_client: create_unpooled_client(config.trusted_certificates_file.as_deref())?,
+            hedge_delay: 2 * Duration::from_millis(config.raft.heartbeat_interval_ms.into()),
             catalog,
             learned_urls: Mutex::default(),
             is_inbound_blocked: watch::Sender::new(false),
@@ -146,13 +153,26 @@ impl Rpc {
     ) -> anyhow::Result<Response> {
         let body = postcard::to_vec(request)?;
         let timeout = timeout + Duration::from_secs_f64(body.len() as f64 / MIN_BYTES_PER_S);
-        let result = tokio::time::timeout(timeout, self.exchange(url, receiver, body)).await;
+        let hedge_body = request.is_hedged().then(|| body.clone());
+        let hedge = async {
+            let body = hedge_body?;
+            tokio::time::sleep(self.hedge_delay).await;
+            self.exchange(&self.unpooled_client, url, receiver, body).await.ok()
+        };
+        let exchanges = async {
+            tokio::select! {
+                result = self.exchange(&self.client, url, receiver, body) => result,
+                Some(response) = hedge => Ok(response),
+            }
+        };
+        let result = tokio::time::timeout(timeout, exchanges).await;
         let result = result.unwrap_or_else(|_| Err(anyhow!("no response within {timeout:.1?}")));
         result.with_context(|| format!("request to router {url} failed"))
     }
 
     async fn exchange(
         &self,
+        client: &reqwest::Client,
         url: &str,
         receiver: Option<NodeId>,
         body: Vec<u8>,
@@ -167,7 +187,7 @@ impl Rpc {
             body_hash: blake3::hash(&body).into(),
         })?;
         let mac = blake3::keyed_hash(&self.request_key, &envelope);
-        let request = self.client.post(to_http_url(url, RPC_PATH)?);
+        let request = client.post(to_http_url(url, RPC_PATH)?);
         let request = request.bearer_auth(format!("{mac}{}", hex::encode(envelope))).body(body);
         self.wait_for_outbound().await;
         let shaper = self.shaper.get().map(Arc::as_ref);
