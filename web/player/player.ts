@@ -235,6 +235,10 @@ export class Player {
       this.#closeSession();
     });
     const session = this.#session;
+    // A viewer that may use peers prepares its channels while it connects.
+    if (this.#isActivated) {
+      session.setMode(getConnectionMode());
+    }
     this.#applyTitle(await session.open(this.#link));
     if (this.#viewer === undefined) {
       this.#viewer = await session.viewer;
