@@ -34,7 +34,11 @@ export class Connections {
   }
 
   /** Returns the connection's data channel, or a port that forwards it if it is not transferable. */
-  createChannel(id: number, offerSdp: string | undefined, probedAddresses?: string[]): RTCDataChannel | MessagePort {
+  createChannel(
+    id: number,
+    offerSdp: string | undefined,
+    probedAddresses?: string[],
+  ): RTCDataChannel | MessagePort {
     const connection = this.#createConnection(probedAddresses ?? this.#stunAddresses);
     this.#active.set(id, connection);
     const channel = connection.createDataChannel("", { negotiated: true, id: 0 });

@@ -26,6 +26,9 @@ use crate::{
 /// A new channel delivers this much in three round trips, so a further one would gain little.
 const MIN_CHANNEL_BYTES: u64 = 48 * 1024;
 
+/// Those three round trips on a long path. A downlink that carries less meanwhile needs fewer channels.
+const CHANNEL_START_DURATION: Duration = Duration::from_millis(300);
+
 /// Share of a segment's duration that slow start may take between its holder and the router. The
 /// viewer's own round trip and Chromium's slower growth about triple it.
 const MAX_SLOW_START_SHARE: f64 = 0.25;
@@ -275,7 +278,10 @@ fn choose_offer_targets(
     };
     let is_seek = matches!(locate.mode, ReadMode::Seek | ReadMode::Prepare);
     let channel_count = if is_seek {
-        locate.offers.len().min((byte_count / MIN_CHANNEL_BYTES) as usize)
+        // An unmeasured link may be so slow that the first flights of further channels overflow its queue.
+        let link_bytes = f64::from(locate.downlink_bytes_per_s.unwrap_or(0))
+            * CHANNEL_START_DURATION.as_secs_f64();
+        locate.offers.len().min((byte_count.min(link_bytes as u64) / MIN_CHANNEL_BYTES) as usize)
     } else {
         0
     };

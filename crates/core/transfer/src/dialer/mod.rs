@@ -90,6 +90,18 @@ impl Dialer {
         self.reachability.handle_session_started(now);
     }
 
+    /// Returns whether to ask the gateway for tabs with which to test the network.
+    pub(crate) fn handle_test_timeouts(&mut self, now: Timestamp, outbox: &mut Outbox) -> bool {
+        let is_dialing = || {
+            let channels = &self.channels;
+            let has_lent_offer =
+                channels.list_available(now).count() < channels.list_prepared().count();
+            self.nat.profile.ipv4 != NatBehavior::Unknown
+                && (has_lent_offer || channels.list_outgoing().next().is_some())
+        };
+        self.reachability.handle_timeout(now, is_dialing) | self.nat.handle_timeout(now, outbox)
+    }
+
     /// Returns false if data channels are disabled or known to fail.
     pub(crate) fn is_direct(&self) -> bool {
         self.reachability.is_direct != Some(false)

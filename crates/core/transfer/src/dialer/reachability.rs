@@ -85,9 +85,15 @@ impl Reachability {
         }
     }
 
-    /// Returns whether to ask the gateway for tabs to connect to.
-    pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
+    /// Returns whether to ask the gateway for tabs to connect to. The first test waits while `is_dialing` says that
+    /// other handshakes are likely to make it needless.
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp, is_dialing: impl Fn() -> bool) -> bool {
         match self.phase {
+            Phase::Waiting { until }
+                if until <= now && self.is_direct.is_none() && is_dialing() =>
+            {
+                self.phase = Phase::Waiting { until: now + REACHABILITY_TIMEOUT };
+            }
             Phase::Waiting { until } if until <= now => {
                 self.phase =
                     Phase::Testing { until: now + REACHABILITY_TIMEOUT, has_target: false };

@@ -664,9 +664,7 @@ impl Node for Endpoint {
         {
             self.close_channel(now, connection);
         }
-        if self.dialer.reachability.handle_timeout(now)
-            | self.dialer.nat.handle_timeout(now, &mut self.outbox)
-        {
+        if self.dialer.handle_test_timeouts(now, &mut self.outbox) {
             self.send_to_gateway(Priority::Control, LocateMessage::FindProbeTargets);
         }
         self.send_due_echo(now);
