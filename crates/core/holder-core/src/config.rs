@@ -30,6 +30,8 @@ pub struct TabConfig {
     pub is_relay_only: bool,
     /// See [`EndpointConfig::is_filter_test_repeated`].
     pub is_filter_test_repeated: bool,
+    /// See [`EndpointConfig::is_browser`].
+    pub is_browser: bool,
     /// Result of an earlier measurement. Without it, the gateway measures before it places packs.
     pub uplink_kbit_s: Option<u32>,
     /// Limits the scrub to one block per interval, for a store that charges for reads, such as a
@@ -63,6 +65,7 @@ impl TabConfig {
             limits: TabLimits { quota_bytes, ..TabLimits::default() },
             is_relay_only: false,
             is_filter_test_repeated: false,
+            is_browser: false,
             uplink_kbit_s: None,
             scrub_sample_interval: None,
             paced_unit_duration: EndpointConfig::DEFAULT_PACED_UNIT_DURATION,

@@ -76,6 +76,7 @@ impl Tab {
         let endpoint_config = EndpointConfig {
             is_relay_only: config.is_relay_only,
             is_filter_test_repeated: config.is_filter_test_repeated,
+            is_browser: config.is_browser,
             is_caching: config.archive.is_none(),
             paced_unit_duration: config.paced_unit_duration,
             ..EndpointConfig::new(

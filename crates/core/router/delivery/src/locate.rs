@@ -20,14 +20,11 @@ use blindcast_transfer::Forecast;
 
 use crate::{
     Delivery, budget::MAX_PUSH_BACKLOG, chunk_trees::list_tree_requests, context::Context,
-    holder_paths::is_mesh_cheap, peer_forecast::MAX_HOLDER_CHANNEL_COUNT,
+    holder_paths::is_mesh_cheap, peer_forecast::MAX_HOLDER_CHANNEL_COUNT, push::PUSH_DEADLINE,
 };
 
 /// A new channel delivers this much in three round trips, so a further one would gain little.
 const MIN_CHANNEL_BYTES: u64 = 48 * 1024;
-
-/// Those three round trips on a long path. A downlink that carries less meanwhile needs fewer channels.
-const CHANNEL_START_DURATION: Duration = Duration::from_millis(300);
 
 /// Share of a segment's duration that slow start may take between its holder and the router. The
 /// viewer's own round trip and Chromium's slower growth about triple it.
@@ -278,9 +275,10 @@ fn choose_offer_targets(
     };
     let is_seek = matches!(locate.mode, ReadMode::Seek | ReadMode::Prepare);
     let channel_count = if is_seek {
-        // An unmeasured link may be so slow that the first flights of further channels overflow its queue.
-        let link_bytes = f64::from(locate.downlink_bytes_per_s.unwrap_or(0))
-            * CHANNEL_START_DURATION.as_secs_f64();
+        // The first flights of more channels than the downlink carries in time would overflow its queue. An
+        // unmeasured one may be slow.
+        let link_bytes =
+            f64::from(locate.downlink_bytes_per_s.unwrap_or(0)) * PUSH_DEADLINE.as_secs_f64();
         locate.offers.len().min((byte_count.min(link_bytes as u64) / MIN_CHANNEL_BYTES) as usize)
     } else {
         0

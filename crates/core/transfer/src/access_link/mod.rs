@@ -37,6 +37,10 @@ const AVERAGING_DURATION_S: f64 = 1.0;
 /// would otherwise delay the handshakes of seeks.
 const PACED_UPLINK_SHARE: f64 = 0.92;
 
+/// A browser's data channels together send about 10 MB/s of payload, although its sessions measure the whole
+/// uplink. Faster pacing would queue seeks behind playback inside the browser (journal/browser-pacing.md).
+const MAX_BROWSER_BYTES_PER_S: f64 = 9.8e6;
+
 /// How far seeks run ahead of the paced rate. That fits in a modem's queue, whose overflow would
 /// cost a seek a retransmission timeout (journal/uplink-pacing.md).
 const SEEK_LEAD: Duration = Duration::from_millis(25);
@@ -90,6 +94,7 @@ pub(crate) struct Counters {
 #[derive(Debug, Default)]
 pub(crate) struct AccessLink {
     pub(crate) limits: RateLimits,
+    pub(crate) is_browser: bool,
     /// Of the uplink and of the downlink. `None` in a client, and until a tab's first measurement.
     controllers: Option<[RateController; 2]>,
     relay_window: RelayWindow,
@@ -173,7 +178,8 @@ impl AccessLink {
             (EgressRate::UNLIMITED_BYTES_PER_S, EgressRate::UNLIMITED_BYTES_PER_S),
             |[uplink, _]| {
                 let paced = PACED_UPLINK_SHARE * uplink.get_probed_capacity();
-                (uplink.limit.max(paced) as u64, uplink.limit as u64)
+                let max_rate = if self.is_browser { MAX_BROWSER_BYTES_PER_S } else { f64::MAX };
+                (uplink.limit.max(paced).min(max_rate) as u64, uplink.limit as u64)
             },
         );
         let rate = match self.limits.upload_bytes_per_s {

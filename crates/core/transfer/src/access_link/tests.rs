@@ -201,3 +201,14 @@ fn queue_of_earlier_traffic_does_not_postpone_the_upward_probe() {
     }
     assert!(controller.capacity > 2.0 * capacity, "{controller:?}");
 }
+
+#[test]
+fn browser_paces_a_fast_uplink_at_the_rate_of_its_data_channels() {
+    let get_rate = |is_browser, uplink_bytes_per_s| {
+        let mut link = super::AccessLink { is_browser, ..Default::default() };
+        link.start(uplink_bytes_per_s);
+        link.get_egress_rate().wire_bytes_per_s
+    };
+    assert!(get_rate(true, 20_000_000) <= 10_000_000 && get_rate(false, 20_000_000) > 15_000_000);
+    assert_eq!(get_rate(true, 4_000_000), get_rate(false, 4_000_000));
+}

@@ -67,6 +67,8 @@ pub struct EndpointConfig {
     /// Tests the NAT's filter until it has a result, with any tab, for a page that displays it.
     /// It requires a socket per channel, as in browsers: earlier channels open a shared socket's filter.
     pub is_filter_test_repeated: bool,
+    /// The driver is a browser, whose data channels are slower than a fast uplink.
+    pub is_browser: bool,
     /// A request takes about this long on a tab's downlink, which bounds the queue that it causes
     /// there. The default is 5 ms. Longer ones cost less CPU time (journal/simulator-speed.md).
     pub paced_unit_duration: Duration,
@@ -85,6 +87,7 @@ impl EndpointConfig {
             is_caching: role == Role::Tab,
             is_url_order_kept: false,
             is_filter_test_repeated: false,
+            is_browser: false,
             paced_unit_duration: Self::DEFAULT_PACED_UNIT_DURATION,
         }
     }
@@ -245,6 +248,7 @@ impl Endpoint {
             outbox: Outbox::default(),
             events: VecDeque::new(),
         };
+        endpoint.access_link.is_browser = config.is_browser;
         endpoint.sessions.is_url_order_kept = config.is_url_order_kept;
         endpoint.sessions.connect(now, &mut endpoint.outbox);
         endpoint.process_changes(now);

@@ -41,6 +41,7 @@ pub(super) async fn run_tab(
     let (store, config) =
         open_store(context, Holder::Tab(tab), plan.seed, scenario.tabs.get_quota_bytes()).await?;
     let shaper = context.create_peer_shaper(PeerKind::Tab, tab, plan.link);
+    let config = TabConfig { is_browser: scenario.network.browser_costs, ..config };
     let (handle, service) = start_tab(context, store.clone(), config, shaper)?;
     let observe = async {
         let start = context.directory.wait_for_start_time().await;

@@ -321,6 +321,7 @@ impl Application for TabApplication {
         let archive = ArchiveConfig { token: self.archive_token, ..Default::default() };
         let seed = seed ^ environment.context.now.0;
         let mut config = TabConfig {
+            is_browser: environment.get_access_link().is_browser,
             cluster: self.cluster,
             inventory: self.list_packs(),
             damaged_packs: self.list_damaged_packs(),

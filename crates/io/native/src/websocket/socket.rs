@@ -112,6 +112,8 @@ pub(crate) fn upgrade_request(
                 matches!(message, ws::Message::Binary(_) | ws::Message::Text(_))
                     .then(|| message.into_data())
             });
+            // The node then finds the signatures in the cache.
+            early_open.iter().for_each(|open| _ = open.ticket.verify_signatures());
             accept(socket, early_open);
         })
 }

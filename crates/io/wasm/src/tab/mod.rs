@@ -112,6 +112,7 @@ impl Volunteer {
             proofs: inventory.proofs,
             limits,
             is_filter_test_repeated: true,
+            is_browser: true,
             ..TabConfig::new(router_urls, inventory.identity, seed, limits.quota_bytes)
         };
         let tab = Tab::new(config, host.get_time());
