@@ -3,7 +3,7 @@
 import { formatError } from "../shared/format";
 import type { OfferDialog } from "../shared/offer-dialog";
 import { describeRentalState } from "../shared/rental-text";
-import type { TitleState } from "../shared/rentals";
+import type { Offer, TitleState } from "../shared/rentals";
 import type { OverlayContent } from "./overlay";
 
 /** By the name of an error from the viewer's worker, whose own message is for programmers. */
@@ -54,7 +54,8 @@ export function describeMissingAccess(
     return { kind: "message", heading: "No film is selected", detail };
   }
   const run = () => dialog.showOffers("Rent this film", ({ scope }) => scope.kind !== "subtitle");
-  const action = { label: "See offers", run };
+  const hasOffers = state.listing.offers.some(({ scope }) => scope.kind !== "subtitle");
+  const action = hasOffers ? { label: "See offers", run } : undefined;
   const [ended] = state.access.ended_rentals;
   if (state.access.pending_offers.length > 0) {
     return { kind: "message", heading: "Your payment is not confirmed yet", action };
@@ -63,8 +64,16 @@ export function describeMissingAccess(
     const heading = `Your rental has ${ended.state === "expired" ? "expired" : "ended"}`;
     return { kind: "message", heading, detail: `${describeRentalState(ended)}.`, action };
   }
-  return state.listing.offers.length > 0
-    ? { kind: "message", heading: "Rent this film to watch it", action }
+  const { showing, upcoming_offers: upcomingOffers } = state.listing;
+  if (showing?.is_sold_out) {
+    return { kind: "message", heading: "The premiere is sold out" };
+  }
+  if (hasOffers) {
+    const heading = showing ? "Get a ticket to watch the premiere" : "Rent this film to watch it";
+    return { kind: "message", heading, action };
+  }
+  return upcomingOffers.length > 0
+    ? { kind: "message", heading: "This film is not on sale yet" }
     : { kind: "message", heading: "The filmmaker no longer offers this film" };
 }
 
@@ -83,12 +92,12 @@ export function describeLockedChapter(
     const run = () => location.assign(`../?title=${listing.id}`);
     return { kind: "message", heading, detail, action: { label: "See the current version", run } };
   }
-  const run = () =>
-    dialog.showOffers(
-      `Unlock chapter ${chapterNumber}`,
-      ({ scope }) =>
-        scope.kind === "film" || (scope.kind === "chapter" && scope.chapter === chapterNumber),
-    );
+  const isRelevant = ({ scope }: Offer) =>
+    scope.kind === "film" || (scope.kind === "chapter" && scope.chapter === chapterNumber);
+  if (!listing.offers.some(isRelevant)) {
+    return { kind: "message", heading, detail: "This chapter is not on offer." };
+  }
+  const run = () => dialog.showOffers(`Unlock chapter ${chapterNumber}`, isRelevant);
   const detail =
     access.ended_rentals.length > 0 ? "One of your rentals of this film has ended." : "";
   return { kind: "message", heading, detail, action: { label: "See offers", run } };

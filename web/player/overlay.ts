@@ -8,7 +8,7 @@ interface OverlayAction {
 }
 
 export interface OverlayContent {
-  kind: "loading" | "start" | "message" | "error";
+  kind: "loading" | "start" | "countdown" | "message" | "error";
   heading?: string;
   detail?: string;
   action?: OverlayAction;
@@ -27,6 +27,9 @@ function renderButton(id: string, action: OverlayAction | undefined): void {
 export function renderOverlay(content: OverlayContent | undefined): void {
   overlay.hidden = content === undefined;
   overlay.dataset.kind = content?.kind ?? "";
+  // A screen reader would otherwise announce every second.
+  getElement("overlay-heading", HTMLElement).ariaLive =
+    content?.kind === "countdown" ? "off" : null;
   setText("overlay-heading", content?.heading ?? "");
   setText("overlay-detail", content?.detail ?? "");
   renderButton("overlay-action", content?.action);

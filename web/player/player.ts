@@ -24,6 +24,7 @@ import {
 import { type OverlayContent, renderOverlay } from "./overlay";
 import { findChapter, Playback } from "./playback";
 import { type ConnectionMode, getConnectionMode, initializePreferences } from "./preferences";
+import { Premiere } from "./premiere";
 import { returnToPage } from "./presentation";
 import { findResumeTime, loadProgress, saveProgress } from "./progress";
 import { Scrubber } from "./scrubber";
@@ -85,6 +86,24 @@ export class Player {
     handleChapter: (startS) => this.#seek(startS),
   });
   readonly #dialog = new OfferDialog(() => this.#refresh());
+  readonly #premiere = new Premiere({
+    isSeated: () => this.#isActivated,
+    takeSeat: () => {
+      this.#isActivated = true;
+      this.#handleModeChange();
+    },
+    getSession: () => this.#session,
+    playLink: (link) => {
+      this.#state &&= {
+        ...this.#state,
+        access: { ...this.#state.access, link, waiting_room: null },
+      };
+      this.#link = link;
+      void this.#openLink();
+    },
+    playFrom: (timeS) => this.#playFrom(timeS),
+    refresh: () => void this.#refresh(),
+  });
   #state?: TitleState;
   /** Undefined until it is known whether the viewer has a link. */
   #link?: string | null;
@@ -139,6 +158,7 @@ export class Player {
   }
 
   #seek(timeS: number): void {
+    this.#premiere.leave();
     this.#playback?.seek(timeS);
     this.#activate();
   }
@@ -154,7 +174,10 @@ export class Player {
         }
         setTimeout(resolve, PEER_DELAY_MS);
       });
-      void firstFrame.then(() => this.#refresh());
+      void firstFrame.then(() => {
+        this.#applyConnectionMode();
+        setTimeout(() => void this.#refresh(), this.#premiere.getRequestDelayMs());
+      });
     }
     this.#render();
   }
@@ -224,7 +247,7 @@ export class Player {
     if (this.#link === undefined) {
       return;
     }
-    if (this.#link === null) {
+    if (this.#link === null && !this.#premiere.isWaiting()) {
       takeInitialWorker()?.worker.terminate();
       this.#closeSession();
       this.#error = undefined;
@@ -238,6 +261,11 @@ export class Player {
     // A viewer that may use peers prepares its channels while it connects.
     if (this.#isActivated) {
       session.setMode(getConnectionMode());
+    }
+    if (this.#link === null) {
+      this.#error = undefined;
+      this.#premiere.preload(session);
+      return;
     }
     this.#applyTitle(await session.open(this.#link));
     if (this.#viewer === undefined) {
@@ -263,12 +291,12 @@ export class Player {
     const [previous, ticket] = [this.#state, this.#playedTicket];
     const isPlayable = ({ access }: TitleState) =>
       access.versions.some(({ revision }) => revision === access.revision);
-    let state = await fetchTitleState(titleId, { revision: this.#revision, ticket });
+    let state = await fetchTitleState(titleId, "access", { revision: this.#revision, ticket });
     const isRented =
       this.#dialog.hasPlayableRental(state) && !this.#dialog.hasPlayableRental(previous ?? state);
     const newest = state.access.versions[0]?.revision ?? state.access.revision;
     if (newest !== state.access.revision && (isRented || !isPlayable(state))) {
-      state = await fetchTitleState(titleId, { ticket });
+      state = await fetchTitleState(titleId, "access", { ticket });
     }
     this.#revision = isPlayable(state) ? String(state.access.revision) : null;
     return state;
@@ -289,6 +317,7 @@ export class Player {
     if (this.#state.access.revision !== previous?.access.revision) {
       this.#closeSession();
     }
+    await this.#premiere.setState(this.#state);
     this.#dialog.setState(this.#state);
     this.#renderHeading();
     return this.#state.access.versions.length > 0 ? this.#state.access.link : null;
@@ -318,9 +347,9 @@ export class Player {
     this.#isStartLinked = linkedS < title.duration_s;
     this.#resumeS = this.#isStartLinked ? linkedS : findResumeTime(title);
     this.#menus.preferTracks(loadProgress(title));
-    const startS = reloadState?.positionS ?? this.#resumeS;
+    const startS = reloadState?.positionS ?? this.#premiere.findJoiningTime() ?? this.#resumeS;
     const playback = new Playback(this.#video, title, handleLoadError, startS);
-    playback.setPlaying(this.#isActivated);
+    playback.setPlaying(this.#isActivated || this.#premiere.isFollowing());
     return playback;
   }
 
@@ -359,6 +388,7 @@ export class Player {
   }
 
   #render(): void {
+    this.#premiere.update(this.#playback);
     const content = this.#describeOverlay();
     renderOverlay(content);
     restoreFocus();
@@ -400,7 +430,9 @@ export class Player {
       return { kind: "error", heading: "This film cannot be played", detail, action: retry };
     }
     if (this.#link === null) {
-      return describeMissingAccess(this.#state, this.#dialog);
+      return (
+        this.#premiere.describeWaitingRoom() ?? describeMissingAccess(this.#state, this.#dialog)
+      );
     }
     switch (status.kind) {
       case "ready":
@@ -408,7 +440,9 @@ export class Player {
       case "loading":
         return { kind: "loading", detail: "Loading" };
       case "idle":
-        return this.#isActivated ? { kind: "loading", detail: "Loading" } : this.#describeStart();
+        return this.#isActivated
+          ? { kind: "loading", detail: "Loading" }
+          : (this.#premiere.describeStart() ?? this.#describeStart());
       case "locked":
         return this.#describeLockedChapter(status.chapterIndex);
       case "failed": {

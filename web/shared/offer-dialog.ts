@@ -2,11 +2,11 @@
 
 import { createElement } from "./dom";
 import { formatError } from "./format";
-import { describeOffer, formatPeriod } from "./rental-text";
+import { describeOffer, describeTerms } from "./rental-text";
 import {
   cancelCheckout,
   claimOffer,
-  findExpiry,
+  findEntitlement,
   findPendingOffer,
   isFreeSubtitle,
   type Offer,
@@ -43,7 +43,7 @@ export class OfferDialog {
   setState(state: TitleState): void {
     this.#state = state;
     const offers = state.listing.offers.filter(({ id }) => this.#offerIds.includes(id));
-    if (offers.some((offer) => findExpiry(state, offer) !== undefined)) {
+    if (offers.some((offer) => findEntitlement(state, offer) !== undefined)) {
       this.#dialog.close();
     }
     // Rebuilding unchanged forms would discard a typed code and the keyboard focus.
@@ -60,7 +60,7 @@ export class OfferDialog {
   hasPlayableRental(state: TitleState): boolean {
     return state.listing.offers
       .filter(({ id, scope }) => this.#offerIds.includes(id) && scope.kind !== "subtitle")
-      .some((offer) => findExpiry(state, offer) !== undefined);
+      .some((offer) => findEntitlement(state, offer) !== undefined);
   }
 
   showOffers(heading: string, isRelevant: (offer: Offer) => boolean): void {
@@ -71,7 +71,9 @@ export class OfferDialog {
     this.#offerIds = state.listing.offers
       .filter(
         (offer) =>
-          isRelevant(offer) && !isFreeSubtitle(offer) && findExpiry(state, offer) === undefined,
+          isRelevant(offer) &&
+          !isFreeSubtitle(offer) &&
+          findEntitlement(state, offer) === undefined,
       )
       .map(({ id }) => id);
     this.#heading.textContent = heading;
@@ -121,7 +123,7 @@ export class OfferDialog {
       createElement(
         "p",
         { className: "muted small" },
-        `${describeOffer(state.listing, offer)}. Yours for ${formatPeriod(state.listing.rental_period_s)}.`,
+        `${describeOffer(state.listing, offer)}. ${describeTerms(state.listing)}`,
       ),
       actions,
       notice,

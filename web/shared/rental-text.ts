@@ -1,7 +1,7 @@
 // What viewers are told about offers and rentals.
 
 import { formatTime } from "./format";
-import { isFreeSubtitle, type Listing, type Offer, type Rental } from "./rentals";
+import { isFreeSubtitle, type Listing, type Offer, type Rental, type RentalTimes } from "./rentals";
 
 export function formatDate(unixSeconds: number): string {
   const format = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
@@ -38,9 +38,31 @@ export function describeOffer(listing: Listing, offer: Offer): string {
   return `${duration} · Video and audio${offers.length > 0 ? "; subtitles are separate" : ""}`;
 }
 
-export function describeRentalState({ state, expires_at: expiresAt }: Rental): string {
+/** Returns how long a purchase lasts, and from when. */
+export function describeTerms(listing: Listing): string {
+  const [period, wait] = [listing.rental_period_s, listing.start_period_s].map(formatPeriod);
+  if (listing.showing !== null) {
+    return `Yours for ${period} from the start of the premiere.`;
+  }
+  return listing.start_period_s === 0
+    ? `Yours for ${period}.`
+    : `Yours for ${period} from when you start watching, which must be within ${wait}.`;
+}
+
+export function describeRentalTimes(times: RentalTimes): string {
+  if (times.starts_at !== null) {
+    return `Ticket for ${formatDate(times.starts_at)}`;
+  }
+  return times.starts_by === null
+    ? `Until ${formatDate(times.expires_at)}`
+    : `Start watching by ${formatDate(times.starts_by)}`;
+}
+
+export function describeRentalState(rental: Rental): string {
+  const { state, expires_at: expiresAt } = rental;
   return {
-    active: `Until ${formatDate(expiresAt)}`,
+    active: describeRentalTimes(rental),
+    canceled: "Ended, because the premiere was canceled",
     expired: `Expired on ${formatDate(expiresAt)}`,
     refunded: "Ended, because your payment was refunded",
     revoked: "Ended by the filmmaker",

@@ -1,6 +1,7 @@
 // A title's offers and the viewer's rentals of it, as the storefront's API reports them.
 
 import { fetchJson, postJson } from "./http";
+import type { Showing } from "./showing";
 
 const PAYMENT_POLL_INTERVAL_MS = 2000;
 
@@ -18,6 +19,9 @@ export interface Offer {
   /** Sent with a purchase, which the storefront refuses if the offer has changed. */
   terms: string;
   checkout_url: string | null;
+  /** Unix seconds, or null for no limit. */
+  opens_at: number | null;
+  closes_at: number | null;
 }
 
 export interface Listing {
@@ -32,24 +36,47 @@ export interface Listing {
   audio_labels: string[];
   subtitle_labels: string[];
   rental_period_s: number;
+  /** How long a rental waits for its first playback. */
+  start_period_s: number;
   offers: Offer[];
+  /** Those whose window has not opened. */
+  upcoming_offers: Offer[];
+  /** The premiere that is ahead or running. */
+  showing: Showing | null;
 }
 
-export interface Rental {
-  label: string;
-  state: "active" | "expired" | "refunded" | "revoked" | "unavailable";
-  /** Unix seconds. */
+/** Unix seconds. */
+export interface RentalTimes {
   expires_at: number;
+  /** The latest start of a rental that waits for its first playback. */
+  starts_by: number | null;
+  /** The start of a ticket's premiere, until then. */
+  starts_at: number | null;
+}
+
+/** What a ticket holder has before the premiere. It includes no key. */
+export interface WaitingRoomAccess {
+  ticket: string;
+  sealed_link: string;
+  tracks: { index: number; is_video: boolean; peak_bit_s: number }[];
+  /** The segments of the opening minute. */
+  segment_count: number;
+}
+
+export interface Rental extends RentalTimes {
+  label: string;
+  state: "active" | "expired" | "refunded" | "revoked" | "unavailable" | "canceled";
 }
 
 export interface Access {
   /** One link to everything that the viewer may watch of `revision`. */
   link: string | null;
+  waiting_room: WaitingRoomAccess | null;
   revision: number | null;
   /** Identifies the link. A request with it includes the rentals that are in their grace period. */
   ticket: string | null;
   /** The active rentals that apply to the revision on sale. */
-  entitlements: { offer: string; expires_at: number }[];
+  entitlements: (RentalTimes & { offer: string })[];
   /** The subtitle offers that those rentals include, because they are or were free. */
   included_offers: string[];
   /** The cuts of the film that the viewer can play. */
@@ -67,8 +94,10 @@ export interface TitleState {
   access: Access;
 }
 
+/** Only "access" has a link, which starts the rentals' periods, so only a page that plays asks for it. */
 export async function fetchTitleState(
   titleId: string,
+  resource: "access" | "rentals",
   parameters: Partial<Record<"revision" | "ticket" | "refusal", string | null>>,
 ): Promise<TitleState> {
   const url = `/api/titles/${encodeURIComponent(titleId)}`;
@@ -77,7 +106,7 @@ export async function fetchTitleState(
   ).toString();
   const [listing, access] = await Promise.all([
     fetchJson<Listing>(url),
-    fetchJson<Access>(`${url}/access${query && `?${query}`}`),
+    fetchJson<Access>(`${url}/${resource}${query && `?${query}`}`),
   ]);
   return { listing, access };
 }
@@ -108,11 +137,11 @@ export function isFreeSubtitle({ scope, price }: Offer): boolean {
   return scope.kind === "subtitle" && price === null;
 }
 
-/** Returns when the viewer's access to `offer` ends, if the viewer has it. */
-export function findExpiry(state: TitleState, offer: Offer): number | undefined {
+/** Returns the times of the viewer's longest rental that includes `offer`. */
+export function findEntitlement(state: TitleState, offer: Offer): RentalTimes | undefined {
   const ids = listCoveringOffers(state, offer);
   const entries = state.access.entitlements.filter((entry) => ids.includes(entry.offer));
-  return entries.length > 0 ? Math.max(...entries.map((entry) => entry.expires_at)) : undefined;
+  return entries.sort((first, second) => second.expires_at - first.expires_at)[0];
 }
 
 /** Returns the ID of the offer whose unconfirmed payment includes `offer`. */

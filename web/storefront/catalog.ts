@@ -2,7 +2,7 @@
 
 import { createElement, getElement } from "../shared/dom";
 import { fetchJson } from "../shared/http";
-import { describeRentalState } from "../shared/rental-text";
+import { describeRentalState, formatDate } from "../shared/rental-text";
 import type { Rental } from "../shared/rentals";
 import { createPoster, showError, type TitleHeading } from "./common";
 import { showRecoveryLink } from "./recovery";
@@ -11,6 +11,9 @@ interface TitleSummary extends TitleHeading {
   filmmaker: string;
   /** Display text, or null if the film or a chapter is free. */
   lowest_price: string | null;
+  /** Unix seconds. */
+  showing_starts_at: number | null;
+  opens_at: number | null;
 }
 
 interface TitlePage {
@@ -18,26 +21,55 @@ interface TitlePage {
   next_offset: number | null;
 }
 
-type Rentals = Record<"rentals" | "ended_rentals", (Rental & { title: TitleSummary })[]>;
+type Rentals = Record<
+  "rentals" | "ended_rentals",
+  (Rental & { title: TitleSummary; other_rentals: Rental[] })[]
+>;
+
+const savedView = history.state as { titleCount: number; scrollY: number } | null;
 
 export async function showCatalog(query: string): Promise<void> {
   getElement("query", HTMLInputElement).value = query;
   const [, titleCount] = await Promise.all([
     query === "" ? showRentals() : undefined,
-    appendTitles(query, 0),
+    restoreTitles(query),
   ]);
   const emptyState = getElement("no-titles", HTMLElement);
   emptyState.hidden = titleCount > 0;
   emptyState.textContent =
     query === "" ? "No film has been published yet." : `No film matches “${query}”.`;
   getElement("catalog", HTMLElement).hidden = false;
+  if (savedView !== null) {
+    scrollTo(0, savedView.scrollY);
+  }
+}
+
+/** Shows the titles that were shown when the viewer left this entry of the history. Returns their count. */
+async function restoreTitles(query: string): Promise<number> {
+  const list = getElement("titles", HTMLElement);
+  const saveView = () => history.replaceState({ titleCount: list.children.length, scrollY }, "");
+  // The history's state cannot change once the page is being left.
+  list.addEventListener("click", saveView);
+  let offset = await appendTitles(query, 0);
+  while (offset !== null && offset < (savedView?.titleCount ?? 0)) {
+    offset = await appendTitles(query, offset);
+  }
+  return list.children.length;
 }
 
 async function showRentals(): Promise<void> {
   const reply = await fetchJson<Rentals>("api/rentals");
   const rentals = [...reply.rentals, ...reply.ended_rentals];
   getElement("rented-titles", HTMLElement).replaceChildren(
-    ...rentals.map((rental) => createCard(rental.title, rental.label, describeRentalState(rental))),
+    ...rentals.map((rental) =>
+      createCard(
+        rental.title,
+        ...[rental, ...rental.other_rentals].flatMap((each) => [
+          each.label,
+          describeRentalState(each),
+        ]),
+      ),
+    ),
   );
   getElement("rented", HTMLElement).hidden = rentals.length === 0;
   onpageshow = ({ persisted }) => persisted && void showRentals().catch(showError);
@@ -46,19 +78,23 @@ async function showRentals(): Promise<void> {
   }
 }
 
-/** Appends one page of titles and returns their count. */
-async function appendTitles(query: string, offset: number): Promise<number> {
+function describeSale(title: TitleSummary): string {
+  if (title.showing_starts_at !== null) {
+    return `Premiere on ${formatDate(title.showing_starts_at)}`;
+  }
+  if (title.opens_at !== null) {
+    return `On sale from ${formatDate(title.opens_at)}`;
+  }
+  return title.lowest_price === null ? "Start for free" : `From ${title.lowest_price}`;
+}
+
+/** Appends one page of titles, and returns the offset of the next. */
+async function appendTitles(query: string, offset: number): Promise<number | null> {
   const parameters = new URLSearchParams({ query, offset: String(offset) });
   const page = await fetchJson<TitlePage>(`api/titles?${parameters.toString()}`);
-  const cards = page.titles.map((title) =>
-    createCard(
-      title,
-      title.filmmaker,
-      title.lowest_price === null ? "Start for free" : `From ${title.lowest_price}`,
-    ),
-  );
+  const cards = page.titles.map((title) => createCard(title, title.filmmaker, describeSale(title)));
   getElement("titles", HTMLElement).append(...cards);
-  if (offset > 0) {
+  if (offset > 0 && offset >= (savedView?.titleCount ?? 0)) {
     cards[0]?.querySelector("a")?.focus();
   }
   const moreButton = getElement("more", HTMLButtonElement);
@@ -69,7 +105,7 @@ async function appendTitles(query: string, offset: number): Promise<number> {
       .catch(showError)
       .finally(() => (moreButton.disabled = false));
   };
-  return cards.length;
+  return page.next_offset;
 }
 
 function createCard(title: TitleSummary, ...captions: string[]): HTMLElement {

@@ -7,13 +7,14 @@ import { OfferDialog } from "../shared/offer-dialog";
 import {
   describeOffer,
   describeRentalState,
+  describeRentalTimes,
+  describeTerms,
   formatDate,
-  formatPeriod,
 } from "../shared/rental-text";
 import {
   claimOffer,
   fetchTitleState,
-  findExpiry,
+  findEntitlement,
   findPendingOffer,
   isFreeSubtitle,
   type Listing,
@@ -24,12 +25,14 @@ import {
 } from "../shared/rentals";
 import { createPoster, showError } from "./common";
 import { showRecoveryLink } from "./recovery";
+import { ShowingPanel } from "./showing";
 
 const GROUP_HEADINGS = { film: "Film", chapter: "Chapters", subtitle: "Subtitles" };
 
 export class TitlePage {
   readonly #titleId: string;
   readonly #dialog = new OfferDialog(() => this.refresh());
+  readonly #showing = new ShowingPanel();
   #state?: TitleState;
   #renderedKey = "";
   #latestRefresh = Promise.resolve();
@@ -45,7 +48,7 @@ export class TitlePage {
   /** Fetches and shows the state. Calls run one at a time and never reject. */
   refresh(refusal: string | null = null): Promise<void> {
     this.#latestRefresh = this.#latestRefresh
-      .then(async () => this.#render(await fetchTitleState(this.#titleId, { refusal })))
+      .then(async () => this.#render(await fetchTitleState(this.#titleId, "rentals", { refusal })))
       .catch(showError);
     return this.#latestRefresh;
   }
@@ -54,6 +57,7 @@ export class TitlePage {
     this.#state = state;
     this.#dialog.setState(state);
     setText("error", "");
+    this.#showing.setShowing(state.listing.showing).catch(showError);
     // Rebuilding unchanged rows would take the keyboard focus away.
     const key = JSON.stringify([state.listing, { ...state.access, refusal: null }]);
     if (key === this.#renderedKey) {
@@ -66,7 +70,7 @@ export class TitlePage {
     renderRentals(state);
     this.#renderOffers(state);
     getElement("title", HTMLElement).hidden = false;
-    if (state.access.link !== null) {
+    if (state.access.revision !== null) {
       showRecoveryLink().catch(showError);
     }
     if (wasLocked) {
@@ -76,7 +80,7 @@ export class TitlePage {
 
   #renderOffers(state: TitleState): void {
     const groups = Object.entries(GROUP_HEADINGS).flatMap(([kind, heading]) => {
-      const rows = state.listing.offers
+      const rows = [...state.listing.offers, ...state.listing.upcoming_offers]
         .filter((offer) => offer.scope.kind === kind)
         .map((offer) => this.#createOfferRow(state, offer));
       const list = createElement("ul", { className: "offer-list" }, ...rows);
@@ -99,17 +103,28 @@ export class TitlePage {
       createElement("small", { className: "muted" }, describeOffer(state.listing, offer)),
     );
     const row = createElement("li", {}, label);
-    const expiry = findExpiry(state, offer);
-    if (expiry !== undefined) {
-      row.append(createElement("span", { className: "badge ok" }, `Until ${formatDate(expiry)}`));
+    const times = findEntitlement(state, offer);
+    if (times !== undefined) {
+      row.append(createElement("span", { className: "badge ok" }, describeRentalTimes(times)));
       return row;
     }
     if (isFreeSubtitle(offer) || state.access.included_offers.includes(offer.id)) {
       row.append(createElement("span", { className: "badge ok" }, "Included"));
       return row;
     }
-    const verb = offer.scope.kind === "subtitle" ? "Unlock" : "Rent";
     const isPending = offer.price !== null && findPendingOffer(state, offer) !== undefined;
+    const showing = offer.scope.kind === "film" ? state.listing.showing : null;
+    const opensAt = state.listing.upcoming_offers.includes(offer) ? offer.opens_at : null;
+    if (opensAt !== null || (showing?.is_sold_out && !isPending)) {
+      const text = opensAt === null ? "Sold out" : `On sale from ${formatDate(opensAt)}`;
+      row.append(createElement("span", { className: "badge" }, text));
+      return row;
+    }
+    if (offer.closes_at !== null) {
+      const text = `On sale until ${formatDate(offer.closes_at)}`;
+      label.append(createElement("small", { className: "muted" }, text));
+    }
+    const verb = offer.scope.kind === "subtitle" ? "Unlock" : showing ? "Get a ticket" : "Rent";
     const text = isPending ? "Payment pending" : verb;
     const className = offer.scope.kind === "film" && !isPending ? "button primary" : "button";
     const button = createElement(
@@ -161,8 +176,8 @@ function renderSummary(listing: Listing): void {
   setText("title-languages", languages.join(" · "));
   setText(
     "terms",
-    listing.offers.length > 0
-      ? `A rental lasts ${formatPeriod(listing.rental_period_s)}.`
+    listing.offers.length + listing.upcoming_offers.length > 0
+      ? describeTerms(listing)
       : "The filmmaker no longer offers this film. Rentals that have started run to their end.",
   );
 }
@@ -184,6 +199,8 @@ function renderRentals({ listing, access }: TitleState): void {
   const watchLink = getElement("watch", HTMLAnchorElement);
   const current = access.versions.find((version) => version.is_on_sale);
   watchLink.hidden = current === undefined;
+  const isEarly = current?.rentals.some((rental) => rental.starts_at !== null);
+  watchLink.textContent = isEarly ? "Enter the waiting room" : "Watch now";
   for (const [index, version] of access.versions.entries()) {
     const href = index === 0 ? playerUrl : `${playerUrl}&revision=${version.revision}`;
     if (version === current) {

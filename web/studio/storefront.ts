@@ -2,6 +2,7 @@
 
 import type { StorefrontCommand } from "../generated/studio";
 import { fetchJson } from "../shared/http";
+import type { Showing } from "../shared/showing";
 import type { Session } from "./session";
 
 export interface Listing {
@@ -13,6 +14,9 @@ export interface Listing {
   rental_period_s: number;
   poster_url: string | null;
   offers: { scope: string; amount: string | null }[];
+  /** By scope. Unix seconds, or null for no limit. */
+  windows: Partial<Record<string, { opens_at: number | null; closes_at: number | null }>>;
+  showing?: Showing & { ticket_count: number };
   /** The subtitle tracks of the revision on sale. */
   subtitle_scopes: string[];
   /** The last price of each track that only earlier revisions have, or null if it was not offered. */
@@ -48,6 +52,8 @@ export interface Sales {
     source: string;
     created_at: number;
     expires_at: number;
+    starts_at: number;
+    is_waiting: boolean;
     is_revoked: boolean;
   }[];
   due_refunds: { order: string; price: string; reason: string }[];

@@ -149,7 +149,7 @@ test("the pages show the film's own expiry, and only subtitles that are on offer
   await payOffer(page, "Whole film");
   assert.match(await page.locator("#title-languages").textContent(), /Subtitles: French$/);
   const expiry = await page
-    .getByText(/^Until/)
+    .getByText(/^Start watching by/)
     .first()
     .textContent();
   await cluster.runCommand("publish", titleId, "--rental-period=30d", "--offer=subtitle:de=1");
@@ -163,10 +163,12 @@ test("the pages show the film's own expiry, and only subtitles that are on offer
   assert.equal(
     await page
       .locator("#rented")
-      .getByText(/^Until/)
+      .getByText(/^Start watching by/)
+      .first()
       .textContent(),
     expiry,
   );
+  await page.locator("#rented").getByText("German subtitles").waitFor();
 });
 
 test("the grace period survives a rented subtitle, and a retry during a storefront outage", async () => {

@@ -46,7 +46,7 @@ test("rents a free chapter by keyboard", async () => {
   assert.equal(await page.getByRole("link", { name: "Watch now" }).count(), 0);
   await page.getByRole("button", { name: "Rent 2. Dawn" }).press("Enter");
   await page.locator("#watch:focus").waitFor();
-  assert.equal(await page.getByText(/^Until/).count(), 1);
+  assert.equal(await page.getByText(/^Start watching by/).count(), 1);
 });
 
 test("redeems a voucher after a mistyped one, and lists the rental", async () => {
@@ -59,7 +59,7 @@ test("redeems a voucher after a mistyped one, and lists the rental", async () =>
   await input.fill(codes[0]);
   await input.press("Enter");
   await page.getByRole("dialog").waitFor({ state: "hidden" });
-  assert.equal(await page.getByText(/^Until/).count(), 3);
+  assert.equal(await page.getByText(/^Start watching by/).count(), 3);
   await page.getByRole("link", { name: "All films" }).click();
   await page.getByRole("region", { name: "Your rentals" }).getByText(NAME).waitFor();
 });
@@ -150,4 +150,28 @@ test("a large poster is scaled for each page, and a damaged one is refused", asy
 test("says that a title is unknown", async () => {
   await page.goto(`${cluster.urls.storefront}?title=00`);
   await page.getByText("The storefront has no such title.").waitFor();
+});
+
+test("Back returns to the films that “Show more films” has added", async () => {
+  const catalog = await context.newPage();
+  await catalog.route("**/api/titles?*", async (route) => {
+    const offset = Number(new URL(route.request().url()).searchParams.get("offset"));
+    const [title] = (await (await fetch(`${cluster.urls.storefront}api/titles`)).json()).titles;
+    const titles = Array.from({ length: 48 }, (_, index) => ({
+      ...title,
+      name: `Film ${offset + index}`,
+    }));
+    await route.fulfill({ json: { titles, next_offset: offset + 48 } });
+  });
+  await catalog.goto(cluster.urls.storefront);
+  await catalog.getByRole("button", { name: "Show more films" }).click();
+  const film = catalog.getByRole("heading", { name: "Film 90", exact: true });
+  await film.click();
+  await catalog.locator("#title").waitFor();
+  await catalog.goBack();
+  await film.waitFor();
+  const isInView = (element) =>
+    Math.abs(element.getBoundingClientRect().top - innerHeight / 2) < innerHeight / 2;
+  assert.ok(await film.evaluate(isInView));
+  assert.equal(await catalog.locator("#titles li").count(), 96);
 });

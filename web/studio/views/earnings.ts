@@ -100,7 +100,9 @@ export async function createFilmSales(
       formatDate(rental.created_at),
       labels.get(rental.scope) ?? rental.scope,
       rental.source,
-      formatDate(rental.expires_at),
+      rental.is_waiting && rental.starts_at * 1000 > Date.now()
+        ? "Not started"
+        : formatDate(rental.expires_at),
       isActive(rental)
         ? createBadge("Active", "ok")
         : createBadge(rental.is_revoked ? "Refunded or revoked" : "Ended"),

@@ -10,7 +10,9 @@ import {
 import { createElement } from "../../shared/dom";
 import { formatError } from "../../shared/format";
 import { HttpError } from "../../shared/http";
+import { formatStart } from "../../shared/showing";
 import {
+  confirmAction,
   type Content,
   createBlock,
   createButton,
@@ -27,6 +29,7 @@ import { type FormValues, isChapterScope, ListingDraft } from "../listing-draft"
 import { pollWhileConnected } from "../polling";
 import { type Listing, sendCommand, type Summary } from "../storefront";
 import type { ViewContext } from "./context";
+import { describeSchedule, ScheduleFields } from "./schedule";
 
 const HOUR_S = 3600;
 const DEFAULT_RENTAL_PERIOD_S = 48 * HOUR_S;
@@ -51,7 +54,16 @@ function describeListing(film: OwnedTitle, listing: Listing | null): FormValues 
   const prices = (listing?.offers ?? []).map(
     ({ scope, amount }) => [scope, amount ?? "0"] as const,
   );
-  return { name, filmmaker, description, credits, currency, hours, ...Object.fromEntries(prices) };
+  return {
+    name,
+    filmmaker,
+    description,
+    credits,
+    currency,
+    hours,
+    ...describeSchedule(listing),
+    ...Object.fromEntries(prices),
+  };
 }
 
 /** Returns each scope that can be offered, with its label. */
@@ -106,7 +118,8 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
   const published = describeListing(film, listing);
   const draft = await ListingDraft.open(session.records, film, published, signal);
   const { fields, prices } = createControls(film);
-  const controls = [...Object.values<Control>(fields), ...prices];
+  const schedule = new ScheduleFields(listing);
+  const controls = [...Object.values<Control>({ ...fields, ...schedule.controls }), ...prices];
   const [preview, draftNotices] = [createBlock("poster"), createBlock("stack")];
   const discardDraft = () =>
     draft
@@ -216,6 +229,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
               scope in changes && (changes[scope] || scope in published || isReleased(scope)),
           )
           .map((scope) => `${scope}=${changes[scope] ? parseDecimal(changes[scope]) : "none"}`),
+        ...schedule.getChanges(),
         poster: poster && new Uint8Array(await poster.arrayBuffer()),
       });
     } catch (cause) {
@@ -229,7 +243,10 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         : cause;
     }
     await removeDraft();
-    await refreshView("Published. Viewers can rent it now.");
+    const { showing, opens } = schedule.controls;
+    await refreshView(
+      showing.value || opens.value ? "Published." : "Published. Viewers can rent it now.",
+    );
   };
   const main = createBlock(
     "view",
@@ -259,6 +276,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         ...prices.map((input) => createBlock("", createText(input.ariaLabel ?? "", "grow"), input)),
       ),
     ),
+    schedule.createCard(),
   );
   const side = createCard(
     "Poster",
@@ -314,6 +332,7 @@ function createDraftNotices(
 function watchListing(context: ViewContext, film: OwnedTitle, summary: Summary): HTMLElement {
   const { session, refreshView } = context;
   const current = summary.is_listed ? [createListingActions(context, film, summary.denial)] : [];
+  current.push(...createShowingActions(context, film, summary));
   const warning = createBlock(
     "notice warning row spread",
     "This listing has changed since you opened it.",
@@ -328,6 +347,33 @@ function watchListing(context: ViewContext, film: OwnedTitle, summary: Summary):
       element.replaceChildren(warning);
     }
   });
+}
+
+function createShowingActions(
+  { session, refreshView }: ViewContext,
+  film: OwnedTitle,
+  { listing, listing_version: version }: Summary,
+): HTMLElement[] {
+  const showing = listing?.showing;
+  if (showing === undefined) {
+    return [];
+  }
+  const cancelShowing = async () => {
+    const consequence = "Every ticket is refunded, and the film is taken off sale.";
+    if (await confirmAction("Cancel the premiere?", consequence, "Refund all tickets")) {
+      await sendCommand(session, film.id, {
+        kind: "Publish",
+        base_version: version ?? undefined,
+        offers: [],
+        showing: { kind: "Cancel" },
+      });
+      await refreshView("The premiere is canceled.");
+    }
+  };
+  const time = formatStart(showing, showing.time_zone);
+  const text = `The premiere is on ${time}. Tickets sold: ${showing.ticket_count}.`;
+  const button = createButton("Cancel the premiere", cancelShowing, "danger compact");
+  return [createBlock("card row spread", text, button)];
 }
 
 function createListingActions(

@@ -112,10 +112,10 @@ fn restart_with_payments(cluster: &Cluster, viewer: &Viewer) -> ChildGuard {
     restart_storefront(cluster, viewer, &[&secret, &checkout_option])
 }
 
-/// Publishes a film with a free offer. Returns it, and a viewer who has no rental yet.
+/// Publishes a film with a free offer, whose rentals start at once. Returns it, and a viewer who has no rental yet.
 fn publish_free_film(cluster: &Cluster) -> (Upload, Viewer) {
     let (_, upload) = cluster.upload_film();
-    cluster.run_command(&["publish", &upload.title_id, "--offer=film=free"]);
+    cluster.run_command(&["publish", &upload.title_id, "--offer=film=free", "--start-within=0s"]);
     let viewer = Viewer::new(cluster, &upload.title_id);
     (upload, viewer)
 }
@@ -126,7 +126,7 @@ fn publish_short_film(cluster: &Cluster, index: usize) -> String {
     let options = format!("-f lavfi -i testsrc2=s={}x90 -t 1 -c:v libx264 {{}}", 160 + 2 * index);
     run_program("ffmpeg", &options, &[&path]);
     let title_id = cluster.upload_file(&path, &[]).title_id;
-    cluster.run_command(&["publish", &title_id, "--offer=film=free"]);
+    cluster.run_command(&["publish", &title_id, "--offer=film=free", "--start-within=0s"]);
     title_id
 }
 
@@ -493,7 +493,7 @@ fn rental_is_extended_for_a_leaderless_outage_of_a_film_that_the_router_has_cach
     let options = "-f lavfi -i testsrc2=s=160x90 -f lavfi -i sine -t 1 -c:v libx264 -c:a aac {}";
     run_program("ffmpeg", options, &[&path]);
     let title_id = &*cluster.upload_file(&path, &[]).title_id;
-    cluster.run_command(&["publish", title_id, "--offer=film=free"]);
+    cluster.run_command(&["publish", title_id, "--offer=film=free", "--start-within=0s"]);
     assert_eq!(Viewer::new(&cluster, title_id).claim_offer("film", None), 200);
     let expiry_s = fetch_expiry_s(&cluster, title_id);
     cluster.routers[1..].iter().for_each(|router| router.send_signal(Signal::KILL));
@@ -847,4 +847,101 @@ fn explains_damaged_links_and_unknown_addresses() {
         let text = response.text().unwrap();
         assert!(text.contains(expected), "{path}: {text}");
     }
+}
+
+#[test]
+fn no_request_gets_a_key_before_the_showing_and_a_move_replaces_it() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = &*cluster.upload_film().1.title_id;
+    let schedule = |start_s: u64, options: &[&str]| {
+        let time =
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + std::time::Duration::from_secs(start_s));
+        let arguments = ["publish", title_id, &format!("--showing={time}"), "--time-zone=UTC"];
+        cluster.run_command(&[&arguments, options].concat())["showing"].take()
+    };
+    let previous = schedule(
+        get_unix_seconds() + 3600,
+        &["--offer=film=free", "--offer=chapters=free", "--seats=1"],
+    );
+    let [viewer, other] = [(); 2].map(|()| Viewer::new(&cluster, title_id));
+    let claims = [(&viewer, "film"), (&other, "film"), (&other, "chapter:1")];
+    assert_eq!(claims.map(|(viewer, scope)| viewer.claim_offer(scope, None)), [200, 409, 409]);
+    let previous_access = viewer.fetch_access();
+    let start_s = get_unix_seconds() + 8;
+    let showing = schedule(start_s, &[]);
+    let [previous_url, release_url, calendar_url] =
+        [&previous["release_url"], &showing["release_url"], &showing["calendar_url"]]
+            .map(|url| url.as_str().unwrap());
+    assert_eq!(viewer.fetch_path(previous_url).status(), 404);
+    let calendar = viewer.fetch_path(calendar_url).text().unwrap();
+    assert!(
+        calendar.contains("\r\nSEQUENCE:1\r\n") && calendar.contains("\r\nDTSTART:2"),
+        "{calendar}"
+    );
+
+    let (title_url, proof) =
+        (format!("api/titles/{title_id}"), previous_access["ticket"].as_str().unwrap());
+    let suffixes =
+        ["", "/rentals", "/access", "/access?revision=1", &format!("/access?ticket={proof}")];
+    let others = [
+        "api/titles",
+        "api/rentals",
+        "api/recovery",
+        "api/time",
+        "config.json",
+        release_url,
+        calendar_url,
+    ];
+    let paths = Vec::from_iter(
+        suffixes
+            .map(|suffix| format!("{title_url}{suffix}"))
+            .into_iter()
+            .chain(others.map(String::from)),
+    );
+    let mut early_texts = BTreeSet::from([previous_access.to_string()]);
+    let mut sealed_link = previous_access["waiting_room"]["sealed_link"].clone();
+    // A response counts as early if it has arrived before the start.
+    while get_unix_seconds() < start_s {
+        for path in &paths {
+            let response = viewer.fetch_path(path);
+            let (cache_control, text) =
+                (response.headers()[header::CACHE_CONTROL].clone(), response.text().unwrap());
+            if get_unix_seconds() < start_s {
+                assert_eq!(cache_control, "no-store", "{path}");
+                if path.ends_with("access") {
+                    sealed_link = serde_json::from_str::<Value>(&text).unwrap()["waiting_room"]["sealed_link"].take();
+                }
+                early_texts.insert(text);
+            }
+        }
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    let release = other.fetch_path(release_url);
+    assert!(release.headers()[header::CACHE_CONTROL].to_str().unwrap().starts_with("public"));
+    let key_text = release.json::<Value>().unwrap()["key"].take();
+    let key = blindcast_keys::ReleaseKey::from_text(key_text.as_str().unwrap()).unwrap();
+    let link = key.unseal_link(sealed_link.as_str().unwrap()).unwrap();
+    assert_eq!([viewer.fetch_link(), other.fetch_link()], [Some(link.clone()), None]);
+    assert!(
+        key.unseal_link(previous_access["waiting_room"]["sealed_link"].as_str().unwrap()).is_err()
+    );
+    cluster.run_command(&["seek", &link, "--time", "9", "-o", "clip.mp4"]);
+    let grant = link.parse::<blindcast_keys::Link>().unwrap().grant;
+    let release_bytes = data_encoding::BASE64URL_NOPAD.decode(key.to_text().as_bytes()).unwrap();
+    let secrets = Vec::from_iter(
+        grant.expose_keys().into_iter().map(|key| &key[..]).chain([&release_bytes[..]]),
+    );
+    for word in early_texts.iter().flat_map(|text| text.split('"')) {
+        let decodings =
+            [data_encoding::BASE64URL_NOPAD.decode(word.as_bytes()).ok(), hex::decode(word).ok()];
+        assert!(
+            !decodings
+                .iter()
+                .flatten()
+                .any(|bytes| bytes.windows(32).any(|part| secrets.contains(&part))),
+            "{word}"
+        );
+    }
+    let log = std::fs::read_to_string(&cluster.storefront.log).unwrap();
+    assert!(!log.contains("announcement"), "{log}");
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{MAX_TICKET_RENTAL_COUNT, TitleId};
-use blindcast_keys::Link;
+use blindcast_keys::{Link, encode_ticket};
 
 use crate::{
     error::{ApiError, ApiResult},
@@ -68,15 +68,48 @@ pub(crate) struct AccessOptions {
     pub(crate) proof: Option<LinkProof>,
 }
 
+/// What a ticket holder gets instead of a link before the showing starts.
+pub(crate) struct WaitingRoom {
+    /// That of the link, with which the player reads ciphertext.
+    pub(crate) ticket: String,
+    pub(crate) sealed_link: String,
+}
+
+#[derive(Default)]
 pub(crate) struct Access {
     /// A link for one of `versions`, and that version's revision.
     pub(crate) link: Option<(Link, RevisionId)>,
+    pub(crate) waiting_room: Option<(WaitingRoom, RevisionId)>,
+    /// The ID of each rental whose period `link` starts, and the seconds that it could still wait.
+    pub(crate) waits_s: Vec<(u64, u64)>,
     /// `None` if there is no link.
     pub(crate) proof: Option<LinkProof>,
     pub(crate) versions: Vec<Version>,
     /// Expired and revoked rentals that no later or active one replaces, and active ones whose
     /// scope is lost, newest first. If none of the viewer's versions plays, the rentals that wait for them.
     pub(crate) ended_rentals: Vec<Rental>,
+}
+
+impl Access {
+    pub(crate) fn find_revision_id(&self) -> Option<RevisionId> {
+        (self.link.as_ref().map(|(_, id)| *id)).or(self.waiting_room.as_ref().map(|(_, id)| *id))
+    }
+}
+
+/// Like [`issue_available_access`], but also starts the periods of the link's rentals.
+pub(crate) fn start_access(
+    store: &Store,
+    viewer: ViewerId,
+    title_id: TitleId,
+    options: AccessOptions,
+    unsaved_denials: &BTreeMap<RevisionId, Option<String>>,
+) -> ApiResult<Access> {
+    let access = issue_available_access(store, viewer, title_id, options, unsaved_denials)?;
+    if access.waits_s.is_empty() {
+        return Ok(access);
+    }
+    access.waits_s.iter().try_for_each(|&(id, wait_s)| store.start_rental(id, wait_s))?;
+    issue_available_access(store, viewer, title_id, options, unsaved_denials)
 }
 
 /// Like [`issue_access`], but selects a version that the routers deliver. If there is none,
@@ -95,7 +128,7 @@ pub(crate) fn issue_available_access(
     let access = issue_access(store, viewer, title_id, options)?;
     let title = store.get_title(title_id)?;
     let title_denial = unsaved_denials.get(&title.revision_id).cloned().unwrap_or(title.denial);
-    let revision_id = access.link.as_ref().map(|(_, revision_id)| *revision_id);
+    let revision_id = access.find_revision_id();
     let denial = revision_id.map_or_else(|| Ok(title_denial.clone()), get_denial)?;
     let Some(denial) = denial else { return Ok(access) };
     for version in &access.versions {
@@ -111,10 +144,11 @@ pub(crate) fn issue_available_access(
     }
     let mut ended_rentals = store.list_active_rentals(viewer, title_id)?;
     ended_rentals.retain(|rental| rental.scope.is_playable());
-    Ok(Access { link: None, proof: None, versions: Vec::new(), ended_rentals })
+    Ok(Access { ended_rentals, ..Access::default() })
 }
 
 /// Issues a link for the viewer's active rentals of a title. Writes nothing.
+/// Before the title's showing starts, the link is sealed.
 ///
 /// A link outlives its rentals by the grace period, so that playback in progress can finish.
 pub(crate) fn issue_access(
@@ -124,11 +158,19 @@ pub(crate) fn issue_access(
     options: AccessOptions,
 ) -> ApiResult<Access> {
     let rentals = store.list_viewer_rentals(viewer, Some(title_id))?;
+    // A rental that waits for its first link counts as started now.
+    let waits_s = BTreeMap::from_iter(
+        rentals
+            .iter()
+            .map(|rental| (rental.id, rental.get_wait_s(&rentals, store.now_s)))
+            .filter(|(_, wait_s)| *wait_s > 0),
+    );
+    let get_expiry = |rental: &Rental| rental.expires_at - waits_s.get(&rental.id).unwrap_or(&0);
     let get_link_expiry = |rental: &Rental| -> ApiResult<u64> {
         let duration_ms =
             store.get_revision(rental.revision_id)?.metadata.timeline.get_duration_ms();
         let grace_s = options.grace.map_or(duration_ms.div_ceil(1000), |grace| grace.as_secs());
-        Ok(rental.expires_at.saturating_add(grace_s))
+        Ok(get_expiry(rental).saturating_add(grace_s))
     };
     let proof = options.proof.filter(|proof| proof.is_valid(store, viewer, title_id));
     let (mut usable_rentals, mut ended_rentals) = (Vec::new(), Vec::new());
@@ -153,20 +195,35 @@ pub(crate) fn issue_access(
     let versions = store.list_versions(&usable_rentals)?;
     let preferred =
         versions.iter().find(|version| Some(version.revision_id) == options.revision_id);
-    let link = preferred.or(versions.first()).map(|version| {
+    let version = preferred.or(versions.first());
+    let started = version.filter(|version| version.find_playable_rental().is_some());
+    let started = started.into_iter().flat_map(|version| &version.rentals);
+    let mut started_waits_s =
+        Vec::from_iter(started.filter_map(|rental| Some((rental.id, *waits_s.get(&rental.id)?))));
+    let link = version.map(|version| {
         let is_extended = |rental: &&Rental| {
             (version.rentals.iter()).any(|other| {
-                other.expires_at > rental.expires_at && other.scope.includes(&rental.scope)
+                get_expiry(other) > get_expiry(rental) && other.scope.includes(&rental.scope)
             })
         };
         let rentals = version.rentals.iter().filter(|rental| !is_extended(rental));
-        let earliest = rentals.min_by_key(|rental| rental.expires_at);
+        let earliest = rentals.min_by_key(|rental| get_expiry(rental));
         let link = version.issue_link(get_link_expiry(earliest.expect("a version has a rental"))?);
         link.map(|link| (link, version.revision_id))
     });
     let latest_id = usable_rentals.iter().map(|rental| rental.id).max();
-    let expiry_s = usable_rentals.iter().map(|rental| rental.expires_at).min();
+    let expiry_s = usable_rentals.iter().map(get_expiry).min();
     let proof = (latest_id.zip(expiry_s))
         .map(|(id, expiry_s)| LinkProof::create(store, viewer, title_id, id, expiry_s));
-    Ok(Access { link: link.transpose()?, proof, versions, ended_rentals })
+    let (mut link, mut waiting_room) = (link.transpose()?, None);
+    if let Some(showing) =
+        store.find_showing(title_id)?.filter(|showing| store.now_s < showing.starts_at)
+    {
+        started_waits_s.clear();
+        waiting_room = link.take().map(|(link, revision_id)| {
+            let sealed_link = showing.release_key.seal_link(&link);
+            (WaitingRoom { ticket: encode_ticket(&link.ticket), sealed_link }, revision_id)
+        });
+    }
+    Ok(Access { link, waiting_room, waits_s: started_waits_s, proof, versions, ended_rentals })
 }

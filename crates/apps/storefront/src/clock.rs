@@ -11,6 +11,7 @@ pub(crate) struct ClockSample {
     pub(crate) wall_s: u64,
     pub(crate) monotonic_s: u64,
     pub(crate) latest_rental_id: u64,
+    pub(crate) loss_sequence: u64,
 }
 
 impl ClockSample {
@@ -25,6 +26,8 @@ pub(crate) struct ClockLag {
     pub(crate) lag_s: u64,
     /// The newest rental before the period.
     pub(crate) previous_rental_id: u64,
+    /// The `loss_sequence` of the changes directly before the period.
+    pub(crate) loss_sequence: u64,
     /// The highest value that the clock can have shown in the period.
     pub(crate) end_s: u64,
 }
@@ -52,6 +55,7 @@ impl ClockMonitor {
         Some(ClockLag {
             lag_s,
             previous_rental_id: reversed?.latest_rental_id,
+            loss_sequence: reversed?.loss_sequence,
             end_s: sample.wall_s + 1 - lag_s,
         })
     }
@@ -126,6 +130,7 @@ mod tests {
                 wall_s: monotonic_s + offset_s,
                 monotonic_s,
                 latest_rental_id: monotonic_s,
+                loss_sequence: 2 * monotonic_s,
             };
             (monitor.record_sample(sample), monitor.get_recent_step_s())
         };
@@ -133,7 +138,7 @@ mod tests {
         assert_eq!(record_sample(2, 9000), (None, Some(4000)));
         assert_eq!(record_sample(3, 5000), (None, None));
         assert_eq!(record_sample(4, 2000), (None, Some(-3000)));
-        let lag = ClockLag { lag_s: 3000, previous_rental_id: 3, end_s: 2006 };
+        let lag = ClockLag { lag_s: 3000, previous_rental_id: 3, loss_sequence: 6, end_s: 2006 };
         assert_eq!(record_sample(5, 5000), (Some(lag), None));
     }
 }

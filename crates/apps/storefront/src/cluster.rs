@@ -268,12 +268,16 @@ impl Storefront {
         record.await
     }
 
-    async fn read_title(&self, title_id: TitleId) -> ApiResult<StoredTitle> {
-        let title = self.database.transact(move |store| store.get_title(title_id)).await?;
-        Ok(match self.lock_status().unsaved_denials.get(&(title_id, title.revision_id)) {
+    pub(crate) fn apply_unsaved_denial(&self, title: StoredTitle) -> StoredTitle {
+        match self.lock_status().unsaved_denials.get(&(title.id, title.revision_id)) {
             Some(denial) => StoredTitle { denial: denial.clone(), ..title },
             None => title,
-        })
+        }
+    }
+
+    async fn read_title(&self, title_id: TitleId) -> ApiResult<StoredTitle> {
+        let title = self.database.transact(move |store| store.get_title(title_id)).await?;
+        Ok(self.apply_unsaved_denial(title))
     }
 
     /// Opens the revision as a viewer would, and returns the routers' reason if they refuse.
@@ -325,6 +329,13 @@ impl Storefront {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Prepares the routers for a premiere of the revision on sale.
+    pub(crate) async fn announce_title(&self, title_id: TitleId) -> ApiResult<()> {
+        let (_, revision) = self.read_revision(title_id).await?;
+        let ticket = Box::new(revision.issue_probe_ticket(&[])?);
+        self.send_delegate_request(&revision, Request::AnnounceShowing { ticket }).await
     }
 
     /// A refusal is [`ApiError::Withdrawn`].

@@ -33,9 +33,13 @@ pub(crate) enum Conflict {
     TooManyChapters,
     #[error("You have too many rentals of this film. Wait until one of them has ended.")]
     TooManyRentals,
+    #[error("This offer is not on sale at the moment, so you were not charged.")]
+    NotOnSale,
+    #[error("The premiere is sold out, so you were not charged.")]
+    SoldOut,
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum ApiError {
     #[error(transparent)]
     Conflict(#[from] Conflict),

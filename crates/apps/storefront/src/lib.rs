@@ -16,6 +16,7 @@ mod owner;
 mod payments;
 mod poster;
 mod reconciliation;
+mod release;
 mod revision;
 mod server;
 mod state;
@@ -40,7 +41,7 @@ pub enum Command {
     /// Move a stopped storefront's SQLite database to PostgreSQL, on its machine
     StorefrontMove(backup::MoveOptions),
     /// Offer a title in the storefront, or change the named parts of its listing
-    Publish(commands::PublishOptions),
+    Publish(Box<commands::PublishOptions>),
     /// Withdraw a title's offers; current rentals continue
     Unpublish(commands::TitleOptions),
     /// Create single-use voucher codes for an offer
@@ -57,7 +58,7 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
         Command::StorefrontBackup(options) => backup::create_backup(options)?,
         Command::StorefrontRestore(options) => backup::restore_backup(options)?,
         Command::StorefrontMove(options) => backup::move_storefront(options)?,
-        Command::Publish(options) => commands::publish_title(options, config_path)?,
+        Command::Publish(options) => commands::publish_title(*options, config_path)?,
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,
         Command::Rentals(options) => commands::manage_rentals(options, config_path)?,

@@ -1,6 +1,10 @@
 //! Background work. Each job has its own loop, so that a router outage delays no other job.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 
 use blindcast_format::TitleId;
 use futures_util::{StreamExt, future::join_all, stream};
@@ -34,6 +38,12 @@ const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 
+/// Seconds before a showing from which it is announced. Waiting rooms preload in the last ten minutes.
+const ANNOUNCEMENT_LEAD_S: u64 = 15 * 60;
+
+/// Routers forget an announcement after 15 minutes, and when they restart.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(60);
+
 /// Seconds after which another instance takes over the job of one that has died.
 const JOB_LEASE_S: u64 = 15;
 
@@ -62,16 +72,26 @@ async fn repeat_job(
 async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()> {
     let read_sample = storefront.database.transact(move |store| {
         let (wall_s, monotonic_s) = (store.now_s, start.elapsed().as_secs());
-        Ok(ClockSample { wall_s, monotonic_s, latest_rental_id: store.get_latest_rental_id()? })
+        Ok(ClockSample {
+            wall_s,
+            monotonic_s,
+            latest_rental_id: store.get_latest_rental_id()?,
+            loss_sequence: store.get_next_loss_sequence()?,
+        })
     });
     let sample = read_sample.await?;
     let lag = storefront.lock_status().clock.record_sample(sample);
-    let Some(ClockLag { lag_s, previous_rental_id, end_s }) = lag else { return Ok(()) };
+    let Some(ClockLag { lag_s, previous_rental_id, loss_sequence, end_s }) = lag else {
+        return Ok(());
+    };
     let instance = storefront.instance;
     // Every instance sees the step of the database's clock, and the first corrects it.
     let correct_times =
         move |store: &Store| match store.acquire_lease("clock", instance, CORRECTION_LEASE_S)? {
-            true => store.correct_rental_times(previous_rental_id, end_s, lag_s),
+            true => {
+                store.correct_start_times(previous_rental_id, loss_sequence, lag_s)?;
+                store.correct_rental_times(previous_rental_id, end_s, lag_s)
+            }
             false => Ok(()),
         };
     storefront.database.transact(correct_times).await
@@ -99,7 +119,7 @@ async fn record_heartbeat(storefront: &Storefront, last_read: &mut Instant) -> A
     let result = database.transact(record).await;
     let (file, other_handle) = (database.get_heartbeat_file(), database.get_heartbeat_file());
     let update =
-        database.transact(move |store| store.read_heartbeat_update(&other_handle, time_s)).await?;
+        database.scan_rows(move |store| store.read_heartbeat_update(&other_handle, time_s)).await?;
     spawn_blocking(move || file.save_update(update)).await.map_err(ApiError::internal)?;
     result
 }
@@ -134,6 +154,10 @@ async fn run_with_lease(
         result = job => result,
     };
     result.and(database.transact(move |store| store.release_lease(name, instance)).await)
+}
+
+pub(crate) async fn send_refunds(storefront: &Storefront) -> ApiResult<()> {
+    run_with_lease(storefront, "refund", storefront.send_refunds()).await
 }
 
 /// Scales the posters of an earlier release, those of the front page first.
@@ -214,6 +238,25 @@ async fn register_delegations(storefront: &Storefront) {
     }
 }
 
+/// Has the routers prepare their caches for the showings that start soon. `announced` has the time
+/// of each one's latest announcement.
+async fn announce_showings(
+    storefront: &Storefront,
+    announced: &mut BTreeMap<u64, Instant>,
+) -> ApiResult<()> {
+    announced.retain(|_, time| time.elapsed() < ANNOUNCEMENT_INTERVAL);
+    let showings =
+        storefront.database.transact(|store| store.list_upcoming_showings(ANNOUNCEMENT_LEAD_S));
+    let mut result = Ok(());
+    for showing in showings.await? {
+        if let Entry::Vacant(entry) = announced.entry(showing.release_key.derive_name()) {
+            let announcement = storefront.announce_title(showing.title_id).await;
+            result = result.and(announcement.map(|()| _ = entry.insert(Instant::now())));
+        }
+    }
+    result
+}
+
 /// Reconciles with Stripe at the start and then periodically. Never returns.
 async fn repeat_reconciliation(storefront: &Storefront) {
     let mut first_failure = None;
@@ -240,7 +283,13 @@ async fn repeat_reconciliation(storefront: &Storefront) {
 pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
     let (start, database) = (Instant::now(), &storefront.database);
     let (mut cursor, mut expiry_cursor_s, mut last_read) = (None, None, start);
+    let mut announced = BTreeMap::new();
     tokio::join!(
+        repeat_job("announcement", JOB_INTERVAL, async || announce_showings(
+            &storefront,
+            &mut announced
+        )
+        .await),
         scale_posters(&storefront),
         repeat_job("clock", JOB_INTERVAL, async || monitor_clock(&storefront, start).await),
         repeat_job("heartbeat", HEARTBEAT_INTERVAL, async || record_heartbeat(
@@ -249,12 +298,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
         )
         .await),
         repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations(None).await),
-        repeat_job("refund", REFUND_INTERVAL, async || run_with_lease(
-            &storefront,
-            "refund",
-            storefront.send_refunds()
-        )
-        .await),
+        repeat_job("refund", REFUND_INTERVAL, async || send_refunds(&storefront).await),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
         repeat_job("expiry", JOB_INTERVAL, async || {

@@ -31,7 +31,7 @@ impl Storefront {
             ]);
             return Ok(url.into());
         };
-        let key = self.database.transact(|store| Ok(store.signing_key.get_public_key())).await?;
+        let key = self.database.get_public_key().await?;
         let result = stripe.create_session(&payment, terms, key, description).await;
         let session_id = result.as_ref().ok().map(|session| session.id.clone());
         let is_test = stripe.is_test;

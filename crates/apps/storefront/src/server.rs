@@ -1,7 +1,7 @@
 //! The `storefront` command: its options and the process's lifetime.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -45,6 +45,10 @@ pub struct ServerOptions {
     /// URL at which viewers reach the storefront; https marks the session cookie as secure
     #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT")]
     public_url: Option<Url>,
+    /// IP address of a reverse proxy whose X-Forwarded-For names the viewer's address
+    #[arg(long = "trusted-proxy", value_name = "ADDRESS", env = "BLINDCAST_TRUSTED_PROXIES")]
+    #[arg(value_delimiter = ',', default_value = "127.0.0.1,::1")]
+    trusted_proxies: Vec<IpAddr>,
     /// WebSocket URL of a router [default: those in the client configuration]
     #[arg(long = "router", value_name = "URL", env = "BLINDCAST_ROUTERS", value_delimiter = ',', value_parser = parse_router_url)]
     router_urls: Vec<String>,
@@ -114,7 +118,9 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         instance: InstanceId::generate(),
         client_config,
         router_session: Default::default(),
-        is_https: options.public_url.is_some_and(|url| url.scheme() == "https"),
+        public_url: options.public_url,
+        trusted_proxies: options.trusted_proxies,
+        releases: Default::default(),
         grace: options.grace,
         checkout_url: options.checkout_url,
         webhook_secret,

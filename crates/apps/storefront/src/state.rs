@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    net::IpAddr,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
@@ -14,6 +15,7 @@ use reqwest::Url;
 use crate::{
     clock::ClockMonitor,
     failed_reads::FailedReads,
+    release::Releases,
     revision::RevisionId,
     store::{Database, InstanceId},
     stripe::Stripe,
@@ -25,7 +27,9 @@ pub(crate) struct Storefront {
     pub(crate) instance: InstanceId,
     pub(crate) client_config: ClientConfig,
     pub(crate) router_session: SharedSession,
-    pub(crate) is_https: bool,
+    pub(crate) public_url: Option<Url>,
+    pub(crate) trusted_proxies: Vec<IpAddr>,
+    pub(crate) releases: Releases,
     pub(crate) grace: Option<Duration>,
     pub(crate) checkout_url: Option<Url>,
     pub(crate) webhook_secret: Option<WebhookSecret>,

@@ -116,6 +116,7 @@ fn parse_origin(metadata: &Value) -> Option<(String, OrderTerms)> {
         offer: get_text("offer")?.parse().ok()?,
         root: get_text("root")?.into(),
         rental_period_s: get_text("period_s")?.parse().ok()?,
+        showing_id: get_text("showing").and_then(|text| text.parse().ok()),
     };
     Some((get_text("storefront")?.into(), terms))
 }
@@ -277,6 +278,9 @@ impl Stripe {
             ("success_url", &return_url),
             ("cancel_url", &return_url),
         ];
+        let showing_id = terms.showing_id.map(|id| id.to_string());
+        let showing = showing_id.as_deref().map(|id| ("metadata[blindcast_showing]", id));
+        let form = Vec::from_iter(form.into_iter().chain(showing));
         self.send_request(self.create_post("checkout/sessions").form(&form)).await
     }
 

@@ -60,6 +60,15 @@ fn decode_text<T: DeserializeOwned>(
     }
 }
 
+/// Returns the text of a link's ticket alone, which has no key.
+pub fn encode_ticket(ticket: &Ticket) -> String {
+    encode_text(ticket)
+}
+
+pub fn decode_ticket(text: &str) -> Result<Ticket, DecodeError> {
+    decode_text("ticket", Ticket::LATEST_VERSION, text)
+}
+
 /// Access to a part of one revision. Only the ticket is ever sent to a router.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {

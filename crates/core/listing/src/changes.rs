@@ -6,18 +6,41 @@ use blindcast_title::Metadata;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    listing::{Listing, Offer, Scope, SubtitleDefault},
+    listing::{DEFAULT_START_PERIOD_S, Listing, Offer, Scope, SubtitleDefault},
     money::Amount,
+    schedule::{Window, WindowChange},
 };
 
 const DEFAULT_CURRENCY: &str = "EUR";
 const DEFAULT_RENTAL_PERIOD_S: u64 = 48 * 3600;
 
 #[derive(Clone, Serialize, Deserialize)]
-enum ScopePattern {
+pub(crate) enum ScopePattern {
     EveryChapter,
     EverySubtitle,
     One(Scope),
+}
+
+impl FromStr for ScopePattern {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Ok(match text {
+            "chapters" => Self::EveryChapter,
+            "subtitles" => Self::EverySubtitle,
+            _ => Self::One(text.parse()?),
+        })
+    }
+}
+
+impl ScopePattern {
+    fn matches_scope(&self, scope: &Scope) -> bool {
+        match self {
+            Self::EveryChapter => matches!(scope, Scope::Chapter(_)),
+            Self::EverySubtitle => !scope.is_playable(),
+            Self::One(expected) => expected == scope,
+        }
+    }
 }
 
 /// The `--offer SCOPE=PRICE` argument.
@@ -35,11 +58,7 @@ impl FromStr for OfferChange {
         let (scope, price) = text
             .split_once('=')
             .ok_or("expected SCOPE=PRICE, such as film=3.50 or chapters=free")?;
-        let pattern = match scope {
-            "chapters" => ScopePattern::EveryChapter,
-            "subtitles" => ScopePattern::EverySubtitle,
-            _ => ScopePattern::One(scope.parse()?),
-        };
+        let pattern = scope.parse()?;
         let price = match price {
             "none" => None,
             "free" => Some(Amount(0)),
@@ -60,6 +79,11 @@ pub struct ListingChanges {
     /// How long a rental lasts [initially: 48h]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub rental_period: Option<Duration>,
+    /// How long a rental waits for its first playback, after which its period starts anyway [initially: 30d]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub start_within: Option<Duration>,
+    #[arg(skip)]
+    pub windows: Vec<WindowChange>,
     /// Name in the catalog [initially: the title's name]
     #[arg(long)]
     pub name: Option<String>,
@@ -101,6 +125,30 @@ fn list_offers(prices: &BTreeMap<Scope, Option<Amount>>) -> Vec<Offer> {
     offers.collect()
 }
 
+/// Returns the windows of the offers of `listing` after `changes`, of which later ones override earlier ones.
+fn list_windows(
+    listing: &Listing,
+    changes: Vec<WindowChange>,
+) -> Result<Vec<(Scope, Window)>, String> {
+    let scopes = listing.offers.iter().map(|offer| &offer.scope);
+    let mut windows =
+        Vec::from_iter(scopes.map(|scope| (scope.clone(), listing.get_window(scope))));
+    for WindowChange { pattern, window } in changes {
+        if let Some(ScopePattern::One(scope)) = &pattern
+            && listing.find_offer(scope).is_none()
+        {
+            return Err(format!("{scope} has no offer, so it can have no window"));
+        }
+        for (scope, current) in &mut windows {
+            if pattern.as_ref().is_none_or(|pattern| pattern.matches_scope(scope)) {
+                *current = window;
+            }
+        }
+    }
+    windows.retain(|(_, window)| *window != Window::default());
+    Ok(windows)
+}
+
 impl ListingChanges {
     /// Returns the valid listing of the revision with `metadata`. `current` comes with the metadata
     /// that it was written for, and `is_recut` says that the chapters differ from those.
@@ -118,6 +166,8 @@ impl ListingChanges {
             credits: String::new(),
             currency: DEFAULT_CURRENCY.into(),
             rental_period_s: DEFAULT_RENTAL_PERIOD_S,
+            start_period_s: DEFAULT_START_PERIOD_S,
+            windows: Vec::new(),
             offers: Vec::new(),
             subtitle_default: None,
             absent_subtitles: Vec::new(),
@@ -177,6 +227,10 @@ impl ListingChanges {
             rental_period_s: self
                 .rental_period
                 .map_or(current.rental_period_s, |period| period.as_secs()),
+            start_period_s: self
+                .start_within
+                .map_or(current.start_period_s, |period| period.as_secs()),
+            windows: current.windows,
             offers: list_offers(&prices),
             subtitle_default,
             absent_subtitles: Vec::from_iter(known_subtitles),
@@ -185,6 +239,7 @@ impl ListingChanges {
             prices.entry(scope).or_insert(listing.get_new_subtitle_price());
         }
         listing.offers = list_offers(&prices);
+        listing.windows = list_windows(&listing, self.windows)?;
         listing.validate(metadata).map(|()| listing)
     }
 }

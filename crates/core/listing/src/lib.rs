@@ -4,6 +4,7 @@ mod changes;
 mod listing;
 mod money;
 mod request;
+mod schedule;
 
 pub use changes::{ListingChanges, OfferChange};
 pub use listing::{Listing, MAX_POSTER_LENGTH, Offer, OfferId, Scope, detect_poster_type};
@@ -11,3 +12,4 @@ pub use money::{Amount, get_decimal_count};
 pub use request::{
     Action, MAX_VOUCHER_COUNT, OwnerRequest, Publication, decode_request, encode_request,
 };
+pub use schedule::{MAX_SEAT_COUNT, ShowingChange, Window, WindowChange};

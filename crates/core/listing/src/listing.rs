@@ -7,7 +7,10 @@ use blindcast_keys::TrackSelection;
 use blindcast_title::{Metadata, SelectError};
 use serde::{Deserialize, Serialize};
 
-use crate::money::{Amount, get_decimal_count};
+use crate::{
+    money::{Amount, get_decimal_count},
+    schedule::Window,
+};
 
 /// Characters. These two bound a catalog page, which reads whole listings.
 const MAX_NAME_LENGTH: usize = 500;
@@ -18,6 +21,11 @@ pub const MAX_POSTER_LENGTH: usize = 8 << 20;
 
 /// Long enough for a permanent sale, and short enough that an expiry remains a valid date.
 const MAX_RENTAL_PERIOD_S: u64 = 100 * 366 * 24 * 3600;
+
+pub(crate) const DEFAULT_START_PERIOD_S: u64 = 30 * 24 * 3600;
+
+/// The year 9000, so that a time plus a rental's periods remains a valid date.
+const MAX_TIME_S: u64 = 221_845_392_000;
 
 /// What one offer unlocks. The text forms are `film`, `chapter:2` and `subtitle:fr`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -135,6 +143,12 @@ pub struct Listing {
     /// ISO 4217 code.
     pub currency: String,
     pub rental_period_s: u64,
+    /// How long a rental waits for its first link.
+    #[serde(default = "get_default_start_period_s")]
+    pub start_period_s: u64,
+    /// Those of the offers that are not always on sale.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub windows: Vec<(Scope, Window)>,
     /// Ordered by scope, one for each.
     pub offers: Vec<Offer>,
     /// What the owner last chose for all subtitles, which applies to later tracks too.
@@ -144,6 +158,10 @@ pub struct Listing {
     /// `SubtitleDefault`. It applies again if a revision has that track.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absent_subtitles: Vec<(Scope, Option<Amount>)>,
+}
+
+fn get_default_start_period_s() -> u64 {
+    DEFAULT_START_PERIOD_S
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,6 +195,16 @@ impl Listing {
         check(
             (1..=MAX_RENTAL_PERIOD_S).contains(&self.rental_period_s),
             "the rental period must be between 1 second and 100 years".into(),
+        )?;
+        check(
+            self.start_period_s <= MAX_RENTAL_PERIOD_S,
+            "a rental must start within at most 100 years".into(),
+        )?;
+        check(
+            self.windows
+                .iter()
+                .all(|(_, window)| window.opens_at.max(window.closes_at) < Some(MAX_TIME_S)),
+            "a window must open and close before the year 9000".into(),
         )?;
         check(
             self.offers.iter().any(|offer| offer.scope.is_playable())
@@ -215,6 +243,18 @@ impl Listing {
 
     pub fn find_offer(&self, scope: &Scope) -> Option<&Offer> {
         self.offers.iter().find(|offer| offer.scope == *scope)
+    }
+
+    pub fn get_window(&self, scope: &Scope) -> Window {
+        let entry = self.windows.iter().find(|(other, _)| other == scope);
+        entry.map(|(_, window)| *window).unwrap_or_default()
+    }
+
+    /// Returns the time from which neither the film nor a chapter is on sale.
+    pub fn find_closing_time(&self) -> Option<u64> {
+        let mut playable = self.offers.iter().filter(|offer| offer.scope.is_playable());
+        playable
+            .try_fold(0, |time_s, offer| Some(self.get_window(&offer.scope).closes_at?.max(time_s)))
     }
 
     pub fn format_price(&self, price: Option<Amount>) -> Option<String> {

@@ -4,9 +4,9 @@ use blindcast_format::{PublicKey, Signable, Signed, TitleId};
 use blindcast_keys::DelegatedTitle;
 use serde::{Deserialize, Serialize};
 
-use crate::{changes::ListingChanges, listing::Scope};
+use crate::{changes::ListingChanges, listing::Scope, schedule::ShowingChange};
 
-const REQUEST_VERSION: u8 = 3;
+const REQUEST_VERSION: u8 = 4;
 
 /// Codes per request.
 pub const MAX_VOUCHER_COUNT: u32 = 100_000;
@@ -55,6 +55,7 @@ pub struct Publication {
     /// `None` keeps the revision on sale.
     pub delegated: Option<DelegatedTitle>,
     pub changes: ListingChanges,
+    pub showing: ShowingChange,
     /// `None` keeps the current poster.
     pub poster: Option<Vec<u8>>,
 }

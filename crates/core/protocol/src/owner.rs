@@ -119,6 +119,10 @@ pub enum Request {
     Announce {
         title: TitleId,
     },
+    /// Like `Announce`, for the revision of `ticket`, from the delegate that has signed it.
+    AnnounceShowing {
+        ticket: Box<Ticket>,
+    },
     /// Keeps the link with `ticket` working if its owner is removed before anyone has opened it.
     RegisterTicket {
         ticket: Box<Ticket>,

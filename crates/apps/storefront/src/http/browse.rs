@@ -8,7 +8,7 @@ use axum::{
 };
 use axum_extra::extract::CookieJar;
 use blindcast_format::TitleId;
-use blindcast_listing::{Offer, OfferId, Scope, detect_poster_type};
+use blindcast_listing::{Offer, OfferId, Scope, Window, detect_poster_type};
 use blindcast_title::{Metadata, Track};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use super::{
     extract::{SharedState, parse_id},
     session::identify_viewer,
+    showing::describe_showing,
 };
 use crate::{
     access::issue_available_access,
@@ -37,30 +38,51 @@ pub(super) struct TitleSummary {
     pub(super) poster_url: Option<String>,
     /// The lowest price of the film or of a chapter; `None` if one is free.
     lowest_price: Option<String>,
+    showing_starts_at: Option<u64>,
+    /// When the first window of the film or of a chapter opens, if all have one.
+    opens_at: Option<u64>,
 }
 
 impl From<&StoredTitle> for TitleSummary {
     fn from(title: &StoredTitle) -> Self {
-        let StoredTitle { id, listing, changed_at, .. } = title;
-        let offers = listing.offers.iter().filter(|offer| offer.scope.is_playable());
+        let StoredTitle { id, listing, changed_at, showing, .. } = title;
+        let is_sold =
+            |scope: &Scope| scope.is_playable() && (showing.is_none() || *scope == Scope::Film);
+        let offers = listing.offers.iter().filter(|offer| is_sold(&offer.scope));
         Self {
             id: *id,
             name: listing.name.clone(),
             filmmaker: listing.filmmaker.clone(),
             poster_url: title.has_poster.then(|| format!("/api/titles/{id}/poster?v={changed_at}")),
+            showing_starts_at: showing.as_ref().map(|showing| showing.starts_at),
+            opens_at: offers
+                .clone()
+                .map(|offer| listing.get_window(&offer.scope).opens_at)
+                .min()
+                .flatten(),
             lowest_price: listing.format_price(offers.map(|offer| offer.price).min().flatten()),
         }
     }
 }
 
-/// Returns the catalog entry of `title`. Offers whose data is lost do not set its price.
+/// Returns the catalog entry of `title`. Offers that are lost or closed do not set its price.
 pub(crate) fn summarize_title(store: &Store, mut title: StoredTitle) -> ApiResult<Value> {
     let lost_scopes = store.list_lost_scopes(title.revision_id)?;
     // A hidden title may have lost all offers, and would then appear to be free.
-    if title.denial.is_none() {
-        title.listing.offers.retain(|offer| !lost_scopes.contains(&offer.scope));
+    if title.denial.is_none()
+        && title.listing.find_closing_time().is_none_or(|time_s| time_s > store.now_s)
+    {
+        let windows = title.listing.clone();
+        title.listing.offers.retain(|offer| {
+            !lost_scopes.contains(&offer.scope)
+                && !windows.get_window(&offer.scope).has_closed(store.now_s)
+        });
     }
-    Ok(json!(TitleSummary::from(&title)))
+    let summary = TitleSummary::from(&title);
+    Ok(json!(TitleSummary {
+        opens_at: summary.opens_at.filter(|time_s| *time_s > store.now_s),
+        ..summary
+    }))
 }
 
 #[derive(Default, Deserialize)]
@@ -92,9 +114,11 @@ pub(super) async fn get_title(
     Path(title_id): Path<String>,
     jar: CookieJar,
 ) -> ApiResult<Json<Value>> {
-    let mut title = storefront.refresh_title(parse_id(&title_id, "title")?, CHECK_VALIDITY).await?;
+    let title_id = parse_id(&title_id, "title")?;
+    storefront.check_title(title_id, CHECK_VALIDITY).await?;
     let database = storefront.database.clone();
     let read_title = database.transact(move |store| {
+        let mut title = storefront.apply_unsaved_denial(store.get_title(title_id)?);
         if title.denial.is_some() {
             let (viewer, _) = identify_viewer(&storefront, jar.clone());
             let denials = storefront.list_unsaved_denials(title.id);
@@ -121,10 +145,20 @@ pub(super) fn describe_title(
             .collect()
     };
     let lost_scopes = store.list_lost_scopes(title.revision_id)?;
-    let offers = (title.listing.offers.iter())
-        .filter(|offer| title.is_listed && !lost_scopes.contains(&offer.scope));
-    let offers: Vec<_> =
-        offers.map(|offer| describe_offer(storefront, title, metadata, offer)).collect();
+    let (mut offers, mut upcoming_offers) = (Vec::new(), Vec::new());
+    for offer in title
+        .listing
+        .offers
+        .iter()
+        .filter(|offer| title.is_listed && !lost_scopes.contains(&offer.scope))
+    {
+        let window = title.listing.get_window(&offer.scope);
+        if offer.is_free_subtitle() || store.get_open_offer(title, &offer.scope).is_ok() {
+            offers.push(describe_offer(storefront, title, metadata, offer));
+        } else if !window.has_opened(store.now_s) {
+            upcoming_offers.push(describe_offer(storefront, title, metadata, offer));
+        }
+    }
     let TitleSummary { id, name, poster_url, .. } = title.into();
     Ok(json!({
         "id": id,
@@ -138,7 +172,10 @@ pub(super) fn describe_title(
         "audio_labels": list_labels(&Track::is_audio),
         "subtitle_labels": list_labels(&|track| title.get_offer(&Scope::Subtitle(track.name.clone())).is_ok()),
         "rental_period_s": title.listing.rental_period_s,
+        "start_period_s": title.listing.start_period_s,
         "offers": offers,
+        "upcoming_offers": upcoming_offers,
+        "showing": title.showing.as_ref().map(|showing| describe_showing(store, showing)).transpose()?,
     }))
 }
 
@@ -158,12 +195,15 @@ fn describe_offer(
         }
         Scope::Subtitle(track) => json!({ "kind": "subtitle", "track": track }),
     };
+    let Window { opens_at, closes_at } = title.listing.get_window(&offer.scope);
     let is_payable = offer.price.is_some() && storefront.accepts_payments();
     json!({
         "id": id.to_string(),
         "label": offer.scope.create_label(metadata),
         "scope": scope,
         "price": title.listing.format_price(offer.price),
+        "opens_at": opens_at,
+        "closes_at": closes_at,
         "terms": title.hash_terms(offer),
         "checkout_url": is_payable.then(|| format!("/api/offers/{id}/checkout")),
     })

@@ -69,7 +69,7 @@ pub(crate) async fn serve_connections(
             accepted = listener.accept() => accepted,
             () = &mut termination => break,
         };
-        let Ok((stream, _)) =
+        let Ok((stream, peer)) =
             accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept a connection"))
         else {
             sleep(ACCEPT_RETRY_DELAY).await;
@@ -82,7 +82,8 @@ pub(crate) async fn serve_connections(
         }
         let _ = configure_stream(&stream, IDLE_TIMEOUT);
         let (routes, active) = (TowerToHyperService::new(routes.clone()), connections.clone());
-        let service = service_fn(move |request| {
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(peer);
             active.lock().promote(&id);
             routes.call(request)
         });

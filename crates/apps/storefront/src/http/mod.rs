@@ -10,6 +10,7 @@ mod payment;
 mod player_policy;
 mod rent;
 mod session;
+mod showing;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -55,6 +56,10 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/titles/{title}", get(browse::get_title))
         .route("/api/titles/{title}/poster", get(browse::get_poster))
         .route("/api/titles/{title}/access", get(rent::get_access))
+        .route("/api/titles/{title}/rentals", get(rent::get_title_rentals))
+        .route("/api/titles/{title}/showing.ics", get(showing::get_calendar))
+        .route("/api/releases/{showing}/{key}", get(showing::get_release))
+        .route("/api/time", get(showing::get_time))
         .route("/api/branding", get(get_branding))
         .route("/api/recovery", get(session::get_recovery_code).post(session::redeem_recovery_code))
         .route("/api/rentals", get(rent::list_rentals))
@@ -144,11 +149,7 @@ async fn add_headers(mut response: Response) -> Response {
 
 async fn get_config(State(storefront): SharedState) -> Json<Value> {
     // A player with a link needs only the routers, so it works without the database.
-    let read_key = || storefront.database.transact(|store| Ok(store.signing_key.get_public_key()));
-    let public_key = match storefront.database.find_public_key() {
-        None => read_key().await.ok(),
-        known => known,
-    };
+    let public_key = storefront.database.get_public_key().await.ok();
     Json(json!({
         "router_urls": storefront.client_config.list_router_urls(),
         "public_key": public_key,

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use super::{
     browse::{TitleSummary, describe_title},
     extract::SharedState,
+    showing::describe_showing,
 };
 use crate::{
     clock::get_unix_seconds,
@@ -137,11 +138,12 @@ fn apply_action(
 ) -> ApiResult<Value> {
     Ok(match action {
         Action::Publish(publication) => {
-            let Publication { base_version, delegated, changes, poster } = *publication;
+            let Publication { base_version, delegated, changes, showing, poster } = *publication;
             if base_version != store.find_listing_version(title_id)? {
                 return Err(ApiError::StaleListing);
             }
             store.publish_title(title_id, delegated.as_ref(), changes, is_restoration)?;
+            store.change_showing(title_id, showing)?;
             poster.map(|image| store.set_poster(title_id, &image)).transpose()?;
             let title = store.get_title(title_id)?;
             let mut reply = describe_title(storefront, store, &title)?;
@@ -208,6 +210,13 @@ fn describe_listing(store: &Store, title: &StoredTitle) -> ApiResult<Value> {
     });
     let mut listing = json!(title.listing);
     listing["offers"] = offers.collect();
+    listing["windows"] = (title.listing.windows.iter())
+        .map(|(scope, window)| (scope.to_string(), json!(window)))
+        .collect();
+    if let Some(showing) = &title.showing {
+        listing["showing"] = describe_showing(store, showing)?;
+        listing["showing"]["ticket_count"] = json!(store.count_tickets(showing)?);
+    }
     listing["poster_url"] = json!(TitleSummary::from(title).poster_url);
     let revision = store.get_revision(title.revision_id)?;
     let format_amount = |price: Option<Amount>| match price {

@@ -1,9 +1,12 @@
 //! Checkout, and the payment provider's webhook.
 
-use std::time::Duration;
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Bytes,
     extract::{Path, Query, State},
     http::{HeaderMap, StatusCode},
@@ -16,13 +19,13 @@ use serde_json::{Value, json};
 
 use super::{
     extract::{SharedState, parse_id},
-    session::{identify_buyer, identify_viewer, is_from_browser},
+    session::{find_client_address, identify_buyer, identify_viewer, is_from_browser},
 };
 use crate::{
     clock::get_unix_seconds,
     error::{ApiError, ApiResult, Conflict},
     state::Storefront,
-    store::{OrderTerms, Payment},
+    store::Payment,
     stripe::parse_event,
 };
 
@@ -51,11 +54,13 @@ pub(super) async fn start_checkout(
     State(storefront): SharedState,
     Path(offer): Path<String>,
     Query(CheckoutQuery { terms }): Query<CheckoutQuery>,
+    Extension(peer): Extension<SocketAddr>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
     let offer: OfferId = parse_id(&offer, "offer")?;
     let page_url = format!("/?title={}", offer.title_id);
-    let conflict = match create_checkout(&storefront, offer, terms, &headers).await {
+    let address = find_client_address(&storefront, peer, &headers);
+    let conflict = match create_checkout(&storefront, offer, terms, address, &headers).await {
         Ok(redirect) => return Ok(redirect.into_response()),
         Err(error) if !is_from_browser(&headers) => return Err(error),
         Err(ApiError::Conflict(conflict)) => conflict,
@@ -73,6 +78,7 @@ async fn create_checkout(
     storefront: &Storefront,
     offer: OfferId,
     terms: Option<String>,
+    address: IpAddr,
     headers: &HeaderMap,
 ) -> ApiResult<(CookieJar, Redirect)> {
     if !storefront.accepts_payments() {
@@ -85,10 +91,12 @@ async fn create_checkout(
         title.check_terms(&offer.scope, terms.as_deref())?;
         let revision = store.get_revision(title.revision_id)?;
         let label = offer.scope.create_label(&revision.metadata);
-        let payment = store.create_order(viewer, &offer)?;
-        let root = revision.issuer.header.get_root().to_string();
-        let rental_period_s = title.listing.rental_period_s;
-        let terms = OrderTerms { viewer, offer: offer.clone(), root, rental_period_s };
+        let (payment, terms) = store.start_order(viewer, &offer, address)?;
+        let label = if terms.showing_id.is_some() && offer.scope.is_playable() {
+            "Premiere ticket"
+        } else {
+            &label
+        };
         Ok((payment, terms, format!("{} ({label})", title.listing.name)))
     });
     let (payment, terms, description) = create_order.await?;

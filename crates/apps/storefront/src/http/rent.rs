@@ -17,12 +17,14 @@ use super::{
     browse::summarize_title,
     extract::{SharedState, parse_id},
     session::{identify_buyer, identify_viewer},
+    showing::describe_waiting_room,
 };
 use crate::{
-    access::{Access, AccessOptions, LinkProof, issue_available_access},
+    access::{Access, AccessOptions, LinkProof, issue_available_access, start_access},
     cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult, Conflict},
     revision::RevisionId,
+    state::Storefront,
     store::{Rental, Store, ViewerId},
 };
 
@@ -62,41 +64,77 @@ pub(super) struct AccessQuery {
     refusal: Option<Conflict>,
 }
 
+/// Issues a link, which starts the periods of its rentals.
 pub(super) async fn get_access(
     State(storefront): SharedState,
     Path(title_id): Path<String>,
     Query(query): Query<AccessQuery>,
     jar: CookieJar,
 ) -> ViewerResponse {
-    let title_id = parse_id(&title_id, "title")?;
-    let (viewer, jar) = identify_viewer(&storefront, jar);
+    read_access(&storefront, parse_id(&title_id, "title")?, query, jar, true).await
+}
+
+/// Like `get_access`, for a page that does not play. It issues no link and starts nothing.
+pub(super) async fn get_title_rentals(
+    State(storefront): SharedState,
+    Path(title_id): Path<String>,
+    Query(query): Query<AccessQuery>,
+    jar: CookieJar,
+) -> ViewerResponse {
+    read_access(&storefront, parse_id(&title_id, "title")?, query, jar, false).await
+}
+
+async fn read_access(
+    storefront: &Storefront,
+    title_id: TitleId,
+    query: AccessQuery,
+    jar: CookieJar,
+    has_link: bool,
+) -> ViewerResponse {
+    let (viewer, jar) = identify_viewer(storefront, jar);
     storefront.check_title(title_id, CHECK_VALIDITY).await?;
-    let unsaved_denials = storefront.list_unsaved_denials(title_id);
     let options = AccessOptions {
         grace: storefront.grace,
         revision_id: query.revision,
         proof: query.ticket.as_deref().and_then(LinkProof::from_text),
     };
-    let mut body = storefront
-        .database
-        .transact(move |store| {
-            let access =
-                issue_available_access(store, viewer, title_id, options, &unsaved_denials)?;
-            describe_access(store, viewer, title_id, access)
+    let describe = |starts_rentals| {
+        let unsaved_denials = storefront.list_unsaved_denials(title_id);
+        let issue = if starts_rentals { start_access } else { issue_available_access };
+        storefront.database.transact(move |store| {
+            let access = issue(store, viewer, title_id, options, &unsaved_denials)?;
+            describe_access(store, viewer, title_id, access, has_link)
         })
-        .await?;
+    };
+    let mut body = match describe(has_link).await {
+        // On a full disk viewers still play, and a later link starts their rentals.
+        Err(ApiError::Storage(_)) if has_link => describe(false).await?,
+        result => result?,
+    };
     body["refusal"] = json!(query.refusal.map(|conflict| conflict.to_string()));
     Ok((jar, Json(body)))
 }
 
+/// Returns the latest start of a rental that waits for its first link, and the start of a ticket.
+fn describe_start(store: &Store, rental: &Rental, mut entry: Value) -> Value {
+    let start_s = Some(rental.starts_at).filter(|time_s| *time_s > store.now_s + 1);
+    entry["starts_by"] = json!(start_s.filter(|_| rental.is_waiting));
+    entry["starts_at"] = json!(start_s.filter(|_| rental.showing_id.is_some()));
+    entry
+}
+
 /// Returns the latest expiry for each scope.
-fn describe_entitlements(rentals: &[Rental]) -> Vec<Value> {
+fn describe_entitlements(store: &Store, rentals: &[Rental]) -> Vec<Value> {
     let mut rentals: Vec<_> = rentals.iter().collect();
     rentals.sort_by(|a, b| a.scope.cmp(&b.scope).then(b.expires_at.cmp(&a.expires_at)));
     rentals.dedup_by(|next, previous| next.scope == previous.scope);
     let describe_rental = |rental: &Rental| {
         let offer = OfferId { title_id: rental.title_id, scope: rental.scope.clone() };
-        json!({ "offer": offer.to_string(), "expires_at": rental.expires_at })
+        describe_start(
+            store,
+            rental,
+            json!({ "offer": offer.to_string(), "expires_at": rental.expires_at }),
+        )
     };
     rentals.into_iter().map(describe_rental).collect()
 }
@@ -106,10 +144,16 @@ fn create_label(store: &Store, rental: &Rental) -> ApiResult<String> {
 }
 
 fn get_state(store: &Store, rental: &Rental) -> ApiResult<&'static str> {
+    let is_canceled = || {
+        rental
+            .showing_id
+            .map_or(Ok(false), |id| store.find_showing_by_id(id).map(|showing| showing.is_none()))
+    };
     Ok(match (rental.is_active(store.now_s), rental.is_revoked) {
         (true, _) if !store.is_scope_available(rental.revision_id, &rental.scope)? => "unavailable",
         (true, _) => "active",
         (false, false) => "expired",
+        (false, true) if is_canceled()? => "canceled",
         (false, true) if store.is_rental_refunded(rental.id)? => "refunded",
         (false, true) => "revoked",
     })
@@ -117,7 +161,11 @@ fn get_state(store: &Store, rental: &Rental) -> ApiResult<&'static str> {
 
 fn describe_rental(store: &Store, rental: &Rental) -> ApiResult<Value> {
     let (label, state) = (create_label(store, rental)?, get_state(store, rental)?);
-    Ok(json!({ "label": label, "state": state, "expires_at": rental.expires_at }))
+    Ok(describe_start(
+        store,
+        rental,
+        json!({ "label": label, "state": state, "expires_at": rental.expires_at }),
+    ))
 }
 
 fn describe_access(
@@ -125,6 +173,7 @@ fn describe_access(
     viewer: ViewerId,
     title_id: TitleId,
     access: Access,
+    has_link: bool,
 ) -> ApiResult<Value> {
     let active_rentals = store.list_active_rentals(viewer, title_id)?;
     let current_id = store.get_title(title_id)?.revision_id;
@@ -143,16 +192,22 @@ fn describe_access(
     let included = store.list_included_subtitles(&current_rentals, current_id)?.into_iter();
     let ended = access.ended_rentals.iter().map(|rental| describe_rental(store, rental));
     let pending = store.list_pending_orders(viewer, title_id)?;
-    let claims = access.link.as_ref().map(|(link, _)| link.ticket.get_unverified_claims());
+    let link = access.link.as_ref().map(|(link, _)| link).filter(|_| has_link);
+    let claims = link.map(|link| link.ticket.get_unverified_claims());
+    let waiting_room = match access.waiting_room.as_ref().filter(|_| has_link) {
+        Some((room, id)) => Some(describe_waiting_room(room, &store.get_revision(*id)?.metadata)),
+        None => None,
+    };
     Ok(json!({
-        "link": access.link.as_ref().map(|(link, _)| link.to_fragment()),
-        "revision": access.link.as_ref().map(|(_, revision_id)| revision_id),
-        "ticket": access.proof.map(LinkProof::to_text),
+        "link": link.map(|link| link.to_fragment()),
+        "waiting_room": waiting_room,
+        "revision": access.find_revision_id(),
+        "ticket": access.proof.filter(|_| has_link).map(LinkProof::to_text),
         "expires_at": claims.and_then(|claims| claims.expiry_s),
         "expired": access.ended_rentals.iter().any(|rental| {
-            !rental.is_revoked && (access.link.is_none() || !rental.is_active(store.now_s))
+            !rental.is_revoked && (access.find_revision_id().is_none() || !rental.is_active(store.now_s))
         }),
-        "entitlements": describe_entitlements(&current_rentals),
+        "entitlements": describe_entitlements(store, &current_rentals),
         "included_offers": Vec::from_iter(included.map(|scope| OfferId { title_id, scope }.to_string())),
         "versions": versions,
         "ended_rentals": ended.collect::<ApiResult<Vec<_>>>()?,
@@ -161,7 +216,8 @@ fn describe_access(
     }))
 }
 
-/// Lists the viewer's titles, each with the rental that says how long the viewer can watch it.
+/// Lists the viewer's titles, each with the rental that says how long the viewer can watch it, and
+/// with the other active ones.
 pub(super) async fn list_rentals(State(storefront): SharedState, jar: CookieJar) -> ViewerResponse {
     let (viewer, jar) = identify_viewer(&storefront, jar);
     let body = storefront.database.transact(move |store| describe_viewer_titles(store, viewer));
@@ -186,6 +242,17 @@ pub(crate) fn describe_viewer_titles(store: &Store, viewer: ViewerId) -> ApiResu
         rentals.iter().map(|(_, rental)| (rental.title_id, rental)).collect::<BTreeMap<_, _>>()
     {
         let (title, mut entry) = (store.get_title(title_id)?, describe_rental(store, rental)?);
+        let mut others = Vec::from_iter(rentals.iter().map(|(_, other)| other).filter(|other| {
+            other.title_id == title_id
+                && other.is_active(store.now_s)
+                && !rental.scope.includes(&other.scope)
+        }));
+        others.sort_by(|a, b| a.scope.cmp(&b.scope).then(b.expires_at.cmp(&a.expires_at)));
+        others.dedup_by(|next, previous| next.scope == previous.scope);
+        entry["other_rentals"] = others
+            .into_iter()
+            .map(|other| describe_rental(store, other))
+            .collect::<ApiResult<_>>()?;
         entry["title"] = summarize_title(store, title)?;
         if entry["state"] == "active" { &mut active } else { &mut ended }.push(entry);
     }

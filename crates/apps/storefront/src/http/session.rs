@@ -1,5 +1,7 @@
 //! Anonymous viewers. A random token in a cookie is a viewer's whole identity.
 
+use std::net::{IpAddr, SocketAddr};
+
 use axum::{
     Json,
     extract::{State, rejection::JsonRejection},
@@ -41,9 +43,23 @@ pub(super) fn identify_viewer(storefront: &Storefront, jar: CookieJar) -> (Viewe
         .path("/api")
         .http_only(true)
         .same_site(SameSite::Lax)
-        .secure(storefront.is_https)
+        .secure(storefront.public_url.as_ref().is_some_and(|url| url.scheme() == "https"))
         .permanent();
     (hash_token(token), jar.add(cookie))
+}
+
+/// Returns the address of `peer`, or the one that it reports if it is a trusted proxy.
+pub(super) fn find_client_address(
+    storefront: &Storefront,
+    peer: SocketAddr,
+    headers: &HeaderMap,
+) -> IpAddr {
+    let peer = peer.ip().to_canonical();
+    // A client can send the header too, so only the last entry is the proxy's.
+    let header = headers.get_all("x-forwarded-for").iter().next_back();
+    let reported =
+        header.and_then(|value| value.to_str().ok()?.rsplit(',').next()?.trim().parse().ok());
+    reported.filter(|_| storefront.trusted_proxies.contains(&peer)).unwrap_or(peer)
 }
 
 /// Returns whether a browser sent the request. Other clients get their cookie with any response.

@@ -11,13 +11,16 @@ use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{
     Action, ListingChanges, MAX_POSTER_LENGTH, MAX_VOUCHER_COUNT, Publication, Scope,
-    detect_poster_type,
+    ShowingChange, detect_poster_type,
 };
 use reqwest::{StatusCode, Url};
 use serde_json::{Value, json};
 
-use super::client::{Refusal, StorefrontClient};
-use crate::clock::{format_interval_start, format_time};
+use super::{
+    client::{Refusal, StorefrontClient},
+    schedule::{ScheduleOptions, format_local_time},
+};
+use crate::clock::{format_interval_start, format_time, get_unix_seconds};
 
 const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
 
@@ -46,6 +49,8 @@ pub struct PublishOptions {
     latest: bool,
     #[command(flatten)]
     changes: ListingChanges,
+    #[command(flatten)]
+    schedule: ScheduleOptions,
     /// JPEG, PNG or WebP image, best in the proportions 2:3
     #[arg(long, value_name = "FILE")]
     poster: Option<PathBuf>,
@@ -112,6 +117,8 @@ fn attempt_publication(
     config_path: Option<&Path>,
 ) -> anyhow::Result<Report> {
     let config = ClientConfig::load(config_path)?;
+    let (showing, windows) = options.schedule.parse_changes()?;
+    let is_cancellation = matches!(showing, ShowingChange::Cancel);
     let poster = (options.poster)
         .map(|path| read_poster(&path).with_context(|| format!("cannot use {path:?}")))
         .transpose()?;
@@ -119,7 +126,8 @@ fn attempt_publication(
     let issuer = fetch_title(&config, title_id)?;
     let client = StorefrontClient::connect(&config, storefront)?;
     let mut summary = client.send_action(title_id, Action::GetSummary)?;
-    let (published_root, mut changes) = (summary["merkle_root"].take(), options.changes);
+    let (published_root, mut changes) =
+        (summary["merkle_root"].take(), ListingChanges { windows, ..options.changes });
     // An owner who names offers after `unpublish` does not expect the withdrawn film or chapters back.
     if summary["is_listed"] == false && !changes.offers.is_empty() {
         let withdrawals = ["film=none", "chapters=none"];
@@ -134,16 +142,40 @@ fn attempt_publication(
     let delegated =
         is_released.then(|| DelegatedTitle::create(owner, &issuer.header, client.public_key, None));
     let base_version = summary["listing_version"].as_str().map(String::from);
-    let publication = Box::new(Publication { base_version, delegated, changes, poster });
+    let publication = Box::new(Publication { base_version, delegated, changes, showing, poster });
     let mut json = client.send_action(title_id, Action::Publish(publication))?;
     let url = format!("{}?title={title_id}", client.url);
     json["url"] = json!(url);
     json["delegate"] = json!(client.public_key);
+    if is_cancellation {
+        let text = "Canceled the showing. Its tickets are due a refund, and the title's offers are withdrawn.";
+        return Ok(Report { json, text: text.into() });
+    }
     let offer_count = list_items(&json, "offers").count();
     let mut text = format!(
         "Published at {url}\nOffers: {offer_count}\nDelegate key: {}",
         client.public_key.to_checked_text()
     );
+    if let Some(time_s) = json["showing"]["starts_at"].as_u64() {
+        let time =
+            format_local_time(time_s, json["showing"]["time_zone"].as_str().unwrap_or_default());
+        let seats = json["showing"]["seat_count"]
+            .as_u64()
+            .map_or("no limit".into(), |count| count.to_string());
+        text += &format!("\nShowing: {time}\nSeats: {seats}");
+    }
+    for offer in list_items(&json, "offers").chain(list_items(&json, "upcoming_offers")) {
+        let [start, end] =
+            ["opens_at", "closes_at"].map(|key| offer[key].as_u64().map(format_time));
+        if start.is_some() || end.is_some() {
+            let (start, end) =
+                (start.unwrap_or("now".into()), end.unwrap_or("further notice".into()));
+            text += &format!(
+                "\n{}: on sale from {start} until {end}",
+                offer["label"].as_str().unwrap_or_default()
+            );
+        }
+    }
     for offer in list_items(&json, "offers").filter(|offer| offer["scope"]["kind"] == "subtitle") {
         let price = offer["price"].as_str().unwrap_or("free with every rental");
         text += &format!("\n{}: {price}", offer["scope"]["track"].as_str().unwrap_or_default());
@@ -190,6 +222,10 @@ pub(crate) fn manage_rentals(
     let mut rows = vec![format_row(["ID", "SCOPE", "SOURCE", "EXPIRES"])];
     for rental in list_items(&json, "rentals") {
         let expiry = format_time(rental["expires_at"].as_u64().unwrap_or(0));
+        let is_waiting =
+            rental["is_waiting"] == true && rental["starts_at"].as_u64() > Some(get_unix_seconds());
+        let expiry =
+            if is_waiting { format!("not started; at the latest {expiry}") } else { expiry };
         let end = if rental["is_revoked"] == true { "revoked" } else { &expiry };
         let [scope, source] =
             ["scope", "source"].map(|key| rental[key].as_str().unwrap_or_default());

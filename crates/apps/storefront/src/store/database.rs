@@ -3,9 +3,10 @@
 use std::{
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, Ordering},
     },
+    time::Instant,
 };
 
 use blindcast_format::PublicKey;
@@ -50,6 +51,8 @@ impl DatabaseOptions {
 pub(super) enum Locking {
     /// It is repeated after a conflict.
     Optimistic,
+    /// Like `Optimistic`, but it only reads, and takes no lock, so it may last long.
+    ReadOnly,
     /// No other runs beside it, so the order of their clock readings is their serial order.
     Exclusive,
 }
@@ -65,8 +68,8 @@ pub(super) struct Shared {
     revision_cache: RevisionCache,
     /// Whether a transaction has had a storage error since the last successful health check.
     has_failed: AtomicBool,
-    /// That of the latest transaction.
-    public_key: Mutex<Option<PublicKey>>,
+    /// The storefront's key and the database's clock in the latest transaction, and when that was.
+    latest: Mutex<Option<(PublicKey, u64, Instant)>>,
     queue_slots: Semaphore,
     /// Waiting transactions hold no thread, which the pages' files need.
     connection_slots: Arc<Semaphore>,
@@ -118,7 +121,7 @@ impl Database {
             heartbeat_file,
             revision_cache: RevisionCache::default(),
             has_failed: AtomicBool::new(false),
-            public_key: Mutex::default(),
+            latest: Mutex::default(),
             queue_slots: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
             connection_slots: Arc::new(Semaphore::new(connection_count)),
         })))
@@ -140,9 +143,26 @@ impl Database {
         matches!(self.0.backend, Backend::Postgres(_))
     }
 
-    /// Returns the storefront's key without waiting for the database, once a transaction has read it.
-    pub(crate) fn find_public_key(&self) -> Option<PublicKey> {
-        *self.0.public_key.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_latest(&self) -> MutexGuard<'_, Option<(PublicKey, u64, Instant)>> {
+        self.0.latest.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Waits for the database only if no transaction has run yet.
+    async fn get_latest(&self) -> ApiResult<(PublicKey, u64, Instant)> {
+        if self.lock_latest().is_none() {
+            self.transact(|_| Ok(())).await?;
+        }
+        Ok(self.lock_latest().expect("a transaction has run"))
+    }
+
+    pub(crate) async fn get_public_key(&self) -> ApiResult<PublicKey> {
+        Ok(self.get_latest().await?.0)
+    }
+
+    /// Returns the database's clock, which background jobs read every second.
+    pub(crate) async fn estimate_time_ms(&self) -> ApiResult<u64> {
+        let (_, time_ms, read_at) = self.get_latest().await?;
+        Ok(time_ms + read_at.elapsed().as_millis() as u64)
     }
 
     pub(crate) fn get_heartbeat_file(&self) -> HeartbeatFile {
@@ -155,6 +175,15 @@ impl Database {
         operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         self.run_blocking(|database| database.run_transaction(Locking::Optimistic, None, operation))
+            .await
+    }
+
+    /// Like `transact`, for a read of many rows, for which no other transaction waits.
+    pub(crate) async fn scan_rows<T: Send + 'static>(
+        &self,
+        operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        self.run_blocking(|database| database.run_transaction(Locking::ReadOnly, None, operation))
             .await
     }
 
@@ -192,8 +221,8 @@ impl Database {
     ) -> ApiResult<T> {
         let cache = &self.0.revision_cache;
         let operation = |store: &Store| {
-            *self.0.public_key.lock().unwrap_or_else(PoisonError::into_inner) =
-                Some(store.signing_key.get_public_key());
+            *self.lock_latest() =
+                Some((store.signing_key.get_public_key(), store.now_ms, Instant::now()));
             operation(store)
         };
         let result = match &self.0.backend {

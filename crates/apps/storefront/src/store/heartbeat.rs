@@ -259,7 +259,7 @@ impl Store<'_> {
 
     /// Like `advance_loss_sequence`, but leaves the advance to the next heartbeat, so that concurrent
     /// purchases do not conflict.
-    pub(super) fn get_next_loss_sequence(&self) -> ApiResult<u64> {
+    pub(crate) fn get_next_loss_sequence(&self) -> ApiResult<u64> {
         Ok(self.read_clock()?.loss_sequence + 1)
     }
 

@@ -14,6 +14,8 @@ mod rentals;
 mod restoration;
 mod revocations;
 mod search;
+mod seats;
+mod showings;
 mod sqlite;
 mod subtitles;
 #[cfg(test)]
@@ -35,6 +37,7 @@ pub(crate) use orders::{Order, OrderTerms, Payment};
 pub(crate) use refunds::{ListedRefund, Refund, RefundState};
 pub(crate) use rentals::Rental;
 pub(crate) use restoration::CREATE_BACKUP_TIME_SQL;
+pub(crate) use showings::Showing;
 pub(crate) use sqlite::FILE_NAME;
 pub(crate) use titles::StoredTitle;
 pub(crate) use transaction::Store;

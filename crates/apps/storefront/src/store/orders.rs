@@ -3,10 +3,12 @@
 //! Events may repeat and may arrive in any order. A payment yields either one rental or a refund.
 
 use super::values::Row;
-use blindcast_format::{RentalId, TitleId};
-use blindcast_listing::{Amount, Listing, OfferId};
+use std::net::IpAddr;
 
-use super::{transaction::Store, values::parse_column, viewers::ViewerId};
+use blindcast_format::{RentalId, TitleId};
+use blindcast_listing::{Amount, OfferId, Scope};
+
+use super::{seats::Seat, transaction::Store, values::parse_column, viewers::ViewerId};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::RevisionId,
@@ -38,6 +40,8 @@ pub(crate) struct Order {
     pub(crate) is_test: bool,
     pub(super) revision_id: RevisionId,
     rental_period_s: u64,
+    showing_id: Option<u64>,
+    subtitle_sequence: u64,
     pub(super) rental_id: Option<u64>,
     pub(crate) paid_at: Option<u64>,
     pub(super) refunded_at: Option<u64>,
@@ -52,6 +56,8 @@ pub(crate) struct OrderTerms {
     /// The Merkle root of the revision on sale.
     pub(crate) root: String,
     pub(crate) rental_period_s: u64,
+    /// The showing for which it is a ticket.
+    pub(crate) showing_id: Option<u64>,
 }
 
 impl Order {
@@ -73,6 +79,8 @@ impl Order {
             is_test: row.get("is_test")?,
             revision_id: row.get("revision_id")?,
             rental_period_s: row.get("rental_period_s")?,
+            showing_id: row.get("showing_id")?,
+            subtitle_sequence: row.get("subtitle_sequence")?,
             rental_id: row.get("rental_id")?,
             paid_at: row.get("paid_at")?,
             refunded_at: row.get("refunded_at")?,
@@ -91,34 +99,50 @@ fn generate_order_id(title_id: TitleId) -> String {
 }
 
 impl Store<'_> {
-    /// Records the offer's current terms, and returns the payment that will settle the order.
-    pub(crate) fn create_order(&self, viewer: ViewerId, offer: &OfferId) -> ApiResult<Payment> {
+    /// Records the offer's current terms, holds a seat for the viewer at `address` if it needs one,
+    /// and returns the payment that will settle the order.
+    pub(crate) fn start_order(
+        &self,
+        viewer: ViewerId,
+        offer: &OfferId,
+        address: IpAddr,
+    ) -> ApiResult<(Payment, OrderTerms)> {
         let title = self.get_title(offer.title_id)?;
-        let price = title.get_offer(&offer.scope)?.price;
+        let price = self.get_open_offer(&title, &offer.scope)?.price;
         let amount = price.ok_or_else(|| ApiError::invalid("This offer is free."))?;
         if !self.list_covering_rentals(viewer, offer, title.revision_id)?.is_empty() {
             return Err(Conflict::AlreadyRented.into());
         }
         self.check_purchase(viewer, offer, title.revision_id)?;
-        let Listing { currency, rental_period_s, .. } = title.listing;
-        let payment = Payment { order_id: generate_order_id(offer.title_id), amount, currency };
-        self.insert_order(viewer, offer, title.revision_id, rental_period_s, &payment)?;
-        Ok(payment)
+        let seat = self.find_offer_seat(&title, &offer.scope, None)?;
+        let terms = OrderTerms {
+            viewer,
+            offer: offer.clone(),
+            root: self.get_revision(title.revision_id)?.issuer.header.get_root().to_string(),
+            rental_period_s: title.listing.rental_period_s,
+            showing_id: title.showing.map(|showing| showing.id),
+        };
+        let payment = Payment {
+            order_id: generate_order_id(offer.title_id),
+            amount,
+            currency: title.listing.currency,
+        };
+        self.hold_seat(seat, &payment.order_id, address)?;
+        self.insert_order(&terms, title.revision_id, &payment).map(|()| (payment, terms))
     }
 
     fn insert_order(
         &self,
-        viewer: ViewerId,
-        offer: &OfferId,
+        terms: &OrderTerms,
         revision_id: RevisionId,
-        rental_period_s: u64,
         payment: &Payment,
     ) -> ApiResult<()> {
+        let OrderTerms { viewer, ref offer, rental_period_s, showing_id, .. } = *terms;
         self.execute(
             "INSERT INTO orders
                 (id, viewer, title_id, scope, revision_id, amount, currency, rental_period_s, created_at,
-                    subtitle_sequence)
-                VALUES (?, ?, ?, ?, ?, ?, upper(?), ?, ?, ?)",
+                    subtitle_sequence, showing_id)
+                VALUES (?, ?, ?, ?, ?, ?, upper(?), ?, ?, ?, ?)",
             (
                 &payment.order_id,
                 self.resolve_viewer(viewer)?.0,
@@ -130,6 +154,7 @@ impl Store<'_> {
                 rental_period_s,
                 self.now_s,
                 self.get_subtitle_sequence()?,
+showing_id,
             ),
         )
         .map(drop)
@@ -137,11 +162,15 @@ impl Store<'_> {
 
     /// Adds an order that the database lacks. Returns false if it lacks the order's revision too.
     pub(crate) fn recreate_order(&self, terms: &OrderTerms, payment: &Payment) -> ApiResult<bool> {
-        let OrderTerms { viewer, offer, root, rental_period_s } = terms;
-        let Some(revision_id) = self.find_revision_id(offer.title_id, root)? else {
+        let Some(revision_id) = self.find_revision_id(terms.offer.title_id, &terms.root)? else {
             return Ok(false);
         };
-        self.insert_order(*viewer, offer, revision_id, *rental_period_s, payment).map(|()| true)
+        // Tickets have moved to each later revision.
+        let title = self.get_title(terms.offer.title_id)?;
+        let is_ticket = title.showing.is_some_and(|showing| Some(showing.id) == terms.showing_id)
+            && terms.offer.scope == Scope::Film;
+        self.insert_order(terms, if is_ticket { title.revision_id } else { revision_id }, payment)
+            .map(|()| true)
     }
 
     /// Adds a payment for a revision that the database lacks, as due for a refund. Returns false if
@@ -152,9 +181,8 @@ impl Store<'_> {
         payment: &Payment,
         payment_intent: &str,
     ) -> ApiResult<bool> {
-        let OrderTerms { viewer, offer, rental_period_s, .. } = terms;
-        let Some(title) = self.find_title(offer.title_id)? else { return Ok(false) };
-        self.insert_order(*viewer, offer, title.revision_id, *rental_period_s, payment)?;
+        let Some(title) = self.find_title(terms.offer.title_id)? else { return Ok(false) };
+        self.insert_order(terms, title.revision_id, payment)?;
         let sql = "UPDATE orders SET paid_at = ?, payment_intent = ?, refund_reason = 'unavailable'
             WHERE id = ?";
         self.execute(sql, (self.now_s, payment_intent, &payment.order_id)).map(|_| true)
@@ -218,11 +246,13 @@ impl Store<'_> {
 
     /// Lets the viewer pay again. The order still accepts its payment.
     pub(crate) fn cancel_order(&self, order_id: &str) -> ApiResult<()> {
+        self.release_hold(order_id)?;
         self.execute("UPDATE orders SET is_canceled = 1 WHERE id = ?", [order_id]).map(drop)
     }
 
     /// Like `cancel_order`, but `list_stripe_orders` still returns the order.
     pub(crate) fn cancel_unverified_order(&self, order_id: &str) -> ApiResult<()> {
+        self.release_hold(order_id)?;
         let sql = "UPDATE orders SET is_canceled = ? WHERE id = ?";
         self.execute(sql, (CANCELED_UNVERIFIED, order_id)).map(drop)
     }
@@ -273,33 +303,63 @@ impl Store<'_> {
         self.apply_refund_events(order_id)?;
         let order = self.get_order(order_id)?;
         if reason.is_some() || order.refunded_at.is_some() || order.rental_id.is_some() {
-            return Ok(());
+            return self.release_hold(order_id);
         }
         self.fulfill_order(&order, self.find_order_rental_id(order.offer.title_id, order_id)?)
     }
 
     fn is_still_offered(&self, Order { offer, payment, .. }: &Order) -> ApiResult<bool> {
         let title = self.get_title(offer.title_id)?;
-        let price = title.get_offer(&offer.scope).ok().and_then(|offer| offer.price);
+        let price = self.get_open_offer(&title, &offer.scope).ok().and_then(|offer| offer.price);
         Ok(price == Some(payment.amount) && title.listing.currency == payment.currency)
     }
 
-    /// Starts the rental of a paid order, or makes its payment due for a refund.
-    pub(super) fn fulfill_order(&self, order: &Order, public_id: RentalId) -> ApiResult<()> {
-        let Order { viewer, ref offer, revision_id, rental_period_s, .. } = *order;
-        let (rental_id, reason) = if !self.is_revision_deliverable(offer.title_id, revision_id)?
+    /// Returns the seat of a paid order's rental, or the reason for its refund.
+    fn admit_order(&self, order: &Order) -> ApiResult<Result<Seat, &'static str>> {
+        let Order { viewer, ref offer, revision_id, .. } = *order;
+        let title = self.get_title(offer.title_id)?;
+        let showing = order.showing_id.map(|id| self.find_showing_by_id(id)).transpose()?;
+        // A ticket that is paid after its showing has ended is an ordinary rental.
+        if showing.is_some_and(|showing| showing.is_none())
+            || title.showing.is_some()
+                && (matches!(offer.scope, Scope::Chapter(_)) || revision_id != title.revision_id)
+            || !self.is_revision_deliverable(offer.title_id, revision_id)?
             || self.is_scope_lost(revision_id, &offer.scope)?
         {
-            (None, Some("unavailable"))
-        } else if !self.list_covering_rentals(viewer, offer, revision_id)?.is_empty() {
-            (None, Some("duplicate"))
-        } else {
-            let id =
-                self.add_rental(viewer, offer, revision_id, "payment", rental_period_s, public_id)?;
-            let sql = "UPDATE rentals SET subtitle_sequence = orders.subtitle_sequence FROM orders
-                WHERE rentals.id = ? AND orders.id = ?";
-            self.execute(sql, (id, &order.payment.order_id))?;
-            (Some(id), None)
+            return Ok(Err("unavailable"));
+        }
+        if !self.list_covering_rentals(viewer, offer, revision_id)?.is_empty() {
+            return Ok(Err("duplicate"));
+        }
+        match self.find_offer_seat(&title, &offer.scope, Some(&order.payment.order_id)) {
+            Err(ApiError::Conflict(Conflict::SoldOut)) => Ok(Err("unavailable")),
+            seat => seat.map(Ok),
+        }
+    }
+
+    /// Adds the rental of a paid order, or makes its payment due for a refund.
+    pub(super) fn fulfill_order(&self, order: &Order, public_id: RentalId) -> ApiResult<()> {
+        let Order { viewer, ref offer, revision_id, rental_period_s, .. } = *order;
+        let (rental_id, reason) = match self.admit_order(order)? {
+            Ok(seat) => {
+                let id = self.add_rental(
+                    viewer,
+                    offer,
+                    revision_id,
+                    "payment",
+                    rental_period_s,
+                    public_id,
+                )?;
+                self.sell_seat(seat, id)?;
+                if order.subtitle_sequence != self.get_subtitle_sequence()? {
+                    let sql = "UPDATE rentals SET subtitle_sequence = ? WHERE id = ?";
+                    self.execute(sql, (order.subtitle_sequence, id))?;
+                }
+                (Some(id), None)
+            }
+            Err(reason) => {
+                self.release_hold(&order.payment.order_id).map(|()| (None, Some(reason)))?
+            }
         };
         let sql = "UPDATE orders SET rental_id = ?, refund_reason = ? WHERE id = ?";
         self.execute(sql, (rental_id, reason, &order.payment.order_id))?;

@@ -20,7 +20,12 @@ pub(crate) struct Rental {
     /// `free`, `voucher` or `payment`.
     pub(crate) source: String,
     pub(crate) created_at: u64,
+    pub(crate) starts_at: u64,
     pub(crate) expires_at: u64,
+    /// Until `starts_at`, its first link starts it.
+    pub(crate) is_waiting: bool,
+    #[serde(skip)]
+    pub(crate) showing_id: Option<u64>,
     pub(crate) is_revoked: bool,
     #[serde(skip)]
     pub(crate) revision_id: RevisionId,
@@ -52,7 +57,10 @@ impl Rental {
             scope: parse_column(row, "scope")?,
             source: row.get("source")?,
             created_at: row.get("created_at")?,
+            starts_at: row.get("starts_at")?,
             expires_at: row.get("expires_at")?,
+            is_waiting: row.get("is_waiting")?,
+            showing_id: row.get("showing_id")?,
             is_revoked: row.get("is_revoked")?,
             revision_id: row.get("revision_id")?,
             public_id: parse_column(row, "public_id")?,
@@ -62,6 +70,18 @@ impl Rental {
 
     pub(crate) fn is_active(&self, now_s: u64) -> bool {
         !self.is_revoked && now_s < self.expires_at
+    }
+
+    /// Returns the seconds by which a link would now advance the rental. `rentals` include those
+    /// that it extends.
+    pub(crate) fn get_wait_s(&self, rentals: &[Self], now_s: u64) -> u64 {
+        if !self.is_waiting {
+            return 0;
+        }
+        let sequence = rentals.iter().filter(|other| other.first_rental_id == self.first_rental_id);
+        let starts_s = sequence.filter(|other| other.is_active(now_s)).map(|other| other.starts_at);
+        // The current second has partly passed, so a period counts from the next one.
+        starts_s.min().map_or(0, |start_s| start_s.saturating_sub(now_s + 1))
     }
 }
 
@@ -141,7 +161,8 @@ impl Store<'_> {
         let mut rentals = self.list_active_rentals(viewer, revoked.title_id)?;
         rentals.retain(|rental| rental.first_rental_id == revoked.first_rental_id);
         let previous = rentals.iter().find(|rental| rental.id < revoked.id);
-        let start_s = previous.map_or(self.now_s + 1, |rental| rental.expires_at);
+        let wait_s = revoked.get_wait_s(&rentals, self.now_s);
+        let start_s = previous.map_or(self.now_s + 1 + wait_s, |rental| rental.expires_at);
         for extension in rentals.iter().filter(|rental| rental.id > revoked.id) {
             let sql = "UPDATE rentals SET starts_at = starts_at - ?1, expires_at = expires_at - ?1
                 WHERE id = ?2";
@@ -150,7 +171,10 @@ impl Store<'_> {
         Ok(())
     }
 
-    /// Starts a rental. If the viewer has one of the same offer, the period is added to it.
+    /// Adds a rental, which starts with the title's showing or else with its first link. If the
+    /// viewer has one of the same offer, the period is added to it.
+    ///
+    /// The wait is recorded as a delay, so the heartbeat files keep each start and move across a restore.
     pub(super) fn add_rental(
         &self,
         viewer: ViewerId,
@@ -159,20 +183,35 @@ impl Store<'_> {
         source: &str,
         period_s: u64,
         public_id: RentalId,
-    ) -> ApiResult<i64> {
+    ) -> ApiResult<u64> {
         let previous = self.find_active_rental(viewer, offer, revision_id)?;
+        let title = self.get_title(offer.title_id)?;
         // The current second has partly passed, so the period counts from the next one.
-        let start_s = previous.as_ref().map_or(self.now_s + 1, |rental| rental.expires_at);
-        let (title_id, scope) = (offer.title_id.to_string(), offer.scope.to_string());
+        let earliest_s = self.now_s + 1;
+        let (start_s, wait_s, period_s) = match (&previous, &title.showing) {
+            (Some(previous), _) => {
+                let rentals = self.list_active_rentals(viewer, offer.title_id)?;
+                (previous.expires_at, previous.get_wait_s(&rentals, self.now_s), period_s)
+            }
+            (None, Some(showing)) => {
+                let start_s = showing.starts_at.max(earliest_s);
+                (start_s, start_s - earliest_s, period_s.max(showing.duration_s))
+            }
+            (None, None) => {
+                (earliest_s + title.listing.start_period_s, title.listing.start_period_s, period_s)
+            }
+        };
+        let showing_id = title.showing.map(|showing| showing.id);
         self.query_value(
             "INSERT INTO rentals
                 (viewer, title_id, scope, revision_id, source, created_at, expires_at, public_id,
-                    first_rental_id, starts_at, loss_sequence, record_index, record_tag, subtitle_sequence)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING id",
+                    first_rental_id, starts_at, loss_sequence, record_index, record_tag, subtitle_sequence,
+                    showing_id, is_waiting, delay_s, extension_s)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?17, ?17) RETURNING id",
             (
                 self.resolve_viewer(viewer)?.0,
-                title_id,
-                scope,
+                offer.title_id.to_string(),
+                offer.scope.to_string(),
                 revision_id,
                 source,
                 self.now_s,
@@ -184,8 +223,21 @@ impl Store<'_> {
                 self.connection.allocate_record_index()?,
                 rand::random::<u64>() >> 1,
                 self.get_subtitle_sequence()?,
+                showing_id,
+                showing_id.is_none() && wait_s > 0,
+                wait_s,
             ),
         )
+    }
+
+    /// Starts the period of a rental that has waited for its first link, `wait_s` before its latest start.
+    pub(crate) fn start_rental(&self, rental_id: u64, wait_s: u64) -> ApiResult<()> {
+        // A clock that is behind must not start it before its purchase.
+        let sql = "UPDATE rentals SET starts_at = starts_at - min(?2, delay_s), expires_at = expires_at - min(?2, delay_s),
+                extension_s = extension_s - min(?2, delay_s), delay_s = delay_s - min(?2, delay_s),
+                is_waiting = FALSE, loss_sequence = ?3, start_sequence = ?3
+            WHERE id = ?1";
+        self.execute(sql, (rental_id, wait_s, self.get_next_loss_sequence()?)).map(drop)
     }
 
     /// Returns the ID of the newest rental, or 0.
@@ -204,8 +256,22 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         let sql = "UPDATE rentals SET created_at = created_at + ?3, starts_at = starts_at + ?3,
             expires_at = expires_at + ?3, delay_s = delay_s + ?3, extension_s = extension_s + ?3,
-            loss_sequence = ?4 WHERE id > ?1 AND created_at <= ?2";
+            loss_sequence = ?4 WHERE id > ?1 AND created_at <= ?2 AND showing_id IS NULL";
         self.execute(sql, (previous_id, end_s, lag_s, self.advance_loss_sequence()?)).map(drop)
+    }
+
+    /// Like `correct_rental_times`, for the earlier rentals that links have started after `loss_sequence`.
+    pub(crate) fn correct_start_times(
+        &self,
+        previous_id: u64,
+        loss_sequence: u64,
+        lag_s: u64,
+    ) -> ApiResult<()> {
+        let sql = "UPDATE rentals SET starts_at = starts_at + ?3, expires_at = expires_at + ?3,
+            delay_s = delay_s + ?3, extension_s = extension_s + ?3, loss_sequence = ?4
+            WHERE id <= ?1 AND start_sequence >= ?2";
+        self.execute(sql, (previous_id, loss_sequence, lag_s, self.advance_loss_sequence()?))
+            .map(drop)
     }
 
     pub(crate) fn is_rental_refunded(&self, rental_id: u64) -> ApiResult<bool> {

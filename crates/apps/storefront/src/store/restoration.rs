@@ -61,6 +61,7 @@ impl Store<'_> {
             None => return Ok(()),
         };
         let common_s = self.restore_compensations(file, start_s, is_live)?;
+        self.recover_moves()?;
         if is_repeated && backup_at.is_none() {
             // The earlier release may have made changes after those that were lost.
             start_s = common_s;

@@ -150,6 +150,22 @@ impl Store<'_> {
         self.queue_revocation(title_id, get_refund_marker(id))
     }
 
+    /// Queues the revocations and the refund markers of many rentals, in few statements.
+    pub(super) fn queue_refunded_rentals(
+        &self,
+        title_id: TitleId,
+        ids: &[RentalId],
+    ) -> ApiResult<()> {
+        ids.chunks(256).try_for_each(|ids| {
+            let rows = vec!["(?1, ?, FALSE)"; 2 * ids.len()].join(", ");
+            let ids =
+                ids.iter().flat_map(|id| [get_refund_marker(*id), *id]).map(|id| id.to_string());
+            let sql = format!("INSERT INTO revocations VALUES {rows} ON CONFLICT DO NOTHING");
+            self.execute(&sql, Vec::from_iter([title_id.to_string()].into_iter().chain(ids)))
+                .map(drop)
+        })
+    }
+
     pub(super) fn queue_event_marker(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
         self.queue_revocation(title_id, get_event_marker(id))
     }
@@ -198,6 +214,7 @@ impl Store<'_> {
         }
         let sql = "UPDATE rentals SET is_revoked = TRUE, loss_sequence = ? WHERE id = ?";
         self.execute(sql, (self.advance_loss_sequence()?, rental.id))?;
+        self.release_seat(rental.id)?;
         if is_interrupted {
             self.queue_refund_marker(title_id, rental.public_id)?;
         }

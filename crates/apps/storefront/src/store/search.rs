@@ -57,10 +57,11 @@ impl Store<'_> {
         limit: usize,
     ) -> ApiResult<Vec<StoredTitle>> {
         if query.trim().is_empty() {
-            let sql = "SELECT id FROM titles WHERE is_listed AND denial IS NULL
+            let sql = "SELECT id FROM titles WHERE is_listed AND denial IS NULL AND coalesce(closes_at > ?, TRUE)
                 ORDER BY published_at DESC, id LIMIT ? OFFSET ?";
-            return self
-                .query_rows(sql, (limit, offset), |row| self.get_title(parse_column(row, "id")?));
+            return self.query_rows(sql, (self.now_s, limit, offset), |row| {
+                self.get_title(parse_column(row, "id")?)
+            });
         }
         let text = normalize_text(query, "");
         let words = text.split(' ').take(MAX_QUERY_WORD_COUNT);
@@ -81,11 +82,13 @@ impl Store<'_> {
         let sql = format!(
             "SELECT id FROM titles JOIN search_words ON title_id = id
             WHERE is_listed AND denial IS NULL AND ({anywhere} OR instr(original, ?1) > 0)
+            AND coalesce(closes_at > ?, TRUE)
             ORDER BY iif({whole_name}, length(name), NULL) NULLS LAST, ({name}) DESC, ({names}) DESC,
                 ({anywhere}) DESC, published_at DESC, id
             LIMIT ? OFFSET ?"
         );
         let mut arguments = texts.into_arguments()?;
+        arguments.push(&self.now_s)?;
         arguments.push(&limit)?;
         arguments.push(&offset)?;
         self.query_rows(&sql, arguments, |row| self.get_title(parse_column(row, "id")?))

@@ -7,7 +7,7 @@ use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{Listing, ListingChanges, Offer, Scope};
 
-use super::{transaction::Store, values::parse_column};
+use super::{showings::Showing, transaction::Store, values::parse_column};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::{Revision, RevisionId},
@@ -22,6 +22,8 @@ pub(crate) struct StoredTitle {
     pub(crate) has_poster: bool,
     pub(crate) denial: Option<String>,
     pub(crate) changed_at: u64,
+    /// The one that is ahead or running.
+    pub(crate) showing: Option<Showing>,
 }
 
 impl StoredTitle {
@@ -35,6 +37,7 @@ impl StoredTitle {
             has_poster: row.get("has_poster")?,
             denial: row.get("denial")?,
             changed_at: row.get("changed_at")?,
+            showing: None,
         })
     }
 
@@ -42,10 +45,11 @@ impl StoredTitle {
         self.listing.find_offer(scope).filter(|_| self.is_listed).ok_or(ApiError::NotFound("offer"))
     }
 
-    /// Returns a value that changes with the price, period or content of `offer`.
+    /// Returns a value that changes with the price, period, showing or content of `offer`.
     pub(crate) fn hash_terms(&self, offer: &Offer) -> String {
         let price = self.listing.format_price(offer.price).unwrap_or_default();
-        let terms = format!("{} {} {price}", self.revision_id, self.listing.rental_period_s);
+        let mut terms = format!("{} {} {price}", self.revision_id, self.listing.rental_period_s);
+        terms.extend(self.showing.iter().map(|showing| format!(" {}", showing.starts_at)));
         blake3::hash(terms.as_bytes()).to_hex()[..16].into()
     }
 
@@ -106,7 +110,15 @@ impl Store<'_> {
             self.query_rows(sql, [title_id.to_string()], |row| {
                 Ok((row.get("revision_id")?, parse_column(row, "scope")?))
             })?;
+        let showing = self.change_showing_revision(title_id, id)?;
         for (rented_id, scope) in groups {
+            if let Some(showing) = &showing {
+                match scope.select_grant(&revision.metadata) {
+                    Ok(_) => self.move_rentals(title_id, &scope, rented_id, id)?,
+                    Err(_) => self.refund_tickets(showing, Some(&scope))?,
+                }
+                continue;
+            }
             // Subtitles stay with the film of their cut, so that both end together.
             let rented = self.get_revision(rented_id)?;
             if revision.has_same_times(&rented)
@@ -195,14 +207,15 @@ impl Store<'_> {
     }
 
     fn save_title(&self, id: TitleId, revision_id: RevisionId, listing: &Listing) -> ApiResult<()> {
+        let closes_at = listing.find_closing_time();
         let listing = serde_json::to_string(listing).map_err(ApiError::internal)?;
         // A change of a title that is on sale keeps its position in the catalog.
         self.execute(
-            "INSERT INTO titles (id, revision_id, listing, is_listed, published_at, changed_at)
-                VALUES (?1, ?2, ?3, TRUE, ?4, ?4) ON CONFLICT (id) DO UPDATE SET
-                revision_id = ?2, listing = ?3, is_listed = TRUE, changed_at = ?4,
+            "INSERT INTO titles (id, revision_id, listing, is_listed, published_at, changed_at, closes_at)
+                VALUES (?1, ?2, ?3, TRUE, ?4, ?4, ?5) ON CONFLICT (id) DO UPDATE SET
+                revision_id = ?2, listing = ?3, is_listed = TRUE, changed_at = ?4, closes_at = ?5,
                 published_at = iif(titles.is_listed, titles.published_at, ?4)",
-            (id.to_string(), revision_id, listing, self.now_s),
+            (id.to_string(), revision_id, listing, self.now_s, closes_at),
         )?;
         self.set_denial(id, revision_id, None)?;
         self.index_title(&self.get_title(id)?)
@@ -214,15 +227,19 @@ impl Store<'_> {
 
     pub(crate) fn find_title(&self, id: TitleId) -> ApiResult<Option<StoredTitle>> {
         let sql = "SELECT *, EXISTS (SELECT 1 FROM posters WHERE title_id = id) AS has_poster FROM titles WHERE id = ?";
-        Ok(self.query_rows(sql, [id.to_string()], StoredTitle::from_row)?.pop())
+        let title = self.query_rows(sql, [id.to_string()], StoredTitle::from_row)?.pop();
+        title.map(|title| Ok(StoredTitle { showing: self.find_showing(id)?, ..title })).transpose()
     }
 
     /// Returns a hash of the listing, the revision on sale and whether the title is listed.
     pub(crate) fn find_listing_version(&self, id: TitleId) -> ApiResult<Option<String>> {
         Ok(self.find_title(id)?.map(
-            |StoredTitle { revision_id, is_listed, changed_at, listing, .. }| {
+            |StoredTitle { revision_id, is_listed, changed_at, listing, showing, .. }| {
+                let showing = showing
+                    .map(|showing| (showing.starts_at, showing.time_zone, showing.seat_count));
                 let text =
-                    serde_json::json!([revision_id, is_listed, changed_at, listing]).to_string();
+                    serde_json::json!([revision_id, is_listed, changed_at, listing, showing])
+                        .to_string();
                 blake3::hash(text.as_bytes()).to_hex()[..32].into()
             },
         ))

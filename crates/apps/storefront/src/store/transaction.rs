@@ -87,6 +87,7 @@ pub(crate) struct Store<'a> {
     /// The key to which owners delegate.
     pub(crate) signing_key: &'a SigningKey,
     /// The database's clock at the start of the transaction, which all instances share.
+    pub(crate) now_ms: u64,
     pub(crate) now_s: u64,
     pub(super) revision_cache: &'a RevisionCache,
     /// The results of the reads since the last write. A repeated read costs no round trip.
@@ -101,7 +102,15 @@ impl<'a> Store<'a> {
         now_ms: u64,
     ) -> Self {
         let (Identity { seed, signing_key }, results) = (identity, RefCell::default());
-        Self { connection, seed, signing_key, now_s: now_ms / 1000, revision_cache, results }
+        Self {
+            connection,
+            seed,
+            signing_key,
+            now_ms,
+            now_s: now_ms / 1000,
+            revision_cache,
+            results,
+        }
     }
 
     /// Returns the number of changed rows.

@@ -28,14 +28,18 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         let title = self.get_title(offer.title_id)?;
         let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
-        match (title.get_offer(&offer.scope)?.price, voucher) {
+        match (self.get_open_offer(&title, &offer.scope)?.price, voucher) {
             (None, _) if !offer.scope.is_playable() => Ok(()),
             (None, _) if self.find_active_rental(viewer, offer, revision_id)?.is_some() => Ok(()),
             (None, _) => {
                 self.check_playability(viewer, offer, revision_id)?;
                 let origin = Origin::FreeOffer(self.resolve_viewer(viewer)?, offer);
                 let id = self.find_unused_rental_id(offer.title_id, origin)?;
-                self.add_rental(viewer, offer, revision_id, "free", period_s, id).map(drop)
+                let seat = self.find_offer_seat(&title, &offer.scope, None)?;
+                self.sell_seat(
+                    seat,
+                    self.add_rental(viewer, offer, revision_id, "free", period_s, id)?,
+                )
             }
             (Some(_), Some(code)) => self.redeem_voucher(viewer, offer, code, &title),
             (Some(_), None) => Err(ApiError::PaymentRequired),
@@ -73,15 +77,19 @@ impl Store<'_> {
             Some((_, true, _)) => refuse("has already been used"),
             Some((_, false, _)) => {
                 let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
-                // A voucher extends a rental of the same offer, but would add nothing to a wider one.
+                // A voucher extends a rental of the same offer, but would add nothing to a wider one or to a ticket.
                 let rentals = self.list_covering_rentals(viewer, offer, revision_id)?;
-                if rentals.iter().any(|rental| rental.scope != offer.scope) {
+                if rentals
+                    .iter()
+                    .any(|rental| rental.scope != offer.scope || title.showing.is_some())
+                {
                     return Err(Conflict::AlreadyRented.into());
                 }
                 self.check_purchase(viewer, offer, revision_id)?;
                 let id = self.find_unused_rental_id(offer.title_id, Origin::Voucher(&code_hash))?;
                 let rental_id =
                     self.add_rental(viewer, offer, revision_id, "voucher", period_s, id)?;
+                self.sell_seat(self.find_offer_seat(title, &offer.scope, None)?, rental_id)?;
                 let sql =
                     "UPDATE vouchers SET rental_id = ?, is_returned = FALSE WHERE code_hash = ?";
                 self.execute(sql, (rental_id, code_hash)).map(drop)

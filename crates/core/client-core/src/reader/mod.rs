@@ -4,6 +4,7 @@
 mod error;
 mod later_segments;
 mod locating;
+mod preloaded;
 mod premiere;
 mod progress;
 mod read;
@@ -115,6 +116,7 @@ pub struct Reader {
     endpoint: Endpoint,
     titles: BTreeMap<MerkleRoot, Title>,
     reads: BTreeMap<ReadId, ActiveRead>,
+    preloaded: BTreeMap<(MerkleRoot, ChunkPosition), VerifiedChunk>,
     last_request: u64,
     /// The time of the latest input or timeout, which are frequent during a seek.
     last_active_at: Timestamp,
@@ -130,6 +132,7 @@ impl Reader {
             endpoint,
             titles: BTreeMap::new(),
             reads: BTreeMap::new(),
+            preloaded: BTreeMap::new(),
             last_request: 0,
             last_active_at: now,
             events: VecDeque::new(),
@@ -176,6 +179,9 @@ impl Reader {
         options: ReadOptions,
     ) -> ReadId {
         let read = ReadId(self.allocate_request().0);
+        if options.mode != ReadMode::Prepare && self.complete_preloaded_read(read, root, chunks) {
+            return read;
+        }
         self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), options));
         if !self.try_start_located_read(now, read) {
             self.send_locate(now, read);

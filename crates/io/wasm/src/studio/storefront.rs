@@ -7,7 +7,8 @@ use blindcast_authoring::summary::open_deliverable_title;
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{
-    Action, ListingChanges, OwnerRequest, Publication, Scope, detect_poster_type, encode_request,
+    Action, ListingChanges, OwnerRequest, Publication, Scope, ShowingChange, Window, WindowChange,
+    detect_poster_type, encode_request,
 };
 use serde::Deserialize;
 use tsify::{Ts, Tsify};
@@ -35,17 +36,43 @@ pub struct ListingForm {
     /// The version of the listing that the form shows. `None` if there is no listing.
     base_version: Option<String>,
     /// The revision that goes on sale, which must be the latest. `None` keeps the one on sale.
+    #[tsify(optional)]
     released_root: Option<String>,
+    #[tsify(optional)]
     name: Option<String>,
+    #[tsify(optional)]
     filmmaker: Option<String>,
+    #[tsify(optional)]
     description: Option<String>,
+    #[tsify(optional)]
     credits: Option<String>,
+    #[tsify(optional)]
     currency: Option<String>,
+    #[tsify(optional)]
     rental_period_s: Option<u32>,
     /// As `publish --offer` takes them.
     offers: Vec<String>,
-    #[tsify(type = "Uint8Array | undefined")]
+    #[tsify(optional, type = "Uint8Array")]
     poster: Option<bytes::Bytes>,
+    /// Replaces the windows of all offers.
+    #[tsify(optional)]
+    window: Option<WindowForm>,
+    #[tsify(optional)]
+    showing: Option<ShowingForm>,
+}
+
+/// Unix times.
+#[derive(Deserialize, Tsify)]
+struct WindowForm {
+    opens_at: Option<u32>,
+    closes_at: Option<u32>,
+}
+
+#[derive(Deserialize, Tsify)]
+#[serde(tag = "kind")]
+enum ShowingForm {
+    Schedule { starts_at: u32, time_zone: String, seat_count: Option<u32> },
+    Cancel,
 }
 
 #[wasm_bindgen]
@@ -84,7 +111,25 @@ impl Studio {
     ) -> StudioResult<Publication> {
         form.poster.as_deref().map(detect_poster_type).transpose().map_err(anyhow::Error::msg)?;
         let offers: Result<_, String> = form.offers.iter().map(|text| text.parse()).collect();
+        let windows = form.window.map(|WindowForm { opens_at, closes_at }| {
+            WindowChange::new(
+                "all",
+                Window { opens_at: opens_at.map(u64::from), closes_at: closes_at.map(u64::from) },
+            )
+        });
+        let showing = match form.showing {
+            None => ShowingChange::Keep,
+            Some(ShowingForm::Cancel) => ShowingChange::Cancel,
+            Some(ShowingForm::Schedule { starts_at, time_zone, seat_count }) => {
+                ShowingChange::Schedule {
+                    start: Some((starts_at.into(), time_zone)),
+                    seat_count: Some(seat_count),
+                }
+            }
+        };
         let changes = ListingChanges {
+            windows: Vec::from_iter(windows.transpose().map_err(anyhow::Error::msg)?),
+            start_within: None,
             offers: offers.map_err(anyhow::Error::msg)?,
             currency: form.currency,
             rental_period: form.rental_period_s.map(|seconds| Duration::from_secs(seconds.into())),
@@ -105,6 +150,6 @@ impl Studio {
             delegated = Some(DelegatedTitle::create(&self.owner, &header, storefront, None));
         }
         let (base_version, poster) = (form.base_version, form.poster.map(Vec::from));
-        Ok(Publication { base_version, delegated, changes, poster })
+        Ok(Publication { base_version, delegated, changes, showing, poster })
     }
 }

@@ -2,9 +2,10 @@
 
 mod client;
 mod errors;
+mod premiere;
 mod views;
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use blindcast_client_core::{
     playback::{
@@ -12,7 +13,7 @@ use blindcast_client_core::{
     },
     reader::{EndpointConfig, ReadMode},
 };
-use blindcast_format::{SegmentIndex, SigningKey, TrackIndex};
+use blindcast_format::{SegmentIndex, SigningKey, Ticket, TrackIndex, VerifiedHeader};
 use blindcast_keys::Link;
 use blindcast_protocol::session::Role;
 use blindcast_title::OpenTitle;
@@ -56,6 +57,8 @@ pub struct Playhead {
 pub struct Viewer {
     client: Client,
     policy: PlaybackPolicy,
+    /// That of a waiting room, until its link is opened.
+    open_ticket: RefCell<Option<(Ticket, VerifiedHeader)>>,
 }
 
 #[wasm_bindgen]
@@ -71,7 +74,7 @@ impl Viewer {
             ..EndpointConfig::new(router_urls, identity, Role::Client, seed)
         };
         let policy = PlaybackPolicy { initial_bit_s, ..PlaybackPolicy::default() };
-        Self { client: Client::start(host, config), policy }
+        Self { client: Client::start(host, config), policy, open_ticket: RefCell::default() }
     }
 
     #[wasm_bindgen(js_name = allowPeers)]
@@ -83,7 +86,10 @@ impl Viewer {
     pub async fn open(&self, link: String) -> Result<Ts<TitleView>, JsValue> {
         let link: Link = link.parse().map_err(ErrorView::from_invalid_link)?;
         link.ticket.check_signature().map_err(ErrorView::from_invalid_link)?;
-        let header = self.client.open_title(link.ticket.clone()).await.map_err(ErrorView::from)?;
+        let header = match self.take_open_header(&link.ticket) {
+            Some(header) => header,
+            None => self.client.open_title(link.ticket.clone()).await.map_err(ErrorView::from)?,
+        };
         let title = OpenTitle::open(&link, header).map_err(ErrorView::from_invalid_link)?;
         // An altered key must not go unnoticed until the player switches to its track.
         for (index, _) in

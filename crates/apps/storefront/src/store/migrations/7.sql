@@ -18,6 +18,8 @@ CREATE TABLE search_words (
 -- When the listing last changed. `published_at` is when the title was last put on sale.
 ALTER TABLE titles ADD changed_at INTEGER NOT NULL DEFAULT 0;
 UPDATE titles SET changed_at = published_at;
+-- When the last window of the film and its chapters closes, or NULL if one never does.
+ALTER TABLE titles ADD closes_at INTEGER;
 
 -- Counts the stored lists of the payment's refunds, so that no instance stores an older list last.
 ALTER TABLE orders ADD refund_list_version INTEGER NOT NULL DEFAULT 0;
@@ -34,6 +36,8 @@ CREATE TABLE leases (name TEXT PRIMARY KEY, holder INTEGER NOT NULL, renewed_at 
 
 -- No link has been issued, so `starts_at` is the latest start. The wait is a part of `delay_s`.
 ALTER TABLE rentals ADD is_waiting INTEGER NOT NULL DEFAULT 0;
+-- The `loss_sequence` at which its first link started it, or 0.
+ALTER TABLE rentals ADD start_sequence INTEGER NOT NULL DEFAULT 0;
 
 -- Scheduled premieres. Only the latest of a title can be ahead or running.
 CREATE TABLE showings (

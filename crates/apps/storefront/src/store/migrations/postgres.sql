@@ -55,7 +55,8 @@ CREATE TABLE titles (
     denial TEXT,
     published_at BIGINT NOT NULL,
     revision_id BIGINT,
-    changed_at BIGINT NOT NULL
+    changed_at BIGINT NOT NULL,
+    closes_at BIGINT
 );
 CREATE INDEX titles_by_date ON titles (published_at DESC, id) WHERE is_listed AND denial IS NULL;
 
@@ -142,6 +143,7 @@ CREATE TABLE rentals (
     public_id TEXT COLLATE "C",
     subtitle_sequence BIGINT NOT NULL DEFAULT 0,
     is_waiting BOOLEAN NOT NULL DEFAULT FALSE,
+    start_sequence BIGINT NOT NULL DEFAULT 0,
     showing_id BIGINT
 );
 CREATE INDEX rentals_by_viewer ON rentals (viewer, title_id);

@@ -69,6 +69,9 @@ impl Session {
             Locking::Optimistic => {
                 "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN ROW SHARE MODE"
             }
+            Locking::ReadOnly => {
+                "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '10min'"
+            }
             Locking::Exclusive => {
                 "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN EXCLUSIVE MODE"
             }
@@ -209,7 +212,7 @@ impl Postgres {
             };
             self.lock_idle_connections().extend(is_reusable.then_some(connection));
             match result {
-                Err(ApiError::Serialization(cause)) if locking == Locking::Optimistic => {
+                Err(ApiError::Serialization(cause)) if locking != Locking::Exclusive => {
                     conflict_count += 1;
                     tracing::debug!(cause, conflict_count, "repeating a transaction");
                     sleep((RETRY_DELAY * conflict_count).mul_f64(rand::random()));

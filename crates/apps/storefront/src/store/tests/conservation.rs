@@ -3,13 +3,19 @@
 //! Even seeds have a provider that only sends events. Odd ones have Stripe, whose lists and times
 //! the storefront can read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use blindcast_listing::Scope;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use blindcast_listing::{Scope, ShowingChange};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
-use super::*;
-use crate::revision::{Revision, RevisionId};
+use super::{showings::create_schedule, *};
+use crate::{
+    access::start_access,
+    revision::{Revision, RevisionId},
+};
 
 const SCOPES: [&str; 3] = ["film", "chapter:1", "chapter:2"];
 const FEBRUARY_S: u64 = 31 * 86_400;
@@ -132,10 +138,14 @@ impl History {
         self.fixture.database.transact_at(self.now_s, operation)
     }
 
-    fn deliver_event(&self, (index, is_refund): (usize, bool)) {
+    fn deliver_event(&self, event: (usize, bool)) {
+        self.deliver_event_to(&self.fixture.database, event);
+    }
+
+    fn deliver_event_to(&self, database: &Database, (index, is_refund): (usize, bool)) {
         let Entry { payment, terms, paid_at, refunds, is_unknown, .. } = &self.ledger[index];
         let Payment { order_id, amount, currency } = payment;
-        let result = self.transact(|store| {
+        let result = database.transact_at(self.now_s, |store| {
             if !self.has_stripe {
                 return match is_refund {
                     true => store.refund_payment(order_id, Some(*amount), Some(currency)),
@@ -161,12 +171,14 @@ impl History {
 
     fn purchase_offer(&mut self, viewer: ViewerId, offer: OfferId) {
         let create_order = |store: &Store| {
-            Ok((store.create_order(viewer, &offer)?, store.find_current_revision(TITLE_ID)?))
+            let address = (*viewer.0.first_chunk::<4>().unwrap()).into();
+            Ok((
+                store.start_order(viewer, &offer, address)?,
+                store.find_current_revision(TITLE_ID)?,
+            ))
         };
-        let Ok((payment, Some(revision))) = self.transact(create_order) else { return };
+        let Ok(((payment, terms), Some(revision))) = self.transact(create_order) else { return };
         let content = get_content(&revision, &offer.scope);
-        let terms =
-            OrderTerms { viewer, offer, root: get_root(&revision), rental_period_s: PERIOD_S };
         if self.rng.random_bool(0.1) {
             self.transact(|store| store.cancel_order(&payment.order_id)).unwrap();
         }
@@ -219,7 +231,12 @@ impl History {
             let is_restoration = denial.is_some_and(|denial| denial.is_final);
             store.publish_title(TITLE_ID, Some(&title), change_offers("chapters=1"), is_restoration)
         };
-        self.transact(publish).unwrap();
+        let result = self.transact(publish);
+        assert!(
+            result.is_ok()
+                || self.find_showing().is_some_and(|showing| showing.is_final(self.now_s)),
+            "{result:?}"
+        );
     }
 
     /// Acts as `Storefront::refresh_title` and the heartbeat job.
@@ -245,8 +262,8 @@ impl History {
         self.is_outage_ended = !self.routers.is_down;
     }
 
-    /// Returns the end of the entry's rental, if the viewer gets a link that plays it now.
-    fn find_playback_end(&self, store: &Store, entry: &Entry) -> ApiResult<Option<u64>> {
+    /// Returns the times of the entry's rental, if the viewer gets a link that plays it, now or when it starts.
+    fn find_playback_times(&self, store: &Store, entry: &Entry) -> ApiResult<Option<Range<u64>>> {
         let rental = entry.find_rental(store)?.filter(|rental| rental.is_active(self.now_s));
         let Some(rental) = rental.filter(|_| !self.routers.is_down) else { return Ok(None) };
         let fetch_access = |revision_id: Option<RevisionId>| {
@@ -264,12 +281,26 @@ impl History {
                 && self.routers.delivers_scope(&version.revision, &rental.scope)
             {
                 assert_eq!(get_content(&version.revision, &rental.scope), entry.content);
-                let (link, revision_id) = fetch_access(Some(version.revision_id))?.link.unwrap();
+                let access = fetch_access(Some(version.revision_id))?;
+                let showing =
+                    store.find_showing(TITLE_ID)?.filter(|showing| showing.starts_at > self.now_s);
+                assert_eq!(
+                    access.link.is_some(),
+                    showing.is_none(),
+                    "a link must wait for the showing"
+                );
+                let (link, revision_id) = access.link.unwrap_or_else(|| {
+                    let (room, revision_id) = access.waiting_room.unwrap();
+                    let link = showing.as_ref().unwrap().release_key.unseal_link(&room.sealed_link);
+                    (link.unwrap().parse().unwrap(), revision_id)
+                });
                 let segment = SegmentIndex((rental.scope != Scope::Chapter(1)).into());
                 assert!(
                     revision_id == version.revision_id && link.grant.allows(TrackIndex(0), segment)
                 );
-                return Ok(Some(rental.expires_at));
+                let wait_s = rental.get_wait_s(&version.rentals, self.now_s);
+                let start_s = showing.map_or(self.now_s + wait_s, |showing| showing.starts_at);
+                return Ok(Some(start_s..rental.expires_at));
             }
         }
         Ok(None)
@@ -277,11 +308,13 @@ impl History {
 
     fn advance_clock(&mut self, duration_s: u64) {
         let list_ends = |store: &Store| -> ApiResult<Vec<_>> {
-            self.ledger.iter().map(|entry| self.find_playback_end(store, entry)).collect()
+            self.ledger.iter().map(|entry| self.find_playback_times(store, entry)).collect()
         };
         let ends = self.transact(list_ends).unwrap();
-        for (entry, end_s) in self.ledger.iter_mut().zip(ends) {
-            entry.played_s += end_s.map_or(0, |end_s| duration_s.min(end_s - self.now_s));
+        for (entry, times_s) in self.ledger.iter_mut().zip(ends) {
+            let end_s = self.now_s + duration_s;
+            entry.played_s +=
+                times_s.map_or(0, |times_s| end_s.min(times_s.end).saturating_sub(times_s.start));
         }
         self.now_s += duration_s;
         self.check_routers();
@@ -318,6 +351,75 @@ impl History {
             _ => return self.run_step(),
         }
         self.check_routers();
+    }
+
+    fn find_showing(&self) -> Option<Showing> {
+        self.transact(|store| store.find_showing(TITLE_ID)).unwrap()
+    }
+
+    /// The storefront refuses many of these changes.
+    fn change_showing(&mut self, is_cancellation: bool) {
+        let start_s = self.now_s + self.rng.random_range(1..4 * PERIOD_S);
+        let seat_count = self.rng.random_bool(0.8).then(|| self.rng.random_range(1..5));
+        let change = if is_cancellation {
+            ShowingChange::Cancel
+        } else {
+            create_schedule(Some(start_s), Some(seat_count))
+        };
+        let result = self.transact(|store| store.change_showing(TITLE_ID, change.clone()));
+        assert!(matches!(result, Ok(()) | Err(ApiError::Invalid(_))), "{result:?}");
+        if is_cancellation && result.is_ok() && !self.routers.is_down {
+            self.publish_revision();
+            self.change_showing(false);
+        }
+    }
+
+    /// Three instances get all undelivered events at once, each in another order.
+    fn deliver_events_concurrently(&mut self) {
+        let events = std::mem::take(&mut self.events);
+        let orders = [(); 3].map(|()| {
+            let mut events = events.clone();
+            events.shuffle(&mut self.rng);
+            events
+        });
+        let (history, barrier) = (&*self, &std::sync::Barrier::new(orders.len()));
+        std::thread::scope(|scope| {
+            for (index, events) in orders.into_iter().enumerate() {
+                let database = history.fixture.open_instance(&index.to_string());
+                scope.spawn(move || {
+                    barrier.wait();
+                    events.into_iter().for_each(|event| history.deliver_event_to(&database, event));
+                });
+            }
+        });
+    }
+
+    /// Like `run_step`, with showings, concurrent instances, and rentals that wait for their first link.
+    fn run_step_with_showings(&mut self) {
+        let viewer = ViewerId([self.rng.random_range(0..6); 32]);
+        let is_on_sale = self.transact(|store| store.get_title(TITLE_ID)).unwrap().denial.is_none();
+        match self.rng.random_range(0..24) {
+            0 | 1 if is_on_sale => self.change_showing(false),
+            2 if self.rng.random_bool(0.5) => self.change_showing(true),
+            3 | 4 if !self.events.is_empty() => self.deliver_events_concurrently(),
+            5..8 if is_on_sale => self.purchase_offer(viewer, parse_offer("film")),
+            8 | 9 => drop(self.transact(|store| {
+                start_access(store, viewer, TITLE_ID, Default::default(), &Default::default())
+            })),
+            _ => self.run_step(),
+        }
+        let Some(showing @ Showing { seat_count: Some(seat_count), .. }) = self.find_showing()
+        else {
+            return;
+        };
+        let sql = "SELECT count(*), count(rental_id) FROM seats WHERE showing_id = ?";
+        let read_counts = |store: &Store| {
+            let counts = store
+                .query_row(sql, [showing.id], |row| Ok((row.get::<u32>(0)?, row.get::<u64>(1)?)))?;
+            Ok((counts, store.count_tickets(&showing)?))
+        };
+        let (counts, ticket_count) = self.transact(read_counts).unwrap();
+        assert_eq!(counts, (seat_count, ticket_count), "each ticket must have a seat of its own");
     }
 
     fn run_step(&mut self) {
@@ -364,10 +466,10 @@ impl History {
 
     /// Loses `step_count` steps, and then follows the manual: the provider repeats its events, and
     /// payments that get 404 are returned outside the storefront.
-    fn restore_backup(mut self, step_count: usize) -> Self {
+    fn restore_backup(mut self, step_count: usize, run_step: fn(&mut Self)) -> Self {
         self.fixture.save_backup();
         let saved_count = self.ledger.len();
-        (0..step_count).for_each(|_| self.run_step());
+        (0..step_count).for_each(|_| run_step(&mut self));
         if self.rng.random_bool(0.5) {
             std::fs::remove_dir_all(self.fixture.directory.path().join("data")).unwrap();
         }
@@ -433,7 +535,7 @@ fn every_payment_plays_for_its_period_or_is_refunded_and_the_statement_equals_th
         let mut history = History::new(seed);
         history.check_routers();
         (0..70).for_each(|_| history.run_step());
-        history = history.restore_backup(20);
+        history = history.restore_backup(20, History::run_step);
         (0..70).for_each(|_| history.run_step());
         history.finish_and_check();
     }
@@ -474,4 +576,28 @@ fn restore_keeps_each_rentals_compensation_and_partial_losses_conserve_payments(
         (0..50).for_each(|_| history.run_step_with_partial_losses());
         history.finish_and_check();
     }
+}
+
+#[test]
+fn showings_and_concurrent_instances_conserve_payments_and_seats_across_a_restore() {
+    let seed_count = std::env::var("SEED_COUNT").map_or(16, |text| text.parse().unwrap());
+    let mut ticket_count = 0;
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut history = History::new(seed);
+        let start_within = Some(Duration::from_secs(3 * PERIOD_S));
+        history
+            .fixture
+            .change_listing(ListingChanges { start_within, ..Default::default() })
+            .unwrap();
+        history.check_routers();
+        history.change_showing(false);
+        (0..50).for_each(|_| history.run_step_with_showings());
+        history = history.restore_backup(20, History::run_step_with_showings);
+        (0..70).for_each(|_| history.run_step_with_showings());
+        history.finish_and_check();
+        let sql = "SELECT count(showing_id) FROM rentals";
+        ticket_count += history.transact(|store| store.query_value::<u64>(sql, ())).unwrap();
+    }
+    assert!(ticket_count > 2 * seed_count, "the histories have only {ticket_count} tickets");
 }

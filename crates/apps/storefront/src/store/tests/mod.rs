@@ -11,7 +11,9 @@ mod publishing;
 mod refunds;
 mod rentals;
 mod revocations;
+mod showings;
 mod subtitles;
+mod windows;
 
 use std::time::Duration;
 
@@ -123,6 +125,12 @@ fn create_title_with(
 }
 
 impl Store<'_> {
+    /// Each viewer has an address of its own.
+    fn create_order(&self, viewer: ViewerId, offer: &OfferId) -> ApiResult<Payment> {
+        let address = *viewer.0.first_chunk::<4>().unwrap();
+        Ok(self.start_order(viewer, offer, address.into())?.0)
+    }
+
     fn refund_order(&self, order_id: &str) -> ApiResult<()> {
         self.refund_payment(order_id, None, None)
     }
@@ -141,6 +149,8 @@ impl Fixture {
     fn publish_first_revision(self) -> Self {
         let changes = ListingChanges {
             rental_period: Some(Duration::from_secs(PERIOD_S)),
+            // Rentals start with their purchase, unless a test changes this.
+            start_within: Some(Duration::ZERO),
             ..change_offers("film=3.50 chapter:2=free subtitle:fr=1")
         };
         self.publish_revision(0, ["Act 1", "Act 2"], "subtitle:fr", changes).unwrap();

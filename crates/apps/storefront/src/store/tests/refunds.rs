@@ -157,17 +157,33 @@ fn every_reconciliation_finds_the_failure_of_an_old_refund() {
     let routes = (axum::Router::new().route("/v1/refunds", get(list_refunds)))
         .fallback(async || Json(json!({ "data": [], "has_more": false })));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let storefront =
+        create_storefront(fixture.database.clone(), start_stripe_mock(&runtime, routes));
+    for (status, expected) in [("succeeded", &[][..]), ("failed", &["failed refund"])] {
+        *refund_status.lock().unwrap() = status;
+        runtime.block_on(storefront.reconcile_payments()).unwrap();
+        assert_eq!(fixture.list_refund_reasons(), expected);
+    }
+}
+
+fn start_stripe_mock(runtime: &tokio::runtime::Runtime, routes: axum::Router) -> reqwest::Url {
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-    let url: reqwest::Url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
     runtime.spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Storefront {
     let stripe =
         crate::stripe::Stripe::new(url.clone(), "sk_live_mock", &format!("whsec_{:032}", 0), url);
-    let storefront = crate::state::Storefront {
-        database: fixture.database.clone(),
+    crate::state::Storefront {
+        database,
         instance: InstanceId::generate(),
         client_config: Default::default(),
         router_session: Default::default(),
-        is_https: false,
+        public_url: None,
+        trusted_proxies: Vec::new(),
+        releases: Default::default(),
         grace: None,
         checkout_url: None,
         webhook_secret: None,
@@ -175,10 +191,76 @@ fn every_reconciliation_finds_the_failure_of_an_old_refund() {
         site_name: String::new(),
         branding_directory: None,
         status: Default::default(),
-    };
-    for (status, expected) in [("succeeded", &[][..]), ("failed", &["failed refund"])] {
-        *refund_status.lock().unwrap() = status;
-        runtime.block_on(storefront.reconcile_payments()).unwrap();
-        assert_eq!(fixture.list_refund_reasons(), expected);
     }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn instances_request_each_refund_once_even_if_one_dies_before_stripe_answers() {
+    use std::{
+        collections::BTreeMap,
+        sync::{Arc, Mutex},
+    };
+
+    use axum::{Form, Json, extract::Query, routing::get};
+    use serde_json::json;
+
+    use crate::maintenance::send_refunds;
+
+    let fixture = Fixture::create_empty(Some(TestSchema::require())).publish_first_revision();
+    let intents = Vec::from_iter((0..6).map(|index| format!("pi_{index}")));
+    for (intent, index) in intents.iter().zip(10..) {
+        fixture.transact(|store| {
+            let payment = store.create_order(ViewerId([index; 32]), &parse_offer("film"))?;
+            store.set_provider_ids(&payment.order_id, Some("cs"), Some(intent))?;
+            store.settle_order(&payment)
+        });
+    }
+    fixture.record_check(0, Some(true));
+    // Unlike Stripe, the mock accepts a second refund.
+    let (requests, received) =
+        (Arc::new(Mutex::new(Vec::<String>::new())), Arc::new(tokio::sync::Notify::new()));
+    let describe_refund = |intent: &String| json!({ "id": intent, "payment_intent": intent, "created": 1, "amount": 350, "currency": "eur", "status": "succeeded" });
+    let (listed, created, notifier) = (requests.clone(), requests.clone(), received.clone());
+    let list_refunds = async move |Query(query): Query<BTreeMap<String, String>>| {
+        let requests = listed.lock().unwrap();
+        let data = requests
+            .iter()
+            .filter(|intent| **intent == query["payment_intent"])
+            .map(describe_refund);
+        Json(json!({ "data": Vec::from_iter(data), "has_more": false }))
+    };
+    let create_refund = async move |Form(form): Form<BTreeMap<String, String>>| {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        created.lock().unwrap().push(form["payment_intent"].clone());
+        notifier.notify_one();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        Json(describe_refund(&form["payment_intent"]))
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let url = start_stripe_mock(
+        &runtime,
+        axum::Router::new().route("/v1/refunds", get(list_refunds).post(create_refund)),
+    );
+    let [dying, others @ ..] =
+        ["0", "1", "2"].map(|name| create_storefront(fixture.open_instance(name), url.clone()));
+    runtime.block_on(async {
+        tokio::select! {
+            result = send_refunds(&dying) => panic!("the job has ended with {result:?}"),
+            () = received.notified() => {}
+        }
+    });
+    // The dead instance's lease runs out.
+    assert_eq!(
+        fixture
+            .transact(|store| store.execute("UPDATE leases SET renewed_at = renewed_at - 14", ())),
+        1
+    );
+    let results = runtime.block_on(futures_util::future::join_all(others.iter().map(send_refunds)));
+    let mut actual = requests.lock().unwrap().clone();
+    actual.sort();
+    assert_eq!(
+        (results, actual, fixture.list_refund_reasons()),
+        (vec![Ok(()), Ok(())], intents, vec![])
+    );
 }

@@ -69,6 +69,14 @@ pub(super) fn plan_action(
             let uploader = source.map(|address| describe_uploader(context, caller, address));
             return Ok(Action::Confirm { pack, uploader, nonce, holders });
         }
+        Request::AnnounceShowing { ref ticket } => {
+            let checked = context.catalog.check_ticket(context.wall_time, ticket);
+            let (revision, ticket) = checked.map_err(|error| RequestError::Denied(error.into()))?;
+            return match ticket.get_delegate() == Some(key) {
+                true => Ok(Action::Announce(revision.get_header().get_root())),
+                false => Err(RequestError::Refused(format!("key {key} did not sign the ticket"))),
+            };
+        }
         Request::Announce { title } => {
             let root = authorize_title(context, key, title)?.revisions.pop();
             return root.map(Action::Announce).ok_or(RequestError::TitleNotFound(title));

@@ -60,6 +60,7 @@ pub(super) fn is_catalog_query(request: &Request) -> bool {
             | Request::GetTicketStatus { .. }
             | Request::GetStatus { title: Some(_) }
             | Request::Announce { .. }
+            | Request::AnnounceShowing { .. }
     )
 }
 

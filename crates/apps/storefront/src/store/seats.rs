@@ -1,0 +1,137 @@
+//! The seats of a showing with a limit. Each is a row, so none is sold twice, and concurrent
+//! purchases of different seats do not conflict.
+
+use std::net::IpAddr;
+
+use blindcast_listing::{MAX_SEAT_COUNT, Scope};
+
+use super::{showings::Showing, titles::StoredTitle, transaction::Store};
+use crate::error::{ApiError, ApiResult, Conflict};
+
+pub(super) const HOLD_DURATION_S: u64 = 30 * 60;
+
+/// Further checkouts from an address hold no seat, and get one at their payment if any is left.
+pub(super) const MAX_HOLD_COUNT_PER_ADDRESS: u64 = 10;
+
+/// The `free_at` of a sold seat.
+const NEVER_S: u64 = 1 << 62;
+
+const FREE_SEAT_SQL: &str =
+    "UPDATE seats SET free_at = 0, order_id = NULL, address = NULL, rental_id = NULL";
+
+/// A seat that a new ticket can take, or `None` if the showing has no limit.
+pub(super) type Seat = Option<(u64, u32)>;
+
+impl Store<'_> {
+    /// Keeps the sold and the held seats.
+    pub(super) fn set_seat_count(&self, showing: &Showing, count: Option<u32>) -> ApiResult<()> {
+        self.execute("UPDATE showings SET seat_count = ? WHERE id = ?", (count, showing.id))?;
+        let Some(count) = count else {
+            return self.execute("DELETE FROM seats WHERE showing_id = ?", [showing.id]).map(drop);
+        };
+        if showing.seat_count.is_none() {
+            let sql = "INSERT INTO seats (showing_id, number, free_at, rental_id)
+                SELECT showing_id, row_number() OVER (ORDER BY id), ?, id FROM rentals
+                WHERE title_id = ? AND showing_id = ? AND scope = 'film' AND NOT is_revoked";
+            self.execute(sql, (NEVER_S, showing.title_id.to_string(), showing.id))?;
+        }
+        self.execute(
+            "DELETE FROM seats WHERE showing_id = ? AND free_at <= ?",
+            (showing.id, self.now_s),
+        )?;
+        let taken_count: u32 =
+            self.query_value("SELECT count(*) FROM seats WHERE showing_id = ?", [showing.id])?;
+        let min_count = taken_count.max(1);
+        if !(min_count..=MAX_SEAT_COUNT).contains(&count) {
+            return Err(ApiError::Invalid(format!(
+                "invalid number of seats {count}: expected {min_count} to {MAX_SEAT_COUNT}, with {taken_count} sold or held"
+            )));
+        }
+        let sql = "WITH RECURSIVE numbers(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM numbers WHERE number < ?2)
+            INSERT INTO seats (showing_id, number) SELECT ?1, number FROM numbers
+            WHERE NOT EXISTS (SELECT 1 FROM seats WHERE showing_id = ?1 AND seats.number = numbers.number) LIMIT ?3";
+        self.execute(sql, (showing.id, count, count - taken_count)).map(drop)
+    }
+
+    /// Returns the seat that `order_id` holds or has held, or else a random free one.
+    fn find_seat(&self, showing: &Showing, order_id: Option<&str>) -> ApiResult<Seat> {
+        let Some(count) = showing.seat_count else { return Ok(None) };
+        let find_number =
+            |sql: &str, parameters| self.query_rows(sql, parameters, |row| row.get(0));
+        let sql = "SELECT number FROM seats WHERE order_id = ?";
+        let mut numbers = match order_id {
+            Some(order_id) => self.query_rows(sql, [order_id], |row| row.get(0))?,
+            None => Vec::new(),
+        };
+        if numbers.is_empty() {
+            let sql = "SELECT number FROM seats INDEXED BY seats_by_time
+                WHERE showing_id = ? AND free_at = 0 AND number > ? ORDER BY free_at, number LIMIT 1";
+            numbers = find_number(sql, (showing.id, rand::random_range(0..u64::from(count))))?;
+        }
+        if numbers.is_empty() {
+            let sql = "SELECT number FROM seats INDEXED BY seats_by_time
+                WHERE showing_id = ? AND free_at <= ? ORDER BY free_at, number LIMIT 1";
+            numbers = find_number(sql, (showing.id, self.now_s))?;
+        }
+        Ok(Some((showing.id, numbers.pop().ok_or(Conflict::SoldOut)?)))
+    }
+
+    /// Only the film takes a seat, and only while the title has a showing.
+    pub(super) fn find_offer_seat(
+        &self,
+        title: &StoredTitle,
+        scope: &Scope,
+        order_id: Option<&str>,
+    ) -> ApiResult<Seat> {
+        let showing = title.showing.as_ref().filter(|_| *scope == Scope::Film);
+        showing.map_or(Ok(None), |showing| self.find_seat(showing, order_id))
+    }
+
+    pub(crate) fn is_sold_out(&self, showing: &Showing) -> ApiResult<bool> {
+        match self.find_seat(showing, None) {
+            Err(ApiError::Conflict(Conflict::SoldOut)) => Ok(true),
+            result => result.map(|_| false),
+        }
+    }
+
+    /// Keeps `seat` for an order, unless its address holds too many.
+    pub(super) fn hold_seat(&self, seat: Seat, order_id: &str, address: IpAddr) -> ApiResult<()> {
+        let Some((showing_id, number)) = seat else { return Ok(()) };
+        let network = match address.to_canonical() {
+            IpAddr::V4(address) => address.octets().to_vec(),
+            // One household has a whole /64.
+            IpAddr::V6(address) => address.octets()[..8].to_vec(),
+        };
+        let hash = self.compute_mac(
+            "blindcast v1 seat address",
+            &[&showing_id.to_le_bytes(), &network[..]].concat(),
+        );
+        let sql = "SELECT count(*) FROM seats WHERE address = ? AND free_at > ?";
+        if self.query_value::<u64>(sql, (hash.as_bytes(), self.now_s))?
+            >= MAX_HOLD_COUNT_PER_ADDRESS
+        {
+            return Ok(());
+        }
+        let sql = "UPDATE seats SET free_at = ?, order_id = ?, address = ? WHERE showing_id = ? AND number = ?";
+        self.execute(
+            sql,
+            (self.now_s + HOLD_DURATION_S, order_id, hash.as_bytes(), showing_id, number),
+        )
+        .map(drop)
+    }
+
+    pub(super) fn sell_seat(&self, seat: Seat, rental_id: u64) -> ApiResult<()> {
+        let Some((showing_id, number)) = seat else { return Ok(()) };
+        let sql = "UPDATE seats SET free_at = ?, order_id = NULL, address = NULL, rental_id = ?
+            WHERE showing_id = ? AND number = ?";
+        self.execute(sql, (NEVER_S, rental_id, showing_id, number)).map(drop)
+    }
+
+    pub(super) fn release_hold(&self, order_id: &str) -> ApiResult<()> {
+        self.execute(&format!("{FREE_SEAT_SQL} WHERE order_id = ?"), [order_id]).map(drop)
+    }
+
+    pub(super) fn release_seat(&self, rental_id: u64) -> ApiResult<()> {
+        self.execute(&format!("{FREE_SEAT_SQL} WHERE rental_id = ?"), [rental_id]).map(drop)
+    }
+}

@@ -1,0 +1,269 @@
+//! Tickets, seats and the time of their keys.
+
+use blindcast_keys::Link;
+use blindcast_listing::ShowingChange;
+
+use super::{
+    super::{
+        seats::{HOLD_DURATION_S, MAX_HOLD_COUNT_PER_ADDRESS},
+        showings::FINAL_PERIOD_S,
+    },
+    *,
+};
+
+const START_S: u64 = 10_000;
+
+fn get_viewer(index: u8) -> ViewerId {
+    ViewerId([100 + index; 32])
+}
+
+pub(super) fn create_schedule(
+    start_s: Option<u64>,
+    seat_count: Option<Option<u32>>,
+) -> ShowingChange {
+    ShowingChange::Schedule {
+        start: start_s.map(|time_s| (time_s, "Europe/Paris".into())),
+        seat_count,
+    }
+}
+
+impl Fixture {
+    fn create_with_showing(seat_count: Option<u32>) -> Self {
+        let fixture = Self::new();
+        fixture.change_showing(0, create_schedule(Some(START_S), Some(seat_count))).unwrap();
+        fixture
+    }
+
+    fn change_showing(&self, now_s: u64, change: ShowingChange) -> ApiResult<()> {
+        self.database.transact_at(now_s, |store| store.change_showing(TITLE_ID, change.clone()))
+    }
+
+    fn get_showing(&self) -> Showing {
+        self.transact(|store| store.find_showing(TITLE_ID)).unwrap()
+    }
+
+    fn order_ticket(&self, now_s: u64, index: u8) -> ApiResult<Payment> {
+        self.database
+            .transact_at(now_s, |store| store.create_order(get_viewer(index), &parse_offer("film")))
+    }
+
+    fn settle_at(&self, now_s: u64, payment: &Payment) {
+        self.database.transact_at(now_s, |store| store.settle_order(payment)).unwrap();
+    }
+
+    fn count_tickets(&self) -> u64 {
+        self.transact(|store| store.count_tickets(&store.find_showing(TITLE_ID)?.unwrap()))
+    }
+}
+
+#[test]
+fn ticket_gets_only_a_sealed_link_before_the_start_and_its_period_counts_from_then() {
+    let fixture = Fixture::create_with_showing(None);
+    fixture.pay_offer("film");
+    fixture.rent_subtitles(5);
+    let Access { link, waiting_room, .. } = fixture.get_access(START_S - 1);
+    assert!(link.is_none() && fixture.start_playback(START_S - 1).is_none());
+    let unsealed =
+        fixture.get_showing().release_key.unseal_link(&waiting_room.unwrap().0.sealed_link);
+    assert_eq!(
+        unsealed.unwrap().parse::<Link>().unwrap(),
+        fixture.get_access(START_S).link.unwrap().0
+    );
+    assert_eq!(fixture.list_unlocked(START_S), [true; 3]);
+    assert_eq!(fixture.list_expiries(), [START_S + PERIOD_S; 2]);
+    // The film lasts 4 s.
+    let claim_chapter = |now_s| fixture.claim_offer(now_s, OTHER_VIEWER, "chapter:2", None);
+    assert_eq!(
+        [0, START_S + 3].map(claim_chapter),
+        [(); 2].map(|()| Err(Conflict::NotOnSale.into()))
+    );
+    assert_eq!(claim_chapter(START_S + 4), Ok(()));
+}
+
+#[test]
+fn showing_needs_a_film_that_nobody_can_play_and_turns_open_orders_into_tickets() {
+    let fixture = Fixture::new();
+    fixture.change_listing(change_offers("chapter:1=1")).unwrap();
+    let payments = [("film", VIEWER), ("chapter:1", get_viewer(1))].map(|(scope, viewer)| {
+        fixture.transact(|store| store.create_order(viewer, &parse_offer(scope)))
+    });
+    fixture.claim_offer(0, OTHER_VIEWER, "chapter:2", None).unwrap();
+    let schedule =
+        |now_s, start_s| fixture.change_showing(now_s, create_schedule(Some(start_s), None));
+    assert!(schedule(50, START_S).unwrap_err().to_string().contains("has rentals until"));
+    assert!(schedule(200, 200).unwrap_err().to_string().contains("not within the next"));
+    schedule(200, START_S).unwrap();
+    payments.iter().for_each(|payment| fixture.settle_at(300, payment));
+    assert_eq!(
+        (fixture.count_tickets(), fixture.list_refund_reasons()),
+        (1, vec!["unavailable".into()])
+    );
+    assert_eq!([300, START_S].map(|now_s| fixture.list_unlocked(now_s)[0]), [false, true]);
+}
+
+#[test]
+fn checkout_holds_a_seat_and_a_late_payment_without_one_is_refunded() {
+    let fixture = Fixture::create_with_showing(Some(2));
+    let [first, second] = [0, 1].map(|index| fixture.order_ticket(0, index).unwrap());
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+    assert_eq!(fixture.order_ticket(HOLD_DURATION_S - 1, 2), Err(Conflict::SoldOut.into()));
+    assert_eq!(fixture.claim_offer(1, VIEWER, "film", Some(&code)), Err(Conflict::SoldOut.into()));
+    fixture.settle_at(10, &first);
+    let third = fixture.order_ticket(HOLD_DURATION_S, 2).unwrap();
+    [&second, &third].into_iter().for_each(|payment| fixture.settle_at(HOLD_DURATION_S, payment));
+    let due = fixture.transact(|store| store.list_due_refunds(None));
+    assert_eq!((fixture.count_tickets(), &due[0].payment, due.len()), (2, &second, 1));
+    // A refund and a canceled checkout each free their seat.
+    fixture.transact(|store| store.refund_order(&first.order_id));
+    let canceled = fixture.order_ticket(HOLD_DURATION_S, 3).unwrap();
+    fixture.transact(|store| store.cancel_order(&canceled.order_id));
+    fixture.claim_offer(HOLD_DURATION_S, VIEWER, "film", Some(&code)).unwrap();
+    assert_eq!(fixture.order_ticket(HOLD_DURATION_S, 4), Err(Conflict::SoldOut.into()));
+}
+
+#[test]
+fn one_address_holds_few_seats_and_can_still_buy_all() {
+    let fixture = Fixture::create_with_showing(Some(MAX_HOLD_COUNT_PER_ADDRESS as u32 + 1));
+    let payments = Vec::from_iter((0..15).map(|index| {
+        let address = format!("2001:db8::{index}").parse().unwrap();
+        fixture
+            .transact(|store| store.start_order(get_viewer(index), &parse_offer("film"), address))
+            .0
+    }));
+    assert!(!fixture.transact(|store| store.is_sold_out(&store.find_showing(TITLE_ID)?.unwrap())));
+    payments.iter().rev().for_each(|payment| fixture.settle_at(1, payment));
+    assert_eq!((fixture.count_tickets(), fixture.list_refund_reasons().len()), (11, 4));
+}
+
+#[test]
+fn limit_can_be_added_raised_and_lowered_to_the_taken_seats() {
+    let fixture = Fixture::create_with_showing(None);
+    let set_limit = |count| fixture.change_showing(0, create_schedule(None, Some(count)));
+    let mut index = 0;
+    let mut buy_tickets = |max_count| {
+        for _ in 0..max_count {
+            index += 1;
+            fixture.order_ticket(0, index).iter().for_each(|payment| fixture.settle_at(0, payment));
+        }
+        fixture.count_tickets()
+    };
+    buy_tickets(3);
+    assert!(set_limit(Some(2)).unwrap_err().to_string().contains("with 3 sold or held"));
+    for (limit, order_count, expected) in
+        [(Some(20), 2, 5), (Some(7), 5, 7), (Some(9), 5, 9), (None, 3, 12)]
+    {
+        set_limit(limit).unwrap();
+        assert_eq!(buy_tickets(order_count), expected);
+    }
+}
+
+#[test]
+fn concurrent_instances_sell_each_seat_once() {
+    let fixture = Fixture::create_with_showing(Some(25));
+    let payment_count = std::thread::scope(|scope| {
+        let threads = [0, 1, 2, 3].map(|instance| {
+            let database = fixture.open_instance(&instance.to_string());
+            scope.spawn(move || {
+                let buy_ticket = |index: &u8| {
+                    // All share an address, so most checkouts hold no seat.
+                    let start = |store: &Store| {
+                        store.start_order(
+                            get_viewer(20 * instance + index),
+                            &parse_offer("film"),
+                            [0; 4].into(),
+                        )
+                    };
+                    database.transact_at(0, start)
+                };
+                let results = Vec::from_iter((0..20).map(|index| buy_ticket(&index)));
+                assert!(results.iter().all(|result| matches!(
+                    result,
+                    Ok(_) | Err(ApiError::Conflict(Conflict::SoldOut))
+                )));
+                let settle = |(payment, _)| {
+                    database.transact_at(0, |store| store.settle_order(&payment)).unwrap()
+                };
+                results.into_iter().flatten().map(settle).count()
+            })
+        });
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum::<usize>()
+    });
+    assert_eq!(
+        (fixture.count_tickets(), fixture.list_refund_reasons().len()),
+        (25, payment_count - 25)
+    );
+}
+
+#[test]
+fn move_replaces_the_key_and_moves_the_tickets_even_across_a_restore() {
+    for start_s in [START_S / 2, 2 * START_S] {
+        let mut fixture = Fixture::create_with_showing(Some(5));
+        fixture.pay_offer("film");
+        fixture.save_backup();
+        let sealed_link = fixture.get_access(0).waiting_room.unwrap().0.sealed_link;
+        fixture.change_showing(10, create_schedule(Some(start_s), None)).unwrap();
+        fixture.record_heartbeat(20, Ok(()));
+        for _ in 0..2 {
+            assert!(fixture.get_showing().release_key.unseal_link(&sealed_link).is_err());
+            assert_eq!(
+                [start_s - 1, start_s].map(|now_s| fixture.start_playback(now_s)),
+                [None, Some(start_s + PERIOD_S)]
+            );
+            fixture = fixture.restore_backup();
+        }
+        let late_move = fixture
+            .change_showing(start_s - FINAL_PERIOD_S, create_schedule(Some(3 * START_S), None));
+        assert!(late_move.unwrap_err().to_string().contains("cannot move"));
+    }
+}
+
+#[test]
+fn cancellation_refunds_tickets_and_open_orders_and_puts_nothing_on_sale() {
+    for now_s in [10, START_S + 1] {
+        let fixture = Fixture::create_with_showing(Some(5));
+        fixture.pay_offer("film");
+        let ticket_ids = fixture.list_link_rentals(START_S);
+        let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+        fixture.claim_offer(0, OTHER_VIEWER, "film", Some(&code)).unwrap();
+        let late = fixture.order_ticket(0, 0).unwrap();
+        fixture.change_showing(now_s, ShowingChange::Cancel).unwrap();
+        fixture.settle_at(now_s, &late);
+        fixture.record_check(now_s, Some(false));
+        fixture.record_check(now_s, None);
+        assert_eq!(fixture.list_refund_reasons(), ["unavailable"; 2]);
+        assert!(
+            fixture.is_link_revoked(&ticket_ids)
+                && fixture.get_access(now_s).find_revision_id().is_none()
+        );
+        assert_eq!(fixture.order_ticket(now_s, 1), Err(ApiError::NotFound("offer")));
+        fixture.change_listing(change_offers("")).unwrap();
+        fixture.claim_offer(now_s, OTHER_VIEWER, "film", Some(&code)).unwrap();
+    }
+}
+
+#[test]
+fn tickets_move_to_a_later_cut_and_subtitles_that_it_lacks_are_refunded() {
+    let fixture = Fixture::create_with_showing(None);
+    ["film", "subtitle:fr"].iter().for_each(|scope| drop(fixture.pay_offer(scope)));
+    let (late, previous_key) =
+        (fixture.order_ticket(0, 0).unwrap(), fixture.get_showing().release_key);
+    fixture.publish_revision(1, ["A", "B"], "subtitle:de", change_offers("chapters=none")).unwrap();
+    fixture.settle_at(1, &late);
+    assert_eq!((fixture.get_access(START_S).link.unwrap().1, fixture.count_tickets()), (2, 2));
+    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    assert!(fixture.get_showing().release_key != previous_key);
+}
+
+#[test]
+fn ticket_of_a_showing_that_a_restore_has_lost_is_refunded() {
+    let fixture = Fixture::new();
+    fixture.save_backup();
+    fixture.change_showing(0, create_schedule(Some(START_S), None)).unwrap();
+    let (payment, terms) =
+        fixture.transact(|store| store.start_order(VIEWER, &parse_offer("film"), [0; 4].into()));
+    let fixture = fixture.restore_backup();
+    fixture.transact(|store| {
+        store.recreate_order(&terms, &payment).and_then(|_| store.settle_order(&payment))
+    });
+    assert_eq!((fixture.list_unlocked(1), fixture.list_refund_reasons().len()), ([false; 3], 1));
+}

@@ -1,0 +1,206 @@
+// A title's showing in the player: its waiting room, and then the position that all viewers share.
+
+import { createElement, getElement } from "../shared/dom";
+import type { TitleState } from "../shared/rentals";
+import { describeCountdown, formatStart, type Showing, StorefrontClock } from "../shared/showing";
+import type { OverlayContent } from "./overlay";
+import type { Playback } from "./playback";
+import type { Session } from "./session";
+import { WaitingRoom } from "./waiting-room";
+
+/** Seconds from the common position at which a player seeks to it. */
+const MAX_DRIFT_S = 1.5;
+
+/** A seek's target leads the common position by the previous seek's duration, within these seconds. */
+const SEEK_LEAD_S = { min: 0.2, max: 5 };
+
+/** Requests that the start causes and that can wait are spread over this time. */
+const BURST_DURATION_MS = 30_000;
+
+/** Playback has left the preloaded opening by then. */
+const PRELOAD_LIFETIME_MS = 120_000;
+
+/** A player that cannot unseal its link asks the storefront within this time. */
+const FALLBACK_DELAY_MS = 1000;
+
+const CLOCK_INTERVAL_MS = 300_000;
+
+export interface PremiereHandlers {
+  isSeated: () => boolean;
+  takeSeat: () => void;
+  getSession: () => Session | undefined;
+  playLink: (link: string) => void;
+  /** Seeks and plays. */
+  playFrom: (timeS: number) => void;
+  refresh: () => void;
+}
+
+export class Premiere {
+  readonly #handlers: PremiereHandlers;
+  readonly #clock = new StorefrontClock();
+  readonly #button = createElement(
+    "button",
+    { className: "button primary join-premiere", hidden: true, onclick: () => this.#join() },
+    "Join the premiere",
+  );
+  #showing?: Showing;
+  #room?: WaitingRoom;
+  #isFollowing = false;
+  #releaseMs = -Infinity;
+  #seekLeadS = SEEK_LEAD_S.min;
+  /** When the pending seek to the common position began. */
+  #seekStartMs?: number;
+
+  constructor(handlers: PremiereHandlers) {
+    this.#handlers = handlers;
+    getElement("player", HTMLElement).append(this.#button);
+    // `performance.now()` stops while the device sleeps.
+    const synchronize = () =>
+      void (this.#showing && this.#clock.fetchTime().catch(() => undefined));
+    document.addEventListener("visibilitychange", synchronize);
+    setInterval(synchronize, CLOCK_INTERVAL_MS * (1 + Math.random()));
+  }
+
+  async setState({ listing, access }: TitleState): Promise<void> {
+    const { showing } = listing;
+    if (showing !== null && !this.#clock.isSynchronized()) {
+      await this.#clock.fetchTime();
+    }
+    const isSameRelease = showing?.release_url === this.#showing?.release_url;
+    this.#showing = showing ?? undefined;
+    const room = access.waiting_room;
+    if (isSameRelease && room?.sealed_link === this.#room?.access.sealed_link) {
+      return;
+    }
+    this.#room?.close();
+    // The start may come between two requests for the state.
+    this.#isFollowing ||= this.#room !== undefined && access.link !== null;
+    this.#room = undefined;
+    if (room !== null && showing !== null) {
+      this.#room = new WaitingRoom({
+        showing,
+        access: room,
+        clock: this.#clock,
+        isSeated: this.#handlers.isSeated,
+        handleRelease: (key) => void this.#openLink(room.sealed_link, key),
+        handleChange: this.#handlers.refresh,
+      });
+    }
+  }
+
+  isWaiting(): boolean {
+    return this.#room !== undefined;
+  }
+
+  isFollowing(): boolean {
+    return this.#isFollowing;
+  }
+
+  preload(session: Session): void {
+    this.#room?.preload(session.viewer);
+  }
+
+  /** Returns how long a request to the storefront that can wait should wait. */
+  getRequestDelayMs(): number {
+    const isInBurst = performance.now() - this.#releaseMs < BURST_DURATION_MS;
+    return isInBurst ? Math.random() * BURST_DURATION_MS : 0;
+  }
+
+  /** Returns where playback joins a running showing. Its first moments are not skipped. */
+  findJoiningTime(): number | undefined {
+    const positionS = this.#findPosition();
+    return positionS && (positionS < MAX_DRIFT_S - 0.5 ? 0 : positionS + this.#seekLeadS);
+  }
+
+  /** The viewer has chosen another position. */
+  leave(): void {
+    this.#isFollowing = false;
+  }
+
+  /** Keeps `playback` at the common position, until the viewer pauses or seeks. */
+  update(playback: Playback | undefined): void {
+    const positionS = this.#findPosition();
+    const status = playback?.getStatus().kind;
+    this.#isFollowing &&= playback?.isPlayRequested() ?? true;
+    this.#button.hidden =
+      this.#isFollowing || positionS === undefined || status === undefined || status === "idle";
+    if (!this.#isFollowing || positionS === undefined || !playback || status !== "ready") {
+      return;
+    }
+    if (this.#seekStartMs !== undefined) {
+      const durationS = (performance.now() - this.#seekStartMs) / 1000;
+      this.#seekLeadS = Math.min(Math.max(durationS, SEEK_LEAD_S.min), SEEK_LEAD_S.max);
+      this.#seekStartMs = undefined;
+    }
+    const driftS = playback.getTime() - positionS;
+    if (Math.abs(driftS) > MAX_DRIFT_S) {
+      this.#seekStartMs = performance.now();
+      // The media shortly behind the playhead may still be buffered.
+      playback.seek(positionS + (driftS < 0 ? this.#seekLeadS : 0));
+    }
+  }
+
+  describeWaitingRoom(): OverlayContent | undefined {
+    const showing = this.#showing;
+    if (this.#room === undefined || showing === undefined) {
+      return undefined;
+    }
+    const [heading, time] = [describeCountdown(showing, this.#clock), formatStart(showing)];
+    const run = () => location.assign(showing.calendar_url);
+    const content = {
+      kind: "countdown",
+      heading,
+      alternative: { label: "Add to calendar", run },
+    } as const;
+    if (this.#handlers.isSeated()) {
+      return { ...content, detail: `${time}. Keep this page open, and the film starts by itself.` };
+    }
+    const action = { label: "Take your seat", run: this.#handlers.takeSeat };
+    return {
+      ...content,
+      detail: `${time}. Take your seat, so that the film starts with sound.`,
+      action,
+    };
+  }
+
+  /** Returns the start screen of a latecomer. */
+  describeStart(): OverlayContent | undefined {
+    if (this.#findPosition() === undefined) {
+      return undefined;
+    }
+    const run = () => this.#handlers.playFrom(0);
+    return {
+      kind: "start",
+      action: { label: "Join the premiere", run: () => this.#join() },
+      alternative: { label: "Start watching from the beginning", run },
+    };
+  }
+
+  /** Returns the common position while the showing runs. */
+  #findPosition(): number | undefined {
+    const [showing, nowS] = [this.#showing, this.#clock.getTimeMs() / 1000];
+    // Its end is rounded up, and a seek to the film's last moment would end at once.
+    const isRunning = showing && !this.#room && nowS < showing.ends_at - 1 - MAX_DRIFT_S;
+    return isRunning ? Math.max(nowS - showing.starts_at, 0) : undefined;
+  }
+
+  #join(): void {
+    this.#seekStartMs = performance.now();
+    this.#handlers.playFrom(this.findJoiningTime() ?? 0);
+    this.#isFollowing = true;
+    getElement("player", HTMLElement).focus();
+  }
+
+  async #openLink(sealedLink: string, key: string): Promise<void> {
+    const viewer = await this.#handlers.getSession()?.viewer.catch(() => undefined);
+    const link = await viewer?.unsealLink(sealedLink, key).catch(() => undefined);
+    this.#releaseMs = performance.now();
+    [this.#room, this.#isFollowing] = [undefined, true];
+    if (link === undefined) {
+      setTimeout(this.#handlers.refresh, FALLBACK_DELAY_MS * Math.random());
+      return;
+    }
+    this.#handlers.playLink(link);
+    setTimeout(() => void viewer?.discardPreloadedChunks(), PRELOAD_LIFETIME_MS);
+  }
+}
