@@ -15,7 +15,7 @@ use crate::OperatorClient;
 pub enum EdgesCommand {
     /// Print a token with which `blindcast edge` joins the cluster
     Token {
-        /// The address at which viewers reach the edge: https://HOST[:PORT]
+        /// The address at which viewers reach the edge, such as `https://edge1.example.org:8443`
         #[arg(value_name = "URL", value_parser = parse_range_url)]
         url: String,
         /// Validity of the token, after which the edge exits
