@@ -7,7 +7,7 @@ use std::{
     str::FromStr,
 };
 
-use blindcast_packaging::{SECOND, rescale};
+use blindcast_packaging::{SECOND, plan::Packet, rescale};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -41,9 +41,24 @@ pub(crate) struct DecodedVideo {
     /// Frames that the decoder returns before the first of `timestamps`.
     #[serde(skip)]
     pub(crate) hidden_head_count: usize,
+    /// Whether only keyframes were decoded. The encoder of the renditions then checks the rest.
+    #[serde(skip)]
+    pub(crate) is_unverified: bool,
 }
 
 impl DecodedVideo {
+    /// Extends the result of decoding only keyframes to a frame for each of `packets`.
+    pub(crate) fn assume_frames(&mut self, packets: &[Packet]) -> Result<(), MediaError> {
+        let [(frames, _)] = &mut self.runs[..] else {
+            return Err(MediaError::Mismatch("its keyframes do not have one format".into()));
+        };
+        *frames = 0..packets.len();
+        self.timestamps = packets.iter().map(|packet| Some(packet.time)).collect();
+        self.timestamps.sort_unstable();
+        (self.times, self.is_unverified) = (repair_timestamps(&self.timestamps), true);
+        Ok(())
+    }
+
     /// Removes the leading frames before `first_time`, and the trailing ones after `last_time`.
     pub(crate) fn trim_frames(&mut self, [first_time, last_time]: [i64; 2]) {
         let timestamps = &mut self.timestamps;
@@ -115,6 +130,7 @@ impl<'a> FrameRow<'a> {
 pub(crate) fn decode_video(
     input: &Input,
     stream: &Stream,
+    is_keyframes_only: bool,
     report_count: &mut dyn FnMut(usize),
 ) -> Result<DecodedVideo, MediaError> {
     let add_frame = |video: &mut DecodedVideo, row: FrameRow| {
@@ -129,7 +145,8 @@ pub(crate) fn decode_video(
             _ => video.runs.push((index..index + 1, format)),
         }
     };
-    let selector = stream.index.to_string();
+    let skip_option = if is_keyframes_only { "-skip_frame nokey" } else { "" };
+    let selector = format!("-select_streams {} {skip_option}", stream.index);
     let (video, log) = fold_frames(input, &selector, VIDEO_FIELDS, report_count, add_frame)?;
     let times = repair_timestamps(&video.timestamps);
     Ok(DecodedVideo { times, error: find_decoder_error(&log, stream), ..video })
@@ -217,14 +234,15 @@ pub(crate) fn decode_audio(
     if !streams.iter().any(|stream| stream.codec_type == "audio") {
         return Ok(BTreeMap::new());
     }
-    let (mut decoded, log) = fold_frames(input, "a", AUDIO_FIELDS, report_count, add_frame)?;
+    let (mut decoded, log) =
+        fold_frames(input, "-select_streams a", AUDIO_FIELDS, report_count, add_frame)?;
     for (index, audio) in &mut decoded {
         audio.error = find_decoder_error(&log, &streams[*index]);
     }
     Ok(decoded)
 }
 
-/// Returns the summary of the streams that match `selector`, and ffprobe's error messages.
+/// Returns the summary of the streams that the options `selector` choose, and ffprobe's error messages.
 fn fold_frames<T: Default + Serialize + DeserializeOwned>(
     input: &Input,
     selector: &str,
@@ -235,7 +253,7 @@ fn fold_frames<T: Default + Serialize + DeserializeOwned>(
     // The loop filter changes only pixel values, which this pass does not read.
     let invocation = Invocation::new_ffprobe()
         .add_options("-v error -threads 0 -skip_loop_filter all -of compact=p=0")
-        .add_argument("-select_streams", selector)
+        .add_options(selector)
         .add_argument("-show_entries", format!("frame=best_effort_timestamp,{fields}"));
     let directory = input.run_step([input.add_to(invocation)], |[invocation], directory| {
         let mut process = invocation.spawn("decoding the source")?;
@@ -255,7 +273,7 @@ fn fold_frames<T: Default + Serialize + DeserializeOwned>(
 }
 
 /// A decoder's messages have a prefix such as `[h264 @ 0x55d0]`, which names no stream.
-fn find_decoder_error(log: &str, stream: &Stream) -> Option<String> {
+pub(crate) fn find_decoder_error(log: &str, stream: &Stream) -> Option<String> {
     let decoder_name = match &*stream.codec_name {
         "dts" => "dca",
         "flv1" => "flv",

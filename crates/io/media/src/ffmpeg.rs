@@ -179,14 +179,14 @@ pub(crate) fn spawn_pipeline(
     Ok(processes)
 }
 
-/// Runs the ffmpeg processes of [`spawn_pipeline`] to their end.
+/// Runs the ffmpeg processes of [`spawn_pipeline`] to their end, and returns their messages.
 /// `report_time` receives the microseconds that the last one has written, and at its end `i64::MAX`.
 pub(crate) fn run_pipeline(
     mut pipeline: Vec<Invocation>,
     directory: &Path,
     action: &str,
     report_time: &mut dyn FnMut(i64),
-) -> Result<(), MediaError> {
+) -> Result<String, MediaError> {
     let last = pipeline.pop().expect("a pipeline has a process").add_options("-progress pipe:1");
     let mut processes = spawn_pipeline(pipeline.into_iter().chain([last]), directory, action)?;
     let last = processes.last_mut().expect("a pipeline has a process");
@@ -195,13 +195,14 @@ pub(crate) fn run_pipeline(
             report_time(time);
         }
     }
+    let mut log = String::new();
     for process in &mut processes {
         // Its reader may have finished early.
         std::io::copy(&mut process.stdout, &mut std::io::sink())?;
-        process.wait()?;
+        log += &process.wait()?;
     }
     report_time(i64::MAX);
-    Ok(())
+    Ok(log)
 }
 
 /// A running child, which is killed on drop.

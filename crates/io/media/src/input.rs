@@ -83,7 +83,7 @@ impl Input {
         report_time: &mut dyn FnMut(i64),
     ) -> Result<PathBuf, MediaError> {
         self.run_step(pipeline, |pipeline, directory| {
-            run_pipeline(pipeline, directory, action, report_time)
+            run_pipeline(pipeline, directory, action, report_time).map(drop)
         })
     }
 }

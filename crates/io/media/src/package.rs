@@ -17,6 +17,7 @@ use blindcast_title::{FileStream, FilmOrigin, Metadata, Track, TrackKind};
 use crate::{
     MediaError, PackageOptions, PackagingProgress, TrackFile, WorkDirectory,
     audio::{AudioPackager, AudioTrack},
+    error::separate_copy_failure,
     input::Input,
     progress::{ProgressCallback, ProgressTracker},
     renditions::{DecoderSupport, choose_renditions},
@@ -134,17 +135,40 @@ fn package_source(
     files: &mut TrackFiles,
     report_progress: ProgressCallback,
 ) -> Result<PackagedFilm, MediaError> {
-    let file_stem = input.path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let mut notes = Vec::new();
     let source = Source::scan(input, "video", options.get_packaging_version(), &mut notes)?;
-    let mut film =
-        source.decode_film(options.get_packaging_version(), &mut notes, report_progress)?;
+    if source.allows_single_pass(options.get_packaging_version()) {
+        let subtitles = files.subtitles.clone();
+        let result = package_streams(&source, options, files, notes.clone(), true, report_progress);
+        if let Ok(film) = separate_copy_failure(result)? {
+            return Ok(film);
+        }
+        files.subtitles = subtitles;
+    }
+    package_streams(&source, options, files, notes, false, report_progress)
+}
+
+/// With `is_single_pass`, it fails with `Mismatch` or `ProgramFailed` unless the video can be copied.
+fn package_streams(
+    source: &Source,
+    options: &PackageOptions,
+    files: &mut TrackFiles,
+    mut notes: Vec<String>,
+    is_single_pass: bool,
+    report_progress: ProgressCallback,
+) -> Result<PackagedFilm, MediaError> {
+    let mut film = source.decode_film(
+        options.get_packaging_version(),
+        is_single_pass,
+        &mut notes,
+        report_progress,
+    )?;
     let audio_lead_ms =
         options.audio_lead_ms.unwrap_or_else(|| source.measure_audio_lead_ms(&film));
     notes.extend(describe_audio_lead("audio", audio_lead_ms));
     let mut streams = add_embedded_tracks(
         &mut files.subtitles,
-        &source,
+        source,
         film.container_origin,
         options,
         &mut notes,
@@ -157,7 +181,10 @@ fn package_source(
     notes.extend(source.list_other_streams());
     let chapters = source.list_chapters(film.packaging_version, &mut notes)?;
     let VideoPlan { plan, copy, mark_count } =
-        plan_with_saved_end(&source, &mut film, &chapters, options, &mut notes)?;
+        plan_with_saved_end(source, &mut film, &chapters, options, &mut notes)?;
+    if let (true, Err(reason)) = (is_single_pass, &copy) {
+        return Err(MediaError::Mismatch(reason.clone()));
+    }
     if let dropped_count @ 1.. = chapters.len() - mark_count {
         notes.push(format!("chapters: {dropped_count} left out as too short or past the end"));
     }
@@ -219,8 +246,8 @@ fn package_source(
     let mut targets = Vec::from_iter(copy.is_err().then_some(main));
     targets.extend(renditions.iter().map(|(_, target)| target));
     // Earlier versions keep their seeks, so that a repair runs the commands that made its chunks.
-    let has_index = source.probe.format.is_mp4() || source.probe.format.is_matroska();
-    let seeks_exactly = copy.is_ok() && has_index && film.packaging_version >= UHD_VERSION;
+    let seeks_exactly =
+        copy.is_ok() && source.probe.format.has_index() && film.packaging_version >= UHD_VERSION;
     let total_cost = encoder.estimate_cost(&targets) + audio.estimate_cost();
     let tracker = ProgressTracker::new("Encoding", total_cost, report_progress);
     let (audio_tracks, encoded_tracks) = rayon::join(
@@ -229,6 +256,7 @@ fn package_source(
     );
     let mut video_tracks = copy.into_iter().chain(encoded_tracks?);
 
+    let file_stem = source.input.original_path.file_stem().unwrap_or_default().to_string_lossy();
     let name = options.name.as_deref().or(source.probe.format.tags.get_text("title"));
     let metadata = Metadata {
         name: name.unwrap_or(&file_stem).into(),

@@ -209,6 +209,11 @@ impl Stream {
 }
 
 impl Format {
+    /// Returns whether a seek finds its keyframe in an index, instead of by searching the packets.
+    pub(crate) fn has_index(&self) -> bool {
+        self.is_mp4() || self.is_matroska()
+    }
+
     pub(crate) fn is_matroska(&self) -> bool {
         self.format_name == "matroska,webm"
     }

@@ -7,7 +7,7 @@ use std::{
 
 use blindcast_format::MAX_TRACK_COUNT;
 use blindcast_packaging::{
-    PackagingError, SECOND, check_limit,
+    PackagingError, SECOND, UHD_VERSION, check_limit,
     checks::MAX_CHAPTER_COUNT,
     language::{convert_to_bcp47, convert_to_container_code},
     matroska::{DefaultEdition, read_chapters, read_picture_crop},
@@ -308,9 +308,20 @@ impl Source {
         })
     }
 
+    /// Returns whether the video may be copied with a rendition in every case, and can change its
+    /// format only at a keyframe. Encoding that rendition can then be the only pass that decodes it all.
+    pub(crate) fn allows_single_pass(&self, packaging_version: u32) -> bool {
+        let scan = &self.scans[self.primary_index];
+        packaging_version >= UHD_VERSION
+            && self.probe.streams[self.primary_index].codec_name == "hevc"
+            && self.probe.format.has_index()
+            && !(scan.has_hidden_packets || scan.lacks_timestamps || self.damage.is_some())
+    }
+
     pub(crate) fn decode_film(
         &self,
         packaging_version: u32,
+        is_single_pass: bool,
         notes: &mut Vec<String>,
         report_progress: ProgressCallback,
     ) -> Result<Film<'_>, MediaError> {
@@ -324,7 +335,7 @@ impl Source {
         let (video, audio) = rayon::join(
             || {
                 tracker.track_step(frame_count, |report_ratio| {
-                    self.decode_video(packaging_version, &mut |count| {
+                    self.decode_video(packaging_version, is_single_pass, &mut |count| {
                         report_ratio(count as f64 / frame_count)
                     })
                 })
@@ -549,10 +560,14 @@ impl Source {
     fn decode_video(
         &self,
         packaging_version: u32,
+        is_single_pass: bool,
         report_count: &mut dyn FnMut(usize),
     ) -> Result<VideoStream<'_>, MediaError> {
         let stream = &self.probe.streams[self.primary_index];
-        let mut decoded = decode_video(&self.input, stream, report_count)?;
+        let mut decoded = decode_video(&self.input, stream, is_single_pass, report_count)?;
+        if is_single_pass {
+            decoded.assume_frames(&self.scans[stream.index].packets)?;
+        }
         let visible_count = self.scans[stream.index].visible_count;
         if let Some(visible_times) = self.find_visible_times(stream, packaging_version)
             && decoded.times.len() > visible_count

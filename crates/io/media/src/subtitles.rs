@@ -27,6 +27,7 @@ const MAX_FILE_LENGTH: u64 = 64 << 20;
 /// The time between the two extractions of a stream. See [`ShiftedExtraction`].
 const EXTRACTION_SHIFT: i64 = 24 * 3600 * SECOND;
 
+#[derive(Clone)]
 pub(crate) struct SubtitleTrack {
     /// Whether the cues count from the start of the source's sound, as in most added files.
     pub(crate) has_audio_lead: bool,

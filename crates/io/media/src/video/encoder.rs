@@ -22,8 +22,8 @@ use super::{
 };
 use crate::{
     MediaError,
-    decode::DecodedVideo,
-    ffmpeg::Invocation,
+    decode::{DecodedVideo, find_decoder_error},
+    ffmpeg::{Invocation, run_pipeline},
     picture::{Color, PictureFormat},
     progress::ProgressTracker,
     source::Film,
@@ -282,11 +282,18 @@ impl<'a> VideoEncoder<'a> {
         report_ratio: &mut dyn FnMut(f64),
     ) -> Result<Vec<TrackPart>, MediaError> {
         let [start, end] = [span.start, span.end].map(|index| self.schedule.get_frame_time(index));
-        let directory = self.film.input.run_encoding(
-            vec![invocation],
-            &format!("encoding the video from {:.1} s", to_seconds(start)),
-            &mut |time| report_ratio(time as f64 / (end - start) as f64),
-        )?;
+        let Film { input, video, .. } = self.film;
+        let directory = input.run_step(vec![invocation], |pipeline, directory| {
+            let action = format!("encoding the video from {:.1} s", to_seconds(start));
+            let report_time = &mut |time| report_ratio(time as f64 / (end - start) as f64);
+            let log = run_pipeline(pipeline, directory, &action, report_time)?;
+            match find_decoder_error(&log, video.stream).filter(|_| video.decoded.is_unverified) {
+                Some(diagnostics) => {
+                    Err(MediaError::ProgramFailed { program: "ffmpeg", action, diagnostics })
+                }
+                None => Ok(()),
+            }
+        })?;
         let read_part = |output_index| {
             let mut part = TrackPart::read(&directory, output_index, start)?;
             check_frame_times(

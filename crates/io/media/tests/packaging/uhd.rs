@@ -144,3 +144,13 @@ fn exact_seeks_in_a_copied_source_yield_the_renditions_of_version_4() {
         assert!(read_track(&old, "video:64p") == read_track(&new, "video:64p"), "{name}");
     }
 }
+
+#[test]
+fn damage_between_keyframes_prevents_a_copy_of_hevc() {
+    let workspace = Workspace::new();
+    workspace.generate_source("intact.mp4", &format!("{PICTURE} {X265}:open-gop=0"));
+    let source =
+        workspace.generate_source("a.mp4", r"-i intact.mp4 -c copy -bsf:v noise=drop=eq(n\,26)");
+    let film = package_once(&source, &PackageOptions::default()).unwrap();
+    assert_note(&film, "because it is damaged");
+}
