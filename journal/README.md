@@ -51,6 +51,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The player's Media Source pipeline](media-source.md)
 - [The player's controls on phones](phone-controls.md)
 - [Thumbnails from keyframes](thumbnails.md)
+- [Translating the pages](translations.md)
 - [Seeking from the command line](command-seek.md)
 - [The download pipeline](download-pipeline.md)
 

@@ -3,12 +3,13 @@
 
 import { createHash } from "node:crypto";
 import { mkdir, readdir, readFile, rm, writeFile } from "node:fs/promises";
-import { join } from "node:path";
+import { join, parse } from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { build } from "esbuild";
 
 import { compressFiles } from "./compress.js";
+import { createMessagePlugin, listLocales } from "./messages.js";
 
 /** Debian 12 has Node.js 18, which lacks `import.meta.dirname`. */
 const WEB_DIRECTORY = fileURLToPath(new URL(".", import.meta.url));
@@ -22,6 +23,7 @@ const OUTPUT_DIRECTORIES = {
   studio: "dist/studio",
 };
 const ENTRY_NAMES = ["main.ts", "worker.ts", "writer.ts", "embed.ts", "inline.ts", "style.css"];
+const TRANSLATED_PAGES = ["volunteer", "storefront", "player"];
 const INLINE_MARKER = "<!-- inline scripts -->";
 
 /** Puts worker.js into `html` as data and inline.js as a script, which the page's policy allows. */
@@ -47,10 +49,16 @@ async function buildPage(page) {
   }
   const fileNames = await readdir(page);
   await mkdir(outputDirectory, { recursive: true });
+  const locales = TRANSLATED_PAGES.includes(page) ? await listLocales() : [];
   await build({
-    entryPoints: fileNames
-      .filter((name) => ENTRY_NAMES.includes(name))
-      .map((name) => join(page, name)),
+    entryPoints: [
+      ...fileNames
+        .filter((name) => ENTRY_NAMES.includes(name))
+        .map((name) => ({ in: join(page, name), out: parse(name).name })),
+      ...[...locales].map(([language, path]) => ({ in: path, out: `messages-${language}` })),
+    ],
+    plugins: [createMessagePlugin(page)],
+    charset: "utf8",
     absWorkingDir: WEB_DIRECTORY,
     outdir: outputDirectory,
     assetNames: "[name]",

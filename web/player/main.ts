@@ -1,7 +1,10 @@
 // Starts the player, or shows why it cannot start.
 
+import "../shared/localize-page";
+
 import { removeScriptError } from "../shared/dom";
 import { formatError } from "../shared/format";
+import { translate } from "../shared/translate";
 import { renderOverlay } from "./overlay";
 import { Player } from "./player";
 import { checkMediaSupport } from "./support";
@@ -14,5 +17,9 @@ try {
   checkMediaSupport();
   new Player();
 } catch (error) {
-  renderOverlay({ kind: "error", heading: "The player cannot start", detail: formatError(error) });
+  renderOverlay({
+    kind: "error",
+    heading: translate("The player cannot start"),
+    detail: formatError(error),
+  });
 }

@@ -3,6 +3,9 @@
 import type { TitleView, TrackView } from "../generated/viewer";
 import { createElement, getElement } from "../shared/dom";
 import { formatTime } from "../shared/format";
+import { translateChapterTitle, translateTrackLabel } from "../shared/labels";
+import { translate } from "../shared/translate";
+import { savePreferredLanguage } from "./preferred-languages";
 import type { TrackNames } from "./progress";
 import type { TrackSelection } from "./stream";
 import { isDecodable } from "./support";
@@ -32,7 +35,11 @@ export class Menus {
 
   constructor(listener: MenuListener) {
     this.#listener = listener;
-    this.#quality.onchange = this.#audio.onchange = () => this.#reportTracks();
+    this.#quality.onchange = () => this.#reportTracks();
+    this.#audio.onchange = () => {
+      savePreferredLanguage("audio", this.#findTrack(this.#audio.value));
+      this.#reportTracks();
+    };
     this.#attachSubtitleMenu();
   }
 
@@ -46,16 +53,16 @@ export class Menus {
   }
 
   /** Takes effect in the first `setTitle`. */
-  preferTracks(names: TrackNames | null): void {
-    this.#preferredNames = [names?.video, names?.audio];
-    this.#requestedSubtitleName = names?.subtitle;
+  preferTracks(names: TrackNames): void {
+    this.#preferredNames = [names.video, names.audio];
+    this.#requestedSubtitleName = names.subtitle;
   }
 
   setTitle(title: TitleView): void {
     this.#tracks = title.tracks;
-    this.#fillMenu(this.#quality, "video", "Auto");
+    this.#fillMenu(this.#quality, "video", translate("Auto"));
     this.#fillMenu(this.#audio, "audio");
-    this.#fillMenu(this.#subtitles, "subtitle", "Off");
+    this.#fillMenu(this.#subtitles, "subtitle", translate("Off"));
     this.#preferredNames = [];
     this.#selectSubtitleTrack();
     this.#reportTracks();
@@ -65,10 +72,14 @@ export class Menus {
           "button",
           { type: "button", onclick: () => this.#selectChapter(chapter.start_s) },
           createElement("span", { className: "chapter-number" }, String(index + 1)),
-          createElement("span", { className: "chapter-title", dir: "auto" }, chapter.title),
+          createElement(
+            "span",
+            { className: "chapter-title", dir: "auto" },
+            translateChapterTitle(chapter.title),
+          ),
           chapter.is_unlocked
             ? ""
-            : createElement("span", { className: "badge warning" }, "Locked"),
+            : createElement("span", { className: "badge warning" }, translate("Locked")),
           createElement("span", { className: "muted small" }, formatTime(chapter.start_s)),
         );
         return createElement("li", {}, button);
@@ -91,6 +102,7 @@ export class Menus {
     const applyChoice = () => {
       const lockedTrack = getLockedTrack();
       this.#requestedSubtitleName = menu.value;
+      savePreferredLanguage("subtitle", this.#findTrack(menu.value));
       this.#selectSubtitleTrack();
       if (lockedTrack !== undefined) {
         this.#listener.handleLockedSubtitle(lockedTrack);
@@ -145,9 +157,9 @@ export class Menus {
         (isUnlocked(track) || this.#listener.isSubtitleOffered(track)),
     );
     const options = tracks.map((track) => {
-      const label = isUnlocked(track) ? track.label : `${track.label} (locked)`;
+      const label = translateTrackLabel(track.label);
       return new Option(
-        label,
+        isUnlocked(track) ? label : translate("{label} (locked)", { label }),
         track.name,
         false,
         track.name === menu.value || this.#preferredNames.includes(track.name),

@@ -4,25 +4,30 @@ import { formatError } from "../shared/format";
 import type { OfferDialog } from "../shared/offer-dialog";
 import { describeRentalState } from "../shared/rental-text";
 import type { Offer, TitleState } from "../shared/rentals";
+import { translate } from "../shared/translate";
 import type { OverlayContent } from "./overlay";
 
 /** By the name of an error from the viewer's worker, whose own message is for programmers. */
 const DENIAL_MESSAGES: Partial<Record<string, string>> = {
-  ExpiredError: "This link has expired. Ask its sender for a new one.",
-  RevokedError: "This link has been revoked. Ask its sender for a new one.",
-  NotFoundError: "This film is no longer available. Its owner may have deleted it.",
-  TakenDownError: "The cooperative has taken this film down.",
+  ExpiredError: translate("This link has expired. Ask its sender for a new one."),
+  RevokedError: translate("This link has been revoked. Ask its sender for a new one."),
+  NotFoundError: translate("This film is no longer available. Its owner may have deleted it."),
+  TakenDownError: translate("The cooperative has taken this film down."),
 };
 const ERROR_MESSAGES: Partial<Record<string, string>> = {
   ...DENIAL_MESSAGES,
-  InvalidLinkError:
+  InvalidLinkError: translate(
     "This link is wrong: it is truncated or altered. Copy all of it again, including the part after '#'.",
-  RouterUnreachableError: "The cooperative's servers cannot be reached. Check your connection.",
-  UpgradeRequiredError: "The player has a new version. This page reloads by itself.",
-  NetworkError: "This scene cannot be reached at the moment.",
-  MediaError:
+  ),
+  RouterUnreachableError: translate(
+    "The cooperative's servers cannot be reached. Check your connection.",
+  ),
+  UpgradeRequiredError: translate("The player has a new version. This page reloads by itself."),
+  NetworkError: translate("This scene cannot be reached at the moment."),
+  MediaError: translate(
     "The browser could not play this scene: its decoder or the audio output keeps failing.",
-  DecodeError: "This browser cannot decode this scene.",
+  ),
+  DecodeError: translate("This browser cannot decode this scene."),
 };
 
 /** Returns whether the routers have refused the link, so that a new one may help. */
@@ -38,7 +43,7 @@ export function describeError(error: unknown): string {
 export function describeSubtitleError(error: unknown): string {
   return error instanceof Error && (error.name === "InvalidLinkError" || isDenial(error))
     ? describeError(error)
-    : "The subtitles cannot be loaded at the moment.";
+    : translate("The subtitles cannot be loaded at the moment.");
 }
 
 export function formatSentence(message: string): string {
@@ -50,31 +55,39 @@ export function describeMissingAccess(
   dialog: OfferDialog,
 ): OverlayContent {
   if (state === undefined) {
-    const detail = "Open a film's link, including the part after '#', or choose one of our films.";
-    return { kind: "message", heading: "No film is selected", detail };
+    const detail = translate(
+      "Open a film's link, including the part after '#', or choose one of our films.",
+    );
+    return { kind: "message", heading: translate("No film is selected"), detail };
   }
-  const run = () => dialog.showOffers("Rent this film", ({ scope }) => scope.kind !== "subtitle");
+  const run = () =>
+    dialog.showOffers(translate("Rent this film"), ({ scope }) => scope.kind !== "subtitle");
   const hasOffers = state.listing.offers.some(({ scope }) => scope.kind !== "subtitle");
-  const action = hasOffers ? { label: "See offers", run } : undefined;
+  const action = hasOffers ? { label: translate("See offers"), run } : undefined;
   const [ended] = state.access.ended_rentals;
   if (state.access.pending_offers.length > 0) {
-    return { kind: "message", heading: "Your payment is not confirmed yet", action };
+    return { kind: "message", heading: translate("Your payment is not confirmed yet"), action };
   }
   if (ended !== undefined) {
-    const heading = `Your rental has ${ended.state === "expired" ? "expired" : "ended"}`;
+    const heading =
+      ended.state === "expired"
+        ? translate("Your rental has expired")
+        : translate("Your rental has ended");
     return { kind: "message", heading, detail: `${describeRentalState(ended)}.`, action };
   }
   const { showing, upcoming_offers: upcomingOffers } = state.listing;
   if (showing?.is_sold_out) {
-    return { kind: "message", heading: "The premiere is sold out" };
+    return { kind: "message", heading: translate("The premiere is sold out") };
   }
   if (hasOffers) {
-    const heading = showing ? "Get a ticket to watch the premiere" : "Rent this film to watch it";
+    const heading = showing
+      ? translate("Get a ticket to watch the premiere")
+      : translate("Rent this film to watch it");
     return { kind: "message", heading, action };
   }
   return upcomingOffers.length > 0
-    ? { kind: "message", heading: "This film is not on sale yet" }
-    : { kind: "message", heading: "The filmmaker no longer offers this film" };
+    ? { kind: "message", heading: translate("This film is not on sale yet") }
+    : { kind: "message", heading: translate("The filmmaker no longer offers this film") };
 }
 
 export function describeLockedChapter(
@@ -82,23 +95,33 @@ export function describeLockedChapter(
   dialog: OfferDialog,
   chapterNumber: number,
 ): OverlayContent {
-  const heading = `Chapter ${chapterNumber} is locked`;
+  const heading = translate("Chapter {number} is locked", { number: chapterNumber });
   if (state === undefined) {
-    return { kind: "message", heading, detail: "Your link does not include this chapter." };
+    return {
+      kind: "message",
+      heading,
+      detail: translate("Your link does not include this chapter."),
+    };
   }
   const { access, listing } = state;
   if (!access.versions.find(({ revision }) => revision === access.revision)?.is_on_sale) {
-    const detail = "This version of the film is no longer on offer.";
+    const detail = translate("This version of the film is no longer on offer.");
     const run = () => location.assign(`../?title=${listing.id}`);
-    return { kind: "message", heading, detail, action: { label: "See the current version", run } };
+    return {
+      kind: "message",
+      heading,
+      detail,
+      action: { label: translate("See the current version"), run },
+    };
   }
   const isRelevant = ({ scope }: Offer) =>
     scope.kind === "film" || (scope.kind === "chapter" && scope.chapter === chapterNumber);
   if (!listing.offers.some(isRelevant)) {
-    return { kind: "message", heading, detail: "This chapter is not on offer." };
+    return { kind: "message", heading, detail: translate("This chapter is not on offer.") };
   }
-  const run = () => dialog.showOffers(`Unlock chapter ${chapterNumber}`, isRelevant);
+  const run = () =>
+    dialog.showOffers(translate("Unlock chapter {number}", { number: chapterNumber }), isRelevant);
   const detail =
-    access.ended_rentals.length > 0 ? "One of your rentals of this film has ended." : "";
-  return { kind: "message", heading, detail, action: { label: "See offers", run } };
+    access.ended_rentals.length > 0 ? translate("One of your rentals of this film has ended.") : "";
+  return { kind: "message", heading, detail, action: { label: translate("See offers"), run } };
 }

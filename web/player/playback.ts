@@ -3,6 +3,7 @@
 import type { Remote } from "comlink";
 
 import type { TitleView, Viewer } from "../generated/viewer";
+import { translate } from "../shared/translate";
 import { SeekPacer } from "./scrubbing";
 import { END_MARGIN_S, Stream, type TrackSelection } from "./stream";
 import { FirstFrameTimer } from "./timing";
@@ -156,7 +157,9 @@ export class Playback {
       return { kind: "failed", error: loadError, isRetrying: true };
     }
     if (performance.now() - this.#stallStartMs > STALL_TIMEOUT_MS) {
-      const message = `nothing playable has arrived for ${STALL_TIMEOUT_MS / 1000} seconds`;
+      const message = translate("Nothing playable has arrived for {count} seconds.", {
+        count: STALL_TIMEOUT_MS / 1000,
+      });
       return { kind: "failed", error: new Error(message), isRetrying: false };
     }
     return { kind: "loading" };

@@ -6,8 +6,10 @@ import type { TitleView, Viewer } from "../generated/viewer";
 import { applyBranding, setPageName } from "../shared/branding";
 import { getElement, setText } from "../shared/dom";
 import { formatBytes, formatTime } from "../shared/format";
+import { translateTrackLabel } from "../shared/labels";
 import { OfferDialog } from "../shared/offer-dialog";
 import { fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
+import { translate } from "../shared/translate";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { attachControls } from "./controls";
 import { restoreFocus } from "./focus";
@@ -25,6 +27,7 @@ import { type OverlayContent, renderOverlay } from "./overlay";
 import { findChapter, Playback } from "./playback";
 import { type ConnectionMode, getConnectionMode, initializePreferences } from "./preferences";
 import { Premiere } from "./premiere";
+import { findPreferredTracks } from "./preferred-languages";
 import { returnToPage } from "./presentation";
 import { findResumeTime, loadProgress, saveProgress } from "./progress";
 import { Scrubber } from "./scrubber";
@@ -76,7 +79,7 @@ export class Player {
     handleTracksChanged: (tracks) => this.#playback?.selectTracks(tracks),
     handleLockedSubtitle: ({ name, label }) =>
       this.#dialog.showOffers(
-        `Unlock subtitles: ${label}`,
+        translate("Unlock subtitles: {label}", { label: translateTrackLabel(label) }),
         ({ scope }) => scope.kind === "subtitle" && scope.track === name,
       ),
     isSubtitleOffered: ({ name }) =>
@@ -346,7 +349,7 @@ export class Player {
     const linkedS = parseLinkedTime() ?? Infinity;
     this.#isStartLinked = linkedS < title.duration_s;
     this.#resumeS = this.#isStartLinked ? linkedS : findResumeTime(title);
-    this.#menus.preferTracks(loadProgress(title));
+    this.#menus.preferTracks(loadProgress(title) ?? findPreferredTracks(title));
     const startS = reloadState?.positionS ?? this.#premiere.findJoiningTime() ?? this.#resumeS;
     const playback = new Playback(this.#video, title, handleLoadError, startS);
     playback.setPlaying(this.#isActivated || this.#premiere.isFollowing());
@@ -406,7 +409,7 @@ export class Player {
     const chapterIndex = findChapter(this.#title, timeS);
     const isPlaying = this.#playback.isPlayRequested();
     getElement("player", HTMLElement).classList.toggle("playing", isPlaying);
-    getElement("play", HTMLElement).ariaLabel = isPlaying ? "Pause" : "Play";
+    getElement("play", HTMLElement).ariaLabel = isPlaying ? translate("Pause") : translate("Play");
     setText("time", `${formatTime(timeS)} / ${formatTime(this.#title.duration_s)}`);
     this.#scrubber.render(timeS);
     if (this.#isActivated) {
@@ -423,11 +426,16 @@ export class Player {
 
   #describeOverlay(): OverlayContent | undefined {
     const status = this.#playback?.getStatus() ?? { kind: "loading" };
-    const retry = { label: "Try again", run: () => this.#restartSession() };
+    const retry = { label: translate("Try again"), run: () => this.#restartSession() };
     const isRunning = this.#isActivated && this.#viewer !== undefined && status.kind !== "failed";
     if (this.#error !== undefined && !isRunning) {
       const detail = formatSentence(this.#error);
-      return { kind: "error", heading: "This film cannot be played", detail, action: retry };
+      return {
+        kind: "error",
+        heading: translate("This film cannot be played"),
+        detail,
+        action: retry,
+      };
     }
     if (this.#link === null) {
       return (
@@ -438,16 +446,17 @@ export class Player {
       case "ready":
         return undefined;
       case "loading":
-        return { kind: "loading", detail: "Loading" };
+        return { kind: "loading", detail: translate("Loading") };
       case "idle":
         return this.#isActivated
-          ? { kind: "loading", detail: "Loading" }
+          ? { kind: "loading", detail: translate("Loading") }
           : (this.#premiere.describeStart() ?? this.#describeStart());
       case "locked":
         return this.#describeLockedChapter(status.chapterIndex);
       case "failed": {
-        const detail = describeError(status.error) + (status.isRetrying ? " Retrying." : "");
-        return { kind: "error", heading: "Playback stopped", detail, action: retry };
+        const detail =
+          describeError(status.error) + (status.isRetrying ? ` ${translate("Retrying.")}` : "");
+        return { kind: "error", heading: translate("Playback stopped"), detail, action: retry };
       }
     }
   }
@@ -455,13 +464,21 @@ export class Player {
   #describeStart(): OverlayContent {
     const run = () => this.#togglePlay();
     if (this.#resumeS === undefined) {
-      return { kind: "start", action: { label: "Start watching", run } };
+      return { kind: "start", action: { label: translate("Start watching"), run } };
     }
     const time = formatTime(this.#resumeS);
     return {
       kind: "start",
-      action: { label: this.#isStartLinked ? `Start at ${time}` : `Resume at ${time}`, run },
-      alternative: { label: "Start watching from the beginning", run: () => this.#playFromStart() },
+      action: {
+        label: this.#isStartLinked
+          ? translate("Start at {time}", { time })
+          : translate("Resume at {time}", { time }),
+        run,
+      },
+      alternative: {
+        label: translate("Start watching from the beginning"),
+        run: () => this.#playFromStart(),
+      },
     };
   }
 
@@ -470,10 +487,12 @@ export class Player {
     const chapters = this.#title?.chapters ?? [];
     const next = chapters.slice(chapterIndex).find((chapter) => chapter.is_unlocked);
     if (next !== undefined) {
-      const label = `Continue with chapter ${chapters.indexOf(next) + 1}`;
+      const label = translate("Continue with chapter {number}", {
+        number: chapters.indexOf(next) + 1,
+      });
       return { ...content, alternative: { label, run: () => this.#playFrom(next.start_s) } };
     }
-    const alternative = { label: "Watch again", run: () => this.#playFromStart() };
+    const alternative = { label: translate("Watch again"), run: () => this.#playFromStart() };
     return chapters[chapterIndex - 1]?.is_unlocked ? { ...content, alternative } : content;
   }
 

@@ -3,6 +3,7 @@
 import { createElement, getElement } from "../shared/dom";
 import type { TitleState } from "../shared/rentals";
 import { describeCountdown, formatStart, type Showing, StorefrontClock } from "../shared/showing";
+import { translate } from "../shared/translate";
 import type { OverlayContent } from "./overlay";
 import type { Playback } from "./playback";
 import type { Session } from "./session";
@@ -41,7 +42,7 @@ export class Premiere {
   readonly #button = createElement(
     "button",
     { className: "button primary join-premiere", hidden: true, onclick: () => this.#join() },
-    "Join the premiere",
+    translate("Join the premiere"),
   );
   #showing?: Showing;
   #room?: WaitingRoom;
@@ -150,15 +151,18 @@ export class Premiere {
     const content = {
       kind: "countdown",
       heading,
-      alternative: { label: "Add to calendar", run },
+      alternative: { label: translate("Add to calendar"), run },
     } as const;
     if (this.#handlers.isSeated()) {
-      return { ...content, detail: `${time}. Keep this page open, and the film starts by itself.` };
+      return {
+        ...content,
+        detail: translate("{time}. Keep this page open, and the film starts by itself.", { time }),
+      };
     }
-    const action = { label: "Take your seat", run: this.#handlers.takeSeat };
+    const action = { label: translate("Take your seat"), run: this.#handlers.takeSeat };
     return {
       ...content,
-      detail: `${time}. Take your seat, so that the film starts with sound.`,
+      detail: translate("{time}. Take your seat, so that the film starts with sound.", { time }),
       action,
     };
   }
@@ -171,8 +175,8 @@ export class Premiere {
     const run = () => this.#handlers.playFrom(0);
     return {
       kind: "start",
-      action: { label: "Join the premiere", run: () => this.#join() },
-      alternative: { label: "Start watching from the beginning", run },
+      action: { label: translate("Join the premiere"), run: () => this.#join() },
+      alternative: { label: translate("Start watching from the beginning"), run },
     };
   }
 

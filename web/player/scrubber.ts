@@ -3,6 +3,8 @@
 import type { TitleView } from "../generated/viewer";
 import { createElement, getElement, setText } from "../shared/dom";
 import { formatTime } from "../shared/format";
+import { translateChapterTitle } from "../shared/labels";
+import { translate } from "../shared/translate";
 import { findChapter } from "./playback";
 
 /** The pointer must rest this long before it causes traffic. */
@@ -152,7 +154,8 @@ export class Scrubber {
 
   #describeTime(title: TitleView, timeS: number): string {
     const chapter = title.chapters[findChapter(title, timeS)];
-    return `${formatTime(timeS)} · ${chapter?.title ?? ""}${chapter?.is_unlocked ? "" : " (locked)"}`;
+    const label = `${formatTime(timeS)} · ${translateChapterTitle(chapter?.title ?? "")}`;
+    return chapter?.is_unlocked ? label : translate("{label} (locked)", { label });
   }
 
   #showPreview(timeS: number): void {

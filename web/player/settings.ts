@@ -1,6 +1,7 @@
 // The settings menu and its playback speed. `menus.ts` fills its rows of tracks.
 
 import { getElement } from "../shared/dom";
+import { getLanguage } from "../shared/translate";
 
 const PLAYBACK_RATES = [0.5, 0.75, 1, 1.25, 1.5, 1.75, 2];
 
@@ -29,7 +30,10 @@ export function attachSettings(video: HTMLVideoElement): void {
     }
   });
   speedMenu.append(
-    ...PLAYBACK_RATES.map((rate) => new Option(`${rate}×`, String(rate), rate === 1, rate === 1)),
+    ...PLAYBACK_RATES.map(
+      (rate) =>
+        new Option(`${rate.toLocaleString(getLanguage())}×`, String(rate), rate === 1, rate === 1),
+    ),
   );
   // A new stream resets the rate to the default one.
   speedMenu.onchange = () => {

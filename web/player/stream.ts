@@ -8,6 +8,7 @@ import { type Remote, transfer } from "comlink";
 
 import type { ErrorView, Playhead, StreamMessage, TrackView, Viewer } from "../generated/viewer";
 import { formatError } from "../shared/format";
+import { translate } from "../shared/translate";
 import { listUnsuitableTracks } from "./renditions";
 import { checkMediaSupport, HAS_FRAME_CALLBACKS, IS_MOBILE, isDecodable } from "./support";
 import { publishMeasure } from "./timing";
@@ -236,7 +237,10 @@ export class Stream {
     const [granted, decodable] = [this.#listGrantedTracks(), this.#listPlayableTracks()];
     const missing = granted.find(({ kind }) => !decodable.some((track) => track.kind === kind));
     if (missing !== undefined) {
-      const message = `this browser has no decoder for this film's ${missing.kind} (${missing.mime_type})`;
+      const message = translate(
+        "This browser has no decoder for this film's {kind, select, video {video} other {audio}} ({type}).",
+        { kind: missing.kind, type: missing.mime_type ?? "" },
+      );
       this.#fatalError = new Error(message);
       return;
     }

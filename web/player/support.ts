@@ -1,6 +1,7 @@
 // The browser features that the player requires, and those that it uses only where they exist.
 
 import type { TrackView } from "../generated/viewer";
+import { translate } from "../shared/translate";
 
 /** The iPhone has only the managed variant. */
 const { MediaSource: PlainSource, ManagedMediaSource: ManagedSource } = globalThis as Partial<
@@ -19,7 +20,9 @@ export const HAS_WEBRTC = typeof RTCPeerConnection === "function";
 export function checkMediaSupport(): typeof MediaSource {
   const Source = PlainSource ?? ManagedSource;
   if (Source === undefined) {
-    throw new Error("This browser has no Media Source Extensions, which the player needs.");
+    throw new Error(
+      translate("This browser has no Media Source Extensions, which the player needs."),
+    );
   }
   return Source;
 }

@@ -1,6 +1,7 @@
 // Links that name a time, as `?t=754`, `?t=12:34` or `?t=12m34s`. The fragment holds the keys.
 
 import { getElement, setText } from "../shared/dom";
+import { translate } from "../shared/translate";
 
 const TIME_PATTERNS = [
   /^(?:(\d+)h)?(?:(\d+)m)?(?:(\d+(?:\.\d+)?)s?)?$/,
@@ -34,8 +35,8 @@ export function attachTimeLink(getTime: () => number): void {
     const url = new URL(location.href);
     url.searchParams.set("t", String(Math.floor(getTime())));
     navigator.clipboard.writeText(url.href).then(
-      () => setText("copy-link", "Copied"),
-      () => setText("copy-link", "The browser refused to copy it"),
+      () => setText("copy-link", translate("Copied")),
+      () => setText("copy-link", translate("The browser refused to copy it")),
     );
   };
 }

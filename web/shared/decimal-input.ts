@@ -1,6 +1,8 @@
 // Text fields for decimal numbers. Browsers' number fields silently drop a decimal comma in most
 // locales, which turns "0,5" into 5.
 
+import { translate } from "./translate";
+
 /** Returns `NaN` for other text, and for a comma that may separate thousands, as in "1,000". */
 export function parseDecimal(text: string): number {
   const number = text.trim();
@@ -23,12 +25,12 @@ export function isAmbiguousPrice(text: string, currency: string): boolean {
 export function describeDecimalError({ value: text, min, max }: HTMLInputElement): string {
   const value = parseDecimal(text);
   if (Number.isNaN(value)) {
-    return text === "" ? "" : DECIMAL_ERROR_TEXT;
+    return text === "" ? "" : translate(DECIMAL_ERROR_TEXT);
   }
   if (value < Number(min)) {
-    return `Enter at least ${min}.`;
+    return translate("Enter at least {min}.", { min });
   }
-  return value > Number(max || Infinity) ? `Enter at most ${max}.` : "";
+  return value > Number(max || Infinity) ? translate("Enter at most {max}.", { max }) : "";
 }
 
 /** Sets and returns the validity of `input`. */

@@ -1,13 +1,21 @@
 // Conversion of values to display text.
 
+import { getLanguage, translate } from "./translate";
+
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"] as const;
+
+/** Formats `value` with `digitCount` digits after the page's decimal separator. */
+export function formatNumber(value: number, digitCount: number): string {
+  const digits = { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount };
+  return value.toLocaleString(getLanguage(), { ...digits, useGrouping: false });
+}
 
 /** Formats `byteCount` in decimal units, such as "1.5 GB". */
 export function formatBytes(byteCount: number): string {
   const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);
   const unitIndex = Math.min(exponent, BYTE_UNITS.length - 1);
   const value = byteCount / 1000 ** unitIndex;
-  return `${value.toFixed(unitIndex > 0 && value < 100 ? 1 : 0)} ${BYTE_UNITS[unitIndex] ?? ""}`;
+  return `${formatNumber(value, unitIndex > 0 && value < 100 ? 1 : 0)} ${BYTE_UNITS[unitIndex] ?? ""}`;
 }
 
 /** Formats `seconds` as "m:ss", or as "h:mm:ss" from one hour. */
@@ -19,7 +27,7 @@ export function formatTime(seconds: number): string {
   return `${hours > 0 ? `${hours}:${pad(minutes)}` : minutes}:${pad(total % 60)}`;
 }
 
-/** Returns the message of a caught value. */
+/** Returns the message of a caught value, translated if it is a known one. */
 export function formatError(error: unknown): string {
-  return error instanceof Error ? error.message : String(error);
+  return translate(error instanceof Error ? error.message : String(error));
 }

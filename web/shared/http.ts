@@ -1,5 +1,7 @@
 // Requests to the page's own origin.
 
+import { translate } from "./translate";
+
 /** A stalled request becomes an error, because the player's later requests wait for it. */
 const REQUEST_TIMEOUT_MS = 30_000;
 
@@ -16,7 +18,9 @@ export class HttpError extends Error {
 export async function fetchJson<T>(url: string, options?: RequestInit): Promise<T> {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(url, { signal, ...options }).catch((cause: unknown) => {
-    throw new Error(`The server did not answer the request for ${url}.`, { cause });
+    throw new Error(translate("The server did not answer the request for {url}.", { url }), {
+      cause,
+    });
   });
   if (!response.ok) {
     const body = (await response.json().catch(() => ({}))) as { error?: string };

@@ -2,6 +2,7 @@
 
 import { createElement } from "./dom";
 import { formatError } from "./format";
+import { translateOfferLabel } from "./labels";
 import { describeOffer, describeTerms } from "./rental-text";
 import {
   cancelCheckout,
@@ -12,6 +13,7 @@ import {
   type Offer,
   type TitleState,
 } from "./rentals";
+import { translate } from "./translate";
 
 /** Time for the payment tab to create its order. */
 const CHECKOUT_DELAY_MS = 1000;
@@ -31,7 +33,11 @@ export class OfferDialog {
   constructor(refresh: () => Promise<void>) {
     this.#refresh = refresh;
     const onclick = () => this.#dialog.close();
-    const closeButton = createElement("button", { className: "button", onclick }, "Close");
+    const closeButton = createElement(
+      "button",
+      { className: "button", onclick },
+      translate("Close"),
+    );
     this.#dialog.setAttribute("aria-labelledby", this.#heading.id);
     this.#dialog.append(
       createElement("div", { className: "stack" }, this.#heading, this.#list, closeButton),
@@ -50,7 +56,11 @@ export class OfferDialog {
     const key = JSON.stringify([offers, state.access.pending_offers]);
     if (key !== this.#renderedKey) {
       this.#renderedKey = key;
-      const emptyState = createElement("p", { className: "muted" }, "This is not on offer.");
+      const emptyState = createElement(
+        "p",
+        { className: "muted" },
+        translate("This is not on offer."),
+      );
       const forms = offers.map((offer) => this.#createForm(state, offer));
       this.#list.replaceChildren(...(forms.length > 0 ? forms : [emptyState]));
     }
@@ -85,6 +95,7 @@ export class OfferDialog {
   }
 
   #createForm(state: TitleState, offer: Offer): HTMLFormElement {
+    const label = translateOfferLabel(offer.label);
     const pendingId = findPendingOffer(state, offer);
     const notice = createElement(
       "p",
@@ -92,33 +103,35 @@ export class OfferDialog {
       this.#errors.get(offer.id) ?? "",
     );
     const voucher = createElement("input", {
-      placeholder: "Voucher code",
-      ariaLabel: `Voucher code for ${offer.label}`,
+      placeholder: translate("Voucher code"),
+      ariaLabel: translate("Voucher code for {label}", { label }),
       autocomplete: "off",
       required: true,
     });
-    const submit = createElement("button", { className: "button" }, "Redeem");
+    const submit = createElement("button", { className: "button" }, translate("Redeem"));
     const actions = createElement("div", { className: "row" }, submit);
     let sendRequest = () => claimOffer(offer, voucher.value || undefined);
     if (pendingId !== undefined && offer.price !== null) {
-      submit.textContent = "I did not pay";
+      submit.textContent = translate("I did not pay");
       sendRequest = () => cancelCheckout(pendingId);
-      const text = "Waiting for your payment to be confirmed. This page updates by itself.";
+      const text = translate(
+        "Waiting for your payment to be confirmed. This page updates by itself.",
+      );
       actions.prepend(createElement("p", { className: "notice", role: "status" }, text));
     } else if (offer.price === null) {
-      submit.textContent = "Unlock";
+      submit.textContent = translate("Unlock");
       submit.classList.add("primary");
     } else {
       actions.prepend(this.#createPaymentLink(offer), voucher);
     }
     const form = createElement(
       "form",
-      { className: "offer stack", ariaLabel: offer.label },
+      { className: "offer stack", ariaLabel: label },
       createElement(
         "div",
         { className: "row spread" },
-        createElement("strong", { dir: "auto" }, offer.label),
-        createElement("span", { className: "muted" }, offer.price ?? "Free"),
+        createElement("strong", { dir: "auto" }, label),
+        createElement("span", { className: "muted" }, offer.price ?? translate("Free")),
       ),
       createElement(
         "p",
@@ -150,6 +163,10 @@ export class OfferDialog {
     }
     const onclick = () => setTimeout(() => void this.#refresh(), CHECKOUT_DELAY_MS);
     const properties = { className: "button primary", target: "_blank", rel: "noopener", onclick };
-    return createElement("a", { ...properties, href: `${checkoutUrl}?terms=${terms}` }, "Pay");
+    return createElement(
+      "a",
+      { ...properties, href: `${checkoutUrl}?terms=${terms}` },
+      translate("Pay"),
+    );
   }
 }

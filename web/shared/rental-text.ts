@@ -2,6 +2,7 @@
 
 import { formatTime } from "./format";
 import { isFreeSubtitle, type Listing, type Offer, type Rental, type RentalTimes } from "./rentals";
+import { getLanguage, translate } from "./translate";
 
 export function formatDate(unixSeconds: number): string {
   const format = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
@@ -15,7 +16,7 @@ export function formatPeriod(seconds: number): string {
     ["minute", 60],
   ] as const;
   const [unit, length] = units.find(([, length]) => seconds % length === 0) ?? ["second", 1];
-  return new Intl.NumberFormat("en", { style: "unit", unit, unitDisplay: "long" }).format(
+  return new Intl.NumberFormat(getLanguage(), { style: "unit", unit, unitDisplay: "long" }).format(
     seconds / length,
   );
 }
@@ -24,48 +25,58 @@ export function formatPeriod(seconds: number): string {
 export function describeOffer(listing: Listing, offer: Offer): string {
   const { scope } = offer;
   if (isFreeSubtitle(offer)) {
-    return "Free with any rental of the film or of a chapter";
+    return translate("Free with any rental of the film or of a chapter");
   }
   if (scope.kind === "subtitle") {
-    return "Subtitles only, for any part of the film that you rent";
+    return translate("Subtitles only, for any part of the film that you rent");
   }
   const duration = formatTime(scope.kind === "film" ? listing.duration_s : scope.duration_s);
   const offers = listing.offers.filter((other) => other.scope.kind === "subtitle");
   if (offers.some(isFreeSubtitle)) {
-    const suffix = offers.every(isFreeSubtitle) ? "" : "; other subtitles are separate";
-    return `${duration} · Video, audio and free subtitles${suffix}`;
+    const content = offers.every(isFreeSubtitle)
+      ? translate("Video, audio and free subtitles")
+      : translate("Video, audio and free subtitles; other subtitles are separate");
+    return `${duration} · ${content}`;
   }
-  return `${duration} · Video and audio${offers.length > 0 ? "; subtitles are separate" : ""}`;
+  const content =
+    offers.length > 0
+      ? translate("Video and audio; subtitles are separate")
+      : translate("Video and audio");
+  return `${duration} · ${content}`;
 }
 
 /** Returns how long a purchase lasts, and from when. */
 export function describeTerms(listing: Listing): string {
-  const [period, wait] = [listing.rental_period_s, listing.start_period_s].map(formatPeriod);
+  const period = formatPeriod(listing.rental_period_s);
+  const wait = formatPeriod(listing.start_period_s);
   if (listing.showing !== null) {
-    return `Yours for ${period} from the start of the premiere.`;
+    return translate("Yours for {period} from the start of the premiere.", { period });
   }
   return listing.start_period_s === 0
-    ? `Yours for ${period}.`
-    : `Yours for ${period} from when you start watching, which must be within ${wait}.`;
+    ? translate("Yours for {period}.", { period })
+    : translate("Yours for {period} from when you start watching, which must be within {wait}.", {
+        period,
+        wait,
+      });
 }
 
 export function describeRentalTimes(times: RentalTimes): string {
   if (times.starts_at !== null) {
-    return `Ticket for ${formatDate(times.starts_at)}`;
+    return translate("Ticket for {date}", { date: formatDate(times.starts_at) });
   }
   return times.starts_by === null
-    ? `Until ${formatDate(times.expires_at)}`
-    : `Start watching by ${formatDate(times.starts_by)}`;
+    ? translate("Until {date}", { date: formatDate(times.expires_at) })
+    : translate("Start watching by {date}", { date: formatDate(times.starts_by) });
 }
 
 export function describeRentalState(rental: Rental): string {
   const { state, expires_at: expiresAt } = rental;
   return {
     active: describeRentalTimes(rental),
-    canceled: "Ended, because the premiere was canceled",
-    expired: `Expired on ${formatDate(expiresAt)}`,
-    refunded: "Ended, because your payment was refunded",
-    revoked: "Ended by the filmmaker",
-    unavailable: "Ended, because it is no longer available",
+    canceled: translate("Ended, because the premiere was canceled"),
+    expired: translate("Expired on {date}", { date: formatDate(expiresAt) }),
+    refunded: translate("Ended, because your payment was refunded"),
+    revoked: translate("Ended by the filmmaker"),
+    unavailable: translate("Ended, because it is no longer available"),
   }[state];
 }

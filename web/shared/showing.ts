@@ -2,6 +2,7 @@
 
 import { formatTime } from "./format";
 import { fetchJson } from "./http";
+import { translate } from "./translate";
 
 const DAY_S = 86_400;
 
@@ -69,11 +70,10 @@ export function describeCountdown(showing: Showing, clock: StorefrontClock): str
   const remainingS = Math.ceil(showing.starts_at - clock.getTimeMs() / 1000);
   const [dayCount, time] = [Math.floor(remainingS / DAY_S), formatTime(remainingS % DAY_S)];
   if (remainingS <= 0) {
-    return "The premiere has started";
+    return translate("The premiere has started");
   }
-  if (dayCount === 0) {
-    return `The premiere starts in ${time}`;
-  }
-  const days = new Intl.NumberFormat("en", { style: "unit", unit: "day", unitDisplay: "long" });
-  return `The premiere starts in ${days.format(dayCount)} and ${time}`;
+  return translate(
+    "The premiere starts in {days, plural, =0 {} one {# day and } other {# days and }}{time}",
+    { days: dayCount, time },
+  );
 }

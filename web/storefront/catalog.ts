@@ -2,8 +2,10 @@
 
 import { createElement, getElement } from "../shared/dom";
 import { fetchJson } from "../shared/http";
+import { translateOfferLabel } from "../shared/labels";
 import { describeRentalState, formatDate } from "../shared/rental-text";
 import type { Rental } from "../shared/rentals";
+import { translate } from "../shared/translate";
 import { createPoster, showError, type TitleHeading } from "./common";
 import { showRecoveryLink } from "./recovery";
 
@@ -37,7 +39,9 @@ export async function showCatalog(query: string): Promise<void> {
   const emptyState = getElement("no-titles", HTMLElement);
   emptyState.hidden = titleCount > 0;
   emptyState.textContent =
-    query === "" ? "No film has been published yet." : `No film matches “${query}”.`;
+    query === ""
+      ? translate("No film has been published yet.")
+      : translate("No film matches “{query}”.", { query });
   getElement("catalog", HTMLElement).hidden = false;
   if (savedView !== null) {
     scrollTo(0, savedView.scrollY);
@@ -65,7 +69,7 @@ async function showRentals(): Promise<void> {
       createCard(
         rental.title,
         ...[rental, ...rental.other_rentals].flatMap((each) => [
-          each.label,
+          translateOfferLabel(each.label),
           describeRentalState(each),
         ]),
       ),
@@ -80,12 +84,14 @@ async function showRentals(): Promise<void> {
 
 function describeSale(title: TitleSummary): string {
   if (title.showing_starts_at !== null) {
-    return `Premiere on ${formatDate(title.showing_starts_at)}`;
+    return translate("Premiere on {date}", { date: formatDate(title.showing_starts_at) });
   }
   if (title.opens_at !== null) {
-    return `On sale from ${formatDate(title.opens_at)}`;
+    return translate("On sale from {date}", { date: formatDate(title.opens_at) });
   }
-  return title.lowest_price === null ? "Start for free" : `From ${title.lowest_price}`;
+  return title.lowest_price === null
+    ? translate("Start for free")
+    : translate("From {price}", { price: title.lowest_price });
 }
 
 /** Appends one page of titles, and returns the offset of the next. */

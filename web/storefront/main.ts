@@ -1,5 +1,7 @@
 // The storefront: the catalog, or with `?title=TITLE_ID` one title's page.
 
+import "../shared/localize-page";
+
 import { applyBranding } from "../shared/branding";
 import { getElement, removeScriptError } from "../shared/dom";
 import { showCatalog } from "./catalog";

@@ -3,6 +3,7 @@
 import { getElement, setText } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { fetchJson, postJson } from "../shared/http";
+import { translate } from "../shared/translate";
 
 const FRAGMENT_PREFIX = "#rentals=";
 
@@ -11,7 +12,7 @@ export async function showRecoveryLink(): Promise<void> {
   const input = getElement("recovery-link", HTMLInputElement);
   input.value = new URL(`./${FRAGMENT_PREFIX}${code}`, location.href).href;
   input.onfocus = () => input.select();
-  const query = `subject=${encodeURIComponent("My film rentals")}&body=${encodeURIComponent(input.value)}`;
+  const query = `subject=${encodeURIComponent(translate("My film rentals"))}&body=${encodeURIComponent(input.value)}`;
   getElement("recovery-email", HTMLAnchorElement).href = `mailto:?${query}`;
   getElement("recovery", HTMLElement).hidden = false;
 }

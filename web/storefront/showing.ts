@@ -2,6 +2,7 @@
 
 import { getElement, setText } from "../shared/dom";
 import { describeCountdown, formatStart, type Showing, StorefrontClock } from "../shared/showing";
+import { translate } from "../shared/translate";
 
 const RENDER_INTERVAL_MS = 250;
 
@@ -26,10 +27,17 @@ export class ShowingPanel {
     ];
     const place = showing.time_zone.replaceAll("_", " ");
     setText("showing-time", localTime);
-    setText("showing-zone", localTime === announcedTime ? "" : `In ${place}: ${announcedTime}`);
+    setText(
+      "showing-zone",
+      localTime === announcedTime
+        ? ""
+        : translate("In {zone}: {time}", { zone: place, time: announcedTime }),
+    );
     const seats =
-      showing.seat_count === null ? "" : `Seats: ${showing.seat_count.toLocaleString()}`;
-    setText("showing-seats", showing.is_sold_out ? "Sold out" : seats);
+      showing.seat_count === null
+        ? ""
+        : translate("Seats: {count}", { count: showing.seat_count.toLocaleString() });
+    setText("showing-seats", showing.is_sold_out ? translate("Sold out") : seats);
     getElement("showing-calendar", HTMLAnchorElement).href = showing.calendar_url;
     await this.#clock.fetchTime();
     this.#renderCountdown();
@@ -39,7 +47,7 @@ export class ShowingPanel {
     if (this.#showing !== null && this.#clock.isSynchronized()) {
       const hasEnded = this.#clock.getTimeMs() >= 1000 * this.#showing.ends_at;
       const text = hasEnded
-        ? "The premiere has ended"
+        ? translate("The premiere has ended")
         : describeCountdown(this.#showing, this.#clock);
       setText("showing-countdown", text);
     }

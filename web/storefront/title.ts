@@ -3,6 +3,7 @@
 import { setPageName } from "../shared/branding";
 import { createElement, getElement, setText } from "../shared/dom";
 import { formatError, formatTime } from "../shared/format";
+import { translateOfferLabel, translateTrackLabel } from "../shared/labels";
 import { OfferDialog } from "../shared/offer-dialog";
 import {
   describeOffer,
@@ -23,11 +24,16 @@ import {
   type TitleState,
   watchTitleState,
 } from "../shared/rentals";
+import { translate } from "../shared/translate";
 import { createPoster, showError } from "./common";
 import { showRecoveryLink } from "./recovery";
 import { ShowingPanel } from "./showing";
 
-const GROUP_HEADINGS = { film: "Film", chapter: "Chapters", subtitle: "Subtitles" };
+const GROUP_HEADINGS = {
+  film: translate("Film"),
+  chapter: translate("Chapters"),
+  subtitle: translate("Subtitles"),
+};
 
 export class TitlePage {
   readonly #titleId: string;
@@ -99,7 +105,7 @@ export class TitlePage {
     const label = createElement(
       "span",
       { className: "offer-label" },
-      createElement("bdi", {}, offer.label),
+      createElement("bdi", {}, translateOfferLabel(offer.label)),
       createElement("small", { className: "muted" }, describeOffer(state.listing, offer)),
     );
     const row = createElement("li", {}, label);
@@ -109,27 +115,35 @@ export class TitlePage {
       return row;
     }
     if (isFreeSubtitle(offer) || state.access.included_offers.includes(offer.id)) {
-      row.append(createElement("span", { className: "badge ok" }, "Included"));
+      row.append(createElement("span", { className: "badge ok" }, translate("Included")));
       return row;
     }
     const isPending = offer.price !== null && findPendingOffer(state, offer) !== undefined;
     const showing = offer.scope.kind === "film" ? state.listing.showing : null;
     const opensAt = state.listing.upcoming_offers.includes(offer) ? offer.opens_at : null;
     if (opensAt !== null || (showing?.is_sold_out && !isPending)) {
-      const text = opensAt === null ? "Sold out" : `On sale from ${formatDate(opensAt)}`;
+      const text =
+        opensAt === null
+          ? translate("Sold out")
+          : translate("On sale from {date}", { date: formatDate(opensAt) });
       row.append(createElement("span", { className: "badge" }, text));
       return row;
     }
     if (offer.closes_at !== null) {
-      const text = `On sale until ${formatDate(offer.closes_at)}`;
+      const text = translate("On sale until {date}", { date: formatDate(offer.closes_at) });
       label.append(createElement("small", { className: "muted" }, text));
     }
-    const verb = offer.scope.kind === "subtitle" ? "Unlock" : showing ? "Get a ticket" : "Rent";
-    const text = isPending ? "Payment pending" : verb;
+    const verb =
+      offer.scope.kind === "subtitle"
+        ? translate("Unlock")
+        : showing
+          ? translate("Get a ticket")
+          : translate("Rent");
+    const text = isPending ? translate("Payment pending") : verb;
     const className = offer.scope.kind === "film" && !isPending ? "button primary" : "button";
     const button = createElement(
       "button",
-      { className, ariaLabel: `${text} ${offer.label}` },
+      { className, ariaLabel: `${text} ${translateOfferLabel(offer.label)}` },
       text,
     );
     const notice = createElement("p", { className: "notice danger", role: "alert" });
@@ -149,7 +163,7 @@ export class TitlePage {
       }
     };
     row.append(
-      createElement("span", { className: "muted" }, offer.price ?? "Free"),
+      createElement("span", { className: "muted" }, offer.price ?? translate("Free")),
       button,
       notice,
     );
@@ -159,26 +173,31 @@ export class TitlePage {
 
 function renderSummary(listing: Listing): void {
   const listLabels = (heading: string, labels: string[]) =>
-    labels.length > 0 ? [`${heading}: ${labels.join(", ")}`] : [];
+    labels.length > 0 ? [`${heading}: ${labels.map(translateTrackLabel).join(", ")}`] : [];
   setPageName(listing.name);
   getElement("title-poster", HTMLElement).replaceChildren(createPoster(listing, "page"));
   setText("title-name", listing.name);
   setText("title-filmmaker", listing.filmmaker);
   setText("title-description", listing.description);
   setText("title-credits", listing.credits);
-  const chapters = listing.chapter_count > 1 ? ` · ${listing.chapter_count} chapters` : "";
+  const chapters =
+    listing.chapter_count > 1
+      ? ` · ${translate("{count, plural, one {# chapter} other {# chapters}}", { count: listing.chapter_count })}`
+      : "";
   setText("title-facts", formatTime(listing.duration_s) + chapters);
   const audioLabels = listing.audio_labels.filter((label) => label !== "Audio");
   const languages = [
-    ...listLabels("Audio", audioLabels),
-    ...listLabels("Subtitles", listing.subtitle_labels),
+    ...listLabels(translate("Audio"), audioLabels),
+    ...listLabels(translate("Subtitles"), listing.subtitle_labels),
   ];
   setText("title-languages", languages.join(" · "));
   setText(
     "terms",
     listing.offers.length + listing.upcoming_offers.length > 0
       ? describeTerms(listing)
-      : "The filmmaker no longer offers this film. Rentals that have started run to their end.",
+      : translate(
+          "The filmmaker no longer offers this film. Rentals that have started run to their end.",
+        ),
   );
 }
 
@@ -186,7 +205,7 @@ function createRentalLine(rental: Rental): HTMLElement {
   return createElement(
     "p",
     {},
-    createElement("bdi", {}, rental.label),
+    createElement("bdi", {}, translateOfferLabel(rental.label)),
     `: ${describeRentalState(rental)}.`,
   );
 }
@@ -200,28 +219,32 @@ function renderRentals({ listing, access }: TitleState): void {
   const current = access.versions.find((version) => version.is_on_sale);
   watchLink.hidden = current === undefined;
   const isEarly = current?.rentals.some((rental) => rental.starts_at !== null);
-  watchLink.textContent = isEarly ? "Enter the waiting room" : "Watch now";
+  watchLink.textContent = isEarly ? translate("Enter the waiting room") : translate("Watch now");
   for (const [index, version] of access.versions.entries()) {
     const href = index === 0 ? playerUrl : `${playerUrl}&revision=${version.revision}`;
     if (version === current) {
       watchLink.href = href;
     } else {
-      const text =
-        "The film has changed since you rented it. You keep the version that you rented.";
-      const link = createElement("a", { href }, "Watch your version");
+      const text = translate(
+        "The film has changed since you rented it. You keep the version that you rented.",
+      );
+      const link = createElement("a", { href }, translate("Watch your version"));
       addNotice("ok", text, ...version.rentals.map(createRentalLine), link);
     }
   }
   if (access.refusal !== null) {
-    addNotice("danger", access.refusal);
+    addNotice("danger", translate(access.refusal));
   }
   if (access.pending_offers.length > 0) {
-    addNotice("", "Your payment is not confirmed yet. This page updates as soon as it is.");
+    addNotice(
+      "",
+      translate("Your payment is not confirmed yet. This page updates as soon as it is."),
+    );
   }
   if (access.is_refund_due) {
     addNotice(
       "warning",
-      "One of your payments for this film gave you no rental. It will be refunded.",
+      translate("One of your payments for this film gave you no rental. It will be refunded."),
     );
   }
   if (access.ended_rentals.length > 0) {

@@ -1,9 +1,12 @@
 // The volunteer page. Nothing connects or is stored before the volunteer consents.
 
+import "../shared/localize-page";
+
 import { parseDecimal, validateDecimalInput } from "../shared/decimal-input";
 import { getElement, removeScriptError, setText } from "../shared/dom";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { formatError } from "../shared/format";
+import { translate } from "../shared/translate";
 import {
   getConsentCode,
   getProposedLimits,
@@ -93,8 +96,12 @@ async function saveLimits(): Promise<void> {
     const input = getElement(name, HTMLInputElement);
     if (!validateDecimalInput(input)) {
       const label = input.labels?.[0]?.textContent.trim() ?? name;
+      const value = loadSettings()[name];
       errors.push(
-        `${label} stays ${loadSettings()[name] ?? "unlimited"}. ${input.validationMessage}`,
+        value === undefined
+          ? translate("{label} stays unlimited.", { label })
+          : translate("{label} stays {value}.", { label, value }),
+        input.validationMessage,
       );
     }
   }
@@ -137,7 +144,10 @@ async function submitConsentCode(): Promise<void> {
   const input = getElement("entered-code", HTMLInputElement);
   const isRedeemed = redeemConsentCode(input.value);
   input.value = "";
-  setText("code-error", isRedeemed ? "" : "That is not the code of the window that opened last.");
+  setText(
+    "code-error",
+    isRedeemed ? "" : translate("That is not the code of the window that opened last."),
+  );
   if (isRedeemed) {
     getElement("no-frame-storage", HTMLElement).hidden = true;
     getElement("code-entry", HTMLElement).hidden = true;
@@ -169,7 +179,9 @@ function startConsentWindow(proposed: Limits): void {
   addHandler(getElement("start", HTMLButtonElement), "click", () => {
     const limits = validateLimitsForm();
     if (limits !== undefined && !sendConsent(limits)) {
-      throw new Error("The site that opened this window is closed. Open it again to volunteer.");
+      throw new Error(
+        translate("The site that opened this window is closed. Open it again to volunteer."),
+      );
     }
   });
 }
@@ -212,7 +224,9 @@ async function startPage(): Promise<void> {
     reportHeightToParent();
   }
   if (!isSecureContext) {
-    throw new Error("This page needs HTTPS, because browsers give storage only to secure pages.");
+    throw new Error(
+      translate("This page needs HTTPS, because browsers give storage only to secure pages."),
+    );
   }
   const proposedLimits = getProposedLimits();
   if (proposedLimits !== undefined) {

@@ -1,44 +1,69 @@
 // Displays the state of the volunteer's session.
 
 import { getElement, setText } from "../shared/dom";
-import { formatBytes } from "../shared/format";
+import { formatBytes, formatNumber } from "../shared/format";
+import { translate } from "../shared/translate";
 import type { SessionState } from "./session";
 import { convertToLimits, type Settings } from "./settings";
 import type { Status } from "./worker";
 
 /** Badge text, badge class and explanation. */
 const STATE_DESCRIPTIONS = {
-  starting: ["Starting", "", "Opening the packs in this browser's storage."],
+  starting: [translate("Starting"), "", translate("Opening the packs in this browser's storage.")],
   standby: [
-    "Standing by",
+    translate("Standing by"),
     "",
-    "Another tab of this browser is volunteering. This one takes over when that tab closes.",
+    translate(
+      "Another tab of this browser is volunteering. This one takes over when that tab closes.",
+    ),
   ],
-  connecting: ["Connecting", "warning", "No router has answered yet. This tab keeps trying."],
+  connecting: [
+    translate("Connecting"),
+    "warning",
+    translate("No router has answered yet. This tab keeps trying."),
+  ],
   unregistered: [
-    "Not registered",
+    translate("Not registered"),
     "warning",
-    "The routers do not count this tab's packs, perhaps because a copy of this browser profile is volunteering. This tab keeps trying.",
+    translate(
+      "The routers do not count this tab's packs, perhaps because a copy of this browser profile is volunteering. This tab keeps trying.",
+    ),
   ],
-  refused: ["Not registered", "warning", "The routers refuse this tab. It keeps trying."],
-  upgrading: [
-    "Updating",
+  refused: [
+    translate("Not registered"),
     "warning",
-    "The routers have a newer version. This page reloads by itself.",
+    translate("The routers refuse this tab. It keeps trying."),
+  ],
+  upgrading: [
+    translate("Updating"),
+    "warning",
+    translate("The routers have a newer version. This page reloads by itself."),
   ],
   store_unavailable: [
-    "Storage unavailable",
+    translate("Storage unavailable"),
     "danger",
-    "This browser's storage cannot be read. The tab resumes by itself when it can.",
+    translate("This browser's storage cannot be read. The tab resumes by itself when it can."),
   ],
-  serving: ["Volunteering", "ok", "This tab works in the background. Pin it to keep it open."],
-  paused: ["Paused", "warning", "Your packs stay on disk and count again when you resume."],
-  volume_limit_reached: [
-    "Daily limit reached",
+  serving: [
+    translate("Volunteering"),
+    "ok",
+    translate("This tab works in the background. Pin it to keep it open."),
+  ],
+  paused: [
+    translate("Paused"),
     "warning",
-    "This tab resumes by itself when its 24 hours have passed.",
+    translate("Your packs stay on disk and count again when you resume."),
   ],
-  retrying: ["Retrying", "danger", "An error stopped this tab. It tries again by itself."],
+  volume_limit_reached: [
+    translate("Daily limit reached"),
+    "warning",
+    translate("This tab resumes by itself when its 24 hours have passed."),
+  ],
+  retrying: [
+    translate("Retrying"),
+    "danger",
+    translate("An error stopped this tab. It tries again by itself."),
+  ],
 } as const;
 
 /** The send rate is averaged over this time, because transfers come in bursts. */
@@ -83,7 +108,7 @@ export function renderState(state: SessionState | undefined, settings: Settings)
   renderTitle(label, settings);
   getElement("state", HTMLElement).className = `badge ${className}`;
   setText("explanation", explanation);
-  setText("pause", settings.mode === "paused" ? "Resume" : "Pause");
+  setText("pause", settings.mode === "paused" ? translate("Resume") : translate("Pause"));
   getElement("pause", HTMLElement).hidden = state.kind === "retrying";
   getElement("reload", HTMLElement).hidden = state.kind !== "retrying";
   getElement("erased", HTMLElement).hidden = true;
@@ -96,7 +121,7 @@ export function renderState(state: SessionState | undefined, settings: Settings)
 /** Chromium's Memory Saver discards no page whose title has changed in the background. */
 function renderTitle(label: string, { mode }: Settings): void {
   const minuteCount = Math.floor(performance.now() / 60_000);
-  const title = `${label} · ${mode === "running" ? `open ${minuteCount} min · ` : ""}Blindcast`;
+  const title = `${label} · ${mode === "running" ? `${translate("open {count} min", { count: minuteCount })} · ` : ""}Blindcast`;
   if (document.title !== title) {
     document.title = title;
   }
@@ -106,7 +131,13 @@ function renderFigures(status: Status, diskLimitBytes: number): void {
   const { tab_id: tabId, statistics, usage, isInMemory } = status;
   setText("tab-id", tabId);
   const { ipv4, has_ipv6: hasIpv6 } = statistics.nat;
-  setText("network", `${ipv4} NAT, ${hasIpv6 ? "with" : "no"} IPv6`);
+  setText(
+    "network",
+    translate("{nat} NAT, {ipv6, select, true {with} other {no}} IPv6", {
+      nat: ipv4,
+      ipv6: String(hasIpv6),
+    }),
+  );
   setText("stored-bytes", formatBytes(statistics.stored_bytes - status.unreadable_bytes));
   setText("quota-bytes", formatBytes(statistics.quota_bytes));
   getElement("disk-use", HTMLProgressElement).value =
@@ -134,18 +165,26 @@ function renderLastReplicas(packCount: number | undefined): void {
   if (packCount === undefined) {
     setText(
       "erase-effect",
-      "This page cannot tell at the moment whether one of them is the only copy. Part of a film may be lost.",
+      translate(
+        "This page cannot tell at the moment whether one of them is the only copy. Part of a film may be lost.",
+      ),
     );
     return;
   }
-  const warning = `This tab has the only copy online of ${packCount} ${packCount === 1 ? "pack" : "packs"}.`;
-  setText("last-replicas", `${warning} Please keep volunteering until this message disappears.`);
+  const warning = translate(
+    "This tab has the only copy online of {count, plural, one {# pack} other {# packs}}.",
+    { count: packCount },
+  );
+  setText(
+    "last-replicas",
+    `${warning} ${translate("Please keep volunteering until this message disappears.")}`,
+  );
   getElement("last-replicas", HTMLElement).hidden = packCount === 0;
   setText(
     "erase-effect",
     packCount === 0
-      ? "Other volunteers will replace the copies."
-      : `${warning} Part of a film may be lost.`,
+      ? translate("Other volunteers will replace the copies.")
+      : `${warning} ${translate("Part of a film may be lost.")}`,
   );
 }
 
@@ -154,7 +193,7 @@ function renderSendRate(sentBytes: number): void {
   const intervalMs = timeMs - (previousSample?.timeMs ?? -Infinity);
   if (intervalMs >= RATE_INTERVAL_MS) {
     const bitCount = Math.max(sentBytes - (previousSample?.sentBytes ?? 0), 0) * 8;
-    setText("send-rate", `${(bitCount / intervalMs / 1000).toFixed(1)} Mbit/s`);
+    setText("send-rate", `${formatNumber(bitCount / intervalMs / 1000, 1)} Mbit/s`);
     previousSample = { timeMs, sentBytes };
   }
 }
