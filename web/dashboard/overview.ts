@@ -5,6 +5,7 @@ export interface Gauges {
     counted_count: number;
     unresponsive_count: number;
     relay_only_count: number;
+    returned_count: number;
     archive_count: number;
     archived_pack_count: number;
   };
@@ -54,6 +55,7 @@ export interface RouterStatus {
   statistics: {
     tabs: { local_count: number };
     delivery: { edges: Edge[]; viewer_count: number };
+    repair: { mean_visit_s: number | null; median_visit_s: number | null };
     is_archive_required: boolean;
   } | null;
 }
@@ -91,6 +93,11 @@ export interface ArchiveStatus {
 
 export interface Overview {
   gauges: Gauges | null;
+  costs: {
+    tab_bytes_per_hour: number;
+    router_bytes_per_month: number;
+    archive_bytes_per_month: number;
+  };
   title_counts: Record<`${TitleState | "degraded_pack"}_count`, number> | null;
   /** The worst titles. */
   titles: TitleHealth[];

@@ -1,9 +1,10 @@
 // The alerts, headline figures and tables.
 
 import { createElement, getElement } from "../shared/dom";
+import { formatBytes } from "../shared/format";
 import { type Alert, listAlerts } from "./alerts";
 import { formatCount, formatDuration, formatSignedBytes } from "./format";
-import type { Gauges, HotTitle, Overview, RouterEntry, TitleHealth, TitleState } from "./overview";
+import type { Gauges, HotTitle, Overview, RouterEntry, RouterStatus, TitleHealth, TitleState } from "./overview";
 
 const TITLE_BADGES: Record<TitleState, [style: string, text: string]> = {
   safe: ["ok", "Safe"],
@@ -26,7 +27,21 @@ function renderAlerts(alerts: Alert[]): void {
   );
 }
 
-function renderFigures(routers: RouterEntry[], gauges: Gauges | null): void {
+/** Formats the mean of the routers' estimates of how long their tabs stay. */
+function formatVisitLength(
+  statuses: RouterStatus[],
+  key: "mean_visit_s" | "median_visit_s",
+): string | null {
+  const lengths = statuses.flatMap(({ statistics }) => statistics?.repair[key] ?? []);
+  const sum = lengths.reduce((total, length) => total + length, 0);
+  return lengths.length === 0 ? null : formatDuration(sum / lengths.length);
+}
+
+function formatReturnRatio({ returned_count, counted_count }: Gauges["tabs"]): string | null {
+  return counted_count === 0 ? null : `${formatCount(Math.round((100 * returned_count) / counted_count))}%`;
+}
+
+function renderFigures({ routers, gauges, costs }: Overview): void {
   const statuses = routers.flatMap(({ status }) => status ?? []);
   const viewerCounts = statuses.map(({ statistics }) => statistics?.delivery.viewer_count ?? 0);
   const titleCounts = statuses.map(({ catalog }) => catalog.totals.title_count);
@@ -37,6 +52,12 @@ function renderFigures(routers: RouterEntry[], gauges: Gauges | null): void {
     ["Viewers", formatCount(viewerCounts.reduce((sum, count) => sum + count, 0))],
     ["Headroom", gauges && formatSignedBytes(gauges.capacity.headroom_bytes)],
     ["Exhausted in", gauges && formatExhaustion(gauges.capacity)],
+    ["Median visit", formatVisitLength(statuses, "median_visit_s")],
+    ["Mean visit", formatVisitLength(statuses, "mean_visit_s")],
+    ["Returning tabs", gauges && formatReturnRatio(gauges.tabs)],
+    ["Repair per tab-hour", formatBytes(costs.tab_bytes_per_hour)],
+    ["Routers' monthly egress", formatBytes(costs.router_bytes_per_month)],
+    ["Archives' monthly egress", formatBytes(costs.archive_bytes_per_month)],
   ];
   getElement("figures", HTMLElement).replaceChildren(
     ...figures.map(([label, value]) =>
@@ -149,7 +170,7 @@ export function renderOverview(overview: Overview): void {
   const { routers, gauges, titles, hot_titles: hotTitles } = overview;
   renderAlerts(listAlerts(overview));
   getElement("storefront-note", HTMLElement).hidden = overview.storefront.state !== "unmonitored";
-  renderFigures(routers, gauges);
+  renderFigures(overview);
   const headings = ["ID", "State", "Role", "Address", "Version", "Tabs", "Connections", "Uptime"];
   getElement("routers", HTMLElement).replaceChildren(
     createTable(headings, 5, routers.map(listRouterCells)),

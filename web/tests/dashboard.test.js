@@ -27,6 +27,8 @@ test("the dashboard needs a token and follows the cluster", async (context) => {
   await signIn(cluster.urls.dashboard);
   await waitForTabCount(4);
   await page.getByRole("cell", { name: "Leader" }).waitFor();
+  await page.locator(".stat", { hasText: /^Returning tabs0%$/ }).waitFor();
+  await page.locator(".stat", { hasText: /^Routers' monthly egress[1-9]/ }).waitFor();
   process.kill(cluster.tabs[0].pid, "SIGKILL");
   process.kill(cluster.routers[2].pid, "SIGKILL");
   await page.getByText("Routers that are not ready: 2.").waitFor();

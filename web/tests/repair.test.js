@@ -2,12 +2,14 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import {
   countReceivedBytes,
   getReceivedBytes,
   instrumentWorkers,
   launchProfile,
+  openPage,
 } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { stopProcess } from "./support/fixture.js";
@@ -151,4 +153,28 @@ test("the player reports that no replica is reachable, and resumes when one retu
   await player.locator("#overlay").waitFor({ state: "hidden" });
   await player.getByRole("button", { name: "Play", exact: true }).click();
   await waitForPlayback(player);
+});
+
+test("a browser that closes and reopens counts again without a download", async () => {
+  const { tabId } = volunteers[0];
+  const context = volunteers[0].context();
+  const hasAllPacks = async () => {
+    const { packs } = await cluster.runCommand("status", film.title_id);
+    return packs.every(({ holders }) => holders.includes(tabId));
+  };
+  // The tab saves its proofs of placement within a second.
+  await setTimeout(2000);
+  const copiedCount = await getFigure(volunteers[0], "copied-count");
+  await volunteers.shift().close();
+  await addVolunteers(1);
+  await cluster.waitForReplication(film.title_id, [...departedIds, tabId]);
+  await addVolunteers(1);
+  const page = await openPage(context, cluster.urls.volunteer);
+  await waitForState(page, "Volunteering");
+  await cluster.waitForTabCount(5);
+  assert.equal(await hasAllPacks(), false, "the packs have three other holders");
+  await closeVolunteers(1);
+  assert.equal(await hasAllPacks(), true);
+  assert.equal(await getFigure(page, "copied-count"), copiedCount);
+  assert.deepEqual(await listRecordNames(volunteers.at(-1)), []);
 });

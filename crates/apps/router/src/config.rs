@@ -39,6 +39,9 @@ pub struct RouterConfig {
     pub trusted_certificates_file: Option<PathBuf>,
     #[serde(default)]
     pub replication: ReplicationMode,
+    /// See `RouterConfig::relies_on_returns`.
+    #[serde(default)]
+    pub relies_on_returns: bool,
     /// Refuses uploads while no archive node is enrolled. `router --require-archive` sets the default.
     pub requires_archive: Option<bool>,
     pub tls: Option<TlsConfig>,
@@ -153,6 +156,7 @@ impl RouterConfig {
             storefront_url: None,
             trusted_certificates_file: None,
             replication: ReplicationMode::default(),
+            relies_on_returns: false,
             requires_archive: None,
             tls: None,
             range_endpoint: None,

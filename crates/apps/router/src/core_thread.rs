@@ -99,6 +99,7 @@ fn create_core(
     core_config.uplink_bytes_per_s = config.uplink_mbit_s.map(|rate| (rate * 1e6 / 8.0) as u64);
     core_config.range_url = config.get_range_url()?;
     core_config.replication = config.replication;
+    core_config.relies_on_returns = config.relies_on_returns;
     core_config.requires_archive = config.requires_archive.unwrap_or(false);
     core_config.has_address_limits = config.limits.has_address_limits;
     let mut listener = listener.lock().expect("no listener panicked");

@@ -20,11 +20,16 @@ const CONFLICT_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 /// A router whose catalog is behind, or that got a sample of deleted packs, may know the next one.
 const IDENTIFICATION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Minimum time between an archive's reports of its egress.
+const EGRESS_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(crate) struct RegistrationState {
     identification_count: usize,
     counter: u64,
     last_conflict: Option<Timestamp>,
+    /// The time of the latest report of egress, and the total that it reached.
+    last_egress: (Timestamp, u64),
     pub(crate) retry_at: Option<Timestamp>,
 }
 
@@ -129,6 +134,16 @@ impl Tab {
                 let (serials, is_last) = (part.to_vec(), part.is_empty());
                 self.send_to_gateway(TabMessage::ArchiveInventory { serials, is_last });
             }
+        }
+    }
+
+    pub(crate) fn report_egress(&mut self, now: Timestamp) {
+        let (time, reported_bytes) = self.registration.last_egress;
+        if self.archive.is_some() && self.gateway.is_some() && now - time >= EGRESS_REPORT_INTERVAL
+        {
+            self.registration.last_egress = (now, self.volume.sent_bytes);
+            let byte_count = self.volume.sent_bytes.saturating_sub(reported_bytes);
+            self.send_to_gateway(TabMessage::ArchiveEgress { byte_count });
         }
     }
 

@@ -445,6 +445,7 @@ impl Node for Tab {
         self.start_due_retry(now);
         self.retry_deletions(now);
         self.write_due_proofs(now);
+        self.report_egress(now);
         self.expire_write_failure(now);
         self.check_volume(now);
         if self.is_serving() {

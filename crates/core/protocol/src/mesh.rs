@@ -200,6 +200,8 @@ pub struct GatewayLoad {
     /// False after a restart of all routers, until the tabs have had time to register again.
     pub is_established: bool,
     pub tab_count: u32,
+    /// Counted tabs with `TabRecord::has_returned`.
+    pub returned_tab_count: u32,
     pub median_quota_bytes: u64,
     /// The largest quotas of single tabs, and the most free bytes, each in descending order.
     pub largest_quotas: [u64; REPLICA_COUNT],

@@ -51,6 +51,10 @@ pub enum TabMessage {
         is_last: bool,
     },
     Status(TabStatus),
+    /// The bytes that an archive node has sent since its previous such message.
+    ArchiveEgress {
+        byte_count: u64,
+    },
     /// The store verified and flushed the pack.
     Stored {
         serial: PackSerial,

@@ -15,6 +15,7 @@ pub struct WorldConfig {
     /// Multiplies the CPU time of the threads of routers and edges. With 0 it is free.
     pub router_cpu_factor: f64,
     pub replication: ReplicationMode,
+    pub relies_on_returns: bool,
     pub requires_archive: bool,
     pub internet: Arc<Internet>,
     /// It changes no result.
@@ -27,7 +28,8 @@ pub struct WorldConfig {
 }
 
 impl WorldConfig {
-    /// Returns the configuration of a single-threaded world with fast routers, whose CPU is free.
+    /// Returns the configuration of a single-threaded world with fast routers, whose CPU is free,
+    /// and three replicas of every pack.
     pub fn new(seed: u64, router_count: usize) -> Self {
         let router_link = AccessLink::for_router(1000.0, 0.0);
         Self {
@@ -37,6 +39,7 @@ impl WorldConfig {
             edge_links: Vec::new(),
             router_cpu_factor: 0.0,
             replication: ReplicationMode::Full,
+            relies_on_returns: false,
             requires_archive: false,
             internet: Arc::default(),
             thread_count: 1,

@@ -109,6 +109,7 @@ impl World {
             let (_, seed) = derive_identity(&derive_seed(config.seed, "router", &[index as u64]));
             let router_config = RouterConfig {
                 replication: config.replication,
+                relies_on_returns: config.relies_on_returns,
                 requires_archive: config.requires_archive,
                 range_url: Some(format_range_url(host, config.get_router_link(index).region)),
                 uplink_bytes_per_s: Some(config.router_link.uplink_bytes_per_s as u64),

@@ -18,6 +18,7 @@ const ID_FIELDS: &[&str] =
 
 /// Fields whose numbers only grow from the router's start. All others are gauges.
 const COUNTER_FIELDS: &[&str] = &[
+    "archive_sent_bytes",
     "canceled_copy_count",
     "collected_replica_count",
     "copied_bytes",

@@ -2,6 +2,7 @@
 //!
 //! Each router polls the others and keeps its own series in memory, from its start.
 
+mod costs;
 mod series;
 mod storefront;
 
@@ -18,8 +19,11 @@ use blindcast_protocol::RouterId;
 use blindcast_router_core::{HotTitle, RouterStatistics};
 use serde::{Deserialize, Serialize};
 
-use self::series::{Counters, Gauges, Point, Series};
 pub(crate) use self::storefront::StorefrontHealth;
+use self::{
+    costs::{CostMeter, Costs},
+    series::{Counters, Gauges, Point, Series},
+};
 use crate::{
     ArchiveStatus, RouterStatus,
     title_scan::{TitleCounts, TitleHealth, count_titles},
@@ -56,6 +60,7 @@ pub(crate) struct Overview {
     routers: Vec<RouterEntry>,
     /// Of the latest poll. `None` while no router is ready.
     gauges: Option<Gauges>,
+    costs: Costs,
     title_counts: Option<TitleCounts>,
     /// The worst titles.
     titles: Vec<TitleHealth>,
@@ -70,6 +75,7 @@ pub(crate) struct Overview {
 struct State {
     routers: Vec<RouterEntry>,
     gauges: Option<Gauges>,
+    cost_meter: CostMeter,
     last_poll_s: u64,
     last_counters: BTreeMap<RouterId, Counters>,
     series: [Series; POLLS_PER_POINT.len()],
@@ -127,6 +133,7 @@ impl Monitor {
         Overview {
             routers: state.routers.clone(),
             gauges: state.gauges,
+            costs: state.cost_meter.get_costs(),
             title_counts: titles.map(count_titles),
             titles: titles.into_iter().flatten().take(LISTED_TITLE_COUNT).copied().collect(),
             archives,
@@ -139,9 +146,12 @@ impl Monitor {
     pub(crate) fn record_poll(&self, uptime_s: u64, routers: Vec<RouterEntry>) {
         let mut state = self.lock();
         let mut total_increase = Counters::default();
-        for (id, statistics) in list_statistics(&routers) {
-            let current = Counters::new(statistics);
-            let previous = state.last_counters.insert(id, current).unwrap_or(current);
+        for status in routers.iter().filter_map(|entry| entry.status.as_ref()) {
+            let (Some(statistics), Some(traffic)) = (&status.statistics, &status.traffic) else {
+                continue;
+            };
+            let current = Counters::new(statistics, traffic.websocket_sent.control_bytes);
+            let previous = state.last_counters.insert(status.id, current).unwrap_or(current);
             // A counter that decreased belongs to a router that restarted.
             let increase =
                 current.combine(previous, |new, old| new.checked_sub(old).unwrap_or(new));
@@ -153,6 +163,8 @@ impl Monitor {
             |entry: &&RouterEntry| entry.status.as_ref().is_none_or(|status| !status.is_ready);
         let unready_count = routers.iter().filter(is_unready).count();
         let elapsed_s = uptime_s - std::mem::replace(&mut state.last_poll_s, uptime_s);
+        let tab_count = ready.map_or(0, |(_, statistics)| statistics.tabs.counted_count);
+        state.cost_meter.record_poll(elapsed_s, tab_count, total_increase);
         let point = Point::new(uptime_s, elapsed_s, total_increase, state.gauges, unready_count);
         for (series, polls_per_point) in state.series.iter_mut().zip(POLLS_PER_POINT) {
             series.record_poll(point, polls_per_point);

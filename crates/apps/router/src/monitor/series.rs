@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use blindcast_router_core::{
-    CapacityStatistics, HealthStatistics, RouterStatistics, SEEK_LATENCY_BOUNDS_MS, TabCounts,
+    CapacityStatistics, DeliveryStatistics, HealthStatistics, RouterStatistics,
+    SEEK_LATENCY_BOUNDS_MS, TabCounts,
 };
 use serde::Serialize;
 
@@ -14,16 +15,21 @@ type LatencyCounts = [u64; SEEK_LATENCY_BOUNDS_MS.len() + 1];
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Counters {
-    copied_bytes: u64,
+    pub(super) copied_bytes: u64,
+    pub(super) router_sent_bytes: u64,
+    pub(super) archive_sent_bytes: u64,
     viewer_bytes: u64,
     latency_counts: LatencyCounts,
 }
 
 impl Counters {
-    pub(super) fn new(statistics: &RouterStatistics) -> Self {
+    pub(super) fn new(statistics: &RouterStatistics, sent_control_bytes: u64) -> Self {
+        let DeliveryStatistics { viewer_bytes, repair_bytes, .. } = statistics.delivery;
         Self {
+            router_sent_bytes: sent_control_bytes + viewer_bytes + repair_bytes,
+            archive_sent_bytes: statistics.repair.archive_sent_bytes,
             copied_bytes: statistics.repair.copied_bytes,
-            viewer_bytes: statistics.delivery.viewer_bytes,
+            viewer_bytes,
             latency_counts: statistics.delivery.seek_latency_counts,
         }
     }
@@ -31,6 +37,8 @@ impl Counters {
     pub(super) fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
         Self {
             copied_bytes: operation(self.copied_bytes, other.copied_bytes),
+            router_sent_bytes: operation(self.router_sent_bytes, other.router_sent_bytes),
+            archive_sent_bytes: operation(self.archive_sent_bytes, other.archive_sent_bytes),
             viewer_bytes: operation(self.viewer_bytes, other.viewer_bytes),
             latency_counts: std::array::from_fn(|index| {
                 operation(self.latency_counts[index], other.latency_counts[index])

@@ -12,7 +12,7 @@ use blindcast_protocol::{
     signal::Source,
     storage::MAX_INVENTORY_LENGTH,
 };
-use blindcast_router_membership::ReplicationMode;
+use blindcast_router_membership::RouterConfig;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -27,6 +27,10 @@ use crate::{
 
 /// Sources per pack that are given to readers and tabs.
 pub const MAX_SOURCE_COUNT: usize = 8;
+
+/// The share of returning tabs above which `RouterConfig::relies_on_returns` takes effect, and that
+/// above which it stays in effect. A model lost packs at 10%, and none at 40%.
+const MIN_RETURN_PERCENTS: [u32; 2] = [70, 55];
 
 pub struct TabEntry {
     pub record: TabRecord,
@@ -69,6 +73,8 @@ pub struct Directory {
     failed_repairs: FailedRepairs,
     detached: FxHashSet<PeerId>,
     archives: BTreeSet<PeerId>,
+    /// See `RouterConfig::relies_on_returns`.
+    relies_on_returns: bool,
     /// Packs whose state or number of counted holders changed. The consumer drains it.
     pub changed_packs: Vec<PackSerial>,
     pub transfers: Transfers,
@@ -76,10 +82,21 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn new(mode: ReplicationMode) -> Self {
-        let mut directory = Self::default();
-        directory.packs.mode = mode;
+    pub fn new(config: &RouterConfig) -> Self {
+        let mut directory = Self { relies_on_returns: config.relies_on_returns, ..Self::default() };
+        directory.packs.mode = config.replication;
         directory
+    }
+
+    /// Takes the numbers of all tabs and of returning ones. Returns whether the packs' targets changed.
+    pub fn update_return_ratio(&mut self, tab_count: u32, returned_count: u32) -> bool {
+        let was_expected = self.packs.are_returns_expected();
+        let min_percent = MIN_RETURN_PERCENTS[usize::from(was_expected)];
+        let is_expected = self.relies_on_returns && 100 * returned_count > min_percent * tab_count;
+        if is_expected != was_expected {
+            self.packs.set_returns_expected(is_expected);
+        }
+        is_expected != was_expected
     }
 
     pub fn get_tab(&self, peer: PeerId) -> Option<&TabEntry> {
@@ -433,6 +450,9 @@ impl Directory {
         if self.find_newer_record(record).is_some() {
             return;
         }
+        if self.relies_on_returns && record.has_returned && !self.indices.contains_key(&peer) {
+            serials.iter().for_each(|serial| self.packs.add_offline_replica(*serial, -1));
+        }
         let index = *self.indices.entry(peer).or_insert_with(|| {
             self.free_indices.pop().unwrap_or_else(|| {
                 self.tabs.push(None);
@@ -481,6 +501,14 @@ impl Directory {
 
     fn remove_tab(&mut self, peer: PeerId) {
         let Some(index) = self.indices.remove(&peer) else { return };
+        if let Some(tab) = self.tabs[index as usize].as_ref().filter(|_| self.relies_on_returns)
+            && tab.record.is_trusted
+        {
+            let serials = tab.packs.iter().chain(tab.excluded_packs.keys());
+            for &serial in serials.filter(|serial| tab.is_serving(**serial)) {
+                self.packs.add_offline_replica(serial, 1);
+            }
+        }
         self.remove_excluded_replicas(index);
         let Some(tab) = self.tabs[index as usize].take() else { return };
         self.free_indices.push(index);

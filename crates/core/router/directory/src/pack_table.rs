@@ -15,6 +15,12 @@ const PAGE_LENGTH: usize = 4096;
 /// Holders stored in an entry: three tabs and two archives.
 const INLINE_HOLDER_COUNT: usize = 5;
 
+/// Replicas in closed tabs that replace a live one. At 70% of returns, one of them returns in 91% of cases.
+const MIN_OFFLINE_COUNT: u8 = 2;
+
+/// Limit of a pack's count of such replicas, which includes those of tabs that never return.
+const MAX_OFFLINE_COUNT: u8 = 12;
+
 /// Index of a tab in the directory.
 pub(crate) type TabIndex = u32;
 
@@ -70,6 +76,8 @@ pub struct PackEntry {
     /// Bytes, or 0 if unknown. The catalog's summary, from which a router starts, has no lengths.
     length: u32,
     inline_count: u8,
+    /// Replicas that have departed and not returned.
+    offline_count: u8,
     pub state: PackState,
     pub health: PackHealth,
 }
@@ -83,6 +91,8 @@ impl PackEntry {
 #[derive(Default)]
 pub struct PackTable {
     pub(crate) mode: ReplicationMode,
+    /// See `RouterConfig::relies_on_returns`. It is false while too few tabs return.
+    are_returns_expected: bool,
     pages: Vec<Box<[PackEntry]>>,
     page_indices: FxHashMap<u64, usize>,
     /// Further holders of the entries whose inline array is full.
@@ -236,6 +246,26 @@ impl PackTable {
         self.modify_entry(serial, |entry| entry.length = length);
     }
 
+    /// Records that a replica has departed, or returned if `change` is negative.
+    pub(crate) fn add_offline_replica(&mut self, serial: PackSerial, change: i8) {
+        self.modify_entry(serial, |entry| {
+            entry.offline_count =
+                entry.offline_count.saturating_add_signed(change).min(MAX_OFFLINE_COUNT);
+        });
+    }
+
+    pub fn are_returns_expected(&self) -> bool {
+        self.are_returns_expected
+    }
+
+    /// Visits every pack.
+    pub(crate) fn set_returns_expected(&mut self, is_expected: bool) {
+        self.are_returns_expected = is_expected;
+        for serial in Vec::from_iter(self.list_live().map(|(serial, _)| serial)) {
+            self.modify_entry(serial, |_| ());
+        }
+    }
+
     pub(crate) fn clear_states(&mut self) {
         self.pages.iter_mut().flatten().for_each(|entry| entry.state = PackState::Absent);
         self.totals = Default::default();
@@ -311,18 +341,25 @@ impl PackTable {
         let inline = &entry.holders[..usize::from(entry.inline_count)];
         let overflow = (inline.len() == INLINE_HOLDER_COUNT).then(|| self.overflow.get(&serial));
         let holders = inline.iter().chain(overflow.flatten().into_iter().flatten());
+        let health = compute_health(holders.map(|tab| self.contributions[*tab as usize]));
+        let has_weak_backup = health.archive_count > 0 || entry.offline_count >= MIN_OFFLINE_COUNT;
+        let required_count = match self.mode {
+            ReplicationMode::Full => REPLICA_COUNT,
+            ReplicationMode::Demand if health.is_backed => 0,
+            _ if health.is_backed || (has_weak_backup && self.are_returns_expected) => {
+                BACKED_REPLICA_COUNT
+            }
+            _ => REPLICA_COUNT,
+        };
         entry.health =
-            compute_health(self.mode, holders.map(|tab| self.contributions[*tab as usize]));
+            PackHealth { waived_count: (REPLICA_COUNT - required_count) as u8, ..health };
         self.totals[entry.state as usize].add_pack(entry.health, entry.length, 1);
         result
     }
 }
 
 /// Counts failure domains up to `REPLICA_COUNT`.
-fn compute_health(
-    mode: ReplicationMode,
-    holders: impl Iterator<Item = Contribution>,
-) -> PackHealth {
+fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
     let (mut health, mut domains) = (PackHealth::default(), [0; REPLICA_COUNT]);
     for contribution in holders {
         match contribution {
@@ -341,12 +378,7 @@ fn compute_health(
             }
         }
     }
-    let required_count = match mode {
-        ReplicationMode::Adaptive if health.is_backed => BACKED_REPLICA_COUNT,
-        ReplicationMode::Demand if health.is_backed => 0,
-        _ => REPLICA_COUNT,
-    };
-    PackHealth { waived_count: (REPLICA_COUNT - required_count) as u8, ..health }
+    health
 }
 
 fn split_serial(serial: PackSerial) -> (u64, usize) {

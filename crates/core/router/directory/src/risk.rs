@@ -67,7 +67,7 @@ impl Directory {
             Exclusion::Unavailable => 0,
         });
         let count = match self.get_packs().mode {
-            ReplicationMode::Demand => {
+            ReplicationMode::Demand if health.is_backed => {
                 let is_watched = self.popularity.is_above_cutoff(serial, health.replica_count > 0);
                 BACKED_REPLICA_COUNT * usize::from(is_watched)
             }

@@ -107,6 +107,9 @@ pub struct RepairStatistics {
     pub deleted_replica_count: u64,
     /// Replicas of packs that the catalog removed.
     pub collected_replica_count: u64,
+    /// All bytes that the archive nodes of this gateway have sent.
+    #[serde(default)]
+    pub archive_sent_bytes: u64,
     pub departure_count: u64,
     /// How long this gateway's tabs have stayed in about the last day, once enough have left.
     pub mean_visit_s: Option<u64>,

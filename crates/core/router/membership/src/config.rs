@@ -51,6 +51,11 @@ pub struct RouterConfig {
     /// Whether the sessions of one client network share rate limits.
     pub has_address_limits: bool,
     pub replication: ReplicationMode,
+    /// Lets one directory archive, or the stores of closed tabs, replace a pack's third replica while
+    /// most tabs are returning ones. That saves about half of the volunteers' traffic without two
+    /// archives. It is off because packs are lost if fans stop returning; turn it on only if the
+    /// dashboard has shown over 70% of returning tabs for weeks. See `journal/returning-tabs.md`.
+    pub relies_on_returns: bool,
     /// Refuses uploads of new packs while no archive is enrolled.
     pub requires_archive: bool,
     /// Bytes that the router may send for each byte that its viewers locate. The starts of seeks,
@@ -72,6 +77,7 @@ impl RouterConfig {
             max_requests_per_s: 2000,
             has_address_limits: true,
             replication: ReplicationMode::default(),
+            relies_on_returns: false,
             requires_archive: false,
             relay_share: DEFAULT_RELAY_SHARE,
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use blindcast_format::{PackRef, PackSerial};
-use blindcast_router_directory::{Directory, PackHealth, PackState, Scope};
+use blindcast_router_directory::{Directory, PackState, Scope};
 use rustc_hash::FxHashMap;
 
 use crate::{coordinator::MAX_STRIPE_LOOKUP_COUNT, sources::list_determined};
@@ -20,7 +20,7 @@ impl LostPacks {
     pub(crate) fn new(directory: &Directory) -> Self {
         let packs = directory.get_packs().list_live();
         let serials = packs
-            .filter(|(_, entry)| entry.health == PackHealth::default())
+            .filter(|(_, entry)| (entry.health.replica_count, entry.health.archive_count) == (0, 0))
             .map(|(serial, _)| serial);
         Self { changed_serials: serials.collect(), ..Self::default() }
     }

@@ -73,7 +73,7 @@ pub struct Storage {
 
 impl Storage {
     pub fn new(config: &RouterConfig, catalog: &dyn CatalogView, now: Timestamp) -> Self {
-        let mut directory = Directory::new(config.replication);
+        let mut directory = Directory::new(config);
         directory.load_pack_states(list_pack_states(catalog));
         load_leased_lengths(&mut directory, catalog);
         Self {
@@ -453,6 +453,11 @@ impl Storage {
             self.deletions.delete_retained(scope, &mut self.coordinator.retained);
         }
         if allows_repair && is_scan_due {
+            let tab_count = scope.list_loads().map(|load| load.tab_count).sum();
+            let returned_count = scope.list_loads().map(|load| load.returned_tab_count).sum();
+            if scope.directory.update_return_ratio(tab_count, returned_count) {
+                self.coordinator.request_scan();
+            }
             let (coordinator, deletions) = (&mut self.coordinator, &mut self.deletions);
             let count = deletions.clean_up(scope, coordinator.list_cleanups(scope.directory));
             self.evictor.evict_replicas(scope, coordinator, &self.capacity, deletions, count);

@@ -74,6 +74,7 @@ pub(crate) fn create_router_config(
         // All peers of one machine have one address.
         limits: Limits { has_address_limits: false, ..Limits::default() },
         replication: config.scenario.storage.replication,
+        relies_on_returns: config.scenario.storage.relies_on_returns,
         uplink_mbit_s: Some(config.scenario.routers.uplink_mbit_s),
         ..RouterConfig::new(
             RouterId(router as u16),

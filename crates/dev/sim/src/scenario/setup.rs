@@ -74,6 +74,7 @@ impl<'a> Run<'a> {
             seed: scenario.seed,
             router_count: scenario.routers.count,
             replication: scenario.storage.replication,
+            relies_on_returns: scenario.storage.relies_on_returns,
             requires_archive: false,
             router_link: AccessLink::for_router(
                 scenario.routers.uplink_mbit_s,

@@ -7,9 +7,9 @@ use blindcast_testkit::{
     plan::{Action, Behavior, TabPlan},
     random::create_rng,
     scenario::{
-        Catalog, DamageFault, Direction, Distribution, Fault, LinkClass, Load, Network,
-        PremiereLoad, RouterFault, RouterTarget, Routers, SeekLoad, Storage, TabFault, Tabs,
-        UploadLoad,
+        Catalog, DamageFault, Destruction, Direction, Distribution, Fault, LinkClass, Load,
+        Network, PremiereLoad, RouterFault, RouterTarget, Routers, SeekLoad, Storage, TabFault,
+        Tabs, UploadLoad,
     },
     workload::LEASE_DURATION,
 };
@@ -122,6 +122,12 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         FaultProfile::Undeletion => environment::add_undeletion(&mut scenario, rng),
         FaultProfile::CutLink => environment::add_cut_link(&mut scenario, rng),
         FaultProfile::DownloadLimits => environment::add_download_limits(&mut scenario, rng),
+        FaultProfile::ReturningTabs
+        | FaultProfile::LyingReturns
+        | FaultProfile::DestroyedArchive => {
+            add_returns(&mut scenario, profile, rng);
+            upload.title_count = 1;
+        }
         FaultProfile::SpaceExhaustion => {
             exhaust_space(&mut scenario, rng);
             (upload.title_count, first_fault_s) = (0, rng.random_range(15.0..60.0));
@@ -143,6 +149,28 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     scenario.loads.push(Load::Upload(upload));
     add_router_faults(&mut scenario, profile, first_fault_s, rng);
     scenario
+}
+
+/// Lets most tabs leave and return several times, with more replicas than the quotas hold.
+fn add_returns(scenario: &mut Scenario, profile: FaultProfile, rng: &mut StdRng) {
+    scenario.tabs.count += 10;
+    scenario.tabs.lifetime =
+        Distribution::Weibull { mean_s: 80.0, shape: rng.random_range(0.6..1.0) };
+    scenario.tabs.return_ratio = rng.random_range(0.8..1.0);
+    scenario.tabs.quota_mib = rng.random_range(75.0..110.0) / scenario.tabs.count as f64;
+    let archive_count =
+        if profile == FaultProfile::DestroyedArchive { 2 } else { rng.random_range(0..=2) };
+    if archive_count > 0 {
+        scenario.storage.archive_mbit_s = Some(100.0);
+        scenario.storage.archive_count = Some(archive_count);
+    }
+    if profile == FaultProfile::LyingReturns {
+        (scenario.tabs.corrupt_ratio, scenario.tabs.discard_ratio) = (0.04, 0.06);
+    } else if profile == FaultProfile::DestroyedArchive {
+        // An upload waits for every enrolled archive, so this follows it.
+        let at_s = rng.random_range(60.0..90.0);
+        scenario.faults.push(Fault::DestroyArchive(Destruction { at_s, count: 1 }));
+    }
 }
 
 /// Closes tabs gradually, until the others have room for about 2.5 replicas of every pack.

@@ -91,9 +91,10 @@ fn list_occurrences(report: &Report) -> [(&'static str, bool); 11] {
         routers.filter_map(|router| router["repair"][name].as_u64()).any(|count| count > 0)
     };
     [
-        ("surplus replica deleted", is_counted("deleted_replica_count")),
+        ("replica evicted", is_counted("deleted_replica_count")),
         ("abandoned pack collected", is_counted("collected_replica_count")),
         ("challenge failed", is_counted("failed_challenge_count")),
+        ("spare replica promoted", is_counted("promoted_replica_count")),
         ("silent tab answered again", is_counted("false_silent_count")),
         ("pack lost its last replica", report.durability.last_replica_loss_count > 0),
         ("damaged replica detected", report.durability.damaged_replica_count > 0),

@@ -46,6 +46,12 @@ pub enum FaultProfile {
     CutLink,
     /// Many volunteers limit their downloads, while other tabs close.
     DownloadLimits,
+    /// Tabs return again and again to a nearly full cluster with up to two archives.
+    ReturningTabs,
+    /// The same, and some of them bring valid proofs of replicas that they corrupt or have discarded.
+    LyingReturns,
+    /// Tabs return while one of two archives is destroyed, so that every pack needs a third replica.
+    DestroyedArchive,
 }
 
 impl FaultProfile {
@@ -69,12 +75,21 @@ impl FaultProfile {
         Self::QuorumLoss,
     ];
 
-    /// The first seed of [`Self::SECOND_CYCLE`], which has all seeds from there on.
+    /// The first seed of [`Self::SECOND_CYCLE`].
     pub const SECOND_CYCLE_START: u64 = 4_000_000_000;
 
     pub const SECOND_CYCLE: [Self; 3] = [Self::Undeletion, Self::CutLink, Self::DownloadLimits];
 
+    /// The first seed of [`Self::THIRD_CYCLE`], which has all seeds from there on.
+    pub const THIRD_CYCLE_START: u64 = 5_000_000_000;
+
+    pub const THIRD_CYCLE: [Self; 3] =
+        [Self::ReturningTabs, Self::LyingReturns, Self::DestroyedArchive];
+
     pub fn from_seed(seed: u64) -> Self {
+        if let Some(index) = seed.checked_sub(Self::THIRD_CYCLE_START) {
+            return Self::THIRD_CYCLE[(index % Self::THIRD_CYCLE.len() as u64) as usize];
+        }
         if let Some(index) = seed.checked_sub(Self::SECOND_CYCLE_START) {
             return Self::SECOND_CYCLE[(index % Self::SECOND_CYCLE.len() as u64) as usize];
         }

@@ -56,3 +56,43 @@ fn tab_cannot_choose_to_be_the_third_holder_of_a_backed_pack() {
     let counts = cluster.get_statistics(0).health.pack_counts_by_replica_count;
     assert_eq!(counts, [0, 0, cluster.serials.len() as u64, 0, 0]);
 }
+
+#[test]
+fn closed_stores_replace_the_third_replica_only_while_most_tabs_return() {
+    for relies_on_returns in [false, true] {
+        let replication = ReplicationMode::default();
+        let config = WorldConfig { replication, relies_on_returns, ..WorldConfig::new(1, 3) };
+        let mut cluster = Cluster::preload_world(config, 1, 10, 512 << 10);
+        for _ in 0..3 {
+            cluster.start_holder(get_link(), 0, |_| true);
+        }
+        cluster.world.run_for(seconds(30));
+        for _ in 0..2 {
+            cluster.start_returning_holder(0, |_| true);
+        }
+        cluster.add_tabs(1, 1 << 30);
+        // These raise the share of returning tabs.
+        for _ in 0..8 {
+            cluster.start_returning_holder(0, |index| index == 0);
+        }
+        cluster.world.run_for(seconds(10));
+        cluster.close_tabs(&cluster.tabs.clone()[..3]);
+        cluster.world.run_for(seconds(30));
+        assert_eq!(cluster.list_replica_counts()[1], if relies_on_returns { 2 } else { 3 });
+        cluster.add_tabs(10, 1 << 30);
+        assert_eq!(cluster.get_statistics(0).health.under_replicated_pack_count, 0);
+        cluster.wait_until(seconds(30), |counts| counts.iter().all(|count| *count >= 3));
+    }
+}
+
+#[test]
+fn routers_learn_what_archives_send() {
+    let (mut cluster, archives) = start_archives(2);
+    cluster.add_tabs(8, 1 << 30);
+    assert_replica_counts(&mut cluster, |_| 2);
+    let get_sent_bytes =
+        |archive: &_| cluster.world.call_tab(*archive, |tab, _| tab.get_statistics().sent_bytes);
+    let payload_bytes: u64 = archives.iter().filter_map(get_sent_bytes).sum();
+    let reported_bytes = cluster.sum_statistic(|repair| repair.archive_sent_bytes);
+    assert!((payload_bytes..payload_bytes * 5 / 4).contains(&reported_bytes), "{reported_bytes}");
+}

@@ -105,6 +105,7 @@ pub(super) struct Replicas {
     /// The machines whose stores fail every read.
     failing_machines: FxHashSet<Machine>,
     replication: Replication,
+    relies_on_returns: bool,
     tab_quota_bytes: u64,
     /// Of the running tabs that count toward the quota.
     total_quota_bytes: u64,
@@ -133,6 +134,7 @@ impl Replicas {
             tabs: tabs.collect(),
             archives: vec![false; scenario.storage.get_archive_count()],
             replication: scenario.storage.replication,
+            relies_on_returns: scenario.storage.relies_on_returns,
             tab_quota_bytes: scenario.tabs.get_quota_bytes(),
             ..Self::default()
         }
@@ -177,7 +179,8 @@ impl Replicas {
     fn get_required_count(&self, serial: PackSerial) -> usize {
         let is_waived = self.replication == Replication::Adaptive
             && self.packs.get(&serial).is_some_and(|pack| self.is_backed(pack));
-        REPLICA_COUNT - usize::from(is_waived)
+        let may_rely_on_returns = self.relies_on_returns && self.replication != Replication::Full;
+        REPLICA_COUNT - usize::from(is_waived || may_rely_on_returns)
     }
 
     /// Returns the bytes of three replicas of every saved pack, and those of the tabs' quotas.

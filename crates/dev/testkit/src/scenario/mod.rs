@@ -175,6 +175,7 @@ pub struct Storage {
     /// See [`Self::get_archive_count`].
     pub archive_count: Option<usize>,
     pub replication: Replication,
+    pub relies_on_returns: bool,
 }
 
 impl Default for Storage {
@@ -186,7 +187,8 @@ impl Default for Storage {
             stripe_parity_count: None,
             archive_mbit_s: None,
             archive_count: None,
-            replication: Replication::Full,
+            replication: Replication::default(),
+            relies_on_returns: false,
         }
     }
 }

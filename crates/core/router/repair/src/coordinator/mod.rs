@@ -252,12 +252,13 @@ impl Coordinator {
     }
 
     fn update_popularity(&mut self, scope: &mut Scope) {
-        let pack_count = scope.directory.get_packs().get_totals(PackState::Saved).count_archived(0);
+        let saved = scope.directory.get_packs().get_totals(PackState::Saved);
+        let (pack_count, has_waived_pack) = (saved.count_archived(0), saved.waived_count > 0);
         let popularity = &mut scope.directory.popularity;
         let previous_thresholds = popularity.get_thresholds();
         let updates = popularity.update_levels(scope.now, pack_count, &mut self.scan.unevaluated);
         self.scan.is_requested |=
-            !self.archives.is_empty() && popularity.get_thresholds() != previous_thresholds;
+            has_waived_pack && popularity.get_thresholds() != previous_thresholds;
         updates.into_iter().for_each(|update| scope.publish_update(update));
     }
 

@@ -107,6 +107,7 @@ impl Destinations {
             let quota_bytes = tab
                 .get_quota_bytes()
                 .min(free_bytes + pack_count as u64 * u64::from(MAX_PACK_LENGTH));
+            load.returned_tab_count += u32::from(tab.record.has_returned);
             space.quota_bytes += quota_bytes;
             space.free_bytes += free_bytes;
             load.largest_quotas = merge_largest(load.largest_quotas, [quota_bytes]);

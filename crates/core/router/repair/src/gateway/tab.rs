@@ -313,6 +313,10 @@ impl LocalTab {
                 self.claim_replicas(scope, serials);
                 self.is_inventory_complete = is_last;
             }
+            TabMessage::ArchiveEgress { byte_count } if self.record.is_archive => {
+                let total_bytes = &mut scope.statistics.archive_sent_bytes;
+                *total_bytes = total_bytes.saturating_add(byte_count);
+            }
             TabMessage::CountLastReplicas => self.inventory.request_count(),
             TabMessage::Status(status) => self.status = status,
             TabMessage::Stored { serial, capacity } => {
@@ -359,6 +363,7 @@ impl LocalTab {
                 self.evidence.handle_deletion_nonce(scope, request, nonce);
             }
             TabMessage::ArchiveInventory { .. }
+            | TabMessage::ArchiveEgress { .. }
             | TabMessage::IdentifyPacks(_)
             | TabMessage::Register(_)
             | TabMessage::Unregister
