@@ -4,7 +4,15 @@ import { createElement, getElement } from "../shared/dom";
 import { formatBytes } from "../shared/format";
 import { type Alert, listAlerts } from "./alerts";
 import { formatCount, formatDuration, formatSignedBytes } from "./format";
-import type { Gauges, HotTitle, Overview, RouterEntry, RouterStatus, TitleHealth, TitleState } from "./overview";
+import type {
+  Gauges,
+  HotTitle,
+  Overview,
+  RouterEntry,
+  RouterStatus,
+  TitleHealth,
+  TitleState,
+} from "./overview";
 
 const TITLE_BADGES: Record<TitleState, [style: string, text: string]> = {
   safe: ["ok", "Safe"],
@@ -38,7 +46,9 @@ function formatVisitLength(
 }
 
 function formatReturnRatio({ returned_count, counted_count }: Gauges["tabs"]): string | null {
-  return counted_count === 0 ? null : `${formatCount(Math.round((100 * returned_count) / counted_count))}%`;
+  return counted_count === 0
+    ? null
+    : `${formatCount(Math.round((100 * returned_count) / counted_count))}%`;
 }
 
 function renderFigures({ routers, gauges, costs }: Overview): void {

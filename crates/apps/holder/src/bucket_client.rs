@@ -2,7 +2,11 @@
 //!
 //! `object_store` limits a whole request to 30 s by default, and repeats it from its first byte.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use object_store::{
@@ -13,7 +17,7 @@ use object_store::{
     },
 };
 use rand::seq::SliceRandom;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep};
 
 /// Packs that are written at once. Each of more would take longer, and none would end sooner.
 pub(crate) const MAX_WRITE_COUNT: usize = 8;
@@ -23,6 +27,15 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The slowest rate at which a body may be transferred: one write's share of 1 Mbit/s.
 pub(crate) const MIN_BYTES_PER_S: f64 = 1e6 / 8.0 / MAX_WRITE_COUNT as f64;
+
+/// The factor by which a write may be slower than the latest finished one, which may have been alone on the link.
+const MAX_SLOWDOWN_FACTOR: f64 = 2.0 * MAX_WRITE_COUNT as f64;
+
+/// Bytes from which a write is a sample of the rate.
+const MIN_SAMPLE_LENGTH: usize = 256 << 10;
+
+/// Interval at which a write compares its duration with that of the latest finished one.
+const WRITE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The request extension that selects a connection. All pooled connections can be dead at once, as
 /// after an address change, so a request that tests the bucket or repeats another uses a new one.
@@ -47,6 +60,8 @@ pub(crate) struct BucketConnector;
 struct BucketService {
     pooled_clients: Clients,
     unpooled_clients: Clients,
+    /// The rate of the latest write that has finished, or 0 after a timeout.
+    write_bytes_per_s: Mutex<f64>,
 }
 
 #[derive(Debug)]
@@ -86,6 +101,7 @@ impl HttpConnector for BucketConnector {
         Ok(HttpClient::new(BucketService {
             pooled_clients: create_clients(options.clone())?,
             unpooled_clients: create_clients(options.with_pool_max_idle_per_host(0))?,
+            write_bytes_per_s: Mutex::default(),
         }))
     }
 }
@@ -106,9 +122,31 @@ impl HttpService for BucketService {
             let (parts, body) = clients.write_client.execute(request).await?.into_parts();
             Ok(HttpResponse::from_parts(parts, body.bytes().await?.into()))
         };
-        let duration = SILENCE_TIMEOUT + Duration::from_secs_f64(length as f64 / MIN_BYTES_PER_S);
-        (timeout(duration, exchange).await)
-            .map_err(|error| HttpError::new(HttpErrorKind::Timeout, error))?
+        let start = Instant::now();
+        let lock_rate = || self.write_bytes_per_s.lock().expect("no holder of the lock panics");
+        // A client cannot see how much of a body has arrived, so other writes show what the link allows.
+        let get_timeout = || {
+            let bytes_per_s = MIN_BYTES_PER_S.max(*lock_rate() / MAX_SLOWDOWN_FACTOR);
+            SILENCE_TIMEOUT + Duration::from_secs_f64(length as f64 / bytes_per_s)
+        };
+        let wait_for_timeout = async {
+            while start.elapsed() < get_timeout() {
+                sleep(WRITE_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            result = exchange => result.inspect(|response| {
+                // The latency, and not the link, determines the duration of a short write.
+                if response.status().is_success() && length >= MIN_SAMPLE_LENGTH {
+                    *lock_rate() = length as f64 / start.elapsed().as_secs_f64();
+                }
+            }),
+            () = wait_for_timeout => {
+                // The link may have become slow, so the repetition gets the longest time.
+                *lock_rate() = 0.0;
+                Err(HttpError::new(HttpErrorKind::Timeout, io::Error::from(io::ErrorKind::TimedOut)))
+            }
+        }
     }
 }
 
@@ -163,6 +201,25 @@ mod tests {
             tokio::try_join!(read_object, answer_request).unwrap();
             // Lets the connection return to its pool.
             sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn unanswered_write_ends_soon_after_a_fast_one_and_its_repetition_may_be_slow() {
+        let ((listener, bucket), path) = (create_bucket().await, "pack".into());
+        for (delay_s, is_stored) in [(0, true), (60, false), (120, true)] {
+            let answer_request = async {
+                let (mut stream, _) = listener.accept().await.unwrap();
+                stream.read_exact(&mut vec![0; 3 << 20]).await.unwrap();
+                skip_time(Duration::from_secs(delay_s)).await;
+                let response =
+                    b"HTTP/1.1 200 OK\r\nconnection: close\r\netag: 1\r\ncontent-length: 0\r\n\r\n";
+                stream.write_all(response).await.ok();
+                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
+            };
+            let (result, ()) =
+                tokio::join!(bucket.put(&path, vec![0; 3 << 20].into()), answer_request);
+            assert_eq!(result.is_ok(), is_stored, "delay_s={delay_s}");
         }
     }
 

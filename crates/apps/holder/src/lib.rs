@@ -10,6 +10,7 @@ mod health;
 mod location;
 mod monitor;
 mod pack_store;
+mod preemption;
 mod process;
 mod range_cache;
 mod store;

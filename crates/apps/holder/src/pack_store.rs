@@ -581,6 +581,10 @@ impl Store for PackStore {
         })
     }
 
+    fn is_remote(&self) -> bool {
+        self.get_directory().is_none()
+    }
+
     fn has_downloaded_since(&self, pack: PackRef, start: Instant) -> bool {
         self.range_cache.get_arrival_time(pack).is_some_and(|time| time > start)
     }

@@ -6,12 +6,15 @@ use blindcast_format::{BlockRange, ClusterId, PackRef, Slice, VerifiedSlice};
 use blindcast_holder_core::store::RecordError;
 use blindcast_holder_core::{ReadError, StoreToken, Tab, TabEvent, WriteError};
 use blindcast_native::Handle;
+use blindcast_protocol::Priority;
 use bytes::Bytes;
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver},
     task::JoinSet,
     time::{Instant, sleep},
 };
+
+use crate::preemption::Preemption;
 
 /// A read or check that takes longer has failed, as on a network volume whose server is down.
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -81,6 +84,11 @@ pub trait Store: Send + Sync + 'static {
         blocks: BlockRange,
     ) -> impl Future<Output = Result<Slice, StoreError>> + Send;
 
+    /// Returns whether reads cross a network, and resume where an aborted one ended.
+    fn is_remote(&self) -> bool {
+        false
+    }
+
     /// Returns whether bytes of the record of `pack` have arrived over a network since `start`.
     fn has_downloaded_since(&self, _pack: PackRef, _start: Instant) -> bool {
         false
@@ -110,12 +118,14 @@ pub async fn serve_store(
     store: Arc<impl Store>,
 ) -> anyhow::Result<()> {
     let (sender, mutations) = mpsc::unbounded_channel();
+    let preemption = Arc::new(Preemption::default());
     let dispatch = async {
         let mut last_refusal = None;
         while let Some(event) = events.recv().await {
             let mutation = match event {
                 TabEvent::ReadSlice { token, pack, blocks } => {
-                    tokio::spawn(answer_read(tab.clone(), store.clone(), token, pack, blocks));
+                    let (tab, store) = (tab.clone(), store.clone());
+                    tokio::spawn(answer_read(tab, store, preemption.clone(), token, pack, blocks));
                     continue;
                 }
                 TabEvent::Refused { reason } => {
@@ -140,6 +150,7 @@ pub async fn serve_store(
     };
     tokio::select! {
         () = dispatch => {}
+        () = preemption.schedule_pauses() => {}
         () = apply_mutations(&tab, &store, mutations) => {}
     }
     Ok(())
@@ -148,6 +159,7 @@ pub async fn serve_store(
 async fn answer_read(
     tab: Handle<Tab>,
     store: Arc<impl Store>,
+    preemption: Arc<Preemption>,
     token: StoreToken,
     pack: PackRef,
     blocks: BlockRange,
@@ -162,8 +174,16 @@ async fn answer_read(
             sleep(CANCELLATION_INTERVAL).await;
         }
     };
+    let start_read = || store.read_slice(pack, blocks);
+    let read = async {
+        match token.get_priority().filter(|_| store.is_remote()) {
+            Some(priority) if priority <= Priority::Seek => preemption.run_seek(start_read()).await,
+            Some(priority) if priority.is_repair() => preemption.run_repair(start_read).await,
+            _ => start_read().await,
+        }
+    };
     let result = tokio::select! {
-        result = store.read_slice(pack, blocks) => result,
+        result = read => result,
         () = wait_for_cancellation => return,
     };
     if let Err(error) = &result {

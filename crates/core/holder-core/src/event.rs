@@ -1,6 +1,7 @@
 //! Requests from a tab to its driver.
 
 use blindcast_format::{BlockRange, ClusterId, PackRef, PackSerial, Payload, VerifiedSlice};
+use blindcast_protocol::Priority;
 use blindcast_transfer::ReadToken;
 
 /// Matches `Tab::complete_read` to a `TabEvent::ReadSlice`.
@@ -9,6 +10,14 @@ pub struct StoreToken {
     pub(crate) purpose: ReadPurpose,
     pub(crate) serial: PackSerial,
     pub(crate) blocks: BlockRange,
+}
+
+impl StoreToken {
+    /// Returns `None` for a read of the tab's own.
+    pub fn get_priority(&self) -> Option<Priority> {
+        let ReadPurpose::Peer(token) = self.purpose else { return None };
+        Some(token.get_priority())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -85,7 +85,7 @@ pub fn list_problems(report: &Report) -> Vec<String> {
     violations.chain(report.upload.errors.iter().cloned()).chain(incomplete).collect()
 }
 
-fn list_occurrences(report: &Report) -> [(&'static str, bool); 11] {
+fn list_occurrences(report: &Report) -> [(&'static str, bool); 12] {
     let is_counted = |name: &str| {
         let routers = report.extra["sim"]["routers"].as_array().into_iter().flatten();
         routers.filter_map(|router| router["repair"][name].as_u64()).any(|count| count > 0)

@@ -81,7 +81,7 @@ impl FaultProfile {
     pub const SECOND_CYCLE: [Self; 3] = [Self::Undeletion, Self::CutLink, Self::DownloadLimits];
 
     /// The first seed of [`Self::THIRD_CYCLE`], which has all seeds from there on.
-    pub const THIRD_CYCLE_START: u64 = 5_000_000_000;
+    pub const THIRD_CYCLE_START: u64 = 4_200_000_000;
 
     pub const THIRD_CYCLE: [Self; 3] =
         [Self::ReturningTabs, Self::LyingReturns, Self::DestroyedArchive];
