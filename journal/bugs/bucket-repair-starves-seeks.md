@@ -1,4 +1,4 @@
-# Repair from a bucket starved seeks (open)
+# Repair from a bucket starved seeks
 
 **Found by** an independent model-run test of storage, with a mock bucket.
 
@@ -24,4 +24,11 @@ read together is fetched twice. PUTs and downloads still compete with seeks as e
 and beside three viewers reached 21% in 152 s, with 94 failed copies. The gate never admitted a third download, however idle the link was. Slow repair
 risks data, so the change was reverted. A gate would have to raise its limit while the total rate rises.
 
-**Test.** `tests/known-bugs/history/bucket-repair-starves-seeks.py`, which is expected to fail.
+**Fix.** No limit on repair. While a seek's read from the bucket is older than 200 ms, repair's reads are aborted, and they resume from the bytes that
+have arrived (`preemption.rs`). Each second in which repair runs earns one second of such a pause, up to 8 s, so a bucket that is slow for another reason
+halves repair's rate at most. In one run of the script on a loaded machine, none of 16 seeks was late: 735 to 1,528 ms.
+
+**Cost.** A pause closes the connections of repair, and each read that resumes is a further request. Playback and PUTs still share the link with repair as equals.
+The bucket with 1 MB/s per connection that undid the first attempt was not run again.
+
+**Test.** `repair_yields_to_slow_seeks_but_keeps_half_of_the_time`.

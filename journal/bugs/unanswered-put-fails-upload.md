@@ -1,4 +1,4 @@
-# One unanswered PUT failed an upload (open)
+# One unanswered PUT failed an upload
 
 **Found by** an independent model-run test of storage, with a mock bucket.
 
@@ -15,4 +15,9 @@ waits for all earlier writes. A bucket that applies an abandoned PUT after the p
 **Undone.** In an independent model-run test with a healthy bucket and an uplink of 1 Mbit/s, an upload that had been saved in 171 s failed, with 13 PUTs
 instead of 6. A duplicate ran at all times, and none could finish. A slow link is commoner than a silent bucket, so the change was reverted.
 
-**Test.** `tests/known-bugs/history/unanswered-put-fails-upload.py`, which is expected to fail.
+**Fix.** No duplicate. A PUT ends after 30 s plus its length at a sixteenth of the rate of the latest finished PUT, and never later than before.
+On 1 Mbit/s that is the former timeout. After a timeout the rate is forgotten, so the repetition gets the longest time. The script's upload was saved after 32 s (one run).
+
+**Cost.** If the link falls to under a sixteenth at once, a PUT can be lost after about 30 s. An archive that has finished no long PUT since its start or its last timeout still waits the longest time.
+
+**Test.** `unanswered_write_ends_soon_after_a_fast_one_and_its_repetition_may_be_slow`.
