@@ -58,6 +58,7 @@ struct Target {
     nonce: Option<DeletionNonce>,
 }
 
+#[derive(Clone)]
 pub struct Plan {
     pub serial: PackSerial,
     pub targets: Vec<TabRecord>,

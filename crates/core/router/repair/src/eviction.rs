@@ -2,7 +2,7 @@
 //!
 //! A replica is worth the risk of its pack without it. The gate in `audit` decides whether it is deleted.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cell::OnceCell, collections::VecDeque, time::Duration};
 
 use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial};
@@ -41,11 +41,12 @@ type Valued<T> = (Risk, T);
 type Request = Valued<Option<PackRef>>;
 
 /// A replica that may give way.
-#[derive(Clone, Copy)]
 struct Candidate {
     serial: PackSerial,
     /// The holder of a replica that does not count. The gate chooses among the counted ones.
     excluded_holder: Option<TabRecord>,
+    /// The plan that depends on no request. Hundreds of requests may try one candidate.
+    plan: OnceCell<Option<Plan>>,
 }
 
 #[derive(Default)]
@@ -168,7 +169,10 @@ fn find_candidate(
         && replica_count >= directory.get_sufficient_count(serial)
     {
         let value = directory.compute_risk(serial, replica_count + excluded.len() - 1);
-        return Some((value, Candidate { serial, excluded_holder: Some(holder) }));
+        return Some((
+            value,
+            Candidate { serial, excluded_holder: Some(holder), plan: OnceCell::new() },
+        ));
     }
     let value = match (replica_count, entry.health.archive_count) {
         // The uploader would have to send the pack again.
@@ -182,7 +186,7 @@ fn find_candidate(
         _ => directory.compute_risk(serial, replica_count - 1),
     };
     let value = value.max(coordinator.space.get_backfill_risk(serial));
-    Some((value, Candidate { serial, excluded_holder: None }))
+    Some((value, Candidate { serial, excluded_holder: None, plan: OnceCell::new() }))
 }
 
 fn is_parity(scope: &Scope, serial: PackSerial) -> bool {
@@ -199,18 +203,15 @@ fn plan_eviction(
     is_exhaustive: bool,
 ) -> Option<Plan> {
     let is_target = |target: &TabRecord| is_useful(scope, request, target);
-    let allows_any_position = is_exhaustive && request.0 >= SINGLE_DISK_RISK;
-    match candidate.excluded_holder {
-        Some(holder) if !is_target(&holder) => None,
-        Some(holder) => {
-            deletions.plan_excluded_eviction(scope.directory, candidate.serial, &holder)
-        }
-        None => deletions
-            .plan_eviction(scope, candidate.serial, |target| {
-                !allows_any_position || is_target(target)
-            })
-            .filter(|plan| plan.targets.iter().all(is_target)),
+    let Candidate { serial, excluded_holder, plan } = candidate;
+    if excluded_holder.is_none() && is_exhaustive && request.0 >= SINGLE_DISK_RISK {
+        return deletions.plan_eviction(scope, *serial, is_target);
     }
+    let plan = plan.get_or_init(|| match excluded_holder {
+        Some(holder) => deletions.plan_excluded_eviction(scope.directory, *serial, holder),
+        None => deletions.plan_eviction(scope, *serial, |_| true),
+    });
+    plan.as_ref().filter(|plan| plan.targets.iter().all(is_target)).cloned()
 }
 
 /// Returns whether `request` could use space on `target`. Routers relay no copy of an archived pack
