@@ -33,9 +33,6 @@ const LENGTH_LOOKUP_COUNT: usize = 128;
 /// Share of the quotas that uploads and extra replicas leave free, so that a copy starts at once.
 const REPAIR_RESERVE_PERCENT: u64 = 6;
 
-/// Time without a change in the number of last replicas, after which their packs cannot use the free space.
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
-
 pub(crate) struct Capacity {
     pub(crate) statistics: CapacityStatistics,
     pub(crate) mean_pack_length: u32,
@@ -55,8 +52,6 @@ pub(crate) struct Capacity {
     pub(crate) has_bucket: bool,
     /// `None` while a router or an enrolled archive is missing, which may have any pack.
     pub(crate) lost_packs: Option<LostPacks>,
-    /// The number of unarchived packs with one replica, and when it last changed.
-    endangered: (u64, Timestamp),
     length_cursor: usize,
     samples: VecDeque<(Timestamp, f64)>,
 }
@@ -75,7 +70,6 @@ impl Default for Capacity {
             has_single_archive: false,
             has_bucket: false,
             lost_packs: None,
-            endangered: Default::default(),
             length_cursor: 0,
             samples: VecDeque::new(),
         }
@@ -163,12 +157,8 @@ impl Capacity {
             scope.list_loads().map(|load| get_count(&load.direct)).sum::<u64>()
         };
         let free_pack_count = sum_direct(|space| space.free_pack_count);
-        if self.endangered.0 != endangered_count {
-            self.endangered = (endangered_count, scope.now);
-        }
         // The factor allows for free space that is on a pack's own holder, or too short for it.
-        self.is_space_reserved = free_pack_count < 4 * endangered_count
-            && scope.now - self.endangered.1 < RESERVATION_TIMEOUT;
+        self.is_space_reserved = free_pack_count < 4 * endangered_count;
         let reserve_bytes = sum_direct(|space| space.quota_bytes) / 100 * REPAIR_RESERVE_PERCENT;
         self.reserve_deficit_count =
             (reserve_bytes / u64::from(self.mean_pack_length)).saturating_sub(free_pack_count);
