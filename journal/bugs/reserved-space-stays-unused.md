@@ -5,5 +5,5 @@
 **Attempts** (simulated, sweep seed 27 with six parity packs). Releasing the space while no mean pack fits left 35 packs that fitted without a replica. Releasing it
 after 10 s in which the number of last replicas did not change left 3, which evictions and refills then kept in turn.
 
-**Undone.** With the second, sweep seed 32315 ended with a pack on one tab. A long pack may need several evictions on one tab, and short packs probably refilled each gap
-in between. A last replica is worth more than these third ones.
+**Undone.** Neither fixes it. A long pack may also need several evictions on one tab, and short packs could refill each gap in between. A last replica is
+worth more than these third ones.

@@ -134,6 +134,9 @@ pub struct Deletions {
     pending: FxHashMap<DeletionKey, Deletion>,
     /// Each with the holder that was asked, and the stage that awaits its answer.
     requests: FxHashMap<RequestId, (DeletionKey, PeerId, Stage)>,
+    /// The tabs that have issued no nonce for an excluded replica, each until it is asked again. One
+    /// tab can have hundreds of the cheapest replicas, which would otherwise block all evictions.
+    refusing_tabs: FxHashMap<PeerId, Timestamp>,
     has_queued_barrier: bool,
     is_barrier_sent: bool,
     /// The last examined pack of a deleted title.
@@ -146,6 +149,7 @@ impl Deletions {
             order_key: blake3::derive_key("blindcast v1 deletion order", &config.cluster_secret),
             pending: FxHashMap::default(),
             requests: FxHashMap::default(),
+            refusing_tabs: FxHashMap::default(),
             has_queued_barrier: false,
             is_barrier_sent: false,
             retained_cursor: PackSerial(0),
@@ -153,6 +157,7 @@ impl Deletions {
     }
 
     pub fn handle_tick(&mut self, scope: &mut Scope) {
+        self.refusing_tabs.retain(|_, end| *end > scope.now);
         let mut overdue = Vec::new();
         self.pending.retain(|key, deletion| {
             // One tab that withholds its nonce does not keep the pack on the others.
@@ -161,6 +166,12 @@ impl Deletions {
                 && deletion.targets.iter().any(|target| target.nonce.is_some())
             {
                 overdue.push(*key);
+            }
+            if let [Target { address, condition, nonce: None }] = deletion.targets[..]
+                && condition.exclusion.is_some()
+                && deletion.expiry + SCAN_INTERVAL <= scope.now + DELETION_TIMEOUT
+            {
+                self.refusing_tabs.insert(address.id, deletion.expiry + DELETION_TIMEOUT);
             }
             let is_expired = deletion.expiry <= scope.now;
             if is_expired
@@ -292,6 +303,7 @@ impl Deletions {
         let replica_count = directory.get_pack(serial).get_replica_count().min(REPLICA_COUNT);
         let retained_count = directory.get_sufficient_count(serial).max(replica_count);
         self.plan_deletion(directory, serial, target, retained_count)
+            .filter(|_| !self.refusing_tabs.contains_key(&target.address.id))
     }
 
     /// Returns the counted holders in their secret order.
@@ -409,10 +421,12 @@ impl Deletions {
     fn advance_deletion(&mut self, scope: &mut Scope, key: DeletionKey) {
         let Some(deletion) = self.pending.get_mut(&key) else { return };
         let completed = std::mem::replace(&mut deletion.stage, Stage::Finished);
-        deletion.targets.retain(|target| target.nonce.is_some());
-        if deletion.targets.is_empty() || !deletion.is_permitted(scope) {
+        if deletion.targets.iter().all(|target| target.nonce.is_none())
+            || !deletion.is_permitted(scope)
+        {
             return;
         }
+        deletion.targets.retain(|target| target.nonce.is_some());
         let plan = &deletion.plan;
         if completed == Stage::Nonces && plan.is_last() {
             (deletion.stage, self.has_queued_barrier) = (Stage::BarrierQueued, true);

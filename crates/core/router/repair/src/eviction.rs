@@ -75,9 +75,12 @@ impl Evictor {
         // its booking meanwhile.
         let Some(leased_serials) = scope.catalog.list_booked_serials() else { return };
         let (mut evicted_serials, mut last_count) = (FxHashSet::default(), 0);
+        // Several evictions of short packs rarely meet on one tab, and a last replica cannot wait for that.
+        let urgent_packs = requests.iter().filter(|(risk, _)| *risk > UPLOAD_RISK);
+        let urgent_length = urgent_packs.filter_map(|(_, pack)| Some(pack.as_ref()?.length)).max();
         // With few packs, the last holders of this coordinator's may all be of no use.
         for is_exhaustive in [false, true] {
-            let sample = sample_packs(scope, is_exhaustive).into_iter();
+            let sample = sample_packs(scope, is_exhaustive || urgent_length.is_some()).into_iter();
             let is_spared = |serial: &PackSerial| {
                 evicted_serials.contains(serial)
                     || (scope.directory.get_pack(*serial).state != PackState::Unsaved
@@ -90,7 +93,14 @@ impl Evictor {
             candidates.sort_by_cached_key(|(value, candidate)| {
                 let holder = candidate.excluded_holder.as_ref();
                 let arrival = holder.and_then(|holder| scope.directory.get_arrival_time(holder));
-                (value.0.checked_ilog10(), arrival, *value)
+                let get_length =
+                    || Some(scope.catalog.get_pack(candidate.serial).to_pack_ref()?.length);
+                let missing_bytes =
+                    urgent_length.map(|length| length.saturating_sub(get_length().unwrap_or(0)));
+                // Lengths that differ by less than a quarter count as equal.
+                let shortness =
+                    missing_bytes.zip(urgent_length).map(|(missing, length)| 4 * missing / length);
+                (value.0.checked_ilog10(), shortness, arrival, *value)
             });
             let plan_eviction = |request: &Request, candidate: &Candidate| {
                 plan_eviction(scope, deletions, request, candidate, is_exhaustive)

@@ -3,7 +3,7 @@
 use blindcast_holder_core::TabLimits;
 use blindcast_protocol::{
     Message,
-    storage::{StorageMessage, TabMessage},
+    storage::{GatewayMessage, StorageMessage, TabMessage},
 };
 use blindcast_sim::{ActorId, Control};
 use blindcast_testkit::plan::Behavior;
@@ -121,4 +121,23 @@ fn spare_replicas_give_way_to_an_upload() {
     cluster.world.run_for(seconds(30));
     cluster.save_title(1, 40);
     assert!(cluster.list_replica_counts().iter().all(|count| *count >= 3));
+}
+
+#[test]
+fn spare_replicas_of_a_tab_that_deletes_none_do_not_block_other_evictions() {
+    let mut cluster = Cluster::preload(1, 2, 100, 128 << 10);
+    let is_endangered = |index| index == 0;
+    let holders = [(); 3].map(|()| cluster.start_holder(get_link(), 0, is_endangered));
+    for _ in 0..3 {
+        cluster.start_holder(get_link(), 0, |index| !is_endangered(index));
+    }
+    cluster.world.run_for(seconds(30));
+    let tab = cluster.start_returning_holder(0, |index| !is_endangered(index));
+    cluster.world.intercept_received(tab, |_, message| {
+        let Message::Storage(StorageMessage::FromGateway(order)) = message else { return true };
+        !matches!(order, GatewayMessage::IssueDeletionNonce { .. })
+    });
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders[..2]);
+    cluster.wait_until(seconds(40), |counts| counts[0] >= 2);
 }
