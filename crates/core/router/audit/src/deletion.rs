@@ -303,7 +303,11 @@ impl Deletions {
         let replica_count = directory.get_pack(serial).get_replica_count().min(REPLICA_COUNT);
         let retained_count = directory.get_sufficient_count(serial).max(replica_count);
         self.plan_deletion(directory, serial, target, retained_count)
-            .filter(|_| !self.refusing_tabs.contains_key(&target.address.id))
+    }
+
+    /// Returns whether `tab` has lately left the deletion of an excluded replica unanswered or refused.
+    pub fn is_refusing(&self, tab: PeerId) -> bool {
+        self.refusing_tabs.contains_key(&tab)
     }
 
     /// Returns the counted holders in their secret order.

@@ -86,8 +86,9 @@ impl Evictor {
                     || (scope.directory.get_pack(*serial).state != PackState::Unsaved
                         && (coordinator.is_pinned(*serial) || leased_serials.contains(serial)))
             };
-            let candidates = (sample.filter(|serial| !is_spared(serial)))
-                .filter_map(|serial| find_candidate(scope, coordinator, capacity, serial));
+            let candidates = (sample.filter(|serial| !is_spared(serial))).filter_map(|serial| {
+                find_candidate(scope, coordinator, capacity, deletions, serial)
+            });
             let mut candidates = Vec::from_iter(candidates);
             // Among values of one magnitude, space is of most use on the tabs that are likely to stay.
             candidates.sort_by_cached_key(|(value, candidate)| {
@@ -162,6 +163,7 @@ fn find_candidate(
     scope: &Scope,
     coordinator: &Coordinator,
     capacity: &Capacity,
+    deletions: &Deletions,
     serial: PackSerial,
 ) -> Option<Valued<Candidate>> {
     let directory = &*scope.directory;
@@ -169,7 +171,10 @@ fn find_candidate(
     let (replica_count, is_unsaved) =
         (entry.get_replica_count(), entry.state == PackState::Unsaved);
     let excluded = directory.list_excluded(serial).filter(|(holder, reason)| {
-        holder.is_responsive && !holder.is_archive && !needs_cleanup(holder, *reason)
+        holder.is_responsive
+            && !holder.is_archive
+            && !needs_cleanup(holder, *reason)
+            && !deletions.is_refusing(holder.address.id)
     });
     let excluded = Vec::from_iter(excluded);
     let first_excluded = excluded.iter().min_by_key(|(holder, reason)| {
