@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use blindcast_format::{MAX_TICKET_RENTAL_COUNT, TitleId};
+use blindcast_format::{MAX_TICKET_RENTAL_COUNT, RentalId, TitleId};
 use blindcast_keys::{Link, encode_ticket};
 
 use crate::{
@@ -81,7 +81,7 @@ pub(crate) struct Access {
     pub(crate) link: Option<(Link, RevisionId)>,
     pub(crate) waiting_room: Option<(WaitingRoom, RevisionId)>,
     /// The ID of each rental whose period `link` starts, and the seconds that it could still wait.
-    pub(crate) waits_s: Vec<(u64, u64)>,
+    pub(crate) waits_s: Vec<(RentalId, u64)>,
     /// `None` if there is no link.
     pub(crate) proof: Option<LinkProof>,
     pub(crate) versions: Vec<Version>,
@@ -198,8 +198,9 @@ pub(crate) fn issue_access(
     let version = preferred.or(versions.first());
     let started = version.filter(|version| version.find_playable_rental().is_some());
     let started = started.into_iter().flat_map(|version| &version.rentals);
-    let mut started_waits_s =
-        Vec::from_iter(started.filter_map(|rental| Some((rental.id, *waits_s.get(&rental.id)?))));
+    let mut started_waits_s = Vec::from_iter(
+        started.filter_map(|rental| Some((rental.public_id, *waits_s.get(&rental.id)?))),
+    );
     let link = version.map(|version| {
         let is_extended = |rental: &&Rental| {
             (version.rentals.iter()).any(|other| {

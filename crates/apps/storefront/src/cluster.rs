@@ -36,6 +36,9 @@ use crate::{
 /// Age up to which the routers' answer about a title serves requests that spend nothing.
 pub(crate) const CHECK_VALIDITY: Duration = Duration::from_secs(5);
 
+/// Purchases within this time share one check, whose transactions would otherwise outnumber theirs.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
 /// A viewer waits this long for a check, and otherwise gets the previous answer.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -389,6 +392,9 @@ impl Storefront {
         if check_time.is_some_and(|time| time + max_age > start) {
             return Ok(());
         }
+        if let Some(time) = *check_time {
+            sleep(MIN_CHECK_INTERVAL.saturating_sub(time.elapsed())).await;
+        }
         let question_time = Instant::now();
         let read_revisions = self.database.transact(move |store| {
             let ids = store.list_revisions_in_use(title_id)?.into_iter();
@@ -518,12 +524,12 @@ impl Storefront {
     }
 
     /// Refuses a title that was deleted or taken down, so that nobody rents what cannot play.
-    pub(crate) async fn get_available_title(
+    pub(crate) fn get_available_title(
         &self,
+        store: &Store,
         title_id: TitleId,
-        max_age: Duration,
     ) -> ApiResult<StoredTitle> {
-        match self.refresh_title(title_id, max_age).await? {
+        match self.apply_unsaved_denial(store.get_title(title_id)?) {
             StoredTitle { denial: Some(denial), .. } => Err(ApiError::Withdrawn(denial)),
             title => Ok(title),
         }

@@ -37,6 +37,9 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wa
     style-src 'self'; font-src 'self'; img-src 'self' data:; media-src blob:; worker-src 'self' blob:; \
     connect-src 'self' ws: wss: http: https:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
 
+/// Bytes. Each read is a round trip to another thread, and one covers the player's compressed module.
+const FILE_READ_LENGTH: usize = 512 << 10;
+
 /// Bytes of a claim or a payment event.
 const MAX_BODY_LENGTH: usize = 64 << 10;
 
@@ -80,7 +83,10 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
             .fallback_service(
                 Router::new()
                     .fallback_service(
-                        ServeDir::new(&directory).precompressed_br().precompressed_gzip(),
+                        ServeDir::new(&directory)
+                            .with_buf_chunk_size(FILE_READ_LENGTH)
+                            .precompressed_br()
+                            .precompressed_gzip(),
                     )
                     .layer(middleware::from_fn(fallback::explain_missing_page)),
             )

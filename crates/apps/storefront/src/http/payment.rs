@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
@@ -75,7 +76,7 @@ pub(super) async fn start_checkout(
 }
 
 async fn create_checkout(
-    storefront: &Storefront,
+    storefront: &Arc<Storefront>,
     offer: OfferId,
     terms: Option<String>,
     address: IpAddr,
@@ -85,9 +86,10 @@ async fn create_checkout(
         return Err(ApiError::NotFound("payment page"));
     }
     let (viewer, jar) = identify_buyer(storefront, headers)?;
-    let title_id = storefront.get_available_title(offer.title_id, Duration::ZERO).await?.id;
+    storefront.check_title(offer.title_id, Duration::ZERO).await?;
+    let state = storefront.clone();
     let create_order = storefront.database.transact(move |store| {
-        let title = store.get_title(title_id)?;
+        let title = state.get_available_title(store, offer.title_id)?;
         title.check_terms(&offer.scope, terms.as_deref())?;
         let revision = store.get_revision(title.revision_id)?;
         let label = offer.scope.create_label(&revision.metadata);

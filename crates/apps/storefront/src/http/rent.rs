@@ -48,9 +48,12 @@ pub(super) async fn claim_offer(
     let offer: OfferId = parse_id(&offer, "offer")?;
     let (viewer, jar) = identify_buyer(&storefront, &headers)?;
     let max_age = if voucher.is_some() { std::time::Duration::ZERO } else { CHECK_VALIDITY };
-    storefront.get_available_title(offer.title_id, max_age).await?;
+    storefront.check_title(offer.title_id, max_age).await?;
+    let state = storefront.clone();
     let claim = storefront.database.transact(move |store| {
-        store.get_title(offer.title_id)?.check_terms(&offer.scope, terms.as_deref())?;
+        state
+            .get_available_title(store, offer.title_id)?
+            .check_terms(&offer.scope, terms.as_deref())?;
         store.claim_offer(viewer, &offer, voucher.as_deref())
     });
     claim.await.map(|()| (jar, Json(json!({}))))

@@ -218,7 +218,7 @@ showing_id,
         viewer: ViewerId,
         title_id: TitleId,
     ) -> ApiResult<Vec<Order>> {
-        let sql = "SELECT * FROM orders WHERE viewer = ? AND title_id = ?
+        let sql = "SELECT * FROM orders WHERE viewer = ? AND title_id || '' = ?
             AND (created_at > ? OR session_id IS NOT NULL)
             AND paid_at IS NULL AND refunded_at IS NULL AND is_canceled = 0";
         let start_s = self.now_s as i64 - PENDING_DURATION_S as i64;

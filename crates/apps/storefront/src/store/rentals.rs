@@ -92,7 +92,7 @@ impl Store<'_> {
         viewer: ViewerId,
         title_id: Option<TitleId>,
     ) -> ApiResult<Vec<Rental>> {
-        let sql = "SELECT * FROM rentals WHERE viewer = ?1 AND (?2 IS NULL OR title_id = ?2)
+        let sql = "SELECT * FROM rentals WHERE viewer = ?1 AND (?2 IS NULL OR title_id || '' = ?2)
             ORDER BY id DESC LIMIT ?3";
         let viewer = self.resolve_viewer(viewer)?;
         let parameters = (viewer.0, title_id.map(|id| id.to_string()), MAX_LISTED_RENTAL_COUNT);
@@ -231,13 +231,14 @@ impl Store<'_> {
     }
 
     /// Starts the period of a rental that has waited for its first link, `wait_s` before its latest start.
-    pub(crate) fn start_rental(&self, rental_id: u64, wait_s: u64) -> ApiResult<()> {
-        // A clock that is behind must not start it before its purchase.
+    pub(crate) fn start_rental(&self, public_id: RentalId, wait_s: u64) -> ApiResult<()> {
+        // A clock that is behind must not start it before its purchase. Concurrent starts would
+        // conflict on the last page of the index of `id`.
         let sql = "UPDATE rentals SET starts_at = starts_at - min(?2, delay_s), expires_at = expires_at - min(?2, delay_s),
                 extension_s = extension_s - min(?2, delay_s), delay_s = delay_s - min(?2, delay_s),
                 is_waiting = FALSE, loss_sequence = ?3, start_sequence = ?3
-            WHERE id = ?1";
-        self.execute(sql, (rental_id, wait_s, self.get_next_loss_sequence()?)).map(drop)
+            WHERE public_id = ?1";
+        self.execute(sql, (public_id.to_string(), wait_s, self.get_next_loss_sequence()?)).map(drop)
     }
 
     /// Returns the ID of the newest rental, or 0.

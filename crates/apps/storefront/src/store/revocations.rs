@@ -130,7 +130,7 @@ impl Store<'_> {
     }
 
     fn find_rental_id(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<Option<u64>> {
-        let sql = "SELECT id FROM rentals WHERE public_id = ? AND title_id = ?";
+        let sql = "SELECT id FROM rentals WHERE public_id = ? AND title_id || '' = ?";
         let parameters = (public_id.to_string(), title_id.to_string());
         Ok(self.query_rows(sql, parameters, |row| row.get(0))?.pop())
     }

@@ -1,5 +1,7 @@
 -- The schema that the numbered migrations give SQLite. They explain the columns.
 -- Titles and revisions are never deleted, so nothing locks their rows to check a foreign key.
+-- Nor are rentals that have an order or a voucher. A check would read the last page of their index,
+-- to which all concurrent purchases write.
 
 CREATE TABLE schema_version (version BIGINT NOT NULL);
 
@@ -156,7 +158,7 @@ CREATE TABLE vouchers (
     code_hash BYTEA PRIMARY KEY,
     title_id TEXT COLLATE "C" NOT NULL,
     scope TEXT NOT NULL,
-    rental_id BIGINT REFERENCES rentals,
+    rental_id BIGINT,
     is_returned BOOLEAN NOT NULL DEFAULT FALSE
 );
 CREATE INDEX vouchers_by_rental ON vouchers (rental_id) WHERE rental_id IS NOT NULL;
@@ -170,7 +172,7 @@ CREATE TABLE orders (
     currency TEXT COLLATE "C" NOT NULL,
     rental_period_s BIGINT NOT NULL,
     created_at BIGINT NOT NULL,
-    rental_id BIGINT REFERENCES rentals,
+    rental_id BIGINT,
     revision_id BIGINT,
     is_canceled BIGINT NOT NULL DEFAULT 0,
     session_id TEXT,
