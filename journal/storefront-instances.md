@@ -25,7 +25,7 @@ One lock for all writers would allow one purchase per 25 round trips and a flush
 
 - Each rental advanced two counters in the row `clock`, so all purchases would conflict. Its record's index is now a sequence. Its `loss_sequence` is
   that of an open batch, which the next heartbeat closes. The heartbeat file is written after the commit, so it is never ahead of the database.
-- Every transaction takes a shared table lock before its snapshot. After six conflicts it takes that lock exclusively, so a compensation of 30,000 rentals
+- Every transaction takes a shared table lock before its snapshot. After losing for 3 s it takes that lock exclusively, so a compensation of 30,000 rentals
   cannot starve. An advisory lock would not do: its `SELECT` takes the snapshot before it waits.
 - Sequential scans are off, because a scan of a small table conflicts with every insert, and a prepared statement keeps its plan.
 - A transaction remembers its reads until its next write. The rules ask for the title and the viewer's alias many times.

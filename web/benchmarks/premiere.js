@@ -15,7 +15,7 @@ import { scheduleShowing, startInstances, startProxy } from "./instances.js";
 import { createShapedNamespace } from "./shaped-link.js";
 
 const BROWSER_COUNT = Number(process.argv[2] ?? 20);
-const WAIT_S = 40;
+const WAIT_S = 30;
 
 /** `end` is the cumulative share of the viewers. */
 const LINKS = [

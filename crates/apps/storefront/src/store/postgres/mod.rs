@@ -9,7 +9,7 @@ mod url;
 use std::{
     sync::{Mutex, MutexGuard, PoisonError},
     thread::sleep,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -28,8 +28,9 @@ use crate::error::{ApiError, ApiResult};
 /// Per instance. PostgreSQL's default of 100 connections then serves seven instances and a backup.
 pub(super) const MAX_CONNECTION_COUNT: usize = 12;
 
-/// Conflicts after which a transaction takes the exclusive lock.
-const MAX_OPTIMISTIC_ATTEMPT_COUNT: u32 = 6;
+/// Time after which a transaction that keeps losing takes the exclusive lock. That stalls all others,
+/// so a purchase with a few conflicts must not.
+const MAX_OPTIMISTIC_DURATION: Duration = Duration::from_secs(3);
 
 /// The upper bound of the random delay before a repetition, for each conflict so far.
 const RETRY_DELAY: Duration = Duration::from_millis(4);
@@ -196,9 +197,9 @@ impl Postgres {
         now_ms: Option<u64>,
         mut operation: impl FnMut(&Store) -> ApiResult<T>,
     ) -> ApiResult<T> {
-        let mut conflict_count = 0;
+        let (start, mut conflict_count) = (Instant::now(), 0);
         loop {
-            let is_starved = conflict_count >= MAX_OPTIMISTIC_ATTEMPT_COUNT;
+            let is_starved = conflict_count > 1 && start.elapsed() >= MAX_OPTIMISTIC_DURATION;
             let locking = if is_starved { Locking::Exclusive } else { locking };
             let (connection, clock_ms) = self.begin_transaction(locking)?;
             let Instance { session, identity } = &connection;
