@@ -39,7 +39,12 @@ export async function startInstances(cluster, count) {
         "--data-dir",
         index === 0 ? cluster.storefront.data_dir : join(cluster.directory, `instance-${index}`),
       ],
-      ...["--web-dir", "web/dist/storefront", "--checkout-url", "https://payment.invalid/"],
+      ...[
+        "--web-dir",
+        join(process.env.BLINDCAST_WEB_DIR ?? "web/dist", "storefront"),
+        "--checkout-url",
+        "https://payment.invalid/",
+      ],
       ...["--webhook-secret", `whsec_${WEBHOOK_KEY}`],
     );
     await waitUntil("the instance has started", isRunning);
