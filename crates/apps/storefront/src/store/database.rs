@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use super::{
     heartbeat::HeartbeatFile,
     postgres::{DatabaseUrl, MAX_CONNECTION_COUNT, Postgres},
-    sqlite::{FILE_NAME, Sqlite},
+    sqlite::{FILE_NAME, MAX_BATCH_LENGTH, Sqlite},
     transaction::{RevisionCache, Store},
 };
 use crate::error::{ApiError, ApiResult};
@@ -103,7 +103,7 @@ impl Database {
         let is_new = !has_earlier_state(directory);
         let heartbeat_file = HeartbeatFile::in_directory(directory);
         let (backend, connection_count) = match options.parse_url()? {
-            None => (Backend::Sqlite(Sqlite::open(directory, is_new)?), 1),
+            None => (Backend::Sqlite(Sqlite::open(directory, is_new)?), MAX_BATCH_LENGTH),
             Some(url) => {
                 let path = directory.join(FILE_NAME);
                 anyhow::ensure!(

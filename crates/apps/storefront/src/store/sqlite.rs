@@ -3,8 +3,12 @@
 use std::{
     fs::{self, DirBuilder, OpenOptions},
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{
+        Arc, Mutex, OnceLock, PoisonError,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use anyhow::{Context, ensure};
@@ -46,6 +50,9 @@ const SEARCH_VERSION: usize = 7;
 
 /// Free bytes below which the health check reports a full disk.
 const MIN_FREE_LENGTH: u64 = 1 << 20;
+
+/// Transactions that can share a commit. Each holds a thread.
+pub(super) const MAX_BATCH_LENGTH: usize = 24;
 
 /// More than the storefront has queries.
 const CACHED_STATEMENT_COUNT: usize = 256;
@@ -106,9 +113,23 @@ impl Connection for rusqlite::Connection {
     }
 }
 
+/// Whether a batch has been committed.
+type BatchOutcome = Arc<OnceLock<bool>>;
+
+/// Transactions that have run, and wait for their common commit.
+#[derive(Default)]
+struct Batch(BatchOutcome);
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        self.0.get_or_init(|| false);
+    }
+}
+
 pub(super) struct OpenFile {
     pub(super) connection: rusqlite::Connection,
     identity: Identity,
+    batch: Option<Batch>,
     /// Device and inode.
     file_id: (u64, u64),
     /// Whether the connection locks out other processes, and so serves only one transaction.
@@ -119,6 +140,8 @@ pub(super) struct Sqlite {
     path: PathBuf,
     /// `None` while the file is unavailable.
     file: Mutex<Option<OpenFile>>,
+    /// The threads that wait for `file`.
+    waiting_count: AtomicUsize,
 }
 
 fn get_file_id(path: &Path) -> std::io::Result<(u64, u64)> {
@@ -203,7 +226,22 @@ impl OpenFile {
             tracing::warn!(%error, "cannot record the upgrade");
         }
         connection.execute_batch("PRAGMA journal_mode = WAL")?;
-        Ok(Self { connection, identity, file_id, is_exclusive })
+        Ok(Self { connection, identity, batch: None, file_id, is_exclusive })
+    }
+
+    /// Commits if `is_intact`, and otherwise rolls back and fails.
+    fn end_transaction(&mut self, is_intact: bool) -> ApiResult<()> {
+        let result = match is_intact {
+            true => self.connection.execute_batch("COMMIT").map_err(ApiError::from),
+            false => Err(ApiError::Storage("the transaction was rolled back".into())),
+        };
+        if let Some(batch) = self.batch.take() {
+            batch.0.get_or_init(|| result.is_ok());
+        }
+        if !self.connection.is_autocommit() {
+            self.connection.execute_batch("ROLLBACK")?;
+        }
+        result
     }
 }
 
@@ -223,7 +261,7 @@ impl Sqlite {
             tracing::error!(?path, "the database is missing: mount its volume or restore a backup");
             None
         };
-        Ok(Self { path, file: Mutex::new(file) })
+        Ok(Self { path, file: Mutex::new(file), waiting_count: AtomicUsize::new(0) })
     }
 
     pub(super) fn read_snapshot<T>(
@@ -247,22 +285,68 @@ impl Sqlite {
         read().with_context(|| format!("cannot read {path:?}"))
     }
 
-    /// Transactions run one at a time.
+    /// Transactions run one at a time. Those that wait for each other share one commit, because a
+    /// flush takes longer than all their queries. None returns before that commit.
     pub(super) fn transact<T>(
         &self,
         cache: &RevisionCache,
         now_ms: Option<u64>,
-        operation: impl FnOnce(&Store) -> ApiResult<T>,
+        mut operation: impl FnMut(&Store) -> ApiResult<T>,
     ) -> ApiResult<T> {
-        // A panic rolls its transaction back, so the connection remains usable.
+        match self.run_operation(cache, now_ms, &mut operation, true) {
+            // The failure may be another member's, such as a write to a full disk.
+            (_, Some(is_committed)) if !is_committed.wait() => {
+                self.run_operation(cache, now_ms, &mut operation, false).0
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Returns the result, and the batch on whose commit it depends. Unless `may_join`, there is none.
+    fn run_operation<T>(
+        &self,
+        cache: &RevisionCache,
+        now_ms: Option<u64>,
+        operation: impl FnOnce(&Store) -> ApiResult<T>,
+        may_join: bool,
+    ) -> (ApiResult<T>, Option<BatchOutcome>) {
+        self.waiting_count.fetch_add(1, Ordering::SeqCst);
         let mut guard = self.file.lock().unwrap_or_else(PoisonError::into_inner);
-        let file = self.reopen_file(&mut guard)?;
-        let transaction = file.connection.transaction()?;
-        let now_ms = now_ms.unwrap_or_else(get_unix_milliseconds);
-        let result = operation(&Store::new(&*transaction, &file.identity, cache, now_ms));
-        let result = result.and_then(move |value| Ok(transaction.commit().map(|()| value)?));
+        self.waiting_count.fetch_sub(1, Ordering::SeqCst);
+        let file = match self.reopen_file(&mut guard) {
+            Ok(file) => file,
+            Err(error) => return (Err(error), None),
+        };
+        if !may_join && file.batch.is_some() {
+            // Its members learn the outcome.
+            let _ = file.end_transaction(true);
+        }
+        let mut outcome = file.batch.as_ref().map(|batch| batch.0.clone());
+        let change_count = file.connection.total_changes();
+        // The batch must end even after a panic, because its members wait for it.
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            if outcome.is_none() {
+                file.connection.execute_batch("BEGIN")?;
+            }
+            let (savepoint, now_ms) =
+                (file.connection.savepoint()?, now_ms.unwrap_or_else(get_unix_milliseconds));
+            let value = operation(&Store::new(&*savepoint, &file.identity, cache, now_ms))?;
+            Ok(savepoint.commit().map(|()| value)?)
+        }));
+        let mut result =
+            result.unwrap_or_else(|_| Err(ApiError::internal("a transaction has panicked")));
+        let is_intact =
+            !file.connection.is_autocommit() && !matches!(result, Err(ApiError::Storage(_)));
+        let has_changes = outcome.is_some() || file.connection.total_changes() != change_count;
+        let has_successor = !file.is_exclusive && self.waiting_count.load(Ordering::SeqCst) > 0;
+        if may_join && is_intact && has_changes && has_successor {
+            outcome = Some(file.batch.get_or_insert_default().0.clone());
+        } else {
+            let end = file.end_transaction(is_intact);
+            result = result.and_then(|value| end.map(|()| value));
+        }
         guard.take_if(|file| file.is_exclusive);
-        result
+        (result, outcome)
     }
 
     /// Returns the file that is at the path now. A write to any other would be lost at a restart.

@@ -269,3 +269,26 @@ fn lease_has_one_holder_until_it_is_released_or_expires() {
         assert_eq!(acquire(51, second), expected);
     }
 }
+
+#[test]
+fn transactions_that_share_a_commit_return_after_it_and_fail_alone() {
+    let fixture = Fixture::create_in_sqlite();
+    let run_thread = |thread: u8| {
+        let reader = rusqlite::Connection::open(fixture.get_path("data").join(FILE_NAME)).unwrap();
+        for index in 0..40 {
+            let nonce = [[thread, index]; 8].concat().try_into().unwrap();
+            let expected = match (thread + index) % 8 {
+                0 => Err(ApiError::PaymentRequired),
+                1 => Err(ApiError::Storage("its disk is full".into())),
+                _ => Ok(()),
+            };
+            let write = |store: &Store| store.record_nonce(nonce).and(expected.clone());
+            assert_eq!(fixture.database.transact_at(0, write), expected);
+            let sql = "SELECT count(*) FROM nonces WHERE nonce = ?";
+            assert_eq!(reader.query_row(sql, [nonce], |row| row.get(0)), Ok(expected.is_ok()));
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..8).for_each(|thread| drop(scope.spawn(move || run_thread(thread))))
+    });
+}
