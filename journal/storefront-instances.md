@@ -41,3 +41,18 @@ One lock for all writers would allow one purchase per 25 round trips and a flush
 | The heartbeat file | Each instance writes a complete one. A table would be rolled back by PostgreSQL's own restores |
 
 A backup's snapshot was first `DEFERRABLE`. It then waited for a writer, which the test of `statement` showed. A plain snapshot is what a crash would leave.
+
+## What the first load runs found
+
+They had 1,200 to 2,400 viewers at 100 to 150 a second, on a machine with a load average of 75 to 100 on 32 cores, so only their causes count.
+
+| Finding | Change |
+| --- | --- |
+| 2,301 conflicts for 3,600 writes. On an empty table the planner chose the title's index over the viewer's, so each purchase read all others | `title_id || ''` in those lookups |
+| The foreign key of `orders.rental_id`, and a start by `id`, read the last page of the index to which every purchase appends | No such key, and a start by the random `public_id`. Found by reasoning; not measured alone |
+| With flushes on, checkouts took 4 to 6 s at the median. Slow commits overlap more, and six conflicts were enough for the exclusive lock | That lock only after 3 s. With the changes above, 0.23 s at half as many viewers again |
+| nginx used 18 s of CPU for 1,200 viewers, in big-number arithmetic: it offered only TLS 1.2, and took the client's curve | TLS 1.3 and two fast curves: 6 s |
+| Each purchase asks the routers, so checks ran back to back with three transactions each | At most one check of a title in 20 ms |
+| A viewer now costs three writes, and a flush took 1.9 ms, which bounds SQLite at 175 viewers a second | Transactions that wait for each other share a commit, as savepoints. If it fails, each runs again alone |
+
+Predicate locks cover index pages, so conflicts stay frequent while the tables have few pages: 3,737 for 7,200 writes in the run of 2,400.
