@@ -1,5 +1,6 @@
 //! What the listeners of routers and edges share: TLS, connection limits and the range endpoint.
 
+mod batched_stream;
 mod connection_limiter;
 mod file_limit;
 mod range_listener;

@@ -26,7 +26,7 @@ use tokio::{
 
 use crate::{
     ConnectionLimiter, ReadinessCheck, ReloadingAcceptor, TlsConfig, accept_stream,
-    bind_server_listener, range_service::RangeService,
+    batched_stream::BatchedStream, bind_server_listener, range_service::RangeService,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -73,6 +73,7 @@ impl RangeListener {
                     continue;
                 }
             };
+            let stream = BatchedStream::new(stream);
             let acceptor = self.tls.as_mut().map(|tls| tls.get_acceptor(Instant::now()));
             let (node, limiter, readiness) =
                 (node.clone(), self.limiter.clone(), readiness.clone());

@@ -62,10 +62,11 @@ struct Workload {
     is_reconnecting: bool,
 }
 
-const WORKLOADS: [Workload; 3] = [
+const WORKLOADS: [Workload; 4] = [
     Workload { name: "segments", block_count: SEGMENT_BLOCK_COUNT, is_reconnecting: false },
     Workload { name: "new viewers", block_count: SEGMENT_BLOCK_COUNT, is_reconnecting: true },
     Workload { name: "single units", block_count: UNIT_BLOCK_COUNT, is_reconnecting: false },
+    Workload { name: "handshakes", block_count: UNIT_BLOCK_COUNT, is_reconnecting: true },
 ];
 
 struct Server {
@@ -228,7 +229,7 @@ async fn measure_workload(
 
 /// `costs` has the CPU time of one request of each of `WORKLOADS`.
 fn format_cost_table(costs: &[[f64; 2]]) -> anyhow::Result<String> {
-    let [segment, new_viewer, unit] = costs.try_into()?;
+    let [segment, _, unit, handshake] = costs.try_into()?;
     ensure!(segment[1] > 0.0, "--cost-table needs two cores in --server-cpu");
     let unit_count = f64::from(SEGMENT_BLOCK_COUNT / UNIT_BLOCK_COUNT);
     let unit_us = [0, 1].map(|index| (segment[index] - unit[index]) / (unit_count - 1.0));
@@ -237,7 +238,7 @@ fn format_cost_table(costs: &[[f64; 2]]) -> anyhow::Result<String> {
          # cargo run --release --example range_throughput -- --server-cpu 0,1 --cost-table crates/dev/sim/range-costs.toml\n\
          worker_connection_us = {:.1}\nworker_request_us = {:.1}\nworker_kib_us = {:.3}\n\
          node_input_us = {:.1}\nnode_message_us = {:.1}\n",
-        new_viewer[0] - segment[0],
+        handshake[0] - unit[0],
         unit[0] - unit_us[0],
         unit_us[0] / f64::from(UNIT_BLOCK_COUNT * BLOCK_LENGTH / 1024),
         unit[1] - unit_us[1],
