@@ -76,10 +76,12 @@ pub struct RangeOffer {
     pub server: PeerId,
     pub url: Arc<str>,
     pub token: RangeToken,
+    pub is_edge: bool,
     /// The router's estimate of the viewer's round trip to the server.
     pub rtt: Duration,
     /// The payload rate of the server's uplink.
     pub bytes_per_s: u64,
+    /// The expected wait of a read at that uplink.
     pub backlog: Duration,
     /// A seek leaves to data channels the bytes that they deliver within this time.
     pub peer_allowance: Duration,
@@ -111,7 +113,7 @@ pub fn parse_edge_token(text: &str) -> Option<Signed<EdgeClaims>> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerLoad {
     pub uplink_bytes_per_s: u64,
-    /// Time that the uplink needs for the admitted reads.
+    /// Time that the uplink needs for the admitted seeks, and for playback with a short buffer.
     pub backlog: Duration,
     pub connection_count: u64,
     pub cached_bytes: u64,

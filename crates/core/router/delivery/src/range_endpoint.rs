@@ -17,9 +17,6 @@ use crate::{Delivery, context::Context, hot::has_connected_lanes, range_servers:
 /// Least time between two reports of the endpoint's load. They are sent only while content is hot.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Time within which open lanes deliver a seek as soon as a new connection to a server would.
-const OPEN_LANES_ALLOWANCE: Duration = Duration::from_millis(400);
-
 pub(crate) struct RangeEndpoint {
     url: Option<Arc<str>>,
     pub(crate) gate: RangeGate,
@@ -143,10 +140,7 @@ impl Delivery {
         }
         self.advertise_range_endpoint(context);
         let is_seek = locate.mode == ReadMode::Seek;
-        let segment = located.chunks[0].leaf.start_ms;
-        let chunks =
-            located.chunks.iter().filter(|chunk| is_seek || chunk.leaf.start_ms == segment);
-        let byte_count = chunks.map(|chunk| u64::from(chunk.leaf.length)).sum();
+        let byte_count = located.chunks.iter().map(|chunk| u64::from(chunk.leaf.length)).sum();
         let has_lanes =
             if is_seek { has_connected_lanes(locate, located) } else { !locate.lanes.is_empty() };
         // A seek is sooner on the sessions that the viewer has with its own routers.
@@ -160,7 +154,7 @@ impl Delivery {
             viewer_rtt: context.network.get_session_rtt(connection),
             byte_count,
             expected_bytes: if has_lanes { 0 } else { byte_count },
-            peer_allowance: if has_lanes { OPEN_LANES_ALLOWANCE } else { Duration::ZERO },
+            elapsed: locate.elapsed.saturating_add(context.network.get_session_rtt(connection)),
             is_excluded: &is_excluded,
         };
         located.range_offers = self.range_servers.create_offers(context.now, &request);

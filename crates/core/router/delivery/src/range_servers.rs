@@ -23,6 +23,13 @@ const FIRST_BYTE_RTT_COUNT: u32 = 3;
 /// A router's uplink also carries the fills of caches and edges, and the seeks of other titles.
 const MAX_ROUTER_BACKLOG: Duration = Duration::from_millis(100);
 
+/// A busy server leaves to data channels what they deliver within this time from a seek's start, so
+/// its uplink goes to the slowest seeks (journal/range-endpoint.md).
+const MAX_PEER_ALLOWANCE: Duration = Duration::from_millis(600);
+
+/// The backlog at which that time is half of its maximum.
+const HALF_ALLOWANCE_BACKLOG: Duration = Duration::from_millis(20);
+
 /// The arrival time that a viewer gives up in order to spare a router.
 const ROUTER_PRICE: Duration = Duration::from_millis(250);
 
@@ -52,26 +59,36 @@ pub(crate) struct OfferRequest<'a> {
     /// What the viewer reads at once, and the part of it that no cheaper path will carry.
     pub(crate) byte_count: u64,
     pub(crate) expected_bytes: u64,
-    /// For an idle edge; see [`RangeOffer::peer_allowance`].
-    pub(crate) peer_allowance: Duration,
+    /// Time for which the viewer will have waited at the reply.
+    pub(crate) elapsed: Duration,
     pub(crate) is_excluded: &'a dyn Fn(PeerId) -> bool,
 }
 
 impl Server {
-    /// The offer has no token yet. The path through this router bounds the viewer's round trip, which
-    /// only the viewer can measure.
+    /// The offer has no token yet.
     fn create_offer(&self, now: Timestamp, id: PeerId, request: &OfferRequest) -> RangeOffer {
-        let price = if self.is_edge { Duration::ZERO } else { ROUTER_PRICE };
+        // Only the viewer can measure its round trip. The server is as likely to be nearer to it than
+        // this router as further, so the two known sides are taken to be at a right angle.
+        let rtt_s = request.viewer_rtt.as_secs_f64().hypot(self.distance.0.as_secs_f64());
+        let backlog = self.queue.get_backlog(now);
+        let allowance =
+            MAX_PEER_ALLOWANCE.mul_f64(backlog.div_duration_f64(backlog + HALF_ALLOWANCE_BACKLOG));
         RangeOffer {
             server: id,
             url: self.url.clone(),
             token: RangeToken([0; _]),
-            rtt: request.viewer_rtt + self.distance.0,
+            is_edge: self.is_edge,
+            rtt: Duration::from_secs_f64(rtt_s),
             bytes_per_s: self.queue.get_payload_bytes_per_s().ceil() as u64,
-            backlog: self.queue.get_backlog(now),
-            peer_allowance: request.peer_allowance + price,
+            // A seek shares the uplink with the earlier ones, and precedes playback.
+            backlog: backlog / 2,
+            peer_allowance: (allowance + get_price(self.is_edge)).saturating_sub(request.elapsed),
         }
     }
+}
+
+fn get_price(is_edge: bool) -> Duration {
+    if is_edge { Duration::ZERO } else { ROUTER_PRICE }
 }
 
 /// Includes the server's price. `reply_delay` is the time until the viewer has `offer`.
@@ -81,7 +98,7 @@ pub(crate) fn forecast_server(
     downlink_bytes_per_s: f64,
 ) -> Forecast {
     let start =
-        reply_delay + FIRST_BYTE_RTT_COUNT * offer.rtt + offer.backlog + offer.peer_allowance;
+        reply_delay + FIRST_BYTE_RTT_COUNT * offer.rtt + offer.backlog + get_price(offer.is_edge);
     let bytes_per_s = downlink_bytes_per_s.min(offer.bytes_per_s as f64);
     Forecast::for_new_connections(start, offer.rtt, (1, false), bytes_per_s)
 }

@@ -19,8 +19,9 @@ use crate::{Fetcher, Proxy, RangeGate, SendOrder, ServerQueue};
 /// Period of load reports and of pings. Routers offer an edge only while its reports arrive.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Backlog above which a reader that has another path is refused.
-const MAX_IDLE_BACKLOG: Duration = Duration::from_millis(300);
+/// Backlog above which a reader that has another path is refused. Until then the offers' price
+/// regulates the load, because a refusal costs a seek several round trips.
+const MAX_OPTIONAL_BACKLOG: Duration = Duration::from_millis(900);
 
 /// Concurrent fills, and reads that wait for them, above which reads are refused as `Busy`.
 const MAX_FILL_COUNT: usize = 1024;
@@ -141,7 +142,7 @@ impl Edge {
     ) -> Result<(), RefusalReason> {
         let Endpoint { clocks, proxy, outbox, .. } = &mut self.endpoint;
         let is_optional = read.read.origin == ReadOrigin::UpstreamIfIdle;
-        if (is_optional && self.queue.get_backlog(now) > MAX_IDLE_BACKLOG)
+        if (is_optional && self.queue.get_backlog(now) > MAX_OPTIONAL_BACKLOG)
             || proxy.get_fill_count() >= MAX_FILL_COUNT
             || proxy.get_waiter_count() >= MAX_WAITER_COUNT
             || proxy.has_max_waiters(connection)
@@ -150,9 +151,13 @@ impl Edge {
         }
         let mut read = self.gate.admit_read(now, clocks, connection, read)?;
         read.origin = ReadOrigin::Upstream;
-        self.queue.reserve_bytes(now, (read.get_block_count() * BLOCK_LENGTH).into());
-        let deadline = now + read.deadline.unwrap_or(MAX_READ_DEADLINE).min(MAX_READ_DEADLINE);
-        let order = SendOrder { deadline: Some(deadline), ..SendOrder::default() };
+        if read.priority <= Priority::Prefill {
+            self.queue.reserve_bytes(now, (read.get_block_count() * BLOCK_LENGTH).into());
+        }
+        // Seeks take turns, so a distant viewer's slow start does not wait for the near ones' segments.
+        let delay = read.deadline.unwrap_or(MAX_READ_DEADLINE).min(MAX_READ_DEADLINE);
+        let deadline = (read.priority > Priority::Seek).then_some(now + delay);
+        let order = SendOrder { deadline, ..SendOrder::default() };
         if let Some(fill) = proxy.handle_ordered_read(now, Some(connection), read, order, outbox) {
             self.endpoint.start_fill(now, fill);
             self.endpoint.process_changes(now);

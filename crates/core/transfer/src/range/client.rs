@@ -127,7 +127,7 @@ impl RangeClient {
             });
             let mut until = now + (deadline - now).saturating_sub(SESSION_LEAD);
             if spec.priority <= Priority::Seek {
-                until = until.min(now + offer.peer_allowance);
+                until = grant.received_at + offer.peer_allowance;
             }
             let setup_duration = offer.rtt * SETUP_RTT_COUNT * u32::from(!server.has_replied);
             let start_delay =
