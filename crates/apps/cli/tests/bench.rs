@@ -110,6 +110,26 @@ fn regions_nats_split_and_killed_archive_lose_nothing() {
 }
 
 #[test]
+fn edges_carry_a_relayed_premiere_although_one_is_killed() {
+    let directory = tempfile::tempdir().unwrap();
+    let overrides = [
+        "duration_s=8",
+        "tabs.count=8",
+        "routers.uplink_mbit_s=20",
+        "links.0.relay_only=true",
+        "catalog.title_count=1",
+        "edges={count=2,uplink_mbit_s=1000}",
+        "loads=[{kind='premiere',start_s=1,window_s=2,viewer_count=24,play_s=4,title_index=0,position_ratio=0.5}]",
+        "faults=[{kind='kill_edge',at_s=2,duration_s=1}]",
+    ];
+    let report =
+        run_for_report(create_bench_command(directory.path(), &overrides), directory.path());
+    assert_correct(&report);
+    let get_ratio = |role: &str| report[role]["viewer_bytes_ratio"].as_f64().unwrap();
+    assert!(get_ratio("server") > 0.9 && get_ratio("router") < 0.8, "{report}");
+}
+
+#[test]
 fn killed_region_and_destroyed_archive_lose_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let overrides = [

@@ -263,3 +263,21 @@ fn destroyed_archive_is_neither_restarted_nor_killed() {
     let actual = actions.filter(|action| format!("{action:?}").contains("Archive"));
     assert_eq!(Vec::from_iter(actual), expected);
 }
+
+#[test]
+fn kill_edge_takes_the_first_running_edges_and_needs_one() {
+    let faults = "faults=[{kind='kill_edge',at_s=1,duration_s=3},\
+                  {kind='kill_edge',at_s=2,count=2,duration_s=1}]";
+    let error = parse_scenario(SMOKE, &[faults]).unwrap_err().to_string();
+    assert!(error.contains("this fault needs an edge"), "{error}");
+    let scenario = parse_scenario(SMOKE, &[faults, "edges={count=2,uplink_mbit_s=100}"]).unwrap();
+    let actions = Plan::new(&scenario).actions.into_iter().map(|(_, action)| action);
+    let expected = [
+        Action::KillEdge { edge: 0 },
+        Action::KillEdge { edge: 1 },
+        Action::StartEdge { edge: 1 },
+        Action::StartEdge { edge: 0 },
+    ];
+    let actual = actions.filter(|action| format!("{action:?}").contains("Edge"));
+    assert_eq!(Vec::from_iter(actual), expected);
+}

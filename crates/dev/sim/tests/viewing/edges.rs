@@ -12,8 +12,8 @@ use blindcast_protocol::{
     range::RangeMessage,
     transfer::{RefusalReason, TransferMessage},
 };
-use blindcast_sim::{AccessLink, ActorId, Control, WorldConfig};
-use blindcast_testkit::misbehavior::Corruption;
+use blindcast_sim::{AccessLink, ActorId, Control, Options, WorldConfig, simulate};
+use blindcast_testkit::{Scenario, misbehavior::Corruption};
 use blindcast_transfer::EdgeEvent;
 
 use crate::fixture::Cluster;
@@ -159,4 +159,26 @@ fn revoked_edge_is_told_so_and_is_offered_by_no_router() {
     assert!(events.len() == 2 && events.iter().all(is_revocation), "{events:?}");
     run_premiere(&mut cluster, 10, true);
     assert_eq!(cluster.world.get_edge_load(edge).unwrap().connection_count, 0);
+}
+
+#[test]
+fn servers_share_counts_a_byte_once_and_a_restarted_edge_serves_again() {
+    let overrides = [
+        "duration_s=16",
+        "tabs.count=24",
+        "catalog.title_duration_s=60",
+        "links.0.relay_only=true",
+        "loads.0.viewer_count=100",
+        "loads.0.play_s=4",
+        "edges={count=2,uplink_mbit_s=1000}",
+        "faults=[{kind='kill_edge',at_s=8,duration_s=2}]",
+    ];
+    let text = include_str!("../../../../../scenarios/swarm.toml");
+    let scenario = Scenario::parse(text, &overrides.map(str::to_owned)).unwrap();
+    let report = simulate(&scenario, Options::default()).unwrap();
+    assert!(report.violations.is_empty(), "{report}");
+    // Every byte comes from a server. Only duplicates and canceled reads are counted beyond that.
+    assert!((1.0..1.1).contains(&report.server.viewer_bytes_ratio), "{report}");
+    assert!(report.router.viewer_bytes_ratio < 0.5, "{report}");
+    assert!(report.extra["sim"]["edges"][0]["sent_bytes"].as_u64() > Some(10_000_000), "{report}");
 }
