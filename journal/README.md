@@ -62,6 +62,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [A premiere beyond the routers' uplinks](premiere-overload.md)
 - [Prefetching a premiere's scene](scene-prefetch.md)
 - [What routers send, and in which order](egress-scheduling.md)
+- [The range endpoint and edges](range-endpoint.md)
 - [Routers under the full control load](router-load.md)
 - [Locating several segments per request](locating-ahead.md)
 - [The order of work in an overloaded router](ordered-overload.md)

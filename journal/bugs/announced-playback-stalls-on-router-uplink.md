@@ -33,6 +33,8 @@ overtakes it as long again.
 
 **Not adopted.** Sending such playback to the holders beside an idle router too ended the stalls of the last two rows. But viewers who
 follow each other then all read from the holders, and if those had slowed since their measurement, a segment of 2 s took 2.6 s.
+That is unchanged with the present scheduler: the rule lowers the last row from 1.2–8.2% to 0–0.7% by seed, and the segment takes 2.7 s.
+Applying it only to fills of over 600 ms fails the same test. [Range endpoints](../range-endpoint.md) add no uplink to a router.
 
 **Tests.** `different_parts_of_an_announced_title_play_without_stalls` failed before the fix.
 `staggered_playback_of_an_announced_title_does_not_wait_for_slowed_holders` fails with the rejected rule.
