@@ -5,6 +5,7 @@ import type { OfferDialog } from "../shared/offer-dialog";
 import { describeRentalState } from "../shared/rental-text";
 import type { Offer, TitleState } from "../shared/rentals";
 import { translate } from "../shared/translate";
+import { IS_EMBEDDED } from "./embedding";
 import type { OverlayContent } from "./overlay";
 
 /** By the name of an error from the viewer's worker, whose own message is for programmers. */
@@ -106,7 +107,7 @@ export function describeLockedChapter(
   const { access, listing } = state;
   if (!access.versions.find(({ revision }) => revision === access.revision)?.is_on_sale) {
     const detail = translate("This version of the film is no longer on offer.");
-    const run = () => location.assign(`../?title=${listing.id}`);
+    const run = () => void open(`../?title=${listing.id}`, IS_EMBEDDED ? "_blank" : "_self");
     return {
       kind: "message",
       heading,

@@ -8,10 +8,11 @@ import { getElement, setText } from "../shared/dom";
 import { formatBytes, formatTime } from "../shared/format";
 import { translateTrackLabel } from "../shared/labels";
 import { OfferDialog } from "../shared/offer-dialog";
-import { fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
+import { claimOffer, fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
 import { translate } from "../shared/translate";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { attachControls } from "./controls";
+import { EmbeddedOffers, findFreeFilm, IS_EMBEDDED } from "./embedding";
 import { restoreFocus } from "./focus";
 import { takeInitialWorker } from "./launch";
 import { attachMediaSession, setMediaMetadata } from "./media-session";
@@ -88,7 +89,10 @@ export class Player {
       ) ?? false,
     handleChapter: (startS) => this.#seek(startS),
   });
-  readonly #dialog = new OfferDialog(() => this.#refresh());
+  readonly #dialog: OfferDialog =
+    IS_EMBEDDED && titleId !== null
+      ? new EmbeddedOffers(titleId, () => this.#refresh())
+      : new OfferDialog(() => this.#refresh());
   readonly #premiere = new Premiere({
     isSeated: () => this.#isActivated,
     takeSeat: () => {
@@ -439,7 +443,9 @@ export class Player {
     }
     if (this.#link === null) {
       return (
-        this.#premiere.describeWaitingRoom() ?? describeMissingAccess(this.#state, this.#dialog)
+        this.#premiere.describeWaitingRoom() ??
+        this.#describeFreeFilm() ??
+        describeMissingAccess(this.#state, this.#dialog)
       );
     }
     switch (status.kind) {
@@ -459,6 +465,19 @@ export class Player {
         return { kind: "error", heading: translate("Playback stopped"), detail, action: retry };
       }
     }
+  }
+
+  #describeFreeFilm(): OverlayContent | undefined {
+    const offer = findFreeFilm(this.#state);
+    if (offer === undefined) {
+      return undefined;
+    }
+    const run = () =>
+      void claimOffer(offer, undefined).then(
+        () => this.#refresh().then(() => this.#playback?.setPlaying(true)),
+        (error: unknown) => this.#reportError(error),
+      );
+    return { kind: "start", action: { label: translate("Start watching"), run } };
   }
 
   #describeStart(): OverlayContent {

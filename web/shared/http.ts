@@ -14,10 +14,21 @@ export class HttpError extends Error {
   }
 }
 
+let viewerToken: string | undefined;
+
+/** Makes later requests name the viewer by `token` instead of by the cookie. */
+export function setViewerToken(token: string): void {
+  viewerToken = token;
+}
+
 /** Returns the JSON body. Throws the body's `error` field, or the status, for a failed request. */
 export async function fetchJson<T>(url: string, options?: RequestInit): Promise<T> {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch(url, { signal, ...options }).catch((cause: unknown) => {
+  const headers = new Headers(options?.headers);
+  if (viewerToken !== undefined) {
+    headers.set("X-Blindcast-Viewer", viewerToken);
+  }
+  const response = await fetch(url, { signal, ...options, headers }).catch((cause: unknown) => {
     throw new Error(translate("The server did not answer the request for {url}.", { url }), {
       cause,
     });

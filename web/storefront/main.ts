@@ -6,6 +6,7 @@ import { applyBranding } from "../shared/branding";
 import { getElement, removeScriptError } from "../shared/dom";
 import { showCatalog } from "./catalog";
 import { showError } from "./common";
+import { returnToOpener } from "./opener";
 import { offerRestoration } from "./recovery";
 import { TitlePage } from "./title";
 
@@ -15,6 +16,9 @@ const titleId = parameters.get("title");
 removeScriptError();
 applyBranding();
 offerRestoration();
+if (parameters.has("embed")) {
+  returnToOpener();
+}
 addEventListener("hashchange", offerRestoration);
 void (
   titleId === null

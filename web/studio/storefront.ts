@@ -10,6 +10,7 @@ export interface Listing {
   filmmaker: string;
   description: string;
   credits: string;
+  embed_sites?: string[];
   currency: string;
   rental_period_s: number;
   poster_url: string | null;

@@ -59,6 +59,7 @@ function describeListing(film: OwnedTitle, listing: Listing | null): FormValues 
     filmmaker,
     description,
     credits,
+    sites: listing?.embed_sites?.join(" ") ?? "",
     currency,
     hours,
     ...describeSchedule(listing),
@@ -101,6 +102,7 @@ function createControls(film: OwnedTitle) {
     filmmaker: createElement("input", { name: "filmmaker", dir: "auto" }),
     description: createElement("textarea", { name: "description", rows: 5, dir: "auto" }),
     credits: createElement("textarea", { name: "credits", rows: 4, dir: "auto" }),
+    sites: createElement("input", { name: "sites", placeholder: "https://example.org" }),
     currency: createSelect(currencies, "currency"),
     hours: createElement("input", {
       name: "hours",
@@ -219,6 +221,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         filmmaker: changes.filmmaker,
         description: changes.description,
         credits: changes.credits,
+        embed_sites: changes.sites,
         currency: changes.currency,
         rental_period_s: changes.hours
           ? Math.round(parseDecimal(changes.hours) * HOUR_S)
@@ -259,6 +262,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
       ),
       createField("Description", fields.description),
       createField("Credits", fields.credits),
+      createField("Sites that may embed the film", fields.sites),
     ),
     createCard(
       "Prices",

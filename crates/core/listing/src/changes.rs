@@ -6,6 +6,7 @@ use blindcast_title::Metadata;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    embedding::parse_sites,
     listing::{DEFAULT_START_PERIOD_S, Listing, Offer, Scope, SubtitleDefault},
     money::Amount,
     schedule::{Window, WindowChange},
@@ -96,6 +97,9 @@ pub struct ListingChanges {
     /// Cast and crew, as plain text
     #[arg(long, value_name = "TEXT")]
     pub credits: Option<String>,
+    /// The sites that may embed the player, as origins with commas between them, or `*` for all [initially: none]
+    #[arg(long, value_name = "ORIGINS")]
+    pub embed_sites: Option<String>,
 }
 
 /// Expands `chapters` and `subtitles`. A change for one chapter or track overrides them.
@@ -171,6 +175,7 @@ impl ListingChanges {
             offers: Vec::new(),
             subtitle_default: None,
             absent_subtitles: Vec::new(),
+            embed_sites: Vec::new(),
         });
         let currency = self.currency.as_ref().unwrap_or(&current.currency).to_ascii_uppercase();
         // Subtitles with a price in another currency are not offered until they get a new one.
@@ -234,6 +239,7 @@ impl ListingChanges {
             offers: list_offers(&prices),
             subtitle_default,
             absent_subtitles: Vec::from_iter(known_subtitles),
+            embed_sites: self.embed_sites.as_deref().map_or(current.embed_sites, parse_sites),
         };
         for scope in Scope::list_subtitles(metadata) {
             prices.entry(scope).or_insert(listing.get_new_subtitle_price());

@@ -1,6 +1,7 @@
 //! Listings, prices and the requests that owners send to a storefront. Does no I/O.
 
 mod changes;
+mod embedding;
 mod listing;
 mod money;
 mod request;

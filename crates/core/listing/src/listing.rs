@@ -8,6 +8,7 @@ use blindcast_title::{Metadata, SelectError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    embedding::check_sites,
     money::{Amount, get_decimal_count},
     schedule::Window,
 };
@@ -158,6 +159,9 @@ pub struct Listing {
     /// `SubtitleDefault`. It applies again if a revision has that track.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absent_subtitles: Vec<(Scope, Option<Amount>)>,
+    /// The origins that may show the player in a frame, in the syntax of `frame-ancestors`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub embed_sites: Vec<String>,
 }
 
 fn get_default_start_period_s() -> u64 {
@@ -191,6 +195,7 @@ impl Listing {
             self.credits.chars().count() <= MAX_DESCRIPTION_LENGTH,
             format!("the credits are longer than {MAX_DESCRIPTION_LENGTH} characters"),
         )?;
+        check_sites(&self.embed_sites)?;
         let decimal_count = get_decimal_count(&self.currency)?;
         check(
             (1..=MAX_RENTAL_PERIOD_S).contains(&self.rental_period_s),

@@ -1,6 +1,7 @@
 //! Routes and the headers of every response.
 
 mod browse;
+mod embedding;
 mod extract;
 mod fallback;
 mod health;
@@ -62,6 +63,10 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/titles/{title}/rentals", get(rent::get_title_rentals))
         .route("/api/titles/{title}/showing.ics", get(showing::get_calendar))
         .route("/api/releases/{showing}/{key}", get(showing::get_release))
+        .route(
+            "/api/oembed",
+            get(embedding::get_oembed).layer(middleware::map_response(allow_any_origin)),
+        )
         .route("/api/time", get(showing::get_time))
         .route("/api/branding", get(get_branding))
         .route("/api/recovery", get(session::get_recovery_code).post(session::redeem_recovery_code))
@@ -91,8 +96,12 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
                     .layer(middleware::from_fn(fallback::explain_missing_page)),
             )
             .layer(middleware::map_response_with_state(
-                directory,
+                directory.clone(),
                 player_policy::add_player_policy,
+            ))
+            .layer(middleware::from_fn_with_state(
+                (storefront.clone(), directory),
+                embedding::adapt_title_pages,
             )),
         None => router.fallback(async || {
             (StatusCode::NOT_FOUND, "No pages: run `cargo xtask build-web` and pass --web-dir.")
@@ -101,6 +110,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
     router
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, REQUEST_TIMEOUT))
+        .layer(middleware::from_fn(session::accept_token_header))
         .layer(middleware::from_fn(convert_api_errors))
         .layer(middleware::map_response(add_headers))
         .with_state(storefront)

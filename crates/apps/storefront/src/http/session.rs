@@ -4,8 +4,10 @@ use std::net::{IpAddr, SocketAddr};
 
 use axum::{
     Json,
-    extract::{State, rejection::JsonRejection},
-    http::{HeaderMap, header},
+    extract::{Request, State, rejection::JsonRejection},
+    http::{HeaderMap, HeaderValue, header},
+    middleware::Next,
+    response::Response,
 };
 use axum_extra::extract::cookie::{Cookie, CookieJar, SameSite};
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,9 @@ use crate::{
 
 const COOKIE_NAME: &str = "blindcast_viewer";
 
+/// Has the token of an embedded player, which may get no cookies. No other origin can send it.
+const TOKEN_HEADER: &str = "x-blindcast-viewer";
+
 type Token = [u8; 16];
 
 fn parse_token(text: &str) -> Option<Token> {
@@ -28,6 +33,18 @@ fn parse_token(text: &str) -> Option<Token> {
 
 fn find_token(jar: &CookieJar) -> Option<Token> {
     parse_token(jar.get(COOKIE_NAME)?.value())
+}
+
+/// Treats the token in [`TOKEN_HEADER`] as the request's cookie, without replacing the browser's own.
+pub(super) async fn accept_token_header(mut request: Request, next: Next) -> Response {
+    let token =
+        request.headers().get(TOKEN_HEADER).and_then(|value| parse_token(value.to_str().ok()?));
+    let Some(token) = token else { return next.run(request).await };
+    let cookie = HeaderValue::try_from(format!("{COOKIE_NAME}={}", hex::encode(token)));
+    request.headers_mut().insert(header::COOKIE, cookie.expect("hexadecimal digits are valid"));
+    let mut response = next.run(request).await;
+    response.headers_mut().remove(header::SET_COOKIE);
+    response
 }
 
 fn hash_token(token: Token) -> ViewerId {

@@ -47,6 +47,8 @@ pub struct ListingForm {
     #[tsify(optional)]
     credits: Option<String>,
     #[tsify(optional)]
+    embed_sites: Option<String>,
+    #[tsify(optional)]
     currency: Option<String>,
     #[tsify(optional)]
     rental_period_s: Option<u32>,
@@ -137,6 +139,7 @@ impl Studio {
             filmmaker: form.filmmaker,
             description: form.description,
             credits: form.credits,
+            embed_sites: form.embed_sites,
         };
         let mut delegated = None;
         if let Some(root) = form.released_root {
