@@ -120,6 +120,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Storefront instances on PostgreSQL](storefront-instances.md)
 - [Showings, seats and rentals that wait](showings.md)
 - [Outages without a leader](observed-outages.md)
+- [Connecting a TV](televisions.md)
 - [Embedding the player](embedding.md)
 - [Free subtitles](free-subtitles.md)
 

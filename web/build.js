@@ -19,11 +19,12 @@ const OUTPUT_DIRECTORIES = {
   volunteer: "dist/volunteer",
   storefront: "dist/storefront",
   player: "dist/storefront/player",
+  tv: "dist/storefront/tv",
   dashboard: "dist/dashboard",
   studio: "dist/studio",
 };
 const ENTRY_NAMES = ["main.ts", "worker.ts", "writer.ts", "embed.ts", "inline.ts", "style.css"];
-const TRANSLATED_PAGES = ["volunteer", "storefront", "player"];
+const TRANSLATED_PAGES = ["volunteer", "storefront", "player", "tv"];
 const INLINE_MARKER = "<!-- inline scripts -->";
 
 /** Puts worker.js into `html` as data and inline.js as a script, which the page's policy allows. */

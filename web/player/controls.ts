@@ -72,7 +72,12 @@ function attachShortcuts(
     const stepS = SEEK_STEPS[key];
     const run = stepS === undefined ? shortcuts[key] : () => listener.handleSeekBy(stepS);
     const hasModifier = event.ctrlKey || event.altKey || event.metaKey;
-    if (run !== undefined && !hasModifier && target.closest(selector) === null) {
+    if (
+      run !== undefined &&
+      !hasModifier &&
+      !event.defaultPrevented &&
+      target.closest(selector) === null
+    ) {
       event.preventDefault();
       if (isPointerFocus) {
         focusPlayer();

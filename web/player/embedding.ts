@@ -1,11 +1,11 @@
 // The player in another site's frame. That site can cover or move the frame, so the frame shows no
 // price, voucher field or payment link. It opens the title's page in a window instead.
 
-import { getElement } from "../shared/dom";
 import { setViewerToken } from "../shared/http";
 import { OfferDialog } from "../shared/offer-dialog";
 import type { Offer, TitleState } from "../shared/rentals";
 import { readItem, writeItem } from "../shared/storage";
+import { showOnlyPlayer } from "./presentation";
 
 export const IS_EMBEDDED = parent !== window;
 
@@ -14,9 +14,9 @@ function generateToken(): string {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-/** Returns the offer that a frame's viewer needs no window for. A premiere's seats are limited. */
+/** Returns the offer that needs no other window or device. A premiere's seats are limited. */
 export function findFreeFilm(state: TitleState | undefined): Offer | undefined {
-  const offers = IS_EMBEDDED && !state?.listing.showing ? state?.listing.offers : undefined;
+  const offers = state?.listing.showing ? undefined : state?.listing.offers;
   return offers?.find(({ scope, price }) => scope.kind === "film" && price === null);
 }
 
@@ -42,8 +42,7 @@ export class EmbeddedOffers extends OfferDialog {
         void refresh();
       }
     });
-    document.body.classList.add("embedded");
-    getElement("settings", HTMLElement).append(getElement("connection", HTMLElement));
+    showOnlyPlayer("embedded");
   }
 
   override showOffers(): void {

@@ -7,6 +7,7 @@ import type { Offer, TitleState } from "../shared/rentals";
 import { translate } from "../shared/translate";
 import { IS_EMBEDDED } from "./embedding";
 import type { OverlayContent } from "./overlay";
+import { IS_TELEVISION } from "./television";
 
 /** By the name of an error from the viewer's worker, whose own message is for programmers. */
 const DENIAL_MESSAGES: Partial<Record<string, string>> = {
@@ -107,7 +108,10 @@ export function describeLockedChapter(
   const { access, listing } = state;
   if (!access.versions.find(({ revision }) => revision === access.revision)?.is_on_sale) {
     const detail = translate("This version of the film is no longer on offer.");
-    const run = () => void open(`../?title=${listing.id}`, IS_EMBEDDED ? "_blank" : "_self");
+    const run = () =>
+      IS_EMBEDDED || IS_TELEVISION
+        ? dialog.showOffers(heading, () => true)
+        : location.assign(`../?title=${listing.id}`);
     return {
       kind: "message",
       heading,

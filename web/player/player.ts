@@ -35,6 +35,7 @@ import { Scrubber } from "./scrubber";
 import { Session } from "./session";
 import { Subtitles } from "./subtitles";
 import { HAS_FRAME_CALLBACKS } from "./support";
+import { IS_TELEVISION, TelevisionOffers } from "./television";
 import { Thumbnails } from "./thumbnails";
 import { attachTimeLink, parseLinkedTime, removeLinkedTime } from "./time-link";
 
@@ -64,6 +65,15 @@ interface ReloadState {
 const reloadState = history.state as ReloadState | null;
 history.replaceState(null, "");
 
+function createOfferDialog(refresh: () => Promise<void>): OfferDialog {
+  if (titleId !== null && IS_EMBEDDED) {
+    return new EmbeddedOffers(titleId, refresh);
+  }
+  return titleId !== null && IS_TELEVISION
+    ? new TelevisionOffers(titleId, refresh)
+    : new OfferDialog(refresh);
+}
+
 export class Player {
   readonly #video = getElement("video", HTMLVideoElement);
   readonly #subtitles = new Subtitles(this.#video);
@@ -89,10 +99,7 @@ export class Player {
       ) ?? false,
     handleChapter: (startS) => this.#seek(startS),
   });
-  readonly #dialog: OfferDialog =
-    IS_EMBEDDED && titleId !== null
-      ? new EmbeddedOffers(titleId, () => this.#refresh())
-      : new OfferDialog(() => this.#refresh());
+  readonly #dialog = createOfferDialog(() => this.#refresh());
   readonly #premiere = new Premiere({
     isSeated: () => this.#isActivated,
     takeSeat: () => {
@@ -468,7 +475,7 @@ export class Player {
   }
 
   #describeFreeFilm(): OverlayContent | undefined {
-    const offer = findFreeFilm(this.#state);
+    const offer = IS_EMBEDDED || IS_TELEVISION ? findFreeFilm(this.#state) : undefined;
     if (offer === undefined) {
       return undefined;
     }

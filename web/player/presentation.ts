@@ -73,3 +73,10 @@ export function returnToPage(video: WebKitVideo): void {
     ignoreRefusal(document.exitPictureInPicture());
   }
 }
+
+/** Hides the rest of the page. Relay-only mode can then be chosen in the settings, before any film is open. */
+export function showOnlyPlayer(layout: "embedded" | "television"): void {
+  document.body.classList.add(layout);
+  getElement("settings", HTMLElement).append(getElement("connection", HTMLElement));
+  getElement("controls", HTMLFieldSetElement).disabled = false;
+}

@@ -1,4 +1,4 @@
-// The storefront: the catalog, or with `?title=TITLE_ID` one title's page.
+// The storefront: the catalog, or with `?title=TITLE_ID` one title's page, or with `?tv` the viewer's TVs.
 
 import "../shared/localize-page";
 
@@ -8,10 +8,21 @@ import { showCatalog } from "./catalog";
 import { showError } from "./common";
 import { returnToOpener } from "./opener";
 import { offerRestoration } from "./recovery";
+import { showTelevisions } from "./televisions";
 import { TitlePage } from "./title";
 
 const parameters = new URLSearchParams(location.search);
 const titleId = parameters.get("title");
+
+function showView(): Promise<void> {
+  const code = parameters.get("tv");
+  if (code !== null) {
+    return showTelevisions(code);
+  }
+  return titleId === null
+    ? showCatalog(parameters.get("query") ?? "")
+    : new TitlePage(titleId).refresh(parameters.get("refusal"));
+}
 
 removeScriptError();
 applyBranding();
@@ -20,11 +31,7 @@ if (parameters.has("embed")) {
   returnToOpener();
 }
 addEventListener("hashchange", offerRestoration);
-void (
-  titleId === null
-    ? showCatalog(parameters.get("query") ?? "")
-    : new TitlePage(titleId).refresh(parameters.get("refusal"))
-)
+void showView()
   .catch(showError)
   .finally(() => (getElement("loading", HTMLElement).hidden = true));
 // A reload must not repeat the message of a refused checkout.

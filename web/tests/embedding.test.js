@@ -1,4 +1,4 @@
-// The player in another site's frame, in browsers that block third-party cookies.
+// The player in another site's frame, which gets no cookies. Firefox is set to block them too.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -127,6 +127,9 @@ test("a paid film is rented in the storefront's own window, and the site learns 
   const context = await launchProfile(cluster, "paid");
   const page = await openPage(context, `${siteUrl}paid`);
   const frame = await waitForFrame(page);
+  await frame.getByRole("button", { name: "Settings" }).click();
+  await frame.getByLabel("Relay only").check();
+  await page.keyboard.press("Escape");
   const [popup] = await Promise.all([
     context.waitForEvent("page"),
     frame.getByRole("button", { name: "See offers" }).click(),
@@ -141,8 +144,6 @@ test("a paid film is rented in the storefront's own window, and the site learns 
   ]);
   await frame.getByRole("button", { name: "Start watching" }).click();
   await waitForPlayback(frame);
-  await frame.getByRole("button", { name: "Settings" }).click();
-  await frame.getByLabel("Relay only").check();
   await auditPage(page, "embedded");
 
   // The site opens the same window itself, and a viewer with a rental clicks in it.

@@ -59,7 +59,7 @@ after(() => cluster?.stop());
 test("every language has the same messages, with the same placeholders", async () => {
   const listPlaceholders = (text) =>
     new Set(text.replace(/(select|plural),.*?\}\}/g, "").match(/\{\w+/g));
-  const messages = await extractMessages(["shared", "player", "storefront", "volunteer"]);
+  const messages = await extractMessages(["shared", "player", "storefront", "tv", "volunteer"]);
   for (const [language, catalog] of Object.entries(catalogs)) {
     assert.deepEqual(
       messages.filter((message) => !(message in catalog)),
@@ -84,11 +84,12 @@ test("every text in the pages' HTML has a translation", async () => {
     cluster.urls.storefront,
     cluster.getPlayerUrl(films[0].link),
     cluster.urls.volunteer,
+    `${cluster.urls.storefront}tv/`,
   ]) {
     const page = await openPage(context, url);
     await page.locator("html[lang=de]").waitFor();
     const messages = await page.evaluate(() => window.messages);
-    assert.ok(messages.length > 20);
+    assert.ok(messages.length > 8);
     assert.deepEqual(
       messages.filter((text) => /[a-z]/.test(text) && !(text in catalogs.de)),
       [],

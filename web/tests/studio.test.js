@@ -243,6 +243,7 @@ test("a draft is published, rented and paid for, and a paid rental prevents dele
   await fillFields(page, {
     Description: "A winter in the harbour.",
     Credits: "Camera: <i>crew</i>",
+    "Sites that may embed the film": "https://example.org",
     "Whole film": "3.50",
   });
   await page.reload();
@@ -257,6 +258,9 @@ test("a draft is published, rented and paid for, and a paid rental prevents dele
     [listing.name, listing.credits, listing.offers[0].price],
     [NAME, "Camera: <i>crew</i>", "3.50 EUR"],
   );
+
+  const { headers } = await fetch(new URL(`player/?title=${listing.id}&embed`, url));
+  assert.match(headers.get("content-security-policy"), /frame-ancestors https:\/\/example.org$/);
 
   const shop = await openPage(viewer, url);
   await shop.getByRole("button", { name: /^Rent/ }).first().click();

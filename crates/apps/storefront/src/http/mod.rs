@@ -12,6 +12,7 @@ mod player_policy;
 mod rent;
 mod session;
 mod showing;
+mod television;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -22,7 +23,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
-    routing::{get, post},
+    routing::{delete, get, post},
 };
 use blindcast_listing::MAX_POSTER_LENGTH;
 use extract::SharedState;
@@ -67,6 +68,9 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
             "/api/oembed",
             get(embedding::get_oembed).layer(middleware::map_response(allow_any_origin)),
         )
+        .route("/api/tv", get(television::get_own_state).post(television::create_code))
+        .route("/api/tvs", get(television::list_televisions).post(television::connect_television))
+        .route("/api/tvs/{code}", delete(television::disconnect_television))
         .route("/api/time", get(showing::get_time))
         .route("/api/branding", get(get_branding))
         .route("/api/recovery", get(session::get_recovery_code).post(session::redeem_recovery_code))

@@ -22,7 +22,7 @@ use crate::{
 
 const COOKIE_NAME: &str = "blindcast_viewer";
 
-/// Has the token of an embedded player, which may get no cookies. No other origin can send it.
+/// Has the token of a TV, or of an embedded player, which may get no cookies. No other origin can send it.
 const TOKEN_HEADER: &str = "x-blindcast-viewer";
 
 type Token = [u8; 16];
@@ -49,6 +49,12 @@ pub(super) async fn accept_token_header(mut request: Request, next: Next) -> Res
 
 fn hash_token(token: Token) -> ViewerId {
     ViewerId(blake3::derive_key("blindcast v1 viewer", &token))
+}
+
+/// Returns a new viewer and its token, for [`TOKEN_HEADER`].
+pub(super) fn create_viewer() -> (ViewerId, String) {
+    let token = rand::random();
+    (hash_token(token), hex::encode(token))
 }
 
 /// Returns the request's viewer, or a new one, and the jar that sets or renews its cookie.

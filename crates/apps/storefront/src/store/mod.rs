@@ -18,6 +18,7 @@ mod seats;
 mod showings;
 mod sqlite;
 mod subtitles;
+mod televisions;
 #[cfg(test)]
 mod tests;
 mod titles;

@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 23] = [
+pub(super) const TABLES: [(&str, &str); 24] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -38,6 +38,7 @@ pub(super) const TABLES: [(&str, &str); 23] = [
     ("refund_events", ""),
     ("revocations", "title_id, public_id"),
     ("viewer_aliases", "viewer"),
+    ("televisions", "code"),
     ("nonces", "nonce"),
     ("leases", "name"),
 ];

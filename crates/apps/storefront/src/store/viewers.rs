@@ -19,6 +19,8 @@ impl Store<'_> {
 
     /// Gives the rentals and orders of `source` to `target`. The token of `source` then names `target`.
     pub(crate) fn merge_viewers(&self, source: ViewerId, target: ViewerId) -> ApiResult<()> {
+        self.refuse_television(source)?;
+        self.refuse_television(target)?;
         let (source, target) = (self.resolve_viewer(source)?, self.resolve_viewer(target)?);
         if self.list_viewer_rentals(target, None)?.is_empty() {
             return Err(ApiError::invalid("No rental belongs to this link. Copy all of it again."));

@@ -77,3 +77,12 @@ CREATE INDEX seats_by_address ON seats (address) WHERE address IS NOT NULL;
 CREATE INDEX seats_by_rental ON seats (rental_id) WHERE rental_id IS NOT NULL;
 
 CREATE INDEX due_refunds_by_viewer ON orders (viewer) WHERE refund_reason IS NOT NULL AND refunded_at IS NULL;
+
+-- A connected TV's `viewer` is also in `viewer_aliases`.
+CREATE TABLE televisions (
+    code TEXT PRIMARY KEY,
+    viewer BLOB NOT NULL UNIQUE,
+    expires_at INTEGER NOT NULL,
+    connected_at INTEGER
+) STRICT;
+CREATE INDEX pending_televisions ON televisions (expires_at) WHERE connected_at IS NULL;

@@ -234,3 +234,11 @@ CREATE INDEX unconfirmed_revocations ON revocations (title_id) WHERE NOT is_conf
 
 CREATE TABLE viewer_aliases (viewer BYTEA PRIMARY KEY, target BYTEA NOT NULL);
 CREATE INDEX aliases_by_target ON viewer_aliases (target);
+
+CREATE TABLE televisions (
+    code TEXT PRIMARY KEY,
+    viewer BYTEA NOT NULL UNIQUE,
+    expires_at BIGINT NOT NULL,
+    connected_at BIGINT
+);
+CREATE INDEX pending_televisions ON televisions (expires_at) WHERE connected_at IS NULL;

@@ -13,6 +13,7 @@ mod rentals;
 mod revocations;
 mod showings;
 mod subtitles;
+mod televisions;
 mod windows;
 
 use std::time::Duration;
