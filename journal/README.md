@@ -89,6 +89,9 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The store of tabs and archive nodes](volunteer-store.md)
 - [Who decides what in repair](repair-coordination.md)
 - [One repair queue with bounded sources](repair-queue.md)
+- [One value for copies and evictions](replica-value.md)
+- [Counting what a returning tab brings](returning-tabs.md)
+- [One predicted duration for slow tabs](copy-duration.md)
 - [Repair storms](repair-storms.md)
 - [Repair under six times the churn](repair-overload.md)
 - [Concurrent copies per tab](copy-slots.md)
