@@ -40,3 +40,16 @@ neither method serves both. In Firefox the page moves the cues that have no posi
 A longer buffer for everyone would cost volunteers' uplinks for media that is never watched. It therefore applies to
 devices with a coarse pointer, and only grows by what has played since the last seek, up to 120 s or 60 MB. After
 `endstreaming`, a `ManagedMediaSource` gets only the 4 s that a seek needs, so an iPhone sets its own limit.
+
+## Time to the first frame
+
+`npm run benchmark:playback -- start slow-start`, in ms from the navigation with an empty cache. The three builds ran
+alternately on a machine with a load average of 80, so differences below 100 ms are noise.
+
+| Build | 50 Mbit/s, 45 ms | 4 Mbit/s, 60 ms |
+| --- | --- | --- |
+| Release 0.3.0 | 938, 826, 939, 861 | 1,701, 1,681 |
+| With these controls and thumbnails | 881, 890, 882, 889 | 1,868, 1,713 |
+| Also with translations, embedding and the faster start of a seek | 888, 886, 826, 769 | 1,650, 1,646 |
+
+The second row has 11 kB more to load, including the WebAssembly module, which is 22 ms at 4 Mbit/s.

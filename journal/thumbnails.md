@@ -22,3 +22,17 @@ routers' caches serve a popular film's thumbnails.
 
 At most two reads run, none starts while the video element seeks, and a new stream cancels them. A drag used to seek at
 every move. It now seeks where a mouse is pressed and where the drag ends, and reads ahead where the pointer rests.
+
+## Results
+
+`npm run benchmark:playback -- thumbnails`: Chromium on 50 Mbit/s and 45 ms, a film that release 0.3.0 had uploaded, and
+14 positions of each kind per run, none of them read before. The machine had a load average of 80.
+
+| Median and maximum, in ms | First run | Second run |
+| --- | --- | --- |
+| From the pointer's move to its thumbnail | 103, 144 | 108, 149 |
+| A seek after that thumbnail | 77, 231 | 95, 161 |
+| A seek without one | 126, 194 | 124, 194 |
+
+The seek after a thumbnail is usually faster, because the resting pointer has started to read its segment. A thumbnail
+needs at least one round trip, so a link with a much longer one misses 150 ms. Slower links were not measured.

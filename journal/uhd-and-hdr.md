@@ -41,3 +41,15 @@ Spans had 10 segments and one thread each, so a clip of 24 s used two cores. A 4
 if it has that many segments. Each span used to decode up to two earlier GOPs, which would triple the decoding of a
 span of one segment, so a copied MP4 or Matroska source is sought to the exact keyframe. MPEG-TS is not: a seek that
 misses its keyframe decodes to the end of the file before it fails.
+
+The source was 24 s of 2160p HDR10 HEVC at 38 Mbit/s. The plain ffmpeg command copies it and makes the same four
+renditions with the same filters. `upload` also encrypts and stores them. Each row is one run on 12 busy cores.
+
+| | `upload`, wall and CPU seconds | Plain ffmpeg | Ratio |
+| --- | --- | --- | --- |
+| With a separate pass that decodes every frame | 86, 288 | 63, 201 | 1.36, 1.43 |
+| With that pass limited to keyframes | 82, 199 | 75, 186 | 1.09, 1.07 |
+
+The separate pass finds damage and changes of format before anything is planned. HEVC can change its format only at a
+keyframe, and always gets a rendition, so its encoder's decoder now looks for the damage. Any error repeats the packaging
+with the full pass. Other codecs keep that pass, and their ratio is not measured.

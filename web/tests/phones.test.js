@@ -116,8 +116,10 @@ for (const engine of ["chromium", "firefox"]) {
       assert.ok(startS < 60, `${startS} s`);
       await tapElement("video", 0.5, 0.1);
       await waitForOpacity("0");
-      await page.keyboard.press("k");
+      // Firefox often calls no frame callback for a seek that directly follows a pause.
       await seekTo(page, 50);
+      await page.keyboard.press("k");
+      await waitForVideo("paused", true);
       const { width, height } = VIEWPORTS.landscape;
       for (const [ratio, stepS] of [
         [0.9, 10],
@@ -128,7 +130,7 @@ for (const engine of ["chromium", "firefox"]) {
         const offsetS = await waitUntil("a double tap skips", async () => {
           await page.touchscreen.tap(width * ratio, height / 4);
           await page.touchscreen.tap(width * ratio, height / 4);
-          return (await getTime(page)) - previousS;
+          return Math.round((await getTime(page)) - previousS);
         });
         assert.ok(offsetS / stepS > 0 && offsetS % stepS === 0, `${offsetS} s`);
       }
