@@ -52,6 +52,21 @@ loss of a router. The median and the p99 of a seek, in ms:
 The last two rows differ by little more than chance may explain. A router's endpoint saves CPU time, but adds no uplink, so it does not help
 when all routers are saturated.
 
+Seeds that were not used for tuning, simulated with the final code. A ninth has a ninth of the viewers, tabs and servers' uplinks, and four edges:
+
+| | Seed | Segment size to mean | Cold | Connected | New | Over 2 s | Servers' share |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The two regions, no edges | 102 | 0.82 | 773, 1,720 | 375, 1,728 | 1,177, 2,245 | 118 | 11% |
+| The two regions | 102 | 0.82 | 714, 1,605 | 384, 1,250 | 712, 1,369 | 5 | 25% |
+| The two regions | 105 | 1.12 | 709, 1,400 | 411, 1,254 | 757, 1,444 | 2 | 31% |
+| A ninth, 12 routers with idle cores | 102 | 0.82 | 609, 1,691 | 279, 765 | 641, 1,175 | 2 | 7% |
+| A ninth, 12 routers with idle cores | 105 | 1.12 | 639, 1,634 | 292, 919 | 672, 1,244 | 8 | 7% |
+
+The two regions play for only 3 s, so first segments are most of their bytes. Cold viewers stall for 2 to 3% in all five runs. A ninth with four
+routers of a third of the speed saturates a core thread: 584 seeks take over 2 s with edges and 821 without (seed 102). The whole scenario was not run with edges.
+
+In 80 sweep scenarios with two added edges, of which one is killed, no seek took over 2 s and no promise was broken that is kept without edges.
+
 **The targets of 1,000, 750 and 950 ms are not met.** The slowest new viewers are mobile ones, with a median of about 1,030 ms, and those whose
 router has failed, which are located only after about 600 ms. By calculation, a mobile viewer needs 745 to 825 ms without any queue or loss.
 
