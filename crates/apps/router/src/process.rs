@@ -174,7 +174,7 @@ impl Server {
             never = self.run_title_scans() => match never {},
             Err(error) = self.scrub_catalog() => Err(error),
             Err(error) = self.react_to_faults() => Err(error),
-            _ = serve_stun(stun_socket) => Err(anyhow!("the STUN server stopped")),
+            _ = serve_stun(stun_socket, || self.core.get().map(Handle::get_stun_delay).unwrap_or_default()) => Err(anyhow!("the STUN server stopped")),
         }
     }
 

@@ -169,6 +169,8 @@ pub enum Output {
     SetStunServers {
         addresses: Vec<String>,
     },
+    /// Delays the answers of a router's own STUN server.
+    SetStunDelay(Duration),
     /// Paces the node's whole egress, so that queues form in the driver, where priorities apply.
     SetEgressRate(EgressRate),
 }

@@ -83,7 +83,7 @@ pub enum SessionMessage {
         cluster: ClusterId,
         router: RouterId,
         nonce: [u8; 16],
-        /// See [`RouterInfo::stun_address`].
+        /// See [`RouterInfo::stun_address`]. `None` while that server delays its answers.
         stun_address: Option<String>,
     },
     /// The peer's reply. Its ID is derived from the signer.

@@ -117,7 +117,10 @@ impl<N: Node> Driver<N> {
         self.report_activity(Activity::Transmit);
         is_busy |= self.network.transmit(task);
         self.report_activity(Activity::Receive);
-        self.shared.lock_control().traffic = self.network.context.multiplexer.get_traffic();
+        let mut control = self.shared.lock_control();
+        (control.traffic, control.stun_delay) =
+            (self.network.context.multiplexer.get_traffic(), self.network.stun_delay);
+        drop(control);
         if self.shutdown_deadline.is_some_and(|deadline| {
             deadline <= self.network.context.now || self.network.is_finished()
         }) {

@@ -3,6 +3,7 @@
 use std::{
     net::IpAddr,
     sync::{Arc, LazyLock, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use axum::{extract::WebSocketUpgrade, response::Response};
@@ -32,6 +33,7 @@ pub(crate) struct Control {
     pub(crate) outage: Outage,
     pub(crate) is_stopping: bool,
     pub(crate) traffic: Traffic,
+    pub(crate) stun_delay: Duration,
 }
 
 pub(crate) struct Shared<N> {
@@ -123,6 +125,11 @@ impl<N> Handle<N> {
     /// Passes a connection of a range endpoint to the node as `Input::RangeAccepted`.
     pub fn accept_range(&self, remote_ip: IpAddr) -> RangeConnection {
         RangeConnection::new(self.guard.0.ranges.clone(), remote_ip.to_canonical())
+    }
+
+    /// Returns the value of the latest `Output::SetStunDelay`.
+    pub fn get_stun_delay(&self) -> Duration {
+        self.guard.0.lock_control().stun_delay
     }
 
     pub fn get_traffic(&self) -> Traffic {

@@ -38,6 +38,7 @@ pub(crate) struct Network {
     /// The connections that the node has neither closed nor been told are closed.
     pub(crate) known_connections: FxHashSet<ConnectionId>,
     requests: RequestQueue,
+    pub(crate) stun_delay: Duration,
     turns_share: TimeShare,
     transmit_share: TimeShare,
 }
@@ -63,6 +64,7 @@ impl Network {
             ranges: RangeLinks::default(),
             known_connections: FxHashSet::default(),
             requests: RequestQueue::default(),
+            stun_delay: Duration::ZERO,
             turns_share: TimeShare::default(),
             transmit_share: TimeShare::default(),
         })
@@ -164,6 +166,7 @@ impl Network {
                 self.close_connection(connection);
             }
             Output::SetStunServers { addresses } => self.channels.set_stun_servers(addresses),
+            Output::SetStunDelay(delay) => self.stun_delay = delay,
             Output::SetEgressRate(rate) => {
                 self.context.multiplexer.set_egress_rate(self.context.now, rate);
             }

@@ -41,7 +41,7 @@ async fn check_pair(links: [AccessLink; 2], server: SocketAddr) {
 async fn pairs_connect_exactly_when_the_simulator_lets_them() {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let server = socket.local_addr().unwrap();
-    tokio::spawn(serve_stun(socket));
+    tokio::spawn(serve_stun(socket, Duration::default));
     let links = [Nat::Open, Nat::PortRestricted, Nat::Symmetric].map(|nat| {
         [false, true].map(|has_ipv6| AccessLink { nat, has_ipv6, ..AccessLink::new(100.0, 10.0) })
     });
@@ -51,15 +51,16 @@ async fn pairs_connect_exactly_when_the_simulator_lets_them() {
 }
 
 #[tokio::test]
-async fn probe_names_the_server_that_answers_before_any_websocket_is_open() {
-    let (silent, running) = (
+async fn probe_names_the_server_that_answers_first_before_any_websocket_is_open() {
+    let (delayed, prompt) = (
         UdpSocket::bind("127.0.0.1:0").await.unwrap(),
         UdpSocket::bind("127.0.0.1:0").await.unwrap(),
     );
     let addresses =
-        Vec::from([&silent, &running].map(|socket| socket.local_addr().unwrap().to_string()));
+        Vec::from([&delayed, &prompt].map(|socket| socket.local_addr().unwrap().to_string()));
     let expected = addresses[1].clone();
-    tokio::spawn(serve_stun(running));
+    tokio::spawn(serve_stun(delayed, || Duration::from_secs(1)));
+    tokio::spawn(serve_stun(prompt, Duration::default));
     let (handle, inputs) =
         blindcast_native::spawn(Default::default(), DriverConfig::default()).unwrap();
     let mut peer = Peer { handle, inputs };

@@ -139,6 +139,7 @@ impl<N: Node> State<N> {
             }
             Output::Close { connection } => self.multiplexer.close_connection(connection),
             Output::SetStunServers { addresses } => self.host.set_stun_servers(addresses),
+            Output::SetStunDelay(_) => unreachable!("a browser runs no router"),
             Output::SetEgressRate(rate) => self.multiplexer.set_egress_rate(now, rate),
         }
     }

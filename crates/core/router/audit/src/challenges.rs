@@ -274,8 +274,8 @@ impl Auditor {
             (scope.network.allocate_request(), BlockRange { start, end: start + 1 });
         let (sent_at, deadline) = (scope.now, scope.now + CHALLENGE_TIMEOUT);
         let suspended_duration = scope.network.suspensions.get_suspended_duration();
-        // The router's own fills can delay `Priority::Seek` beyond `challenge_timeout`, which must not
-        // start probation. Other challenges may be many, and would starve seeks at `Priority::Fill`.
+        // The router's own fills can queue for longer than `CHALLENGE_TIMEOUT`, which must not start probation.
+        // Other challenges may be many, and would starve seeks if they preceded the fills too.
         let decides_probation =
             self.has_recent_failure && !self.is_on_probation && purposes.contains(&Purpose::Audit);
         self.challenges.push(Challenge {
@@ -292,7 +292,7 @@ impl Auditor {
             request,
             pack,
             slices: vec![blocks],
-            priority: if decides_probation { Priority::Fill } else { Priority::Seek },
+            priority: if decides_probation { Priority::Control } else { Priority::Seek },
             origin: ReadOrigin::Store,
             capability: None,
         };

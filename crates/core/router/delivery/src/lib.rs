@@ -28,6 +28,7 @@ mod relay;
 mod scenes;
 mod session_warm_up;
 mod signaling;
+mod spillover;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -45,7 +46,7 @@ use self::{
     access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
     demand::DemandTracker, edges::JoinedEdge, lanes::Lanes, probe_targets::ProbeTargets,
     range_endpoint::RangeEndpoint, range_servers::RangeServers, relay::Relay,
-    session_warm_up::SessionWarmUp,
+    session_warm_up::SessionWarmUp, spillover::Spillover,
 };
 
 pub use self::{
@@ -109,6 +110,7 @@ pub struct Delivery {
     range_servers: RangeServers,
     relay: Relay,
     session_warm_up: SessionWarmUp,
+    spillover: Spillover,
     sweep_at: Timestamp,
     /// See `Node::set_input_delay`.
     input_delay: Duration,
@@ -132,6 +134,7 @@ impl Delivery {
             range_servers: RangeServers::new(config.cluster_secret),
             relay: Relay::new(config),
             session_warm_up: SessionWarmUp::default(),
+            spillover: Spillover::default(),
             sweep_at: Timestamp::default(),
             input_delay: Duration::ZERO,
             statistics: DeliveryStatistics::default(),
@@ -238,6 +241,7 @@ impl Delivery {
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.relay.handle_timeout(context);
+        self.spillover.handle_timeout(context);
         self.session_warm_up.handle_timeout(context, self.relay.budget.uplink);
         if self.sweep_at <= context.now {
             self.sweep_at = context.now + SWEEP_INTERVAL;
@@ -261,10 +265,15 @@ impl Delivery {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        [Some(self.sweep_at), self.relay.poll_timeout(), self.session_warm_up.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            Some(self.sweep_at),
+            self.spillover.poll_timeout(),
+            self.relay.poll_timeout(),
+            self.session_warm_up.poll_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Returns whether `peer` caches a hot title for this router's viewers.

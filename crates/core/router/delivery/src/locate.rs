@@ -42,6 +42,9 @@ impl Delivery {
         mut locate: Locate,
     ) {
         locate.elapsed = locate.elapsed.saturating_add(self.input_delay);
+        if locate.mode == ReadMode::Seek {
+            self.spillover.record_seek(self.input_delay);
+        }
         self.statistics.locate_count += 1;
         let mut located = match self.locate_chunks(context, connection, peer, &locate) {
             Ok(located) => located,

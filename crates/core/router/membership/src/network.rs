@@ -57,6 +57,7 @@ impl Network {
             routers: RouterTable::new(config),
             outdated_connections: Vec::new(),
             remaining_view_count: 0,
+            stun_delay: Duration::ZERO,
             last_tick: now,
             suspensions: Suspensions::default(),
             last_request: FIRST_REQUEST,
@@ -133,6 +134,11 @@ impl Network {
             self.statistics.sent_control_message_count += 1;
         }
         self.outbox.push(output);
+    }
+
+    pub fn set_stun_delay(&mut self, delay: Duration) {
+        self.stun_delay = delay;
+        self.outbox.push(Output::SetStunDelay(delay));
     }
 
     /// Sends `reason` and closes the connection.
@@ -239,7 +245,9 @@ impl Network {
         self.checks.push(now + HANDSHAKE_TIMEOUT, connection);
         let router = self.config.id;
         let own_info = self.routers.view.routers.iter().find(|info| info.id == router);
-        let stun_address = own_info.and_then(|info| info.stun_address.clone());
+        let stun_address = own_info
+            .filter(|_| self.stun_delay.is_zero())
+            .and_then(|info| info.stun_address.clone());
         self.send_control(
             connection,
             SessionMessage::Challenge { cluster, router, nonce, stun_address },

@@ -67,6 +67,7 @@ pub struct Network {
     /// Sessions that have not been sent the current view, and how many this tick may still send.
     pub(crate) outdated_connections: Vec<ConnectionId>,
     pub(crate) remaining_view_count: usize,
+    pub(crate) stun_delay: Duration,
     pub(crate) last_tick: Timestamp,
     pub suspensions: Suspensions,
     pub(crate) last_request: u64,

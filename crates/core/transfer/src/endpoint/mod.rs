@@ -574,7 +574,7 @@ impl Endpoint {
     /// Propagates the effects of an input or call between the parts, and reports them.
     fn process_changes(&mut self, now: Timestamp) {
         self.update_probe(now);
-        self.sessions.set_queue_delay(self.access_link.get_session_queue_delay());
+        self.sessions.set_queue_delay(now, self.access_link.get_session_queue_delay());
         while let Some(connection) = self.sessions.poll_closed_connection() {
             self.remove_connection(now, connection);
         }

@@ -17,6 +17,9 @@ const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// gateway, if its round trip is shorter by more than `HEDGE_DELAY / 4`.
 pub(super) const MAX_GATEWAY_RTT_EXCESS: Duration = HEDGE_DELAY.checked_div(4).unwrap();
 
+/// Covers the challenge of a router on another continent.
+const STANDBY_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
 /// Least delay between the later attempts of a new peer.
 const NEW_PEER_HEDGE_DELAY: Duration = Duration::from_millis(300);
 
@@ -52,6 +55,16 @@ impl Attempt {
 }
 
 impl Sessions {
+    /// Returns when a peer with one session starts a second attempt beside an unanswered one.
+    pub(super) fn get_standby_hedge_time(&self, now: Timestamp) -> Option<Timestamp> {
+        let ([_], [attempt @ Attempt { hello: None, .. }]) =
+            (&self.sessions[..], &self.attempts[..])
+        else {
+            return None;
+        };
+        Some(attempt.started_at + STANDBY_HEDGE_DELAY + 2 * self.get_request_delay(now))
+    }
+
     /// Returns when to start a further attempt, or `None` if there is none.
     pub(super) fn get_hedge_time(&self, is_new_peer: bool) -> Option<Timestamp> {
         let attempts = &self.attempts;

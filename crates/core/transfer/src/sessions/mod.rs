@@ -30,7 +30,7 @@ use self::{
     attempts::{Attempt, MAX_ATTEMPT_COUNT},
     backoff::Backoff,
     candidates::{Candidate, Candidates},
-    session::{PingPolicy, SESSION_COUNT},
+    session::{MAX_REPLY_MARGIN, PingPolicy, SESSION_COUNT},
     sites::Distances,
     state::Proximity,
 };
@@ -39,6 +39,10 @@ pub(crate) use self::{session::Session, state::Sessions};
 /// Interval between attempts to replace a degraded standby. It stays until another router answers,
 /// because it may be the only one that runs.
 const DEGRADED_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A lost standby is replaced within this multiple of `SessionMessage::ReplyMargin`, which grows with a router's
+/// sessions.
+const STANDBY_SPREAD_FACTOR: u32 = 8;
 
 impl Sessions {
     pub(crate) fn new(
@@ -59,6 +63,8 @@ impl Sessions {
             backoff: Backoff::default(),
             sessions: Vec::new(),
             last_distances: Distances::default(),
+            delivered_at: Timestamp::default(),
+            standby_at: Timestamp::default(),
             retired: None,
             connect_at: None,
             closed_connections: Vec::new(),
@@ -132,6 +138,7 @@ impl Sessions {
 
     /// Records that `connection` has delivered requested blocks.
     pub(crate) fn record_slice(&mut self, now: Timestamp, connection: ConnectionId) {
+        self.delivered_at = now;
         let sessions = self.sessions.iter_mut().filter(|session| session.connection == connection);
         sessions.for_each(|session| session.record_slice(now));
     }
@@ -157,8 +164,9 @@ impl Sessions {
         }
     }
 
-    pub(crate) fn set_queue_delay(&mut self, queue_delay: Duration) {
-        self.ping_policy.queue_delay = queue_delay;
+    /// The measured queue consists of slices, so it has drained by the time since the latest one.
+    pub(crate) fn set_queue_delay(&mut self, now: Timestamp, queue_delay: Duration) {
+        self.ping_policy.queue_delay = queue_delay.saturating_sub(now - self.delivered_at);
     }
 
     /// Tries another router at once if the standby is degraded, because the holders that a read
@@ -474,6 +482,10 @@ impl Sessions {
             .map(|session| session.url);
         if session_url.is_some() {
             self.postpone_moves(now);
+            // All peers of a large router lose it together, and another's promotion of them comes first.
+            let spread =
+                STANDBY_SPREAD_FACTOR * self.ping_policy.reply_margin.min(MAX_REPLY_MARGIN);
+            self.standby_at = now + spread.mul_f64(f64::from(self.peer_id.0[2]) / 255.0);
         }
         let attempt_url = self
             .attempts
@@ -531,17 +543,24 @@ impl Sessions {
             let is_urgent = match &self.sessions[..] {
                 [] => true,
                 // The tabs are probably elsewhere.
-                [only] => only.is_isolated(),
+                [only] if only.degraded_check_at.is_some() => true,
+                [only] if only.is_healthy() && !only.is_pinged() && now < self.standby_at => {
+                    self.connect_at = Some(self.standby_at);
+                    return;
+                }
                 _ => false,
             };
             let hedge_at = self.get_hedge_time(self.last_error.is_none()).filter(|_| is_urgent);
             self.connect_at = hedge_at.filter(|hedge_at| *hedge_at > now);
-            let is_complete =
-                !is_urgent && self.sessions.len() + self.attempts.len() >= SESSION_COUNT;
-            if (is_complete && !self.is_cut_off())
-                || self.connect_at.is_some()
-                || self.attempts.len() >= MAX_ATTEMPT_COUNT
-            {
+            let hedge_at = self.get_standby_hedge_time(now).filter(|_| !is_urgent);
+            let is_complete = !is_urgent
+                && self.sessions.len() + self.attempts.len() >= SESSION_COUNT
+                && hedge_at.is_none_or(|hedge_at| hedge_at > now);
+            if is_complete && !self.is_cut_off() {
+                self.connect_at = hedge_at;
+                return;
+            }
+            if self.connect_at.is_some() || self.attempts.len() >= MAX_ATTEMPT_COUNT {
                 return;
             }
             if !self.start_attempt(now, outbox) {
@@ -579,7 +598,7 @@ impl Sessions {
         let degraded = self.sessions.iter().filter(|session| session.degraded_check_at.is_some());
         if degraded.count() == SESSION_COUNT && urls.iter().any(&is_across_split) {
             urls.retain(is_across_split);
-        } else if self.needs_near_router(SessionSlot::Standby)
+        } else if (self.needs_near_router(SessionSlot::Standby) && !self.has_site_failed())
             || !self.sessions.iter().any(Session::is_healthy)
         {
             self.retain_best_routers(&mut urls);

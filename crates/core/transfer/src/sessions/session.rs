@@ -22,7 +22,7 @@ const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
 const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
 
 /// Limit of `SessionMessage::ReplyMargin` and of the margin for a queue. It leaves a seek time to replace both routers.
-const MAX_REPLY_MARGIN: Duration = Duration::from_secs(1);
+pub(super) const MAX_REPLY_MARGIN: Duration = Duration::from_secs(1);
 
 /// Silence after a ping that ends the session.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);

@@ -65,16 +65,22 @@ impl Sessions {
         Rank::from_distance(self.get_distance(url))
     }
 
+    /// Returns whether several routers are dead. The nearest others then have their peers, so standbys go anywhere.
+    pub(super) fn has_site_failed(&self) -> bool {
+        self.sessions.first().is_some_and(|gateway| gateway.dead_routers.len() >= MAX_SILENT_COUNT)
+    }
+
     /// Returns whether another live router would be a better standby than the one at `url`.
     pub(super) fn has_better_standby(&self, url: &str) -> bool {
         let (rank, gateway) =
             (self.get_rank(url), self.sessions.first().map(|session| session.router));
         let mut others =
             self.candidates.iter().filter(|other| other.is_live && other.router != gateway);
-        others.any(|other| {
-            other.router.is_some()
-                && Rank::from_distance(self.get_router_distance(other.router)) < rank
-        })
+        !self.has_site_failed()
+            && others.any(|other| {
+                other.router.is_some()
+                    && Rank::from_distance(self.get_router_distance(other.router)) < rank
+            })
     }
 
     /// Keeps the best of `urls`. Attempts that run together reach several sites, and the first to answer wins.

@@ -31,6 +31,10 @@ pub(crate) struct Sessions {
     pub(super) sessions: Vec<Session>,
     /// Those of the latest gateway, while there is no session.
     pub(super) last_distances: Distances,
+    /// When the latest slice arrived on any connection.
+    pub(super) delivered_at: Timestamp,
+    /// A healthy gateway gets no new standby earlier.
+    pub(super) standby_at: Timestamp,
     pub(super) retired: Option<RetiredSession>,
     /// When another attempt may become possible.
     pub(super) connect_at: Option<Timestamp>,

@@ -397,3 +397,35 @@ fn late_pongs_end_a_failover_and_prevent_the_next() {
     run_until(&mut sessions, 2000, outbox);
     assert_eq!(count_connections(outbox), 0);
 }
+
+#[test]
+fn lost_standby_of_a_large_router_is_replaced_later_and_a_silent_attempt_is_hedged() {
+    for (margin_ms, is_delayed) in [(0, false), (1000, true)] {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        sessions.peer_id.0[2] = 100;
+        sessions.ping_policy.reply_margin = Duration::from_millis(margin_ms);
+        sessions.handle_closed(START, sessions.sessions[1].connection, "reset", outbox);
+        let delay_ms = (sessions.standby_at - START).as_millis() as u64;
+        assert_eq!((sessions.attempts.is_empty(), delay_ms > 3000), (is_delayed, is_delayed));
+        for (elapsed_ms, expected) in [(1, 1), (999, 1), (1001, 2)] {
+            run_until(&mut sessions, delay_ms + elapsed_ms, outbox);
+            assert_eq!(
+                sessions.attempts.len(),
+                expected,
+                "margin_ms {margin_ms}, elapsed_ms {elapsed_ms}"
+            );
+        }
+    }
+}
+
+#[test]
+fn drained_queue_does_not_postpone_a_failover() {
+    for (silence_ms, expected_ms) in [(0, 900), (400, 100)] {
+        let mut sessions = establish_sessions(&mut Outbox::default());
+        sessions.record_slice(START, sessions.sessions[0].connection);
+        sessions
+            .set_queue_delay(START + Duration::from_millis(silence_ms), Duration::from_millis(400));
+        assert_eq!(sessions.ping_policy.get_overdue_margin().as_millis(), expected_ms);
+    }
+}

@@ -120,8 +120,11 @@ pub(crate) struct Interface {
     connections: FxHashMap<ConnectionId, Connection>,
     last_accepted_connection: ConnectionId,
     stun_servers: Vec<ActorId>,
+    stun_delay: Duration,
     /// The connection of `Output::ProbeStunServers`, and the number of its answers.
     probe: Option<(ConnectionId, usize)>,
+    /// What the first server to answer the probe has added. Offers wait for it too while the probe lasts.
+    probed_delay: Duration,
     inputs: VecDeque<Input>,
     pub(crate) egress: Egress,
     pub(crate) range_workers: RangeWorkers,
@@ -143,7 +146,9 @@ impl Interface {
             connections: FxHashMap::default(),
             last_accepted_connection: ConnectionId::FIRST_ACCEPTED,
             stun_servers: Vec::new(),
+            stun_delay: Duration::ZERO,
             probe: None,
+            probed_delay: Duration::ZERO,
             inputs: VecDeque::new(),
             egress: Egress::default(),
             range_workers: RangeWorkers::default(),
@@ -176,6 +181,7 @@ impl Interface {
             }
             Output::Close { connection } => self.close(context, connection),
             Output::SetStunServers { addresses } => self.set_stun_servers(&addresses),
+            Output::SetStunDelay(delay) => self.stun_delay = delay,
             Output::SetEgressRate(rate) => self.multiplexer.set_egress_rate(context.now, rate),
         }
     }

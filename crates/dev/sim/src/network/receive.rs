@@ -44,7 +44,9 @@ impl Interface {
         let now = context.now;
         match packet {
             Packet::StunRequest(caller) => self.answer_stun_request(context, &caller),
-            Packet::StunResponse { to, server } => self.handle_stun_response(to, server),
+            Packet::StunResponse { to, server, delay } => {
+                self.handle_stun_response(to, server, delay)
+            }
             Packet::Connect { .. }
             | Packet::ConnectRange(_)
             | Packet::Handshake { .. }

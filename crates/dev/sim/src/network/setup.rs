@@ -97,7 +97,9 @@ impl Interface {
     pub(super) fn create_offer(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
         self.add_connection(connection, ConnectionKind::DataChannel);
         let latency = self.stun_servers.iter().map(|server| self.get_router_latency(*server)).min();
-        let queue_delay = self.modem.get_round_trip_delay(context.now, ConnectionKind::DataChannel);
+        let is_probing = self.probe.is_some_and(|(probe, _)| self.connections.contains_key(&probe));
+        let queue_delay = self.modem.get_round_trip_delay(context.now, ConnectionKind::DataChannel)
+            + self.probed_delay * u32::from(is_probing);
         let time =
             context.now + latency.map_or(Duration::ZERO, |latency| 2 * latency + queue_delay);
         self.deliver(context, self.get_socket(context, connection), time, Deferred::Describe);

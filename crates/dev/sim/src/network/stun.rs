@@ -66,12 +66,21 @@ impl Interface {
     }
 
     pub(super) fn answer_stun_request(&mut self, context: &mut Context<'_>, caller: &Caller) {
-        let response = Packet::StunResponse { to: caller.socket, server: context.actor };
-        let time = context.now + caller.latency;
+        let response = Packet::StunResponse {
+            to: caller.socket,
+            server: context.actor,
+            delay: self.stun_delay,
+        };
+        let time = context.now + self.stun_delay + caller.latency;
         self.egress.transmit(context, caller.socket.host, time, Signal::Packet(response));
     }
 
-    pub(super) fn handle_stun_response(&mut self, socket: Socket, server: ActorId) {
+    pub(super) fn handle_stun_response(
+        &mut self,
+        socket: Socket,
+        server: ActorId,
+        delay: Duration,
+    ) {
         let is_open = self.find_connection(socket).is_some();
         let Some((connection, answer_count)) = self
             .probe
@@ -88,6 +97,7 @@ impl Interface {
             self.inputs.push_back(Input::Described { connection, description });
         }
         if *answer_count == 1 {
+            self.probed_delay = delay;
             self.inputs.push_back(Input::Probed {
                 connection,
                 address: Some(format_stun_address(server)),

@@ -51,6 +51,7 @@ pub(crate) enum Packet {
     StunResponse {
         to: Socket,
         server: ActorId,
+        delay: Duration,
     },
     /// Requests a connection to a range endpoint.
     ConnectRange(Box<Caller>),

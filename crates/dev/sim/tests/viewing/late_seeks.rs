@@ -212,10 +212,8 @@ fn staggered_playback_of_an_announced_title_does_not_wait_for_slowed_holders() {
     }
 }
 
-/// Known bug `overloaded-holders-put-on-probation`: the fills of these seeks queue for longer than
-/// the timeout of a challenge.
+/// The fills of these seeks queue for longer than the timeout of a challenge.
 #[test]
-#[should_panic(expected = "honest holders are on probation")]
 fn hot_seeks_do_not_put_slowed_holders_on_probation() {
     let mut cluster = announce_title_of_slowed_holders(1, 30.0, 8);
     let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
