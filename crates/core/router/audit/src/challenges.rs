@@ -32,6 +32,9 @@ const MAX_UNPASSED_COUNT: u8 = 3;
 /// One block at seek priority takes milliseconds; the rest allows for retransmissions.
 pub(crate) const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The most that a tab can postpone its probation by sending other blocks.
+const MAX_FILL_QUEUE_DELAY: Duration = Duration::from_secs(20);
+
 /// Time between unprompted challenges of a tab.
 const MEAN_CHALLENGE_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -74,6 +77,7 @@ pub struct Challenge {
     /// The part of the router's suspended duration that `deadline` accounts for.
     suspended_duration: Duration,
     deadline: Timestamp,
+    decides_probation: bool,
 }
 
 /// A challenge that has not been sent. It serves every request for its pack, since it follows them.
@@ -274,8 +278,8 @@ impl Auditor {
             (scope.network.allocate_request(), BlockRange { start, end: start + 1 });
         let (sent_at, deadline) = (scope.now, scope.now + CHALLENGE_TIMEOUT);
         let suspended_duration = scope.network.suspensions.get_suspended_duration();
-        // The router's own fills can queue for longer than `CHALLENGE_TIMEOUT`, which must not start probation.
-        // Other challenges may be many, and would starve seeks if they preceded the fills too.
+        // The router's own fills can delay `Priority::Seek` beyond `CHALLENGE_TIMEOUT`, which must not
+        // start probation. Other challenges may be many, and would starve seeks at `Priority::Fill`.
         let decides_probation =
             self.has_recent_failure && !self.is_on_probation && purposes.contains(&Purpose::Audit);
         self.challenges.push(Challenge {
@@ -286,13 +290,14 @@ impl Auditor {
             sent_at,
             suspended_duration,
             deadline,
+            decides_probation,
         });
         let read = Read {
             deadline: None,
             request,
             pack,
             slices: vec![blocks],
-            priority: if decides_probation { Priority::Control } else { Priority::Seek },
+            priority: if decides_probation { Priority::Fill } else { Priority::Seek },
             origin: ReadOrigin::Store,
             capability: None,
         };
@@ -326,7 +331,14 @@ impl Auditor {
 
     /// Returns no challenge while replies may be unread because this router is overloaded or stalled.
     pub fn take_expired(&mut self, scope: &Scope) -> Vec<Challenge> {
+        let session = scope.network.get_session(self.session.connection);
+        let delivered_at = session.map(|session| session.delivered_at).unwrap_or_default();
         let is_expired = |pending: &mut Challenge| {
+            if pending.decides_probation {
+                // It waits behind the earlier fills, so each of their slices renews its timeout.
+                let renewed_at = delivered_at.min(pending.sent_at + MAX_FILL_QUEUE_DELAY);
+                pending.deadline = pending.deadline.max(renewed_at + CHALLENGE_TIMEOUT);
+            }
             let total = scope.network.suspensions.get_suspended_duration();
             pending.deadline += total - std::mem::replace(&mut pending.suspended_duration, total);
             pending.deadline <= scope.now && !scope.network.suspensions.is_overloaded(scope.now)

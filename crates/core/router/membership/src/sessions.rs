@@ -126,6 +126,7 @@ impl Network {
             ping_interval: PING_INTERVAL,
             is_silent: false,
             last_received: now,
+            delivered_at: Timestamp::default(),
             last_ping: now,
             suspended_before_ping: self.suspensions.get_suspended_duration(),
             is_pong_pending: false,
@@ -160,7 +161,9 @@ impl Network {
         let sender = Sender::Peer(session.peer);
         session.last_received = now;
         session.is_pong_pending = false;
-        if !matches!(message, Message::Transfer(TransferMessage::Data { .. })) {
+        if matches!(message, Message::Transfer(TransferMessage::Data { .. })) {
+            session.delivered_at = now;
+        } else {
             let factor = if session.role == Role::Tab { TAB_RATE_FACTOR } else { 1 };
             let rate = f64::from(self.config.max_requests_per_s.saturating_mul(factor).max(1));
             if !session.requests.try_spend(now, 1.0, rate, rate * BURST_DURATION_S) {

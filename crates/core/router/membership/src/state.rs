@@ -88,6 +88,8 @@ pub struct Session {
     pub(crate) ping_interval: Duration,
     pub(crate) is_silent: bool,
     pub(crate) last_received: Timestamp,
+    /// When the latest slice arrived.
+    pub delivered_at: Timestamp,
     pub(crate) last_ping: Timestamp,
     /// `Suspensions::get_suspended_duration` at `last_ping`.
     pub(crate) suspended_before_ping: Duration,

@@ -222,8 +222,8 @@ impl Channels {
             .map(|(&connection, _)| connection)
     }
 
-    /// Returns the offers that a router may forward to peers of its choice.
-    pub(crate) fn lend_offers(&mut self, now: Timestamp) -> Vec<PreparedOffer> {
+    /// Returns up to `max_count` offers that a router may forward to peers of its choice.
+    pub(crate) fn lend_offers(&mut self, now: Timestamp, max_count: usize) -> Vec<PreparedOffer> {
         let lend = |(connection, channel): (&ConnectionId, &mut Channel)| match (
             &mut channel.kind,
             &channel.description,
@@ -234,7 +234,7 @@ impl Channels {
             }
             _ => None,
         };
-        self.channels.iter_mut().filter_map(lend).collect()
+        self.channels.iter_mut().filter_map(lend).take(max_count).collect()
     }
 
     pub(crate) fn release_offer(&mut self, offer: OfferId) {

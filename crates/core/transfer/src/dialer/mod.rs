@@ -32,6 +32,18 @@ const MAX_OUTGOING_COUNT: usize = 64;
 /// The same for copies of last replicas.
 const MAX_URGENT_OUTGOING_COUNT: usize = 80;
 
+/// The downlink per simultaneous offer: its answer, handshake and first flight then take under 400 ms.
+const BYTES_PER_S_PER_OFFER: f64 = 40_000.0;
+
+/// One for each holder of a pack.
+const MIN_OFFER_COUNT: usize = 3;
+
+/// Returns how many offers a request may carry on a downlink of `bytes_per_s`, if that is known.
+pub(crate) fn count_affordable_offers(bytes_per_s: Option<f64>) -> usize {
+    bytes_per_s
+        .map_or(usize::MAX, |rate| MIN_OFFER_COUNT.max((rate / BYTES_PER_S_PER_OFFER) as usize))
+}
+
 /// A duration as a multiple of the round trip through the routers.
 #[derive(Debug, Default)]
 struct RelayRttRatio(Option<f64>);

@@ -37,7 +37,7 @@ use crate::{
     access_link::AccessLink,
     authorization::{CapabilityStore, ReportedClocks},
     cache::PEER_CACHE_CAPACITY,
-    dialer::Dialer,
+    dialer::{Dialer, count_affordable_offers},
     failures::RecentFailures,
     range::RangeClient,
     retained_blocks::RetainedBlocks,
@@ -402,7 +402,8 @@ impl Endpoint {
 
     /// Returns prepared offers for a router to forward. Each is later bound or released.
     pub fn lend_offers(&mut self, now: Timestamp) -> Vec<PreparedOffer> {
-        if self.is_direct() { self.dialer.channels.lend_offers(now) } else { Vec::new() }
+        let max_count = count_affordable_offers(self.get_downlink_bytes_per_s());
+        if self.is_direct() { self.dialer.channels.lend_offers(now, max_count) } else { Vec::new() }
     }
 
     /// Records that `router` forwarded `offer` to `peer` at `sent_at`.

@@ -94,3 +94,21 @@ fn finding_the_only_near_router_that_runs_costs_one_round_trip() {
         assert!(request.round_trip_count < 4.5, "{}", request.round_trip_count);
     }
 }
+
+#[test]
+fn request_carries_fewer_offers_on_a_measured_slow_link() {
+    for (mbit_s, expected) in [(0.5, 3), (100.0, 12)] {
+        let mut cluster = Cluster::start();
+        let reader = cluster.start_reader(AccessLink::new(mbit_s, RTT_MS), false);
+        let (sender, offer_counts) = mpsc::channel();
+        cluster.world.intercept_sent(reader.host, move |_, message| {
+            if let Message::Locate(LocateMessage::Locate(locate)) = message {
+                sender.send(locate.offers.len()).ok();
+            }
+            true
+        });
+        cluster.world.run_for(Duration::from_secs(10));
+        cluster.start_seek(reader);
+        assert_eq!(offer_counts.try_recv(), Ok(expected), "{mbit_s} Mbit/s");
+    }
+}
