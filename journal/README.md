@@ -78,6 +78,10 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Congestion control on routers' sockets](router-sockets.md)
 - [Router failover for peers](router-failover.md)
 - [Near gateways](near-gateways.md)
+- [Not multiplying requests to slow routers](slow-routers.md)
+- [The round trips of a new viewer](first-seek.md)
+- [The failure of a region](region-failover.md)
+- [Pacing a browser's data channels](browser-pacing.md)
 - [Rebalancing sessions](session-rebalancing.md)
 - [Heartbeats and denials through tabs](relayed-heartbeats.md)
 - [Seeks when no partition has a majority](partitions-without-a-majority.md)
