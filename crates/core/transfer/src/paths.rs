@@ -20,6 +20,9 @@ const SECOND_ROUTER_DELAY: Duration = Duration::from_millis(100);
 /// A lane takes over another's late units this long after the routers, which have them already.
 const TAKEOVER_DELAY: Duration = Duration::from_millis(300);
 
+/// A router whose requests wait longer is overloaded, so a viewer that has lanes leaves their late units to the others.
+const MAX_ROUTER_REQUEST_DELAY: Duration = Duration::from_millis(50);
+
 /// Where the blocks of one fetch come from.
 #[derive(Clone, Debug, Default)]
 pub struct SourceSet {
@@ -74,7 +77,11 @@ impl PathBuilder<'_> {
             };
             paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, Some(affinity)));
         }
-        if sources.is_hot {
+        let spares_routers = self.is_viewer
+            && !lanes.is_empty()
+            && !is_starved
+            && self.sessions.get_request_delay(self.now) > MAX_ROUTER_REQUEST_DELAY;
+        if sources.is_hot && !spares_routers {
             // A viewer uses both routers at once, to shorten slow start. A cache prefers its gateway.
             let delay =
                 if sources.holders.is_empty() { SECOND_ROUTER_DELAY } else { Duration::ZERO };

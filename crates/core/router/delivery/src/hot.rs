@@ -100,10 +100,14 @@ impl Delivery {
         {
             caches = all;
         }
+        caches.retain(|(lane, cache)| {
+            !lane_units[*lane].is_empty()
+                && self.lanes.try_prefetch(context.now, cache.get_id(), (pack.serial, blocks))
+        });
         if !caches.is_empty() {
             self.relay.prefetch(context, create_prefetch(pack, &units));
         }
-        for (lane, cache) in caches.into_iter().filter(|(lane, _)| !lane_units[*lane].is_empty()) {
+        for (lane, cache) in caches {
             let capability = Some(capability.clone());
             send_prefetch(
                 context,

@@ -43,6 +43,9 @@ const MIN_SYMMETRIC_FAILURE_COUNT: usize = LANE_COUNT / 2;
 /// request every millisecond, and hundreds of caches.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A cache is told again to prefetch a scene after this time, because its fill may have failed.
+const PREFETCH_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A cache that was dropped is not used again for this long.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 
@@ -140,6 +143,8 @@ pub(crate) struct Lanes {
     all_fills: FillForecast,
     /// What each peer has cached of this router's fills. It keeps them while it is not allocated.
     cache_models: FxHashMap<PeerId, CacheModel>,
+    /// The time and the scene of the latest prefetch of each cache.
+    prefetches: FxHashMap<PeerId, (Timestamp, (PackSerial, BlockRange))>,
 
     titles: BTreeMap<MerkleRoot, TitleLanes>,
     /// Peers that are not available as new caches: those in use, and retired ones until a time.
@@ -156,6 +161,7 @@ impl Lanes {
             seek_fills: FillForecast::new(uplink_bytes_per_s),
             all_fills: FillForecast::new(uplink_bytes_per_s),
             cache_models: FxHashMap::default(),
+            prefetches: FxHashMap::default(),
 
             titles: BTreeMap::new(),
             unavailable: FxHashMap::default(),
@@ -189,6 +195,7 @@ impl Lanes {
     pub(crate) fn remove_peer(&mut self, id: PeerId) {
         self.sharers.remove(&id);
         self.cache_models.remove(&id);
+        self.prefetches.remove(&id);
     }
 
     /// Returns each lane's cache if it is new to the viewer, or `None` if it gets no cache and needs
@@ -442,6 +449,19 @@ impl Lanes {
             ))
         });
         peers
+    }
+
+    /// Records a prefetch of `scene` by `cache` and returns true, unless it repeats a recent one.
+    pub(crate) fn try_prefetch(
+        &mut self,
+        now: Timestamp,
+        cache: PeerId,
+        scene: (PackSerial, BlockRange),
+    ) -> bool {
+        let is_repeated = (self.prefetches.get(&cache))
+            .is_some_and(|(time, latest)| *latest == scene && now - *time < PREFETCH_INTERVAL);
+        self.prefetches.extend((!is_repeated).then_some((cache, (now, scene))));
+        !is_repeated
     }
 
     pub(crate) fn is_cache(&self, peer: PeerId) -> bool {
