@@ -182,9 +182,14 @@ impl Sessions {
         !self.sessions.is_empty() && self.sessions.iter().all(Session::is_pinged)
     }
 
-    /// Pings both routers, because they may have failed together.
+    /// Pings both routers, because they may have failed together. Waiting viewers call it repeatedly, so a large or
+    /// busy router that has just answered is spared.
     pub(crate) fn check_routers(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        self.sessions.iter_mut().for_each(|session| session.send_ping(now, outbox));
+        let interval =
+            self.ping_policy.reply_margin.max(self.get_request_delay(now)).min(MAX_REPLY_MARGIN);
+        let unconfirmed =
+            self.sessions.iter_mut().filter(|session| now - session.ponged_at >= interval);
+        unconfirmed.for_each(|session| session.send_ping(now, outbox));
     }
 
     /// Returns the router's reason if `message` refuses the session.

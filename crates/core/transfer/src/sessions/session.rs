@@ -85,6 +85,8 @@ pub(crate) struct Session {
     delivered_at: Timestamp,
     /// Send time of the unanswered ping.
     pinged_at: Option<Timestamp>,
+    /// When the latest pong arrived.
+    pub(super) ponged_at: Timestamp,
     /// Only a pong or a slice clears it.
     pub(crate) is_overdue: bool,
     /// When a degraded session is next considered for replacement.
@@ -115,6 +117,7 @@ impl Session {
             received_at: now,
             delivered_at: now,
             pinged_at: None,
+            ponged_at: Timestamp::default(),
             is_overdue: false,
             degraded_check_at: None,
             partition_urls: Vec::new(),
@@ -181,7 +184,7 @@ impl Session {
             self.load =
                 Some((now, RouterLoad { request_delay, ..self.get_load(now).unwrap_or_default() }));
         }
-        self.is_overdue = false;
+        (self.is_overdue, self.ponged_at) = (false, now);
         if let Some(sent_at) = self.pinged_at.take() {
             // The lowest recent sample excludes queueing delay; the factor forgets old routes.
             self.rtt = (now - sent_at).min(self.rtt.mul_f64(1.25));

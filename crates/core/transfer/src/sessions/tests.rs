@@ -394,7 +394,10 @@ fn late_pongs_end_a_failover_and_prevent_the_next() {
     assert_eq!(sessions.attempts.len(), 1);
     count_connections(outbox);
     sessions.check_routers(now, outbox);
-    run_until(&mut sessions, 2000, outbox);
+    assert!(!sessions.sessions.iter().any(Session::is_pinged));
+    sessions.check_routers(START + Duration::from_millis(1600), outbox);
+    assert!(sessions.sessions.iter().all(Session::is_pinged));
+    run_until(&mut sessions, 2800, outbox);
     assert_eq!(count_connections(outbox), 0);
 }
 
