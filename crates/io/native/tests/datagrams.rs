@@ -46,7 +46,7 @@ async fn offer_has_the_address_that_the_stun_server_sees() {
     let ((server, server_address), (nat, nat_address)) = (bind_socket().await, bind_socket().await);
     // The first datagram that the server gets is not STUN.
     nat.send_to(&[0, 1, 2], server_address).await.unwrap();
-    tokio::spawn(serve_stun(server, Duration::default));
+    tokio::spawn(serve_stun(server, Default::default));
     tokio::spawn(forward_datagrams(nat, [host_address, server_address], |bytes| {
         vec![bytes.to_vec()]
     }));

@@ -42,7 +42,7 @@ impl Browser {
         let loopback: SocketAddr = ([127, 0, 0, 1], 0).into();
         let stun_socket = UdpSocket::bind(loopback).await.unwrap();
         let stun_address = stun_socket.local_addr().unwrap();
-        tokio::spawn(serve_stun(stun_socket, Duration::default));
+        tokio::spawn(serve_stun(stun_socket, Default::default));
 
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let upgrade = async move |request: WebSocketUpgrade| {
