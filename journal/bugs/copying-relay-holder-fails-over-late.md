@@ -25,3 +25,6 @@ its session 0.24 s later. The margin for pongs is twice the last measured queue,
 silent. It is at most 1 s, so a shorter one would not suffice alone. The script now limits the link instead of the download rate.
 
 **Test** (simulated, without a queue). `relay_only_tab_leaves_silent_routers_as_soon_during_a_copy`.
+
+**Later change.** The margin now counts only what is left of the queue since the latest slice, which removes up to 0.9 s (`drained_queue_does_not_postpone_a_failover`).
+The trials on real processes were not repeated, so the bug stays open.

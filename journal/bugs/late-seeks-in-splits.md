@@ -61,3 +61,7 @@ bound is shown for them.
 `seek_after_its_deadline_leaves_no_unit_to_overdue_handshakes` covers the second cause; the first has no test of its own.
 `seeks_meet_their_deadline_under_repeated_router_pauses` is expected to fail. It has a bitrate of 5.5 Mbit/s, at which a seed has one or two late
 seeks on average, and seeds 1 to 3 none without the pauses.
+
+**One silent attempt.** In sweep seed 77400157 (4.2 s) a viewer with one session waited 4 s for its only further attempt. That attempt now gets a second beside it after 1 s, and a peer
+whose only router is degraded hedges as one without a session does (`lost_standby_of_a_large_router_is_replaced_later_and_a_silent_attempt_is_hedged`). The seed already passed
+before that change, with other timings. Seeds 1 to 6 at 5.5 Mbit/s still have late seeks.
