@@ -225,6 +225,8 @@ pub struct Locate {
     pub other_router: Option<RouterId>,
     /// The highest payload rate that the reader has measured.
     pub downlink_bytes_per_s: Option<u32>,
+    /// That rate has filled the downlink. Otherwise it is only a lower bound.
+    pub is_downlink_slow: bool,
     /// Time for which the reader has already waited, for example to connect.
     pub elapsed: Duration,
     /// Time by which a busy router lets the seeks of others precede this request.
@@ -258,6 +260,7 @@ impl Locate {
             elapsed: Duration::ZERO,
             slack: Duration::ZERO,
             downlink_bytes_per_s: None,
+            is_downlink_slow: false,
             offers: Vec::new(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),

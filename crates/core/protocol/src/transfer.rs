@@ -28,7 +28,7 @@ pub enum TransferMessage {
         request: RequestId,
         slice: Slice,
     },
-    /// No further data follows for `request`.
+    /// No further data follows for `request`, except that of its other reads if this one was `UpstreamIfIdle`.
     Refuse {
         request: RequestId,
         reason: RefusalReason,
@@ -123,8 +123,6 @@ pub enum ReadOrigin {
     Upstream,
     /// `Upstream`, from a reader that has another path. A router whose uplink is busy refuses it.
     UpstreamIfIdle,
-    /// The same for `Holders`.
-    HoldersIfIdle,
     /// `Holders`, but no router answers from its cache, so a reply proves that a holder has the blocks.
     UncachedHolders,
     /// The same for `Relay`.
@@ -135,7 +133,7 @@ impl ReadOrigin {
     /// Returns the uncached variant of a router's read from holders, and any other origin unchanged.
     pub fn bypass_caches(self) -> Self {
         match self {
-            Self::Holders | Self::HoldersIfIdle => Self::UncachedHolders,
+            Self::Holders => Self::UncachedHolders,
             Self::Relay(address) => Self::UncachedRelay(address),
             origin => origin,
         }

@@ -111,6 +111,7 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
         layout: None,
         other_router: None,
         downlink_bytes_per_s: None,
+        is_downlink_slow: false,
         elapsed: Default::default(),
         slack: Default::default(),
         connected_peers: Vec::new(),

@@ -95,6 +95,7 @@ impl Reader {
                 .copied()
                 .find(|other| *other != router && active.report.locate_count == 1),
             downlink_bytes_per_s,
+            is_downlink_slow: self.endpoint.is_downlink_slow(),
             elapsed: now - active.started_at,
             slack: slack + hedge_slack,
             offers: active.offers.clone(),

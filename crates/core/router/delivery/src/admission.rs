@@ -71,7 +71,6 @@ impl Delivery {
     ) -> Result<(), RefusalReason> {
         let origin = match read.origin {
             ReadOrigin::UpstreamIfIdle => ReadOrigin::Upstream,
-            ReadOrigin::HoldersIfIdle => ReadOrigin::Holders,
             origin => origin,
         };
         let is_hedge = std::mem::replace(&mut read.origin, origin) != origin;

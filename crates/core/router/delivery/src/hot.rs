@@ -124,7 +124,7 @@ pub(crate) fn has_connected_lanes(locate: &Locate, located: &Located) -> bool {
 }
 
 /// Returns the mean rate of all tracks together, which bounds what one viewer plays.
-fn estimate_bytes_per_s(revision: &Revision) -> u64 {
+pub(crate) fn estimate_bytes_per_s(revision: &Revision) -> u64 {
     let header = revision.get_header();
     let (track, _) = header.get_position(0);
     let (_, last_segment) = header.get_position(header.get_leaf_range(track).end - 1);

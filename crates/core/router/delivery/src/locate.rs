@@ -280,8 +280,10 @@ fn choose_offer_targets(
     let channel_count = if is_seek {
         // The first flights of more channels than the downlink carries in time would overflow its queue. An
         // unmeasured one may be slow.
-        let link_bytes =
-            f64::from(locate.downlink_bytes_per_s.unwrap_or(0)) * PUSH_DEADLINE.as_secs_f64();
+        let link_bytes = match locate.downlink_bytes_per_s {
+            Some(_) if !locate.is_downlink_slow => f64::MAX,
+            rate => f64::from(rate.unwrap_or(0)) * PUSH_DEADLINE.as_secs_f64(),
+        };
         locate.offers.len().min((byte_count.min(link_bytes as u64) / MIN_CHANNEL_BYTES) as usize)
     } else {
         0

@@ -21,7 +21,7 @@ use crate::{
     budget::{PAYLOAD_SHARE, Uplink},
     context::Context,
     holder_paths::REMOTE_PATH_DIVISOR,
-    hot::has_connected_lanes,
+    hot::{estimate_bytes_per_s, has_connected_lanes},
     peer_forecast::{ViewerPath, forecast_holders, forecast_lanes},
     push_cost::{Prefix, SeekCost},
     range_servers::forecast_server,
@@ -42,7 +42,10 @@ const FIRST_FRAME_SHARE: f64 = 0.2;
 /// Initial windows that a push starts with, because several holders send on a warmed-up session.
 const WARM_WINDOW_COUNT: usize = 3;
 
-/// A seek of at most this many bytes is all start, like a segment of a small rendition.
+/// Share of the bytes of all of a title's tracks up to which a seek is in a small rendition.
+const MAX_SMALL_SHARE: f64 = 0.2;
+
+/// A seek of at most this many bytes is all start.
 const MIN_START_BYTES: f64 = 288.0 * 1024.0;
 
 /// Downlink rate from which two routers share a push. One session fills a slower link within three
@@ -146,6 +149,7 @@ impl Delivery {
             has_offers: !locate.offers.is_empty(),
             downlink_bytes_per_s: locate
                 .downlink_bytes_per_s
+                .filter(|_| locate.is_downlink_slow)
                 .map_or(f64::MAX, |rate| rate.max(1).into()),
         };
         let is_cached =
@@ -169,7 +173,14 @@ impl Delivery {
             left.predict_arrival_s(total_bytes).total_cmp(&right.predict_arrival_s(total_bytes))
         });
         let mut pushed_count = routers.len();
-        if let Some(peers) = peers {
+        // A small rendition costs a fraction of what its viewer reads next, so it is never declined.
+        let title_bytes_per_s = context
+            .catalog
+            .get_revision(locate.root)
+            .map_or(0, |revision| estimate_bytes_per_s(&revision));
+        let is_small = total_bytes
+            <= MAX_SMALL_SHARE * title_bytes_per_s as f64 * media_duration.as_secs_f64();
+        if let Some(peers) = peers.filter(|_| !is_small) {
             let (elapsed, start) = (locate.elapsed.min(MAX_READ_DEADLINE), prefixes[start_count]);
             let cost = SeekCost { peers, elapsed, total_bytes, start, media_duration };
             pushed_count = cost.choose_prefix(&prefixes);
@@ -242,13 +253,15 @@ impl Delivery {
         let get_holders = |is_cached| if is_cached { &[][..] } else { &sources.holders };
         let own = (context.network.get_router_id(), budget.uplink);
         let own = PushSender::new(context, own, viewer, get_holders(is_cached || sources.is_hot));
-        // A second sender competes for the holders' uplinks and the viewer's downlink, which delays
-        // the first units. It gains only if this router's own uplink is slow (journal/browser-seek.md).
+        // A second sender competes for the holders' uplinks, which delays the first units. It gains if
+        // this router's uplink or the viewer's session is slower than they are (journal/push-cost-model.md).
         let egress_s = budget.uplink.get_backlog(context.now).as_secs_f64()
             + total_bytes / budget.uplink.bytes_per_s as f64;
+        let holder_rtt = sources.holders.iter().map(Source::get_rtt).min().unwrap_or_default();
+        let is_shared =
+            egress_s >= viewer.rtt.as_secs_f64() / 2.0 || 2 * viewer.rtt > 3 * holder_rtt;
         let other = (locate.other_router)
-            .filter(|_| egress_s >= viewer.rtt.as_secs_f64() / 2.0)
-            .filter(|_| viewer.downlink_bytes_per_s >= MIN_SPLIT_BYTES_PER_S)
+            .filter(|_| is_shared && viewer.downlink_bytes_per_s >= MIN_SPLIT_BYTES_PER_S)
             .filter(|router| context.network.routers.get_router_connection(*router).is_some())
             .and_then(|router| Some((router, *budget.remote_uplinks.get(&router)?)))
             .map(|other| PushSender::new(context, other, viewer, get_holders(sources.is_hot)));

@@ -183,6 +183,7 @@ impl Fixture {
             layout: None,
             other_router: None,
             downlink_bytes_per_s: None,
+            is_downlink_slow: false,
             elapsed: Default::default(),
             slack: Default::default(),
             offers: Vec::new(),

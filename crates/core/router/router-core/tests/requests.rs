@@ -160,6 +160,7 @@ fn create_locate(fixture: &Fixture) -> LocateMessage {
         layout: None,
         other_router: None,
         downlink_bytes_per_s: None,
+        is_downlink_slow: false,
         elapsed: Default::default(),
         slack: Default::default(),
         offers,

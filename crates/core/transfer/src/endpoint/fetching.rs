@@ -25,7 +25,7 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 /// routers, if it is predicted to take longer.
 const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 
-/// Units per fetch other than a seek: enough to balance the sources, few enough to be cheap.
+/// Units per fetch without a deadline: enough to balance the sources, few enough to be cheap.
 const TARGET_UNIT_COUNT: u32 = 12;
 const UNIT_BLOCK_COUNT_RANGE: (u32, u32) = (4, 64);
 
@@ -108,7 +108,7 @@ impl Endpoint {
         sources: SourceSet,
         deadline: Option<Timestamp>,
     ) -> FetchId {
-        let unit_length = if priority <= Priority::Seek || sources.is_hot {
+        let unit_length = if priority <= Priority::Seek || sources.is_hot || deadline.is_some() {
             UNIT_BLOCK_COUNT
         } else {
             self.choose_unit_length(blocks, &sources.holders)
@@ -135,7 +135,7 @@ impl Endpoint {
         fetch
     }
 
-    /// Returns the blocks per unit of a fetch that reads holders and is not a seek.
+    /// Returns the blocks per unit of a fetch that reads holders and has no deadline.
     fn choose_unit_length(&self, blocks: BlockRange, holders: &[Source]) -> u32 {
         let downlink = self
             .access_link

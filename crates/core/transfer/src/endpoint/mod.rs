@@ -39,6 +39,7 @@ use crate::{
     cache::PEER_CACHE_CAPACITY,
     dialer::{Dialer, count_affordable_offers},
     failures::RecentFailures,
+    fetch::Downlink,
     range::RangeClient,
     retained_blocks::RetainedBlocks,
     sessions::Sessions,
@@ -321,6 +322,11 @@ impl Endpoint {
     /// the padding that precedes its first read. It is only a lower bound for a fast link.
     pub fn get_downlink_bytes_per_s(&self) -> Option<f64> {
         self.fetcher.downlink.as_ref()?.get_measured_bytes_per_s()
+    }
+
+    /// Returns whether padding has filled the downlink, so that its rate is more than a lower bound.
+    pub fn is_downlink_slow(&self) -> bool {
+        self.fetcher.downlink.as_ref().is_some_and(Downlink::is_slow)
     }
 
     /// Returns why the latest session or connection attempt ended, for error messages.

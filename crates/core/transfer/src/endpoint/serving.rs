@@ -92,7 +92,6 @@ impl Endpoint {
             }
             ReadOrigin::Upstream
             | ReadOrigin::UpstreamIfIdle
-            | ReadOrigin::HoldersIfIdle
             | ReadOrigin::UncachedHolders
             | ReadOrigin::UncachedRelay(_)
             | ReadOrigin::Relay(_)

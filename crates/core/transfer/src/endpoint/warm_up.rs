@@ -11,16 +11,19 @@ use blindcast_protocol::{
     transfer::{MAX_PROBE_LENGTH, Probe, TransferMessage},
 };
 
-use crate::{
-    fetch::{Downlink, INITIAL_WINDOW},
-    sessions::Sessions,
-};
+use crate::{fetch::Downlink, sessions::Sessions};
 
 /// A viewer that reads this soon after it opens a title needs no padding.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
 
 /// Bytes of padding that are worth a second of a seek.
 const BYTES_PER_SAVED_S: f64 = 2e6;
+
+/// Seconds beyond two round trips that a flight may take, and still be followed by one twice as long.
+const MAX_QUEUE_S: f64 = 0.025;
+
+/// Fits in TCP's initial window, with its headers.
+const FIRST_FLIGHT_LENGTH: u32 = 12 * 1024;
 
 #[derive(Debug)]
 struct Flight {
@@ -67,14 +70,15 @@ impl WarmUp {
         match (probe, flight.started_at) {
             (Probe::Start, _) => flight.started_at = Some(now),
             (Probe::End(_), Some(started_at)) => {
-                // Slow start takes longer, so a shorter time means that the start was delayed.
-                let duration = (now - started_at).max(session.rtt / 4);
-                downlink.record_rate(flight.byte_count, duration);
-                let byte_count = 2 * flight.byte_count;
-                let max_bytes = (downlink.get_window_bytes(session.rtt) / 2.0)
-                    .min(BYTES_PER_SAVED_S * session.rtt.as_secs_f64());
+                let rtt_count =
+                    downlink.record_flight(flight.byte_count, now - started_at, session.rtt);
+                let (byte_count, rtt_s) = (2 * flight.byte_count, session.rtt.as_secs_f64());
                 self.flight = None;
-                if byte_count <= MAX_PROBE_LENGTH.min(max_bytes as u32) {
+                // One lost packet makes the first flight look as slow as the slowest link.
+                if (byte_count == 2 * FIRST_FLIGHT_LENGTH
+                    || (rtt_count - 2.0) * rtt_s <= MAX_QUEUE_S)
+                    && byte_count <= MAX_PROBE_LENGTH.min((BYTES_PER_SAVED_S * rtt_s) as u32)
+                {
                     self.request_flight(connection, byte_count, outbox);
                 }
             }
@@ -91,7 +95,7 @@ impl WarmUp {
         if self.flight.is_none()
             && let Some((_, connection)) = self.waiting.pop_front_if(|(due_at, _)| *due_at <= now)
         {
-            self.request_flight(connection, INITIAL_WINDOW as u32, outbox);
+            self.request_flight(connection, FIRST_FLIGHT_LENGTH, outbox);
         }
     }
 

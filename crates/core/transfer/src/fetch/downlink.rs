@@ -22,6 +22,12 @@ const SUSTAINED_RATIO: f64 = 0.8;
 /// Time for which requested bytes may wait at the downlink.
 const MAX_QUEUE_DURATION: Duration = Duration::from_millis(200);
 
+/// Round trips in which a flight of slow start arrives, with one retransmission.
+const MAX_SLOW_START_RTT_COUNT: f64 = 2.0;
+
+/// Factor by which slices that complete together can overstate the rate.
+const MAX_SAMPLE_ERROR: f64 = 2.0;
+
 /// Time of slow deliveries after which a new maximum of the rate is started. The latest two count.
 const RATE_PERIOD: Duration = Duration::from_secs(2);
 
@@ -34,10 +40,18 @@ pub(super) struct DownlinkQueue {
     pub(super) bytes_per_s: f64,
     /// Seconds for which the outstanding bytes keep it busy.
     pub(super) backlog_s: f64,
+    /// `bytes_per_s` is more than a lower bound.
+    pub(super) is_slow: bool,
 }
 
 impl DownlinkQueue {
-    pub(super) const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, backlog_s: 0.0 };
+    pub(super) const UNLIMITED: Self =
+        Self { bytes_per_s: f64::INFINITY, backlog_s: 0.0, is_slow: false };
+
+    /// Returns whether a request whose round trip is `rtt_s` would wait at the link for too long.
+    pub(super) fn is_full(self, rtt_s: f64) -> bool {
+        self.is_slow && self.backlog_s > 2.0 * rtt_s + MAX_QUEUE_DURATION.as_secs_f64()
+    }
 
     pub(super) fn get_transfer_duration(self, byte_count: f64) -> Duration {
         Duration::from_secs_f64(byte_count / self.bytes_per_s)
@@ -52,6 +66,8 @@ pub(crate) struct Downlink {
     /// The highest bytes per second in the current period and in the previous one.
     max_rates: [f64; 2],
     period_duration: Duration,
+    /// The rate at which padding filled the link. Slices cannot tell that from slow sources or loss.
+    capacity: Option<f64>,
     /// Requested bytes that the assumed link had not delivered at `updated_at`.
     backlog_bytes: f64,
     updated_at: Timestamp,
@@ -69,15 +85,33 @@ impl Downlink {
         self.get_measured_bytes_per_s().map_or(INITIAL_BYTES_PER_S, |rate| SUSTAINED_RATIO * rate)
     }
 
-    /// Returns the bytes in flight that keep the link full, for requests whose round trip is `rtt`.
-    pub(crate) fn get_window_bytes(&self, rtt: Duration) -> f64 {
-        self.get_bytes_per_s() * (4 * rtt + MAX_QUEUE_DURATION).as_secs_f64()
+    /// Returns whether padding has filled the link, and no slices have arrived much faster since.
+    pub(crate) fn is_slow(&self) -> bool {
+        self.capacity.is_some()
     }
 
-    pub(crate) fn record_rate(&mut self, byte_count: u32, duration: Duration) {
+    /// Records a flight of padding on a session whose round trip is `rtt`. Returns the round trips
+    /// that it takes at the highest rate.
+    pub(crate) fn record_flight(
+        &mut self,
+        byte_count: u32,
+        duration: Duration,
+        rtt: Duration,
+    ) -> f64 {
+        // Slow start takes longer, so a shorter time means that the flight's start was delayed.
+        self.record_rate(byte_count, duration.max(rtt / 4));
+        let rtt_count =
+            f64::from(byte_count) / self.max_rates[0] / rtt.max(CLOCK_RESOLUTION).as_secs_f64();
+        self.capacity =
+            self.get_measured_bytes_per_s().filter(|_| rtt_count > MAX_SLOW_START_RTT_COUNT);
+        rtt_count
+    }
+
+    fn record_rate(&mut self, byte_count: u32, duration: Duration) {
         // A browser's clock is coarse.
         let rate = f64::from(byte_count) / (duration + CLOCK_RESOLUTION).as_secs_f64();
         self.max_rates[0] = self.max_rates[0].max(rate);
+        self.capacity.take_if(|capacity| rate > MAX_SAMPLE_ERROR * *capacity);
     }
 
     /// Replaces `counted_bytes`, which is one fetch's part of the outstanding bytes.
@@ -95,7 +129,11 @@ impl Downlink {
         self.backlog_bytes = ((self.backlog_bytes - drained_bytes).max(0.0) + added_bytes)
             .min(self.outstanding_bytes as f64);
         self.updated_at = now;
-        DownlinkQueue { bytes_per_s, backlog_s: self.backlog_bytes / bytes_per_s }
+        DownlinkQueue {
+            bytes_per_s,
+            backlog_s: self.backlog_bytes / bytes_per_s,
+            is_slow: self.capacity.is_some(),
+        }
     }
 
     pub(super) fn remove_outstanding(&mut self, counted_bytes: u64) {
@@ -167,6 +205,17 @@ mod tests {
         assert!(window.get_bytes_per_s() > 8e6);
         (1..=4).for_each(|index| deliver_burst(&mut window, 600_000 + 1000 * index, 1000, 8));
         assert!(window.get_bytes_per_s() < 0.3e6);
+    }
+
+    #[test]
+    fn only_a_flight_that_outlasts_slow_start_shows_a_slow_link() {
+        let (mut window, rtt) = (Downlink::default(), Duration::from_millis(100));
+        window.record_flight(24_000, 3 * rtt, rtt);
+        assert!(window.is_slow() && window.get_bytes_per_s() < INITIAL_BYTES_PER_S / 2.0);
+        window.record_flight(24_000, rtt, rtt);
+        // A retransmission delays this one.
+        window.record_flight(40_000, 3 * rtt, rtt);
+        assert!(!window.is_slow());
     }
 
     #[test]

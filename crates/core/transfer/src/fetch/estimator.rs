@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Bytes that a sender may send in its first round trip (RFC 6928). It gives the rate of a path
 /// until the first delivery.
-pub(crate) const INITIAL_WINDOW: f64 = 14_600.0;
+const INITIAL_WINDOW: f64 = 14_600.0;
 
 /// Growth of a congestion window per round trip of slow start. SCTP adds one packet for each
 /// acknowledgement, which covers two (RFC 9260, sections 6.2 and 7.2.1).

@@ -180,7 +180,7 @@ impl Job {
         (state.is_pushed, state.held_until) = (true, now + push.expected_duration);
         for unit_index in 0..self.units.len() {
             if push.units.contains(&self.units[unit_index].blocks) {
-                state.record_request(now, &mut self.units, unit_index);
+                state.record_request(now, &mut self.units, unit_index, false);
             }
         }
         self.paths.push(state);
@@ -341,7 +341,10 @@ impl Job {
             state.paused_until = now + RETRY_DELAY;
             // A near router without a route must not keep the units from a distant one that has one.
             state.is_suspect = role != PathRole::Direct && reason != RefusalReason::Busy;
-            return state.clear_queue(&mut self.units);
+            return match reason {
+                RefusalReason::Busy => state.remove_refused(&mut self.units),
+                _ => state.clear_queue(&mut self.units),
+            };
         }
         if reason == RefusalReason::Missing && role != PathRole::Direct && self.is_seek() {
             events.push_back(FetchEvent::UpstreamMissing { fetch: self.id });
@@ -527,18 +530,17 @@ impl Job {
         {
             self.units.split_unrequested(unit_length, max_bytes);
         }
-        let is_viewer = downlink.bytes_per_s.is_finite();
         let mut requests = plan_requests(PlanInput {
             now,
             config: self.get_config(),
             units: &self.units,
             paths: &self.paths,
             downlink,
-            has_starved: self.priority <= Priority::Seek
-                && self.report.path_count > 0
-                && self.starved_at > self.started_at + self.report.first_slice_delay,
-            late_at: (is_viewer && self.is_seek() && self.deadline <= Some(now))
-                .then(|| self.get_late_time()),
+            is_due: self.deadline.is_some_and(|deadline| deadline <= now),
+            late_at: match self.is_interactive {
+                true => self.get_late_time(),
+                false => Timestamp(u64::MAX),
+            },
             max_bytes,
         });
         let first_paced_index = requests.iter().position(|request| {
@@ -576,32 +578,36 @@ impl Job {
         for batch in path_requests
             .flat_map(|batch| batch.chunks((MAX_READ_BLOCK_COUNT / max_unit_length) as usize))
         {
-            for &PlannedRequest { path_index, unit_index, .. } in batch {
-                self.trace_step(now, format_args!("path {path_index} requested unit {unit_index}"));
-                self.paths[path_index].record_request(now, &mut self.units, unit_index);
-            }
             let PathState { path, request, .. } = &self.paths[batch[0].path_index];
-            let mut read = Read {
+            // A router's hot blocks go first to cache fills and to readers that have no other path.
+            let origin = match path.origin {
+                origin if path.role == PathRole::Direct => origin,
+                origin if self.bypasses_caches => origin.bypass_caches(),
+                ReadOrigin::Upstream if batch[0].is_optional || self.has_direct_path(now) => {
+                    ReadOrigin::UpstreamIfIdle
+                }
+                origin => origin,
+            };
+            let read = Read {
                 request: *request,
                 pack: self.pack,
                 slices: batch.iter().map(|request| self.units[request.unit_index].blocks).collect(),
                 priority: self.priority,
                 deadline: self.deadline.map(|deadline| deadline - now),
-                origin: path.origin,
+                origin,
                 capability: self.capability.clone(),
             };
-            // A router's hot blocks go first to cache fills and to readers that have no other path.
-            let is_optional = batch[0].is_optional;
-            read.origin = match path.origin {
-                origin if path.role == PathRole::Direct => origin,
-                origin if self.bypasses_caches => origin.bypass_caches(),
-                ReadOrigin::Upstream if is_optional || self.has_direct_path(now) => {
-                    ReadOrigin::UpstreamIfIdle
-                }
-                ReadOrigin::Holders if is_optional => ReadOrigin::HoldersIfIdle,
-                origin => origin,
-            };
             outbox.send_control(path.connection, TransferMessage::Read(Box::new(read)));
+            let is_optional = origin == ReadOrigin::UpstreamIfIdle;
+            for &PlannedRequest { path_index, unit_index, .. } in batch {
+                self.trace_step(now, format_args!("path {path_index} requested unit {unit_index}"));
+                self.paths[path_index].record_request(
+                    now,
+                    &mut self.units,
+                    unit_index,
+                    is_optional,
+                );
+            }
         }
     }
 }

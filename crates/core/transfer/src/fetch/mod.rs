@@ -31,7 +31,6 @@ use self::{
     spec::PATH_INDEX_BIT_COUNT,
 };
 
-pub(crate) use self::estimator::INITIAL_WINDOW;
 pub(crate) use self::{downlink::Downlink, pacer::RequestLimits};
 pub use self::{
     estimator::Forecast,
@@ -421,5 +420,39 @@ mod tests {
         assert!(outbox.pop().is_none());
         fetcher.handle_timeout(deadline, &mut outbox);
         assert!(matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. })));
+    }
+
+    #[test]
+    fn slow_downlink_limits_the_first_requests_of_many_channels() {
+        let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
+        let rtt = Duration::from_millis(60);
+        let create_channel = |index: u8| Path {
+            connection: ConnectionId(index.into()),
+            origin: ReadOrigin::Store,
+            peer: Some(PeerId([index; 16])),
+            role: PathRole::Direct,
+            rtt,
+            bytes_per_s: 3_000_000,
+            expected_open_at: None,
+            start_delay: Duration::ZERO,
+            is_persistent: false,
+            affinity: None,
+        };
+        let read_counts = [rtt, 5 * rtt].map(|flight_duration| {
+            let spec = FetchSpec {
+                pack,
+                units: pack.get_all_blocks().split_aligned(UNIT_BLOCK_COUNT).collect(),
+                priority: Priority::Playback,
+                is_interactive: true,
+                deadline: None,
+                bypasses_caches: false,
+                capability: None,
+            };
+            let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());
+            fetcher.downlink.as_mut().unwrap().record_flight(48_000, flight_duration, rtt);
+            fetcher.start(Timestamp(0), spec, (0..12).map(create_channel).collect(), &mut outbox);
+            std::iter::from_fn(|| outbox.pop()).count()
+        });
+        assert_eq!(read_counts, [12, 2]);
     }
 }

@@ -70,8 +70,22 @@ pub struct Path {
 }
 
 impl Path {
-    fn is_channel(&self) -> bool {
+    pub(super) fn is_channel(&self) -> bool {
         self.role == PathRole::Direct && !self.is_persistent
+    }
+
+    /// Returns whether the likely cause of this path's silence also delays `other`. Routers and caches
+    /// may wait for any holder. A relay to one holder more often has a silent router.
+    pub(super) fn shares_source(&self, other: &Self) -> bool {
+        self.connection == other.connection
+            || match (self.origin, other.origin) {
+                (ReadOrigin::Store, ReadOrigin::Store) => self.peer == other.peer,
+                (ReadOrigin::Store, ReadOrigin::Relay(address)) => self.peer == Some(address.id),
+                (ReadOrigin::Holders | ReadOrigin::Upstream, origin) => {
+                    matches!(origin, ReadOrigin::Holders | ReadOrigin::Upstream)
+                }
+                _ => false,
+            }
     }
 }
 
@@ -80,6 +94,8 @@ pub(super) struct UnitRequest {
     pub(super) unit_index: usize,
     pub(super) byte_count: u32,
     pub(super) sent_at: Timestamp,
+    /// A busy server refuses it, and still serves the path's other requests.
+    pub(super) is_optional: bool,
 }
 
 /// Progress of one path in one fetch.
@@ -118,6 +134,8 @@ pub(super) struct PathState {
     expected_at: Timestamp,
     /// The most bytes, since `progress_at`, that may have shared the downlink with the next unit.
     pub(super) interleaved_bytes: f64,
+    /// The time that those bytes take on the downlink.
+    downlink_wait: Duration,
     /// When the server last said that its uplink is full, which a relay would not change.
     pub(super) busy_at: Timestamp,
     pub(super) estimator: PathEstimator,
@@ -159,6 +177,7 @@ impl PathState {
             progress_at: now,
             expected_at: now,
             interleaved_bytes: 0.0,
+            downlink_wait: Duration::ZERO,
             busy_at: now,
         }
     }
@@ -169,13 +188,17 @@ impl PathState {
     }
 
     /// Returns whether the forecast of the queued units rests on more than the initial assumptions.
-    pub(super) fn is_measured(&self, now: Timestamp) -> bool {
-        self.delivered_bytes > 0 || self.get_overdue_s(now) > 0.0
+    pub(super) fn has_forecast(&self, now: Timestamp) -> bool {
+        (self.delivered_bytes > 0 || self.get_overdue_s(now) > 0.0)
+            && (self.is_pushed || self.held_until <= now)
     }
 
-    /// A sender that waits for acknowledgements pauses for up to a round trip, which is not late.
-    fn get_overdue_s(&self, now: Timestamp) -> f64 {
-        ((now - self.expected_at).as_secs_f64() - self.estimator.rtt_s).max(0.0)
+    /// A sender that waits for acknowledgements pauses for up to a round trip, and a unit waits for
+    /// the others on the downlink. Neither is late.
+    pub(super) fn get_overdue_s(&self, now: Timestamp) -> f64 {
+        ((now - self.expected_at).as_secs_f64()
+            - self.estimator.rtt_s.max(self.downlink_wait.as_secs_f64()))
+        .max(0.0)
     }
 
     /// Returns the requested bytes that keep the sender busy, even if its rate grows by `gain`.
@@ -189,12 +212,18 @@ impl PathState {
         speedup.max(1.0) * self.estimator.get_pipeline_bytes(gain)
     }
 
-    pub(super) fn record_request(&mut self, now: Timestamp, units: &mut Units, unit_index: usize) {
+    pub(super) fn record_request(
+        &mut self,
+        now: Timestamp,
+        units: &mut Units,
+        unit_index: usize,
+        is_optional: bool,
+    ) {
         let byte_count = units[unit_index].get_byte_count();
         units.add_request(unit_index, self.path.role != PathRole::Direct);
         self.queued_bytes += u64::from(byte_count);
         self.first_request_at.get_or_insert(now);
-        self.queue.push_back(UnitRequest { unit_index, byte_count, sent_at: now });
+        self.queue.push_back(UnitRequest { unit_index, byte_count, sent_at: now, is_optional });
         if self.queue.len() == 1 {
             self.record_progress(now);
         }
@@ -277,6 +306,20 @@ impl PathState {
         (self.queued_bytes, self.is_timed_out) = (0, false);
     }
 
+    /// Removes the requests that a `Busy` reply refers to: the optional ones, or else all.
+    pub(super) fn remove_refused(&mut self, units: &mut Units) {
+        let has_optional = self.queue.iter().any(|request| request.is_optional);
+        self.queue.retain(|request| {
+            let is_kept = has_optional && !request.is_optional;
+            if !is_kept {
+                self.queued_bytes -= u64::from(request.byte_count);
+                units.remove_request(request.unit_index);
+            }
+            is_kept
+        });
+        self.is_timed_out &= !self.queue.is_empty();
+    }
+
     fn record_progress(&mut self, now: Timestamp) {
         (self.progress_at, self.is_timed_out, self.interleaved_bytes) = (now, false, 0.0);
         if let Some(next) = self.queue.front() {
@@ -301,8 +344,8 @@ impl PathState {
         downlink: DownlinkQueue,
         tolerance: Duration,
     ) {
-        let late_at =
-            self.expected_at + downlink.get_transfer_duration(self.interleaved_bytes) + tolerance;
+        self.downlink_wait = downlink.get_transfer_duration(self.interleaved_bytes);
+        let late_at = self.expected_at + self.downlink_wait + tolerance;
         if !self.queue.is_empty() && self.held_until.max(late_at) < now {
             let rtt = Duration::from_secs_f64(self.estimator.rtt_s);
             let is_tail_loss = self.path.is_channel()

@@ -8,7 +8,7 @@ use blindcast_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Blocks per unit of a seek and of an [`Affinity`](crate::Affinity). Small units show a path's progress early.
+/// Blocks per unit of a viewer's fetch and of an [`Affinity`](crate::Affinity). Small units show a path's progress early.
 pub const UNIT_BLOCK_COUNT: u32 = 2;
 
 /// A request ID holds the fetch ID above these bits and the path index in them.

@@ -61,6 +61,7 @@ impl Peer {
             layout: None,
             other_router: None,
             downlink_bytes_per_s: None,
+            is_downlink_slow: false,
             elapsed: Default::default(),
             slack: Default::default(),
             connected_peers: Vec::new(),
