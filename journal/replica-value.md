@@ -61,7 +61,22 @@ Half-size clusters, in which archives were destroyed five minutes before the end
 
 Neither mode lost a chunk, but `"full"` has the wider margin.
 
+## Without two archives
+
+Both programs ran on the same fresh seed, and neither lost a chunk.
+
+| Scenario | Figure | Now | 0.3.0 |
+| --- | --- | --- | --- |
+| Strangers, half size, no archive, 15 minutes, seed 4304 | GB per tab and hour | 6.25 | 6.23 |
+| | Losses of a last replica | 107 | 109 |
+| | Stalled playback, of 96 seeks | 2.05%, which breaks P4 | 0.78% |
+| `night-small.toml`, one archive, seed 4201 | Repair traffic | 336 GB | 421 GB |
+| | Seek p99 | 746 ms | 680 ms |
+| | Packs under their target at the end, which breaks P7 | 2,881 | 2,167 |
+
+`split.toml`, 20 minutes of `returning-fans-nat.toml` and 400 fresh seeds of the sweep lost nothing.
+
 ## What did not happen
 
-`churn-burst.toml` without an archive still loses about 9% of its chunks, against a goal of 6.5%. A stronger preference for empty tabs gave 8.5% on one seed, and was not kept.
+`churn-burst.toml` without an archive still loses 9.3% of its chunks, against a goal of 6.5%. A stronger preference for empty tabs gave 8.5% on one seed, and was not kept.
 The code did not shrink either: the classes went, but returning tabs and their proofs came. Most rows have one seed, and `lossy.toml` and a cluster of four times the size were not run.

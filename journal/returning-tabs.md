@@ -31,7 +31,10 @@ All simulated. With returns alone, fans without an archive send 3.38 GB per hour
 | Half-size `returning-fans.toml`, no archive, 90 minutes | GB per tab and hour | Losses of a last replica | Unreachable seeks | Chunks lost |
 | --- | --- | --- | --- | --- |
 | Seed 21, used for tuning, with the switch | 1.42, against 2.37 without | 122 | 1 of 537 | 0 |
+| Seed 4303, with the switch | 1.60 | 87 | 0 | 0 |
+| Seed 4303, without | 2.31 | 7 | 0 | 0 |
 
-A pack without an online replica cannot be read until its reconstruction or a tab's return, which took up to 60 s. That is why the switch is off by default.
+A pack without an online replica cannot be read until its reconstruction or a tab's return, which took up to 67 s. That is why the switch is off by default.
+It also misses its goal of 1.5 GB per hour on the fresh seed.
 
 The sweep's profiles `returning-tabs`, `lying-returns` and `destroyed-archive` start at seed 4,200,000,000. The first 90 seeds broke no promise.

@@ -52,7 +52,7 @@ pub struct RouterConfig {
     pub has_address_limits: bool,
     pub replication: ReplicationMode,
     /// Lets one directory archive, or the stores of closed tabs, replace a pack's third replica while
-    /// most tabs are returning ones. That saves about half of the volunteers' traffic without two
+    /// most tabs are returning ones. That saves 30 to 40% of the volunteers' traffic without two
     /// archives. It is off because packs are lost if fans stop returning; turn it on only if the
     /// dashboard has shown over 70% of returning tabs for weeks. See `journal/returning-tabs.md`.
     pub relies_on_returns: bool,
