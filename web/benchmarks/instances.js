@@ -70,7 +70,7 @@ export async function startProxy(cluster, instances, { host, hasTls, workerCount
     .replaceAll(/\/etc\/letsencrypt\/live\/[^/]+/g, cluster.directory)
     .replace(/listen \[::\].*/, "")
     .replace(/listen 443( ssl http2)/, `listen ${host}:${port}${hasTls ? "$1" : ""}`)
-    .replace(/server 127.0.0.1:8090.*/, (line) =>
+    .replace(/server 127.0.0.1:8090.*/g, (line) =>
       instances.map(({ port }) => line.replace("8090", port)).join("\n"),
     );
   const paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
