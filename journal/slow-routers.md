@@ -25,7 +25,7 @@ Messages per second at one router of the [scaled scenario](region-failover.md#me
 
 | Message | Before | After | Change |
 | --- | --- | --- | --- |
-| Peers' pings | Under 70 | 1,800 | A large or busy router is not pinged again within its margin or its delay |
+| Peers' pings | Under 90 | 1,800 | A large or busy router is not pinged again within its margin or its delay |
 | Reads, of which 75% were refused | 190 to 450 | 1,260 | A viewer with lanes does not hedge to a router whose requests wait for 50 ms, unless it is starved |
 | `Prefetch` | 370 to 630 | 340 | A cache is told of a scene once in 2 s |
 
