@@ -46,7 +46,10 @@ function requireEarlyOpen() {
   self.WebSocket = class extends WebSocket {
     constructor(url, protocols) {
       super(protocols.length > 0 || self.hasSentEarlyOpen ? url : "ws://127.0.0.1:9999", protocols);
-      this.addEventListener("open", () => (self.hasSentEarlyOpen = this.protocol === "blindcast"));
+      this.addEventListener(
+        "open",
+        () => (self.hasSentEarlyOpen ||= this.protocol === "blindcast"),
+      );
     }
   };
 }
