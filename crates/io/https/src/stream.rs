@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Context as _;
-use blindcast_native::{PacingLimit, bind_listener, get_time, select_congestion_control};
+use blindcast_native::{PacedWriter, bind_listener, get_time, select_congestion_control};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
@@ -35,8 +35,8 @@ pub async fn accept_stream(
         let ip = address.ip().to_canonical();
         if let Some(permit) = limiter.acquire_permit(get_time(), ip) {
             select_congestion_control(&stream).ok();
-            let pacing_limit = PacingLimit::default();
-            return Ok((CountedStream { stream, pacing_limit, _permit: permit }, ip));
+            let writer = PacedWriter::default();
+            return Ok((CountedStream { stream, writer, _permit: permit }, ip));
         }
     }
 }
@@ -44,17 +44,8 @@ pub async fn accept_stream(
 /// Holds the permit for as long as the socket is open, also after a WebSocket upgrade.
 pub struct CountedStream {
     stream: TcpStream,
-    pacing_limit: PacingLimit,
+    writer: PacedWriter,
     _permit: ConnectionPermit,
-}
-
-impl CountedStream {
-    fn record_write(&mut self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        if let Poll::Ready(Ok(length)) = result {
-            self.pacing_limit.record_write(&self.stream, length);
-        }
-        result
-    }
 }
 
 impl AsyncRead for CountedStream {
@@ -69,21 +60,20 @@ impl AsyncRead for CountedStream {
 
 impl AsyncWrite for CountedStream {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write(context, bytes);
-        self.record_write(result)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        self.record_write(result)
+        let Self { stream, writer, .. } = self.get_mut();
+        writer.poll_write(stream, context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

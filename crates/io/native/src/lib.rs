@@ -11,6 +11,7 @@ mod dual_stack;
 mod handle;
 pub mod memory;
 mod network;
+mod paced_writer;
 mod pacing_limit;
 mod process;
 mod range;
@@ -25,7 +26,7 @@ pub use clock::{get_time, get_wall_time};
 pub use config::{Activity, ActivityObserver, DriverConfig};
 pub use driver::{Driver, spawn};
 pub use handle::{Handle, has_several_cores};
-pub use pacing_limit::PacingLimit;
+pub use paced_writer::PacedWriter;
 pub use process::{
     exit_process, listen_for_termination, parse_range_url, parse_router_url, parse_storefront_url,
 };

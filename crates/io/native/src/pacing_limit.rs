@@ -28,7 +28,7 @@ struct PathEstimate {
 
 /// The state of one TCP socket. It has no effect unless the socket uses Linux's BBR.
 #[derive(Debug, Default)]
-pub struct PacingLimit {
+pub(crate) struct PacingLimit {
     written_length: usize,
     peak_bytes_per_s: f64,
     /// The bandwidth at the latest growth.
@@ -39,8 +39,13 @@ pub struct PacingLimit {
 }
 
 impl PacingLimit {
+    /// Returns the highest bandwidth that the kernel has estimated.
+    pub(crate) fn get_peak_bytes_per_s(&self) -> Option<f64> {
+        (self.peak_bytes_per_s > 0.0).then_some(self.peak_bytes_per_s)
+    }
+
     /// Call it after each write of `length` bytes to `socket`.
-    pub fn record_write(&mut self, socket: &impl AsFd, length: usize) {
+    pub(crate) fn record_write(&mut self, socket: &impl AsFd, length: usize) {
         self.written_length += length;
         if self.written_length < UPDATE_INTERVAL_LENGTH {
             return;

@@ -1,6 +1,7 @@
 //! WebSocket connections, opened and accepted.
 
 mod accepted;
+mod batch;
 mod client;
 mod offload;
 mod signatures;

@@ -7,20 +7,14 @@ use std::{
 };
 
 use blindcast_protocol::{ConnectionId, Timestamp};
-use blindcast_transport::{
-    MAX_FRAME_LENGTH,
-    shaping::{Direction, StreamShaper},
-};
+use blindcast_transport::shaping::{Direction, StreamShaper};
 use bytes::Bytes;
 
-use super::{offload::Offload, socket::BoxedSocket};
+use super::{batch::WriteBatch, offload::Offload, socket::BoxedSocket};
 use crate::{
     clock::find_earliest,
     context::{ConnectionContext, Outage},
 };
-
-/// Bytes gathered for one write system call.
-const MAX_UNFLUSHED_LENGTH: usize = 4 * MAX_FRAME_LENGTH;
 
 pub(super) struct FrameStream {
     socket: BoxedSocket,
@@ -29,6 +23,7 @@ pub(super) struct FrameStream {
     outbound: VecDeque<Bytes>,
     /// Bytes in `outbound` and in the socket's write buffer.
     unflushed_length: usize,
+    batch: WriteBatch,
     is_blocked: bool,
     /// A sink must not be polled after an error.
     has_write_failed: bool,
@@ -47,6 +42,7 @@ impl FrameStream {
             offload: None,
             outbound: VecDeque::new(),
             unflushed_length: 0,
+            batch: WriteBatch::default(),
             is_blocked: false,
             has_write_failed: false,
             uplink: open_stream(Direction::Uplink),
@@ -69,7 +65,7 @@ impl FrameStream {
 
     pub(super) fn has_capacity(&self) -> bool {
         !self.is_blocked
-            && self.unflushed_length < MAX_UNFLUSHED_LENGTH
+            && self.unflushed_length < self.batch.get_max_length()
             && has_flow_capacity(&self.uplink)
     }
 
@@ -96,9 +92,11 @@ impl FrameStream {
         let is_last = is_last && self.uplink.as_ref().is_none_or(|flow| flow.is_empty());
         // After a write error, the read side delivers what did arrive and then reports the end.
         if !self.has_write_failed {
+            let length = self.unflushed_length;
             let result = self.poll_write(task, is_last);
             self.has_write_failed = matches!(result, Poll::Ready(Err(_)));
             self.is_blocked = result.is_pending() || self.has_write_failed;
+            self.batch.record_flush(context.now, length, self.is_blocked);
         }
     }
 
