@@ -48,6 +48,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Playback on a 1.5 Mbit/s downlink](slow-downlink.md)
 - [Popular scenes in routers](scene-cache.md)
 - [The rendition in which a seek starts](start-rendition.md)
+- [What delays a seek on a slow link in Chromium](slow-link-seeks.md)
 - [Segments of one second](segment-duration.md)
 - [The timeline of a seek in Chromium](browser-seek.md)
 - [The player on hls.js](browser-player.md)

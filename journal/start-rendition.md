@@ -34,6 +34,43 @@ Simulated, one run each on seed 1, which everything here was tuned on. Each row 
 | Stepping down from a backlog of 200 ms, not 400 | 522, 2,181 | - | - | - |
 | Routers never decline a push of up to 400 KB | 302, 2,172 | - | - | - |
 
+The last row is not what was adopted. A limit in bytes overloads a very slow router, so [the exemption](push-cost-model.md) is by share of the title.
+
+## Results
+
+Simulated on the seeds 4101 / 4102 / 4103 of the baseline, which nothing was tuned on, together with [the new scheduler](fetch-cost-model.md) shortly before it was merged.
+`bench` was not run, and is usually about 10% higher.
+
+| Row | Cold p99 | Target | Over 2 s | Full quality p90 | `quality_ratio` | Stalled, % | Servers' bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `internet-renditions` | 350 / 326 / 305 | 400 | 0 | 2,179 / 2,177 / 2,176 | 0.91 / 0.91 / 0.90 | 0.00 | 0.08 |
+| `world-renditions` | 593 / 558 / 590 | 750 | 0 | 2,291 / 2,290 / 2,331 | 0.56 / 0.57 / 0.57 | 0.00 | 0.12 to 0.14 |
+| `mobile-renditions` | **1,035** / 945 / **1,039** | 1,000 | 0 | 2,550 / 2,563 / 2,649 | 0.56 / 0.56 / 0.54 | 0.32 / 0.56 / 0.53 | 1.12 to 1.18 |
+| `slow-links` | **2,306 / 2,211 / 2,113** | 1,700 | **21 / 20 / 15** | 2,816 / 3,002 / 8,307 | 0.88 / 0.87 / 0.87 | 0.70 / 0.67 / 0.57 | 0.49 to 0.55 |
+| `feature-4k` | 263 / 242 / 342 | 400 | 0 | 2,172 / 2,182 / 2,200 | 0.85 | 0.00 | 0.15 to 0.19 |
+
+- **The bounds.** A small first segment limits the ratio to 0.57 in 4 s of playback, 0.91 in 20 s, and 0.86 in `feature-4k`'s 14 s. Full quality comes 2 s after the first
+  frame at best. On 1.5 Mbit/s the densest small segments, 240 KB, need 1.5 s with their round trips.
+- **The costs.** `internet-renditions` had a ratio of 0.94 and `world-renditions` 0.75, because later seeks started in full quality. Its median time to full quality rose from 0.3 to 2.1 s.
+  Servers' share rose from 0.3 to 0.5 on slow links.
+- **A ninth of `premiere-30k.toml` with renditions**, seed 101 without faults and before the new scheduler, had a p99 of 949, 646 and 1,407 ms for cold, connected and new viewers, no late seek,
+  and ratios of 0.64, 0.89 and 0.86. The cold load plays 6 s, which bounds its ratio at 0.70. The full size was not run.
+
+In Chromium, `compare_cdn.py --ladder --seeks-only` got only four seeks per link, and twelve at 200 Mbit/s, at a load average of 50 to 130: eleven runs shared a machine, and their
+encoding took most of the time. These medians show directions only. [Slow links](slow-link-seeks.md) have their own entry.
+
+| Link | Blindcast / CDN, ms | Ratio | Target | Slowest full quality | Rebuffered seeks |
+| --- | --- | --- | --- | --- | --- |
+| 200:30:30:0 | 151 / 229 | **0.66** | 0.5 | 1,995 at p90 | 0 / 0 |
+| 50:10:45:0 | 190 / 274 | **0.69** | 0.5 | 2,524 | 0 / 0 |
+| The same, `--cdn-start-lowest` | 155 / 151 | 1.03 | | 2,455 | 0 / 0 |
+| 20:5:60:0.3 | 237 / 696 | 0.34 | 0.5 | 2,565 | 0 / 0 |
+| 20:5:120:2 | 387 / 753 | 0.51 | 0.8 | 3,021 | 0 / 0 |
+| 4:1:60:0 | 621 / 739 | **0.84** | 0.8 | 6,577 | 2 / 0 |
+| The same, `--queue-ms 200` | 878 / 801 | **1.10** | 0.8 | 5,991 | 2 / 0 |
+
+At 200 Mbit/s the reply took 34 ms, the first slice about 100, the segment 120, and the frame 30 more. One round trip to a router, one to a holder and the decoder bound that at about 95.
+
 ## What failed
 
 - **Reading the second segment during the seek.** The old rule started it once a quarter had arrived and the rest seemed short. On 1.5 Mbit/s that raised the
