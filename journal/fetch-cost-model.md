@@ -45,3 +45,22 @@ The rows after the first also have small units for playback, the longer [warm-up
 ## Not built
 
 A holder's uplink is still divided evenly among its channels, and routers still refuse optional reads of hot blocks, because a reported price is stale in a burst.
+
+## Result
+
+The tag `baseline-0.3.0` against 87b057a4, on seeds 21 and 22, which no choice used. The second commit also has the start rendition, range servers and the faster connection of new viewers, so these are not this change's gains alone.
+
+| Scenario | Cold p99 | Playable p99 | Over 2 s | Stalled, worst load | Servers' share |
+| --- | --- | --- | --- | --- | --- |
+| `internet.toml` | 805, 789 | 581, 512 | 0, 0 | 0.08, 0.16% | 0.128, 0.142 |
+| The same with a 1 Gbit/s archive | 612 | 357 | 0 | 0.02% | 0.183 |
+| `world.toml` with that archive | 1,260, 1,179 | 918, 840 | 3, 2 | 0.29, 0.16% | 0.171, 0.202 |
+| `mobile.toml` | 2,358, 2,220 | 1,468, 1,263 | 63, 46 | 14, 5.8% | 0.92, 0.96 |
+| The same with renditions | 928 | 774 | 0 | 0.32% | 1.14 |
+| `slow-links.toml` | 2,332 | 1,722 | 36 | 1.05% | 0.50 |
+
+- **`slow-links.toml` is probably worse than with the six rules**, which had 2,044 ms, 20 late seeks and 0.4% on seeds 1 and 2 of an earlier commit. Their duplicates filled the half of the link that one push leaves unused
+  ([why](push-cost-model.md#two-senders)).
+- **At 1% loss the tail is no better.** Seeds 1 and 2 had 2,180 ms and 10 late seeks, like the six rules. Seeds 11 and 12 had 3,304 and 17, after the last changes.
+- **The code is not smaller.** Without tests, `schedule.rs` went from 513 lines and 4 constants to 377 and 5, but all of `fetch` from 2,526 and 27 to 2,541 and 32, with the probe's estimate and range servers' start delay.
+  The router's planning of pushes went from 594 and 22 to 699 and 27.

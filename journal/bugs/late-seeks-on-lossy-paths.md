@@ -73,3 +73,5 @@ The five are 83004669, 83006941, 83015069, 83023261 and 83029373, with 2.1 to 3.
 `late_seek_requests_the_unit_of_a_silent_cache_on_an_idle_path` the third.
 `slow_routers_read_both_sessions_of_a_holder_before_a_seek_is_late` covers the second sessions.
 `seeks_on_long_lossy_paths_meet_their_deadline` is expected to fail.
+
+**With [one cost for all requests](../fetch-cost-model.md)**, a longer warm-up and two senders, the late seeks at 200 ms fell from about 44 to 10 per seed, and stalls from 19 to 8%. At 1% loss the late seeks did not fall.
