@@ -19,3 +19,44 @@ proves to be another router's.
 
 A request that needed a new cache ranked all of the router's tabs, and twice if none was idle. The ranking now lasts 50 ms. Checking a lane's
 parents took time quadratic in its caches, and now takes linear time.
+
+## Result
+
+`full_index --title-count 40 --tab-count 6667 --bursts 2000:6,3000:6` on a quiet 32-core EPYC VM, three alternating runs of each version, with the
+cost measurement on other cores. The old routers have no TLS and one ticket for all viewers. The new ones have TLS and a delegated ticket each.
+
+| New viewers/s per router | Version | Locate p50 in ms | p99 | Unanswered | Core thread | All threads | Peak MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | `baseline-0.3.0` | 413, 183, 59 | 3,093, 2,765, 1,858 | 0 | 0.99 | 2.3 | 427 |
+| 1,000 | c77ad00b | 6, 5, 5 | 161, 152, 146 | 0 | 0.69 | 3.4 | 403 |
+| 1,500 | `baseline-0.3.0` | 1,193, 1,676, 1,260 | 4,006, 3,964, 4,148 | 50 to 60% | 1.00 | 2.3 | 516 |
+| 1,500 | c77ad00b | 146, 62, 71 | 3,487, 3,100, 3,385 | 20, 0, 0 of 15,000 | 0.97 | 4.1 | 561 |
+
+Seconds of both core threads for the 10,950 viewers of the cost measurement, in the second run. Each row shows one change by itself.
+
+| Work | Old | New | Change |
+| --- | --- | --- | --- |
+| `locate_playback` | 8.47 | 1.21 | [Locating ahead](locating-ahead.md): 11,150 requests instead of 61,900 |
+| `hello` and `open` | 3.15 | 0.53 | Signatures on the workers |
+| `find_probe_targets` | 0.83 | 0.03 | Tabs take turns as probe targets, instead of being ranked for each viewer |
+| `locate_seek` | 2.27 | 1.71 | Lanes |
+| `receive` and `send` | 12.09 | 9.53 | Fewer messages, and no system calls for a session's first ones |
+
+The simulator's costs come from that run. Its burst is now 1,000 viewers/s per router and not 500, to stay near the ceiling. That lowers `receive`
+and `send` by itself, to 7.9 and 5.2 µs in the old version, and raises `locate_playback` to 126 µs, because a lane has more caches.
+
+What remains is flat: the driver is 62% of the thread, mostly in cache misses, and glibc's allocator is 16% of a profile. Another allocator was
+not tried, because it needs a measurement of memory with the full directory.
+
+## The tail at 1,000 viewers a second
+
+Without the cost measurement on the other cores, c77ad00b has a p99 of 80, 67 and 43 ms, at 62 to 69% of the core thread. The late viewers are the first
+ones of each load process, and those that arrive 3.5 to 4.2 s into a burst. I guessed that the kernel's table of descriptors was doubling, or that four
+workers were too few. With that table reserved at the start and eight workers, beside the cost measurement, the p99 was 568, 197 and 92 ms and the same
+interval was late. Both changes were dropped, and the cause is unknown. That version had a p99 of about 1 s at 1,250 viewers a second.
+
+## Repair's ticks
+
+With 10,000 packs the longest timeout takes 3 to 4 ms. A scan after a change of the routers read the whole pack table in one tick, and evaluated 16,384 packs in
+each. It now reads 64 pages and evaluates 4,096. That follows from the code, not from a profile: the longest step with the full directory was not measured.
+`full_index --cost-table` prints it as `max_cpu_us`.

@@ -11,7 +11,7 @@ core thread, which is more than everything else that a new viewer costs.
 | --- | --- |
 | The player reads eight segments at once | Not built. It would choose one rendition and one deadline for 16 s, and a seek would discard more |
 | Every playback reply has eight segments | Not built. A router finds hot packs from their requests, and a viewer with an old reply would keep reading overloaded holders. Cold playback costs a router 5% at Navalia's peak |
-| Replies that cross into the next pack | Not built. Sources, lanes and the hot flag would need an entry for each pack. Packs last about 30 s, so a reply has six segments on average |
+| Replies that cross into the next pack | Not adopted yet; see below. Navalia's packs last about 30 s, so a reply has six segments on average |
 | **The router adds up to seven segments of the same packs, for an audience of about 30 or more** | Chosen. The player and the reader's interface do not change |
 
 ## What had to follow
@@ -22,3 +22,13 @@ core thread, which is more than everything else that a new viewer costs.
   located segments the viewer plays.
 - The capability has one priority. The reader lowers it once its buffer is safe, and asks again if it needs a higher one.
 - The forecast of fills still sees only the first segment. A large audience needs one fill per segment, which is a small share of the uplink.
+
+## Result
+
+On real routers, playback requests fell from 61,900 to 11,150, and their [CPU time](core-thread-cost.md#result) from 8.5 to 1.2 s.
+
+I assumed long packs everywhere. The small catalog of `premiere-30k.toml` has packs of about one segment, so there the change gains almost nothing,
+and playback requests are 40% of an overloaded router's time. A version that crosses packs was built and not merged. In an 18th of that scenario with
+renditions (simulated, one run each), it cut playback requests from over 21,000 to 9,214, but raised the peak use from 80 to 92% and new viewers' p99 from 689
+to 996 ms. In a ninth with twice the audience and a failed region, it cut stalls from 28 to 9%, and late cold seeks from 25 s on from 44 to 2 of 92. One seed of
+`pack_without_a_replica_gets_the_space_of_an_evicted_third_one` also failed with it, for a reason that was not found.

@@ -31,6 +31,8 @@ const MIN_WORK_COUNT: f64 = 100.0;
 struct Sample {
     start: Timestamp,
     totals: BTreeMap<WorkKind, WorkTotals>,
+    /// The longest activity of each kind, for which a seek may wait.
+    max_cpu_us: BTreeMap<WorkKind, u64>,
 }
 
 /// Attributes the thread's CPU time to its current work, and prints each sample as a line of JSON.
@@ -47,6 +49,8 @@ impl Meter {
         let reading_us = reading.tv_sec as f64 * 1e6 + reading.tv_nsec as f64 / 1e3;
         let previous_us = self.last_reading_us.replace(reading_us).unwrap_or(reading_us);
         self.sample.totals.entry(self.kind).or_default().cpu_us += reading_us - previous_us;
+        let max_us = self.sample.max_cpu_us.entry(self.kind).or_default();
+        *max_us = (*max_us).max((reading_us - previous_us) as u64);
         match activity {
             Activity::Receive => self.kind = WorkKind::Receive,
             Activity::Transmit => self.kind = WorkKind::Send,
@@ -120,6 +124,9 @@ pub(crate) fn write_cost_table(
         "# CPU time of a router's core thread. `WorkKind` defines the kinds and their units. Written by\n\
          # cargo run --release --example full_index -- {arguments}\n"
     );
+    let get_max_us = |kind| samples.iter().filter_map(|sample| sample.max_cpu_us.get(kind)).max();
+    let max_cpu_us = BTreeMap::from_iter(WorkKind::ALL.iter().map(|kind| (kind, get_max_us(kind))));
+    println!("{}", serde_json::json!({ "max_cpu_us": max_cpu_us }));
     for kind in WorkKind::ALL {
         let rows =
             Vec::from_iter(samples.iter().filter_map(|sample| sample.totals.get(kind).copied()));

@@ -78,10 +78,15 @@ fn measure_mean_us<T>(items: &[T], operation: impl Fn(&T)) -> f64 {
 
 /// Waits for the viewers of `processes`.
 fn print_locate_latencies(processes: Vec<Process>) -> anyhow::Result<()> {
-    let mut latencies_ms = Vec::new();
+    let (mut latencies_ms, mut max_by_arrival_ms) = (Vec::new(), [0; 20]);
     for mut process in processes {
         let output = process.0.stdout.take().context("no output pipe")?;
-        latencies_ms.extend(serde_json::from_reader::<_, Vec<Option<f64>>>(output)?);
+        let own_ms = serde_json::from_reader::<_, Vec<Option<f64>>>(output)?;
+        let intervals = own_ms.chunks(own_ms.len().div_ceil(max_by_arrival_ms.len()).max(1));
+        for (max_ms, interval) in max_by_arrival_ms.iter_mut().zip(intervals) {
+            *max_ms = interval.iter().flatten().map(|ms| *ms as u32).fold(*max_ms, u32::max);
+        }
+        latencies_ms.extend(own_ms);
     }
     let (count, mut answered) =
         (latencies_ms.len(), Vec::from_iter(latencies_ms.into_iter().flatten()));
@@ -91,7 +96,11 @@ fn print_locate_latencies(processes: Vec<Process>) -> anyhow::Result<()> {
             .map(|percent| answered.get(answered.len().saturating_sub(1) * percent / 100));
         println!(
             "{}",
-            json!({ "locate_p50_p99_max_ms": percentiles, "unanswered_count": count - answered.len() })
+            json!({
+                "locate_p50_p99_max_ms": percentiles,
+                "max_by_arrival_ms": max_by_arrival_ms,
+                "unanswered_count": count - answered.len(),
+            })
         );
     }
     Ok(())

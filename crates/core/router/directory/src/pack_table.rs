@@ -198,10 +198,18 @@ impl PackTable {
 
     /// Returns the packs that are not absent, in the same order on every call.
     pub fn list_live(&self) -> impl Iterator<Item = (PackSerial, &PackEntry)> {
-        let entries = self.page_indices.iter().flat_map(|(page, index)| {
-            (page * PAGE_LENGTH as u64..).map(PackSerial).zip(&self.pages[*index])
-        });
-        entries.filter(|(_, entry)| entry.state != PackState::Absent)
+        self.list_pages().flat_map(|page| self.list_page(page))
+    }
+
+    pub fn list_pages(&self) -> impl Iterator<Item = u64> {
+        self.page_indices.keys().copied()
+    }
+
+    /// Returns the part of [`Self::list_live`] in one of [`Self::list_pages`].
+    pub fn list_page(&self, page: u64) -> impl Iterator<Item = (PackSerial, &PackEntry)> {
+        let entries = self.page_indices.get(&page).map_or(&[][..], |index| &self.pages[*index]);
+        let serials = (page * PAGE_LENGTH as u64..).map(PackSerial);
+        serials.zip(entries).filter(|(_, entry)| entry.state != PackState::Absent)
     }
 
     /// Returns the entries whose serials are `residue` modulo `modulus`, which divides `PAGE_LENGTH`.
