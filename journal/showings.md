@@ -43,3 +43,9 @@ revokes it. The start thus needs no router, which a test shows by pausing all ro
 
 A showing cannot move in its last 10 s, and publications take the exclusive lock. An instance that has read it in that time releases the key by its
 monotonic clock, without the database. The URL has a hash of the key, so no cache can serve the key of another start.
+
+## The first frame
+
+One run of `web/benchmarks/premiere.js`: 20 Chromiums on 12 shared cores at a load average of 66, with one of two instances killed 200 ms before the start. The key
+arrived after 14 to 38 ms, and the first frame after 404 to 609 ms, 11 of them within 500. After 10 s all were within 0.7 s of the common position. With 2 browsers
+the first frames took 265 and 326 ms. The time after the key was not broken down; it includes creating the Media Source and the decoder, which could precede the key.

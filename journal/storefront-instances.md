@@ -56,3 +56,20 @@ They had 1,200 to 2,400 viewers at 100 to 150 a second, on a machine with a load
 | A viewer now costs three writes, and a flush took 1.9 ms, which bounds SQLite at 175 viewers a second | Transactions that wait for each other share a commit, as savepoints. If it fails, each runs again alone |
 
 Predicate locks cover index pages, so conflicts stay frequent while the tables have few pages: 3,737 for 7,200 writes in the run of 2,400.
+
+## 30,000 viewers
+
+One run each of `web/benchmarks/storefront.js --seats 29900 --fault instance`, with PostgreSQL's flushes off, because builds kept the disk busy. Everything
+ran on 12 cores that other programs used too.
+
+| Arrival | Load average | Result |
+| --- | --- | --- |
+| 60 s | 74 | Overloaded: a median of 148 s to the link. nginx answered about a million requests with 502 |
+| 150 s | 49 | Each kind of request had a p99 of at most 211 ms. From arrival to the link, a median of 185 ms and a p99 of 1.7 s. The key had a median of 1.4 s and a p99 of 2.0 s |
+
+In both, 29,900 payments had 29,900 rentals with a seat each, and 100 checkouts were refused as sold out. The 502s are put down to nginx marking every
+instance as down after one failure each; its error log was not kept. Each instance is now a `backup` server too, which only the second run had, so that is not shown to help.
+
+The second run took about 9 ms of the instances' CPU and 5 ms of nginx's for each viewer, besides PostgreSQL and the generator. 500 viewers a second thus need more than those 12
+cores. nginx answered 413 requests for the key with 500, probably at the machine's limit of 20,000 descriptors for each worker, because all requests went upstream at once.
+A cache in nginx without `proxy_cache_lock` would answer all but the first of them.
