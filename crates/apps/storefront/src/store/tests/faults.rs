@@ -48,7 +48,10 @@ fn issues_links_while_writes_fail_and_reports_the_cause_until_one_succeeds() {
     set_read_only(true);
     assert!(matches!(fixture.claim_offer(0, VIEWER, "chapter:2", None), Err(ApiError::Storage(_))));
     assert_eq!(fixture.list_unlocked(0), [true, true, false]);
-    set_read_only(true);
+    // A storage error closes a connection to PostgreSQL, and its setting with it.
+    if fixture.schema.is_some() {
+        set_read_only(true);
+    }
     assert!(check_health().unwrap_err().to_string().replace('-', "").contains("readonly"));
     set_read_only(false);
     assert_eq!(check_health(), Ok(()));
