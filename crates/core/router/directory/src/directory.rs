@@ -549,6 +549,9 @@ pub fn create_source(record: &TabRecord) -> Source {
 
 #[cfg(test)]
 mod tests {
+    use blindcast_protocol::mesh::Risk;
+    use blindcast_router_membership::ReplicationMode;
+
     use super::*;
 
     fn create_record(number: u8, domain: u32, mbit_s: u32, is_archive: bool) -> TabRecord {
@@ -581,6 +584,58 @@ mod tests {
             directory.register_tab(Timestamp(0), &record, &[serial]);
         }
         !directory.get_sources(serial, 24_000, 0)[1].is_fallback
+    }
+
+    const MODES: [ReplicationMode; 3] =
+        [ReplicationMode::Adaptive, ReplicationMode::Full, ReplicationMode::Demand];
+
+    /// Returns the risk that the next copy of a saved pack lowers, or `None` if it needs no copy.
+    /// One tab in each of `domains` holds the pack.
+    fn assess_pack(mode: ReplicationMode, domains: &[u32], archive_count: u8) -> Option<Risk> {
+        let (mut directory, serial) = (Directory::default(), PackSerial(0));
+        directory.packs.mode = mode;
+        directory.set_pack_state(serial, PackState::Saved);
+        let tabs = (0..).zip(domains).map(|(id, domain)| create_record(id, *domain, 10, false));
+        let archives = (0..archive_count).map(|index| create_record(100 + index, 100, 10, true));
+        for record in tabs.chain(archives) {
+            directory.register_tab(Timestamp(0), &record, &[serial]);
+        }
+        let domain_count = usize::from(directory.get_pack(serial).health.domain_count);
+        (domain_count < directory.get_target_count(serial))
+            .then(|| directory.compute_risk(serial, domain_count))
+    }
+
+    #[test]
+    fn replicas_in_one_domain_count_once() {
+        for mode in MODES {
+            for archive_count in 0..3 {
+                let assess = |domains: &[u32]| assess_pack(mode, domains, archive_count);
+                assert_eq!(assess(&[0, 0, 0]), assess(&[0]), "{mode:?}, {archive_count} archives");
+                assert_eq!(assess(&[0, 0, 1]), assess(&[0, 1]));
+                assert_eq!(assess(&[0, 1, 2]), None);
+            }
+            assert_eq!(assess_pack(mode, &[0, 0, 0], 0), Some(crate::risk::ENDANGERED_RISK));
+            assert!(assess_pack(mode, &[0, 0, 1], 0).is_some());
+        }
+    }
+
+    #[test]
+    fn a_further_domain_or_archive_never_moves_a_pack_ahead() {
+        for mode in MODES {
+            let assess =
+                |count, archive_count| assess_pack(mode, &[0, 1, 2][..count], archive_count);
+            for count in 0..3 {
+                assert!(assess(count, 0).is_some() && assess(count, 1).is_some());
+                for archive_count in 0..3 {
+                    let risk = assess(count, archive_count);
+                    for safer in
+                        [assess(count + 1, archive_count), assess(count, archive_count + 1)]
+                    {
+                        assert!(safer <= risk, "{mode:?}: {safer:?} precedes {risk:?}");
+                    }
+                }
+            }
+        }
     }
 
     #[test]

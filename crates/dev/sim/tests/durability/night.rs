@@ -34,12 +34,12 @@ fn full_tabs_replace_unwatched_packs_with_watched_ones_and_then_rest() {
     cluster.world.run_for(seconds(20));
     add_demand(&mut cluster);
     cluster
-        .wait_until(seconds(120), |counts| counts[POPULAR_PACKS].iter().all(|count| *count >= 2));
+        .wait_until(seconds(120), |counts| counts[POPULAR_PACKS].iter().all(|count| *count == 2));
     cluster.world.run_for(seconds(90));
     let copy_count = cluster.count_copies();
     cluster.world.run_for(seconds(60));
     assert_eq!(cluster.count_copies(), copy_count);
-    assert!(copy_count < 3 * POPULAR_PACKS.len() as u64, "{copy_count} copies");
+    assert!(2 * copy_count < 3 * POPULAR_PACKS.len() as u64, "{copy_count} copies");
 }
 
 #[test]

@@ -162,9 +162,18 @@ fn measure_overload(seed: u64) -> Vec<u64> {
     interval_bytes
 }
 
-/// One run's intervals vary by a fifth with the copies that its departures interrupt.
 #[test]
 fn keeps_its_throughput_while_departures_outpace_it_and_then_drains_the_backlog() {
+    let (interval_bytes, mut peak_bytes) = (measure_overload(1), 0);
+    for &bytes in &interval_bytes {
+        peak_bytes = bytes.max(peak_bytes);
+        assert!(5 * bytes >= 4 * peak_bytes, "{interval_bytes:?}");
+    }
+}
+
+/// The sum shows a smaller decline than one run can, whose departures interrupt random copies.
+#[test]
+fn keeps_its_mean_throughput_over_six_runs_of_overload() {
     let runs = Vec::from_iter((1..=6).map(measure_overload));
     let mut peak_bytes = 0;
     for interval in 0..4 {

@@ -180,7 +180,17 @@ impl Replicas {
         let is_waived = self.replication == Replication::Adaptive
             && self.packs.get(&serial).is_some_and(|pack| self.is_backed(pack));
         let may_rely_on_returns = self.relies_on_returns && self.replication != Replication::Full;
-        REPLICA_COUNT - usize::from(is_waived || may_rely_on_returns)
+        let is_awaited = may_rely_on_returns && self.has_weak_backup(serial);
+        REPLICA_COUNT - usize::from(is_waived || is_awaited)
+    }
+
+    /// Returns whether a running archive or the stores of two closed, honest tabs hold the pack.
+    fn has_weak_backup(&self, serial: PackSerial) -> bool {
+        let archive_mask = self.packs.get(&serial).map_or(0, |pack| pack.archive_mask);
+        let mut archives = self.archives.iter().enumerate();
+        let closed_tabs = self.tabs.iter().filter(|tab| tab.is_honest && !tab.is_running);
+        archives.any(|(index, is_running)| *is_running && archive_mask & 1 << index != 0)
+            || closed_tabs.filter(|tab| tab.packs.contains(&serial)).nth(1).is_some()
     }
 
     /// Returns the bytes of three replicas of every saved pack, and those of the tabs' quotas.
