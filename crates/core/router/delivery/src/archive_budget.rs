@@ -41,10 +41,9 @@ impl ArchiveBudget {
             .filter(|holder| holder.is_fallback)
             .filter(|holder| context.directory.is_intact_archive(holder.get_id(), serial))
             .min_by_key(|archive| get_backlog(archive))?;
-        let [current_s, joint_s] = [0, archive.get_payload_bytes_per_s()]
-            .map(|added| byte_count as f64 / (bytes_per_s + added) as f64);
-        let price_s = REQUEST_PRICE_S + get_backlog(archive).as_secs_f64() / count_routers(context);
-        archive.is_fallback = current_s - joint_s <= price_s;
+        let backlog = get_backlog(archive).div_f64(count_routers(context));
+        archive.is_fallback =
+            !is_worth_price(byte_count, bytes_per_s, archive.get_payload_bytes_per_s(), backlog);
         (!archive.is_fallback).then_some(*archive)
     }
 
@@ -59,4 +58,31 @@ impl ArchiveBudget {
 
 fn count_routers(context: &Context) -> f64 {
     context.network.routers.list_live_routers().count().max(1) as f64
+}
+
+/// Returns whether an archive with `backlog` saves a seek of `byte_count` bytes more than its price.
+fn is_worth_price(
+    byte_count: u64,
+    holder_bytes_per_s: u64,
+    archive_bytes_per_s: u64,
+    backlog: Duration,
+) -> bool {
+    let [current_s, joint_s] = [0, archive_bytes_per_s]
+        .map(|added| byte_count as f64 / (holder_bytes_per_s + added) as f64);
+    current_s - joint_s > REQUEST_PRICE_S + backlog.as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn archive_joins_moderate_holders_unless_it_has_a_backlog() {
+        let is_joined = |holder_mbit_s: u64, backlog_ms| {
+            let backlog = Duration::from_millis(backlog_ms);
+            is_worth_price(1_000_000, holder_mbit_s * 125_000, 250 * 125_000, backlog)
+        };
+        assert!(is_joined(60, 0));
+        assert!(!is_joined(60, 200) && !is_joined(300, 0));
+    }
 }
