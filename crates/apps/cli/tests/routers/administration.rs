@@ -60,14 +60,15 @@ fn start_fourth_router(fixture: &Fixture) -> Router {
 
 fn start_added_router(fixture: &Fixture, id: u16) -> Router {
     let directory = fixture.cluster.get_path(&format!("added-{id}"));
-    let config = RouterConfig {
+    let ports = blindcast_process::ports::find_free_ports(2).unwrap();
+    let mut config = RouterConfig {
         id: RouterId(id),
         data_directory: directory.clone(),
-        listen_address: ([127, 0, 0, 1], blindcast_process::ports::find_free_ports(1).unwrap()[0])
-            .into(),
+        listen_address: ([127, 0, 0, 1], ports[0]).into(),
         public_url: None,
         ..fixture.routers[0].config.clone()
     };
+    config.range_endpoint.as_mut().unwrap().listen_address.set_port(ports[1]);
     let (config_path, log) = (directory.with_extension("toml"), directory.with_extension("log"));
     fs::write(&config_path, toml::to_string(&config).unwrap()).unwrap();
     let mut added = Router { config_path, config, log, pid: fixture.routers[0].pid, child: None };

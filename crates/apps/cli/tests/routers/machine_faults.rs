@@ -106,7 +106,9 @@ fn returning_router_exits_if_another_has_taken_its_id() {
     let original_argument = fixture.get_config_argument(2);
     let router = &mut fixture.routers[2];
     router.stop(Signal::KILL);
-    router.config.listen_address.set_port(blindcast_process::ports::find_free_ports(1).unwrap()[0]);
+    let ports = blindcast_process::ports::find_free_ports(2).unwrap();
+    router.config.listen_address.set_port(ports[0]);
+    router.config.range_endpoint.as_mut().unwrap().listen_address.set_port(ports[1]);
     router.config.public_url = None;
     router.config.data_directory = fixture.cluster.get_path("second");
     router.config_path = fixture.cluster.get_path("second.toml");
