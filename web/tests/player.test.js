@@ -163,7 +163,9 @@ test("a burst of seeks ends at the last target", async () => {
 
 test("hovering over the chapter bar reads one segment, once", async () => {
   const page = await startWatching(context, url);
-  await page.keyboard.press("k");
+  // With automatic quality, the segment would be that of the small rendition in which a seek starts.
+  await selectSetting(page, "Quality", "video");
+  await page.getByRole("button", { name: "Pause" }).click();
   await page.waitForFunction(() => document.querySelector("video").buffered.end(0) >= 30);
   await sleep(2000);
   const countBytes = async () =>
