@@ -159,3 +159,4 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The population on real machines](real-machines.md)
 - [Figures before the speed work](baseline-premiere.md)
 - [The baseline of seeks and repair](baseline-seek-and-repair.md)
+- [`internet.toml` on real processes, after the speed work](internet-after-speed-work.md)
