@@ -52,6 +52,7 @@ pub(crate) struct CoreThread {
     /// Only for the debug log.
     current_work_counts: BTreeMap<WorkKind, u32>,
     max_busy_ns: u64,
+    unreported_busy_ns: u64,
 }
 
 impl CoreThread {
@@ -170,6 +171,11 @@ impl CoreThread {
         (std::mem::take(&mut self.max_busy_ns) as f64 / NANOSECONDS_PER_SECOND as f64).min(1.0)
     }
 
+    /// Returns the cost of all work since the previous call.
+    pub(crate) fn take_busy_duration(&mut self) -> Duration {
+        Duration::from_nanos(std::mem::take(&mut self.unreported_busy_ns))
+    }
+
     fn get_idle_time(&self) -> Timestamp {
         Timestamp(self.busy_until_ns / 1000)
     }
@@ -192,6 +198,7 @@ impl CoreThread {
             self.current_busy_ns = 0;
         }
         self.current_busy_ns += cost_ns;
+        self.unreported_busy_ns += cost_ns;
         self.max_busy_ns = self.max_busy_ns.max(self.current_busy_ns);
     }
 }

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use blindcast_client_core::reader::ReadReport;
 use blindcast_format::{
     ChunkId, PackSerial, Payload, PeerId, SegmentIndex, TrackIndex, decode_pack_header,
 };
@@ -268,8 +269,8 @@ pub struct SeekRecord {
     pub received_bytes: u64,
     /// Milliseconds from `started_at` to the end of each named phase.
     pub phases_ms: Vec<(String, f64)>,
-    /// The reader's account of the read, for diagnosis.
-    pub details: String,
+    /// The reader's account of the read that ended the seek, unless that failed.
+    pub report: Option<ReadReport>,
 }
 
 impl SeekRecord {
@@ -286,7 +287,7 @@ impl SeekRecord {
             is_cache_hit: false,
             received_bytes: 0,
             phases_ms: Vec::new(),
-            details: String::new(),
+            report: None,
         }
     }
 }
@@ -310,7 +311,11 @@ pub struct RouterTraffic {
     pub repair_bytes: u64,
     /// Received messages other than chunk data.
     pub control_message_count: u64,
+    /// Bytes of all IP packets.
+    pub sent_bytes: u64,
     pub cpu_s: Option<f64>,
+    /// The part of `cpu_s` on the core thread.
+    pub core_cpu_s: Option<f64>,
     /// The highest use of the core thread over one second.
     pub max_core_busy_ratio: Option<f64>,
     /// The current value, not an increment.
@@ -327,7 +332,7 @@ impl TabTraffic {
 }
 
 impl RouterTraffic {
-    /// Leaves `forwarded_bytes` and the figures of the process to the caller.
+    /// Leaves `forwarded_bytes`, `sent_bytes` and the figures of the process to the caller.
     pub fn between(
         earlier: &RouterStatistics,
         later: &RouterStatistics,

@@ -1,7 +1,10 @@
 //! The checker accepts a correct history, and rejects each kind of incorrect one.
 
+use std::time::Duration;
+
+use blindcast_client_core::reader::ReadReport;
 use blindcast_format::{ChunkId, PackSerial, PeerId, SegmentIndex};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{RouterId, Timestamp, locate::RouterLoad};
 use blindcast_testkit::{
     Evaluator, Event, EventKind, Plan, Report, Scenario,
     content::CANARY,
@@ -409,6 +412,47 @@ fn measures_the_archive_while_a_pack_is_on_no_tab() {
         (report.viewer_bytes_ratio, report.sent_bytes, report.busy_ratio),
         (0.25, 600_000, 0.5)
     );
+}
+
+#[test]
+fn breakdown_has_the_steps_of_seeks_and_the_routers_use_until_most_have_ended() {
+    let load = RouterLoad { backlog: Duration::from_millis(300), ..RouterLoad::default() };
+    let phases =
+        [("opened", 100.0), ("located", 300.0), ("first_slice", 600.0), ("completed", 1e3)];
+    let seek = SeekRecord {
+        packs: vec![PACK],
+        phases_ms: phases.map(|(name, time_ms)| (name.to_owned(), time_ms)).to_vec(),
+        report: Some(ReadReport {
+            direct_bytes: 300,
+            relayed_bytes: 100,
+            router: Some((RouterId(0), load)),
+            ..ReadReport::default()
+        }),
+        ..SeekRecord::new(0, SegmentIndex(0), Timestamp::from_seconds(1))
+    };
+    let uplink_bytes_per_s = load_scenario().routers.uplink_mbit_s * 1e6 / 8.0;
+    let sample_router = |ratio: f64| EventKind::RouterTraffic {
+        router: 0,
+        traffic: RouterTraffic {
+            interval_s: 1.0,
+            core_cpu_s: Some(ratio),
+            sent_bytes: (ratio / 2.0 * uplink_bytes_per_s) as u64,
+            ..Default::default()
+        },
+    };
+    let Report { seek, router, .. } = evaluate_events([
+        (1, sample_router(0.1)),
+        (2, EventKind::SeekFinished(Box::new(seek))),
+        (2, sample_router(0.5)),
+        (3, sample_router(0.9)),
+    ]);
+    let group = seek.breakdown.slowest_percent;
+    assert_eq!(group.steps_ms.map(|step| step.p50), [100.0, 200.0, 300.0, 400.0]);
+    let ratios = (group.busy_core_ratio, group.busy_uplink_ratio, group.server_bytes_ratio);
+    assert_eq!(ratios, (0.0, 1.0, 0.25));
+    let activity = &router.activities[0];
+    assert_eq!(router.peak_period_s, [1.0, 2.0]);
+    assert_eq!((activity.computing_ratio, activity.sending_ratio), (0.5, 0.25));
 }
 
 #[test]

@@ -18,8 +18,10 @@ use std::{
 use blindcast_format::{MerkleRoot, Ticket, VerifiedChunk, VerifiedHeader, VerifiedPart};
 pub use blindcast_protocol::locate::{ChunkPosition, Denial, ReadMode};
 use blindcast_protocol::{
-    Input, Message, Node, Output, Priority, RequestId, RouterId, Timestamp, locate::LocateMessage,
-    seek_layout::SeekLayout, transfer::TransferMessage,
+    Input, Message, Node, Output, Priority, RequestId, RouterId, Timestamp,
+    locate::{LocateMessage, RouterLoad},
+    seek_layout::SeekLayout,
+    transfer::TransferMessage,
 };
 use blindcast_transfer::{Endpoint, EndpointEvent};
 pub use blindcast_transfer::{EndpointConfig, TransferTotals};
@@ -109,6 +111,8 @@ pub struct ReadReport {
     pub locate_count: u32,
     /// Whether the chunks came from caches of hot content and not from their holders.
     pub is_cached: bool,
+    /// The router that named the sources, and the load in its reply.
+    pub router: Option<(RouterId, RouterLoad)>,
 }
 
 #[derive(Debug)]

@@ -183,6 +183,7 @@ impl ActiveRead {
             return Ok(());
         }
         self.report.located = now - self.started_at;
+        self.report.router = Some((router, located.load));
         for span in self.list_missing_spans(header, located)? {
             let sources = get_sources(&span.pack);
             self.report.is_cached |= sources.is_hot;

@@ -116,6 +116,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
         statistics: RouterStatistics::default(),
         cpu_s: 0.0,
         core_cpu_s: 0.0,
+        sent_bytes: 0,
         forwarding,
     };
     let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
@@ -126,7 +127,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
             result = handle.wait() => return result,
             () = &mut splits => unreachable!("apply_splits does not return"),
             _ = ticks.tick() => {
-                recorder.record_status(context, &handle)?;
+                recorder.record_status(context, &handle, shaper.get_sent_bytes())?;
                 continue;
             }
             _ = block_inbound.recv() => is_inbound_blocked = true,
@@ -182,6 +183,7 @@ struct StatusRecorder {
     statistics: RouterStatistics,
     cpu_s: f64,
     core_cpu_s: f64,
+    sent_bytes: u64,
     forwarding: SharedCounter,
 }
 
@@ -190,6 +192,7 @@ impl StatusRecorder {
         &mut self,
         context: &ProcessContext,
         handle: &RouterHandle,
+        sent_bytes: u64,
     ) -> anyhow::Result<()> {
         let (router, status, now) = (self.router, handle.get_status(), get_time());
         if std::mem::replace(&mut self.is_leader, status.is_leader) != status.is_leader {
@@ -203,13 +206,15 @@ impl StatusRecorder {
         let statistics = status.statistics.unwrap_or_default();
         let usage = read_process_usage(std::process::id()).unwrap_or_default();
         let interval = now - std::mem::replace(&mut self.sampled_at, now);
-        let max_core_busy_ratio = read_core_thread_cpu_s(std::process::id()).map(|cpu_s| {
-            let busy_s = cpu_s - std::mem::replace(&mut self.core_cpu_s, cpu_s);
-            // The kernel counts in ticks, which may add up to more than the interval.
-            (busy_s / interval.max(SAMPLE_INTERVAL).as_secs_f64()).min(1.0)
-        });
+        let core_cpu_s = read_core_thread_cpu_s(std::process::id())
+            .map(|cpu_s| cpu_s - std::mem::replace(&mut self.core_cpu_s, cpu_s));
+        // The kernel counts in ticks, which may add up to more than the interval.
+        let max_core_busy_ratio = core_cpu_s
+            .map(|busy_s| (busy_s / interval.max(SAMPLE_INTERVAL).as_secs_f64()).min(1.0));
         let traffic = RouterTraffic {
+            core_cpu_s,
             max_core_busy_ratio,
+            sent_bytes: sent_bytes - std::mem::replace(&mut self.sent_bytes, sent_bytes),
             forwarded_bytes: self.forwarding.lock().take_byte_count(),
             cpu_s: Some(usage.cpu_s - std::mem::replace(&mut self.cpu_s, usage.cpu_s)),
             rss_bytes: Some(usage.rss_bytes),

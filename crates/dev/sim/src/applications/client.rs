@@ -73,7 +73,7 @@ impl Application for ViewerApplication {
             let start_s = (seek.scheduled_at - self.measurement_start).as_secs_f64();
             let latency_ms = (event.time - seek.scheduled_at).as_millis();
             let AccessLink { region, nat, .. } = environment.get_access_link();
-            tracing::debug!(host, load, link, region, ?nat, start_s, latency_ms, ?seek.phases_ms, seek.details, "seek finished");
+            tracing::debug!(host, load, link, region, ?nat, start_s, latency_ms, ?seek.phases_ms, ?seek.report, "seek finished");
         }
         environment.context.record(event.kind);
     }

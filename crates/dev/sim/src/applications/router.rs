@@ -34,6 +34,8 @@ pub(crate) struct RouterApplication {
     proposals: VecDeque<(Timestamp, ProposalId, CatalogToken)>,
     proposal_count: u64,
     last_sample: (Timestamp, RouterStatistics),
+    /// Bytes of IP packets at the latest sample.
+    sent_bytes: u64,
     cpu_factor: f64,
     /// Of the current process, unless CPU time is free.
     core_thread: Option<CoreThread>,
@@ -58,6 +60,7 @@ impl RouterApplication {
             proposals: VecDeque::new(),
             proposal_count: 0,
             last_sample: Default::default(),
+            sent_bytes: 0,
             cpu_factor,
             core_thread: None,
             forwarding: ForwardingCounter::default(),
@@ -91,7 +94,7 @@ impl Application for RouterApplication {
         self.proposals.clear();
         self.forwarding = ForwardingCounter::default();
         self.core_thread = (self.cpu_factor > 0.0).then(|| CoreThread::new(self.cpu_factor));
-        self.last_sample = (now, RouterStatistics::default());
+        (self.last_sample, self.sent_bytes) = ((now, RouterStatistics::default()), 0);
         self.send(
             environment,
             ConsensusSignal::Join { router: self.get_index(), applied_count: self.applied_count },
@@ -221,7 +224,11 @@ impl Application for RouterApplication {
             let (now, statistics) = (environment.context.now, router.get_statistics());
             let (time, earlier) = &self.last_sample;
             let ratio = self.core_thread.as_mut().map_or(0.0, CoreThread::take_max_busy_ratio);
+            let busy_duration = self.core_thread.as_mut().map(CoreThread::take_busy_duration);
+            let sent_bytes = environment.get_sent_bytes();
             let traffic = RouterTraffic {
+                sent_bytes: sent_bytes - std::mem::replace(&mut self.sent_bytes, sent_bytes),
+                core_cpu_s: Some(busy_duration.unwrap_or_default().as_secs_f64()),
                 max_core_busy_ratio: Some(ratio),
                 forwarded_bytes: self.forwarding.take_byte_count(),
                 ..RouterTraffic::between(earlier, &statistics, now - *time)

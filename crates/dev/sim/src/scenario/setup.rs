@@ -226,7 +226,7 @@ impl<'a> Run<'a> {
 
     fn schedule_actions(&mut self, start: Timestamp) {
         let devices = self.add_planned_devices();
-        for &host in &self.archives {
+        for &host in self.world.list_routers().iter().chain(&self.archives) {
             for time_s in 1..=self.plan.duration.as_secs() {
                 self.world.schedule_control(
                     start + Duration::from_secs(time_s),

@@ -1,6 +1,8 @@
 //! Checks a history against the promises and summarizes it, in one pass and without storing it.
 
+mod activity;
 mod archives;
+mod breakdown;
 mod orphans;
 mod outages;
 mod playback;
@@ -19,11 +21,12 @@ use blindcast_format::PackSerial;
 use blindcast_protocol::Timestamp;
 
 use self::{
+    activity::RouterSamples,
     archives::ArchiveLoad,
     orphans::DeferredOrphans,
     playback::PlaybackTotals,
     replicas::{REPLICA_COUNT, Replicas},
-    seeks::{SEEK_DEADLINE_MS, SeekSample, summarize_seeks},
+    seeks::{SEEK_DEADLINE_MS, SeekSample, find_peak_period_s, summarize_seeks},
     traffic::Traffic,
     withdrawals::Withdrawals,
 };
@@ -64,6 +67,7 @@ pub struct Evaluator<'a> {
     pack_devices: BTreeMap<PackSerial, usize>,
     replicas: Replicas,
     traffic: Traffic,
+    router_samples: RouterSamples,
     seeks: Vec<SeekSample>,
     /// By viewer and planned time of the seek, until [`Self::finish`] adds them to the samples.
     full_quality_delays_ms: BTreeMap<(usize, Timestamp), f64>,
@@ -93,6 +97,7 @@ impl<'a> Evaluator<'a> {
             pack_devices: BTreeMap::new(),
             replicas: Replicas::new(scenario, plan),
             traffic: Traffic::new(plan.tabs.len(), scenario.routers.count),
+            router_samples: RouterSamples::new(&scenario.routers),
             seeks: Vec::new(),
             full_quality_delays_ms: BTreeMap::new(),
             violations: Violations::default(),
@@ -266,6 +271,9 @@ impl<'a> Evaluator<'a> {
                 if self.has_final_read_started {
                     (traffic.viewer_bytes, traffic.forwarded_bytes) = (0, 0);
                 }
+                if let Some(start) = self.start.filter(|_| is_measured) {
+                    self.router_samples.add_sample(router, now - start, &traffic);
+                }
                 self.traffic.add_router_traffic(router, traffic, is_measured);
             }
         }
@@ -349,7 +357,7 @@ impl<'a> Evaluator<'a> {
         let playback_ratios = (0..self.scenario.links.len()).map(Some).map(|link| {
             (self.playback.get_stall_ratio(load, link), self.playback.get_quality_ratio(load, link))
         });
-        summarize_seeks(&samples, playback_ratios, start)
+        summarize_seeks(self.scenario, &samples, playback_ratios, start)
     }
 
     /// Summarizes the load of index `load`, and checks its stalls.
@@ -398,6 +406,12 @@ impl<'a> Evaluator<'a> {
             (0..self.scenario.loads.len()).map(|load| self.check_load(load, start)).collect();
         let lags =
             self.seeks.iter().map(|sample| sample.record.started_at - sample.record.scheduled_at);
+        let is_premiere = |load: &Load| matches!(load, Load::Premiere(_));
+        let has_premiere = self.scenario.loads.iter().any(is_premiere);
+        let peak_seeks = (self.seeks.iter())
+            .filter(|sample| is_premiere(&self.scenario.loads[sample.load]) == has_premiere);
+        let peak_period_s = find_peak_period_s(peak_seeks, start);
+        let activities = self.router_samples.summarize(peak_period_s);
         Report {
             name: self.scenario.name.clone(),
             seed: self.scenario.seed,
@@ -414,7 +428,11 @@ impl<'a> Evaluator<'a> {
             tab: self
                 .traffic
                 .summarize_tabs(self.late_traffic.as_ref(), start + self.plan.duration),
-            router: self.traffic.summarize_routers(self.viewer_received_bytes),
+            router: self.traffic.summarize_routers(
+                self.viewer_received_bytes,
+                peak_period_s,
+                activities,
+            ),
             server: ServerReport {
                 viewer_bytes_ratio: compute_ratio(
                     (self.traffic.sum_distinct_viewer_bytes() + self.archive_load.viewer_bytes)

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use blindcast_protocol::Timestamp;
 
+use super::breakdown::compute_breakdown;
 use crate::{
+    Scenario,
     history::SeekRecord,
     report::{LinkFigures, Percentiles, SeekFigures, SeekReport, SlowSeek, compute_ratio},
 };
@@ -27,6 +29,7 @@ pub(super) struct SeekSample {
 
 /// `playback_ratios` has the stall ratio and the quality ratio of each link class.
 pub(super) fn summarize_seeks(
+    scenario: &Scenario,
     samples: &[&SeekSample],
     playback_ratios: impl Iterator<Item = (f64, f64)>,
     start: Timestamp,
@@ -57,12 +60,23 @@ pub(super) fn summarize_seeks(
             .into_iter()
             .map(|(name, times)| (name.to_owned(), Percentiles::new(times).summarize()))
             .collect(),
+        breakdown: compute_breakdown(scenario, reachable.iter().map(|sample| **sample)),
         distribution_ms: latencies.list_quantiles(),
         over_2s_at_s: (reachable.iter().take_while(|sample| sample.latency_ms > SEEK_DEADLINE_MS))
             .map(|sample| (sample.record.scheduled_at - start).as_secs_f64())
             .collect(),
         slowest: reachable.iter().take(SLOWEST_SEEK_COUNT).map(describe).collect(),
     }
+}
+
+/// Returns the seconds after `start` at which the first of `samples` started, and 90% had ended.
+pub(super) fn find_peak_period_s<'a>(
+    samples: impl Iterator<Item = &'a SeekSample> + Clone,
+    start: Timestamp,
+) -> [f64; 2] {
+    let get_start_s = |sample: &SeekSample| (sample.record.scheduled_at - start).as_secs_f64();
+    let ends_s = samples.clone().map(|sample| get_start_s(sample) + sample.latency_ms / 1e3);
+    [Percentiles::new(samples.map(get_start_s)).get(0.0), Percentiles::new(ends_s).get(0.9)]
 }
 
 fn compute_figures(samples: &[&SeekSample]) -> SeekFigures {

@@ -4,7 +4,7 @@ use blindcast_protocol::Timestamp;
 
 use crate::{
     history::{RouterTraffic, TabTraffic},
-    report::{Percentiles, RouterReport, TabReport, compute_ratio},
+    report::{Percentiles, RouterActivity, RouterReport, TabReport, compute_ratio},
 };
 
 #[derive(Clone, Copy, Default)]
@@ -104,7 +104,12 @@ impl Traffic {
         router_bytes.saturating_sub(self.edge_filled_bytes) + self.edge_sent_bytes
     }
 
-    pub(super) fn summarize_routers(&self, viewer_received_bytes: u64) -> RouterReport {
+    pub(super) fn summarize_routers(
+        &self,
+        viewer_received_bytes: u64,
+        peak_period_s: [f64; 2],
+        activities: Vec<RouterActivity>,
+    ) -> RouterReport {
         let find_maximum = |get_value: fn(&RouterTraffic) -> Option<f64>| {
             self.routers.iter().filter_map(get_value).reduce(f64::max)
         };
@@ -121,6 +126,8 @@ impl Traffic {
                 Some(compute_ratio(router.control_message_count as f64, router.interval_s))
             })
             .unwrap_or(0.0),
+            peak_period_s,
+            activities,
         }
     }
 }

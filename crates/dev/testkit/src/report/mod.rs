@@ -2,6 +2,7 @@
 //!
 //! JSON has no infinity, so an infinite figure is written as `null`.
 
+mod breakdown;
 mod percentiles;
 mod text;
 mod violations;
@@ -11,7 +12,9 @@ use std::{collections::BTreeMap, fs, io, path::Path};
 use blindcast_format::PackSerial;
 use serde::Serialize;
 
+pub(crate) use self::breakdown::STEP_NAMES;
 pub use self::{
+    breakdown::{RouterActivity, SeekBreakdown, SeekGroup},
     percentiles::{Percentiles, Summary},
     violations::{Promise, Violations},
 };
@@ -98,6 +101,7 @@ pub struct SeekReport {
     pub by_link: Vec<LinkFigures>,
     /// Time from the start of a seek to the end of each phase.
     pub phases_ms: BTreeMap<String, Summary>,
+    pub breakdown: SeekBreakdown,
     /// Pairs of quantile and latency.
     pub distribution_ms: Vec<(f64, f64)>,
     pub slowest: Vec<SlowSeek>,
@@ -253,6 +257,9 @@ pub struct RouterReport {
     pub max_core_busy_ratio: Option<f64>,
     pub max_rss_mib: Option<f64>,
     pub control_messages_per_s: f64,
+    /// From the start of the first seek until 90% had ended. If there is a premiere, only its seeks count.
+    pub peak_period_s: [f64; 2],
+    pub activities: Vec<RouterActivity>,
 }
 
 /// Routers, edges and archive nodes together.

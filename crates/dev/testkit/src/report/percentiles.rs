@@ -1,5 +1,7 @@
 //! Nearest-rank percentiles.
 
+use std::fmt::{self, Display, Formatter};
+
 use serde::Serialize;
 
 /// Sorted samples.
@@ -8,8 +10,15 @@ pub struct Percentiles(Vec<f64>);
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Summary {
     pub p50: f64,
+    pub p90: f64,
     pub p99: f64,
     pub max: f64,
+}
+
+impl Display for Summary {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:.0}/{:.0}/{:.0}", self.p50, self.p90, self.p99)
+    }
 }
 
 impl Percentiles {
@@ -27,7 +36,7 @@ impl Percentiles {
     }
 
     pub fn summarize(&self) -> Summary {
-        Summary { p50: self.get(0.5), p99: self.get(0.99), max: self.get(1.0) }
+        Summary { p50: self.get(0.5), p90: self.get(0.9), p99: self.get(0.99), max: self.get(1.0) }
     }
 
     /// Returns points of the distribution: every percent, and every tenth in the last percent.

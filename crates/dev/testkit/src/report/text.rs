@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{OutageReport, Report, SeekFigures};
+use super::{OutageReport, Report, SeekFigures, breakdown::format_percents};
 
 const SHOWN_EXAMPLE_COUNT: usize = 3;
 
@@ -48,6 +48,8 @@ impl Display for Report {
                 let text = describe(&link.figures, link.stall_ratio, link.quality_ratio);
                 write_row(&format!("  link {index}"), text)?;
             }
+            write_row("  p50/90/99", seek.breakdown.all.to_string())?;
+            write_row("  last 1%", seek.breakdown.slowest_percent.to_string())?;
         }
         let (stall_percent, wrong_count) =
             (playback.stall_ratio * 100.0, self.read.wrong_bytes_count);
@@ -129,6 +131,18 @@ impl Display for Report {
                 router.control_messages_per_s,
             ),
         )?;
+        let [start_s, end_s] = router.peak_period_s;
+        if end_s > start_s {
+            let activities = router.activities.iter();
+            write_row(
+                "",
+                format!(
+                    "from {start_s:.1} to {end_s:.1} s: computing {}, sending {}",
+                    format_percents(activities.clone().map(|activity| activity.computing_ratio)),
+                    format_percents(activities.map(|activity| activity.sending_ratio)),
+                ),
+            )?;
+        }
         if self.harness.missing_seek_count > 0 {
             write_row(
                 "incomplete",

@@ -37,6 +37,7 @@ impl Seek {
         let phases = result.iter().flat_map(|report| {
             let ReadReport { located, connected, first_slice, completed, .. } = **report;
             [
+                ("opened", Some(Duration::ZERO)),
                 ("located", Some(located)),
                 ("connected", connected),
                 ("first_slice", Some(first_slice)),
@@ -58,7 +59,7 @@ impl Seek {
             phases_ms: phases
                 .filter_map(|(name, time)| Some((name.to_owned(), convert_to_ms(time?))))
                 .collect(),
-            details: result.map_or_else(|_| String::new(), |report| format!("{report:?}")),
+            report: result.ok().copied(),
         };
         client.record(now, EventKind::SeekFinished(Box::new(record)));
     }
