@@ -159,3 +159,34 @@ test("a paid film is rented in the storefront's own window, and the site learns 
   assert.deepEqual(await page.evaluate(() => window.messages), []);
   await context.close();
 });
+
+test("a site that navigates to a checkout reaches the title's page, and creates no order", async () => {
+  const context = await launchProfile(cluster, "checkout");
+  const titleUrl = `${cluster.urls.storefront}?title=${titleIds.paid}`;
+  const page = await openPage(context, titleUrl);
+  await page.getByRole("button", { name: "Rent Whole film" }).waitFor();
+  await page.goto(siteUrl);
+  await page.evaluate(
+    (url) => location.assign(url),
+    `${cluster.urls.storefront}api/offers/${titleIds.paid}:film/checkout`,
+  );
+  await page.waitForURL((url) => url.href !== siteUrl);
+  assert.equal(page.url(), titleUrl);
+  const fetchRentals = async (id) => (await fetch(`/api/titles/${id}/rentals`)).json();
+  assert.deepEqual((await page.evaluate(fetchRentals, titleIds.paid)).pending_offers, []);
+  await context.close();
+});
+
+test("a message leaves the controls inside a small frame", async () => {
+  const context = await launchProfile(cluster, "small", { locale: "fr" });
+  const page = await openPage(context, `${siteUrl}paid`);
+  await page.$eval("iframe", (frame) => Object.assign(frame, { width: 320, height: 180 }));
+  const frame = await waitForFrame(page);
+  await frame.locator("#overlay-action").waitFor();
+  await auditPage(page, "embedded-small");
+  for (const selector of ["#overlay-action", "#settings-button"]) {
+    const bottom = await frame.$eval(selector, (button) => button.getBoundingClientRect().bottom);
+    assert.ok(bottom <= 180, `${selector} ends at ${bottom} px`);
+  }
+  await context.close();
+});

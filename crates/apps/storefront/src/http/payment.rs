@@ -20,7 +20,9 @@ use serde_json::{Value, json};
 
 use super::{
     extract::{SharedState, parse_id},
-    session::{find_client_address, identify_buyer, identify_viewer, is_from_browser},
+    session::{
+        find_client_address, identify_buyer, identify_viewer, is_from_browser, is_from_other_origin,
+    },
 };
 use crate::{
     clock::get_unix_seconds,
@@ -60,6 +62,10 @@ pub(super) async fn start_checkout(
 ) -> ApiResult<Response> {
     let offer: OfferId = parse_id(&offer, "offer")?;
     let page_url = format!("/?title={}", offer.title_id);
+    // Another site could otherwise send a viewer to the payment of an offer that it has misdescribed.
+    if is_from_other_origin(&headers) {
+        return Ok(Redirect::to(&page_url).into_response());
+    }
     let address = find_client_address(&storefront, peer, &headers);
     let conflict = match create_checkout(&storefront, offer, terms, address, &headers).await {
         Ok(redirect) => return Ok(redirect.into_response()),
@@ -89,6 +95,7 @@ async fn create_checkout(
     storefront.check_title(offer.title_id, Duration::ZERO).await?;
     let state = storefront.clone();
     let create_order = storefront.database.transact(move |store| {
+        store.refuse_television(viewer)?;
         let title = state.get_available_title(store, offer.title_id)?;
         title.check_terms(&offer.scope, terms.as_deref())?;
         let revision = store.get_revision(title.revision_id)?;
@@ -114,8 +121,10 @@ pub(super) async fn cancel_checkout(
     let offer: OfferId = parse_id(&offer, "offer")?;
     let (viewer, _) = identify_viewer(&storefront, jar);
     let title_id = offer.title_id;
-    let orders =
-        storefront.database.transact(move |store| store.list_pending_orders(viewer, title_id));
+    let orders = storefront.database.transact(move |store| {
+        store.refuse_television(viewer)?;
+        store.list_pending_orders(viewer, title_id)
+    });
     for order in orders.await? {
         if order.offer == offer {
             storefront.cancel_payment(order).await?;

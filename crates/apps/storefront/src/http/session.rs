@@ -90,6 +90,11 @@ pub(super) fn is_from_browser(headers: &HeaderMap) -> bool {
     headers.get(header::USER_AGENT).is_some_and(|value| value.as_bytes().starts_with(b"Mozilla/"))
 }
 
+/// Returns whether a browser reports that a page of another origin has started the request.
+pub(super) fn is_from_other_origin(headers: &HeaderMap) -> bool {
+    headers.get("sec-fetch-site").is_some_and(|value| value == "cross-site" || value == "same-site")
+}
+
 /// Like [`identify_viewer`], but refuses a browser without a cookie. Every page sets one before it
 /// shows an offer, so such a browser blocks cookies and would lose its rental.
 pub(super) fn identify_buyer(

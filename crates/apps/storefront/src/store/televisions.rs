@@ -13,8 +13,9 @@ const CODE_ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const CODE_LENGTH: usize = 9;
 pub(super) const CODE_LIFETIME_S: u64 = 600;
 
-/// Anyone can ask for a code, so their rows are bounded.
-const MAX_PENDING_COUNT: u64 = 100_000;
+/// Anyone can ask for a code, so their rows are bounded. A further code replaces the oldest, because
+/// a refusal would let one address block every TV. At nginx's limit, a code still lasts 100 s.
+pub(super) const MAX_PENDING_COUNT: u64 = 100_000;
 const MAX_COUNT_PER_VIEWER: usize = 20;
 
 #[derive(Serialize)]
@@ -47,7 +48,9 @@ impl Store<'_> {
         self.execute(sql, [self.now_s])?;
         let sql = "SELECT count(*) FROM televisions WHERE connected_at IS NULL";
         if self.query_row(sql, (), |row| row.get::<u64>(0))? >= MAX_PENDING_COUNT {
-            return Err(ApiError::Busy);
+            let sql = "DELETE FROM televisions WHERE connected_at IS NULL AND code IN
+                (SELECT code FROM televisions WHERE connected_at IS NULL ORDER BY expires_at LIMIT 1)";
+            self.execute(sql, ())?;
         }
         let digits: [u8; CODE_LENGTH] = rand::random();
         let code = String::from_iter(
@@ -58,11 +61,13 @@ impl Store<'_> {
         Ok(Television { code, connected_at: None })
     }
 
-    /// A TV that could share its rentals would keep them after it is disconnected.
-    pub(super) fn refuse_television(&self, viewer: ViewerId) -> ApiResult<()> {
+    /// A TV only plays. If it could share its rentals, it would keep them after it is disconnected.
+    pub(crate) fn refuse_television(&self, viewer: ViewerId) -> ApiResult<()> {
         let sql = "SELECT code FROM televisions WHERE viewer = ?";
         match self.query_rows(sql, [viewer.0], |_| Ok(()))?.pop() {
-            Some(()) => Err(ApiError::Forbidden("A TV cannot share its rentals.".into())),
+            Some(()) => {
+                Err(ApiError::Forbidden("A TV can neither pay nor share its rentals.".into()))
+            }
             None => Ok(()),
         }
     }

@@ -1,7 +1,7 @@
 //! Connecting and disconnecting TVs.
 
 use super::*;
-use crate::store::televisions::CODE_LIFETIME_S;
+use crate::store::televisions::{CODE_LIFETIME_S, MAX_PENDING_COUNT};
 
 const TELEVISION: ViewerId = ViewerId([4; 32]);
 
@@ -49,4 +49,21 @@ fn television_cannot_pass_on_its_rentals_and_loses_them_when_it_is_disconnected(
     fixture.transact(|store| store.disconnect_television(OTHER_VIEWER, &code));
     assert_eq!(count_rentals(), 0);
     assert!(fixture.transact(|store| store.find_television(TELEVISION)).is_none());
+}
+
+#[test]
+fn flood_of_codes_does_not_block_a_television() {
+    let fixture = Fixture::new();
+    let sql = "INSERT INTO televisions (code, viewer, expires_at) VALUES (?, ?, ?)";
+    fixture.transact(|store| {
+        (0..MAX_PENDING_COUNT).try_for_each(|index| {
+            let viewer: [u8; 32] = blake3::hash(&index.to_le_bytes()).into();
+            store.execute(sql, (index.to_string(), viewer, CODE_LIFETIME_S - 1)).map(drop)
+        })
+    });
+    let code = create_code(&fixture);
+    let sql = "SELECT count(*) FROM televisions";
+    let row_count = fixture.transact(|store| store.query_row(sql, (), |row| row.get::<u64>(0)));
+    assert_eq!(row_count, MAX_PENDING_COUNT);
+    connect_at(&fixture, 0, VIEWER, &code).unwrap();
 }
