@@ -108,9 +108,13 @@ export class Menus {
         this.#listener.handleLockedSubtitle(lockedTrack);
       }
     };
-    menu.onkeydown = (event) => {
-      isKeyEvent = event.key !== "Enter";
+    const recordKey = ({ key }: KeyboardEvent) => {
+      isKeyEvent = key !== "Enter";
       setTimeout(() => (isKeyEvent = false));
+    };
+    // On a TV, a listener of the document changes the menu before the key reaches it.
+    addEventListener("keydown", recordKey, { capture: true });
+    menu.onkeydown = (event) => {
       if (event.key === "Enter" && getLockedTrack() !== undefined) {
         event.preventDefault();
         applyChoice();

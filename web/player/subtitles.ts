@@ -60,15 +60,17 @@ export class Subtitles {
 
   #moveCuesAboveControls(): void {
     const picture = this.#video.getBoundingClientRect();
-    const controlsTop = getElement("scrubber", HTMLElement).getBoundingClientRect().top;
-    const percent = Math.round((100 * (controlsTop - picture.top)) / picture.height);
+    const controlsTop = getElement("chapter-bar", HTMLElement).getBoundingClientRect().top;
+    const percent = Math.floor((100 * (controlsTop - picture.top)) / picture.height);
     const line = areControlsVisible() ? Math.max(percent, 0) : "auto";
     for (const { track } of this.#elements.values()) {
       for (const cue of (track.activeCues ?? []) as Iterable<VTTCue>) {
         if (cue.line !== line && (cue.line === "auto" || this.#movedCues.has(cue))) {
           this.#movedCues.add(cue);
           const isMoved = line !== "auto";
-          Object.assign(cue, { snapToLines: !isMoved, line, lineAlign: isMoved ? "end" : "start" });
+          // Firefox exchanges the meanings of "center" and "end", so this puts the cue above `line`.
+          const lineAlign = isMoved ? "center" : "start";
+          Object.assign(cue, { snapToLines: !isMoved, line, lineAlign });
         }
       }
     }

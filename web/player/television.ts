@@ -9,6 +9,7 @@ import {
   moveFocus,
   TELEVISION_TOKEN_KEY,
 } from "../shared/remote-control";
+import { formatRentedOffers, type TitleState } from "../shared/rentals";
 import { readItem } from "../shared/storage";
 import { focusPlayer } from "./focus";
 import { showOnlyPlayer } from "./presentation";
@@ -20,6 +21,7 @@ const player = getElement("player", HTMLElement);
 /** Offers are rented on a phone, for which the TV's page shows a QR code. */
 export class TelevisionOffers extends OfferDialog {
   readonly #titleId: string;
+  #rentedOffers = "";
 
   constructor(titleId: string, refresh: () => Promise<void>) {
     super(refresh);
@@ -35,8 +37,14 @@ export class TelevisionOffers extends OfferDialog {
     ).observe(action, { attributeFilter: ["hidden"] });
   }
 
+  override setState(state: TitleState): void {
+    super.setState(state);
+    this.#rentedOffers = formatRentedOffers(state);
+  }
+
   override showOffers(): void {
-    location.replace(`../tv/?title=${this.#titleId}`);
+    const query = new URLSearchParams({ title: this.#titleId, rented: this.#rentedOffers });
+    location.replace(`../tv/?${query.toString()}`);
   }
 }
 

@@ -144,6 +144,11 @@ export function findEntitlement(state: TitleState, offer: Offer): RentalTimes | 
   return entries.sort((first, second) => second.expires_at - first.expires_at)[0];
 }
 
+/** Returns a text that changes when the viewer rents more of the title. */
+export function formatRentedOffers({ access }: TitleState): string {
+  return access.entitlements.map(({ offer }) => offer).join();
+}
+
 /** Returns the ID of the offer whose unconfirmed payment includes `offer`. */
 export function findPendingOffer(state: TitleState, offer: Offer): string | undefined {
   return listCoveringOffers(state, offer).find((id) => state.access.pending_offers.includes(id));

@@ -1,4 +1,4 @@
-// The volunteer page and Studio open the browser stores in fixtures, which earlier releases wrote.
+// The pages open the browser stores and the films in fixtures, which earlier releases wrote.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -72,14 +72,22 @@ async function defineTests(version) {
     return `http://${address}/`;
   }
 
-  /** Starts the fixture's storefront and a server of Studio, and returns Studio's URL. */
-  async function startStudio(routerAddress) {
-    const [routerUrl, address] = [`ws://${routerAddress}`, `127.0.0.1:${await findFreePort()}`];
-    const options = [`--data-dir=${getPath("storefront")}`, `--listen=${address}`];
-    cluster.spawnCommand("storefront", ...options, `--router=${routerUrl}`);
+  /** Starts a storefront on the directory `name`, and returns its address. */
+  async function startStorefront(name, routerUrl) {
+    const address = `127.0.0.1:${await findFreePort()}`;
+    const webDirectory = join(import.meta.dirname, "../dist");
+    const options = [`--data-dir=${getPath(name)}`, `--listen=${address}`, `--router=${routerUrl}`];
+    cluster.spawnCommand("storefront", ...options, `--web-dir=${webDirectory}/storefront`);
     await waitUntil("the storefront answers", () =>
       fetch(`http://${address}/healthz`).catch(() => false),
     );
+    return address;
+  }
+
+  /** Starts the fixture's storefront and a server of Studio, and returns Studio's URL. */
+  async function startStudio(routerAddress) {
+    const routerUrl = `ws://${routerAddress}`;
+    const address = await startStorefront("storefront", routerUrl);
     const directory = getPath("studio-pages");
     await cp(join(import.meta.dirname, "../dist/studio"), directory, { recursive: true });
     const config = { router_urls: [routerUrl], storefront_url: `http://${address}/` };
@@ -159,6 +167,24 @@ async function defineTests(version) {
     const { link } = expected.links.find(({ name }) => name === "raw file");
     await cluster.runCommand("download", link, "--output", getPath("download.bin"));
     assert.deepEqual(await readFile(getPath("download.bin")), await readFile(getPath("raw.bin")));
+  });
+
+  test("the player shows thumbnails of a stored film, except in a locked chapter", async () => {
+    const address = await startStorefront("new-storefront", `ws://${new URL(page.url()).host}`);
+    const [, fragment] = expected.links.find(({ name }) => name === "one chapter").link.split("#");
+    const player = await openPage(context, `http://${address}/player/#${fragment}`);
+    await player.getByRole("button", { name: "Start watching" }).waitFor();
+    const slider = player.getByRole("slider", { name: "Position" });
+    const { width, height } = await slider.boundingBox();
+    const durationS = Number(await slider.getAttribute("max"));
+    for (const [timeS, state] of [
+      [5, "visible"],
+      [1, "hidden"],
+    ]) {
+      await slider.hover({ position: { x: (width * timeS) / durationS, y: height / 2 } });
+      await player.locator("#thumbnail").waitFor({ state });
+    }
+    await player.close();
   });
 
   if (expected.studio) {

@@ -78,6 +78,28 @@ test("a double click on start and a drag from the end keep playing, and Space pa
   assert.ok((await getTime(page)) > 201);
 });
 
+test("a drag past the end seeks where it is released, and keeps playing", async () => {
+  context = await launchProfile(cluster, "drag");
+  const page = await startWatching(context, url);
+  const { x, y, width } = await page.getByLabel("Position").boundingBox();
+  const dragPastEnd = async () => {
+    await page.mouse.move(x + 10, y + 10);
+    await page.mouse.down();
+    await page.mouse.move(x + width + 20, y + 10);
+  };
+  await dragPastEnd();
+  await page.mouse.move(x + width / 2, y + 10);
+  await page.mouse.up();
+  await page.waitForFunction(() => document.querySelector("video").currentTime > 151);
+  await dragPastEnd();
+  await page.mouse.up();
+  await page.waitForFunction(() => document.querySelector("video").ended);
+  await page.getByText("5:00 / 5:00").waitFor();
+  assert.equal(await page.locator(".dragging, .previewing").count(), 0);
+  await page.keyboard.press("k");
+  await waitForPlayback(page);
+});
+
 test("on a phone, a vertical swipe does not seek, and a tap does", async () => {
   context = await launchProfile(cluster, "phone", PHONE);
   const page = await startWatching(context, url);

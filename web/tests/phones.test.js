@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { auditPage } from "./support/audit.js";
 import { Cluster } from "./support/cluster.js";
@@ -23,7 +24,11 @@ let cluster, film, browser, page;
 
 before(async () => {
   cluster = await Cluster.start({ routerCount: 1, tabCount: 3 });
-  const subtitles = await generateSubtitles(cluster.directory, "fr", "Bonjour");
+  const subtitles = [
+    ...(await generateSubtitles(cluster.directory, "fr", "Bonjour,\nle monde")),
+    // Its label is long.
+    ...(await generateSubtitles(cluster.directory, "pt-BR-x-surdos", "Bom dia")),
+  ];
   const options = { source: "testsrc2=size=320x180:rate=25", videoKbitS: 100 };
   const path = await generateFilm(cluster.directory, options);
   film = await cluster.runCommand("upload", path, "--rendition=144p", ...subtitles);
@@ -68,6 +73,63 @@ async function assertInViewport(selectors, viewport) {
   }
 }
 
+/** Runs in the page. */
+function isTruncated(menu) {
+  const copy = menu.parentElement.appendChild(menu.cloneNode(true));
+  Object.assign(copy.style, { position: "absolute", width: "max-content", maxWidth: "none" });
+  const requiredWidth = copy.offsetWidth;
+  copy.remove();
+  return menu.offsetWidth < requiredWidth;
+}
+
+/** Runs in the page. Returns the CSS pixels in which two PNG screenshots differ. */
+async function findDifferentPixels(screenshots) {
+  const [first, second] = await Promise.all(
+    screenshots.map(async (base64) => {
+      const bytes = Uint8Array.from(atob(base64), (letter) => letter.charCodeAt(0));
+      const canvas = new OffscreenCanvas(innerWidth, innerHeight).getContext("2d");
+      canvas.drawImage(await createImageBitmap(new Blob([bytes])), 0, 0, innerWidth, innerHeight);
+      return canvas.getImageData(0, 0, innerWidth, innerHeight).data;
+    }),
+  );
+  const { bottom } = document.querySelector("video").getBoundingClientRect();
+  const indices = [...Array(innerWidth * innerHeight).keys()];
+  return indices
+    .filter((index) => Math.abs(first[4 * index + 1] - second[4 * index + 1]) > 24)
+    .map((index) => [index % innerWidth, Math.floor(index / innerWidth)])
+    .filter(([, y]) => y < bottom);
+}
+
+/** No API reports where a cue is, so this compares the paused picture with and without it. */
+async function assertSubtitlesAreUncovered() {
+  const captureStableScreenshot = async () => {
+    let previous;
+    return waitUntil("the picture is stable", async () => {
+      await sleep(300);
+      const screenshot = await page.screenshot({ encoding: "base64" });
+      return previous === (previous = screenshot) && screenshot;
+    });
+  };
+  const countCues = () =>
+    [...document.querySelectorAll("track")].filter(({ track }) => track.activeCues?.length).length;
+  const screenshots = [];
+  for (const name of ["", "subtitle:fr"]) {
+    await page.select("#subtitles", name);
+    await waitUntil(
+      `the subtitles are "${name}"`,
+      async () => (await page.evaluate(countCues)) > 0 === (name !== ""),
+    );
+    screenshots.push(await captureStableScreenshot());
+  }
+  const pixels = await page.evaluate(findDifferentPixels, screenshots);
+  const [button, bar] = [await getBox("#play"), await getBox("#chapter-bar")];
+  const isInButton = (x, y) =>
+    button.left <= x && x < button.right && button.top <= y && y < button.bottom;
+  assert.ok(pixels.length > 500, `${pixels.length} pixels`);
+  const covered = pixels.filter(([x, y]) => y >= bar.top || isInButton(x, y));
+  assert.equal(covered.length, 0, `${covered.length} pixels from ${covered[0]} are covered`);
+}
+
 for (const engine of ["chromium", "firefox"]) {
   describe(engine, () => {
     before(async () => {
@@ -92,7 +154,11 @@ for (const engine of ["chromium", "firefox"]) {
         await tapElement("#settings-button");
         await page.waitForSelector("#speed", { visible: true });
         await page.select("#subtitles", "subtitle:fr");
-        await assertInViewport(["#subtitles", "#audio", "#quality", "#speed"], viewport);
+        const menus = ["#subtitles", "#audio", "#quality", "#speed"];
+        await assertInViewport(menus, viewport);
+        for (const selector of menus) {
+          assert.equal(await page.$eval(selector, isTruncated), false, selector);
+        }
         await auditPage(page, `${engine}-${orientation}-settings`);
         await tapElement("video", 0.1, 0.3);
         await page.waitForSelector("#settings", { hidden: true });
@@ -101,6 +167,10 @@ for (const engine of ["chromium", "firefox"]) {
           [...document.querySelectorAll("track")].some(({ track }) => track.activeCues?.length),
         );
         await auditPage(page, `${engine}-${orientation}-paused`);
+        await assertSubtitlesAreUncovered();
+        await tapElement("#fullscreen");
+        await page.waitForFunction(() => document.fullscreenElement);
+        await assertSubtitlesAreUncovered();
         await tapElement("#play");
         await waitForVideo("paused", false);
       });

@@ -9,15 +9,19 @@ import { Cluster } from "./support/cluster.js";
 import { getText, launchDefaultBrowser, openDefaultPage } from "./support/default-browser.js";
 import { generateFilm, generateSubtitles } from "./support/film.js";
 import { getTime, waitForPlayback } from "./support/player.js";
+import { startPaymentProvider } from "./support/storefront.js";
 import { waitUntil } from "./support/wait.js";
 
 const PHONE = { viewport: { width: 360, height: 640 }, hasTouch: true, isMobile: true };
 
-let cluster, paidId;
+let cluster, provider, paidId;
 
 before(async () => {
   cluster = await Cluster.start({ routerCount: 1, tabCount: 3 });
-  const subtitles = await generateSubtitles(cluster.directory, "fr", "Bonjour");
+  const subtitles = [
+    ...(await generateSubtitles(cluster.directory, "de", "Hallo")),
+    ...(await generateSubtitles(cluster.directory, "fr", "Bonjour")),
+  ];
   for (const [name, price] of [
     ["Paid", "3"],
     ["Free", "free"],
@@ -33,9 +37,11 @@ before(async () => {
       await generateFilm(cluster.directory, options),
       ...subtitles,
     );
-    await cluster.runCommand("publish", film.title_id, `--offer=film=${price}`);
+    const offers = [`--offer=film=${price}`, "--offer=subtitle:de=1", "--offer=subtitle:fr=free"];
+    await cluster.runCommand("publish", film.title_id, ...offers);
     paidId ??= film.title_id;
   }
+  provider = await startPaymentProvider(cluster);
 });
 
 after(() => cluster?.stop());
@@ -64,6 +70,19 @@ async function pressKeys(page, ...steps) {
     await page.keyboard.press(key);
     await waitForFocus(page, expected);
   }
+}
+
+function sendRequest(token, method, path, body) {
+  return fetch(`${cluster.urls.storefront}api/${path}`, {
+    method,
+    headers: { "X-Blindcast-Viewer": token, "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+    redirect: "manual",
+  });
+}
+
+async function fetchJson(...request) {
+  return (await sendRequest(...request)).json();
 }
 
 const isShown = (id) => document.getElementById(id).checkVisibility();
@@ -108,6 +127,8 @@ for (const engine of ["chromium", "firefox"]) {
       ["ArrowRight", "settings-button"],
       ["Enter", "settings-button"],
       ["ArrowUp", "subtitles"],
+      // The first track is locked.
+      ["ArrowRight", "subtitles"],
       ["ArrowRight", "subtitles"],
       ["ArrowDown", "audio"],
     );
@@ -128,3 +149,40 @@ for (const engine of ["chromium", "firefox"]) {
     await Promise.all([browser.close(), context.close()]);
   });
 }
+
+test("a TV's token can neither pay, cancel a payment nor pass on the rentals", async () => {
+  const [viewerToken, otherToken] = ["1", "2"].map((digit) => digit.repeat(32));
+  const { code, token } = await fetchJson("", "POST", "tv");
+  await sendRequest(viewerToken, "POST", "tvs", { code });
+  const checkoutPath = `offers/${paidId}:film/checkout`;
+  assert.equal((await sendRequest(token, "GET", checkoutPath)).status, 403);
+
+  await fetch((await sendRequest(viewerToken, "GET", checkoutPath)).headers.get("location"));
+  assert.equal((await sendRequest(token, "DELETE", checkoutPath)).status, 403);
+  await provider.sendEvent("payment.succeeded", provider.orders.at(-1));
+  const { link, ticket } = await fetchJson(token, "GET", `titles/${paidId}/access`);
+  assert.notEqual(link, null);
+
+  const recovery = await fetchJson(token, "GET", "recovery");
+  assert.notEqual(recovery.code, viewerToken);
+  assert.equal((await sendRequest(otherToken, "POST", "recovery", recovery)).status, 403);
+  assert.equal((await sendRequest(token, "GET", "tvs")).status, 403);
+  await sendRequest(viewerToken, "DELETE", `tvs/${code}`);
+  const query = new URLSearchParams({ ticket });
+  assert.equal((await fetchJson(token, "GET", `titles/${paidId}/access?${query}`)).link, null);
+});
+
+test("a TV opens a film that the phone has rented before the TV asked for its offers", async () => {
+  const viewerToken = "3".repeat(32);
+  const context = await launchProfile(cluster, "early-rental");
+  const tv = await openPage(context, `${cluster.urls.storefront}tv`);
+  await tv.locator("#pairing").waitFor();
+  await sendRequest(viewerToken, "POST", "tvs", { code: await getText(tv, "code") });
+  await tv.getByRole("link", { name: "Paid" }).press("Enter");
+  await waitForFocus(tv, "See offers");
+  const { codes } = await cluster.runCommand("voucher", paidId);
+  await sendRequest(viewerToken, "POST", `offers/${paidId}:film/claim`, { voucher: codes[0] });
+  await tv.keyboard.press("Enter");
+  await waitForFocus(tv, "Start watching");
+  await context.close();
+});

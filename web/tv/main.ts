@@ -7,7 +7,7 @@ import { createElement, getElement, removeScriptError, setText } from "../shared
 import { formatError } from "../shared/format";
 import { fetchJson } from "../shared/http";
 import { isBackKey, listFocusable, moveFocus } from "../shared/remote-control";
-import { fetchTitleState } from "../shared/rentals";
+import { fetchTitleState, formatRentedOffers } from "../shared/rentals";
 import { createPoster, type TitleHeading } from "../storefront/common";
 import { checkPairing, restoreToken } from "./pairing";
 import { drawQrCode } from "./qr-code";
@@ -16,10 +16,12 @@ import { drawQrCode } from "./qr-code";
 const POLL_INTERVAL_MS = { waiting: 2000, browsing: 20_000 };
 
 const main = getElement("main", HTMLElement);
-const titleId = new URLSearchParams(location.search).get("title");
+const parameters = new URLSearchParams(location.search);
+const titleId = parameters.get("title");
 
-/** The viewer's rentals of `titleId` when the page opened, as JSON. */
-let initialRentals: string | undefined;
+/** The viewer's rentals of `titleId` that the player knew. A phone may have added one since. */
+const knownOffers = parameters.get("rented") ?? "";
+
 let renderedRentals: string | undefined;
 
 function getPlayerUrl(id: string): string {
@@ -71,9 +73,9 @@ async function renderCatalog(): Promise<void> {
 
 /** Opens the player once the viewer has rented more of the film. */
 async function renderRental(id: string): Promise<void> {
-  const { listing, access } = await fetchTitleState(id, "rentals", {});
-  const rentals = JSON.stringify(access.entitlements.map(({ offer }) => offer));
-  if (rentals !== (initialRentals ??= rentals)) {
+  const state = await fetchTitleState(id, "rentals", {});
+  const { listing } = state;
+  if (formatRentedOffers(state) !== knownOffers) {
     location.replace(getPlayerUrl(id));
   }
   setText("rental-name", listing.name);
