@@ -190,3 +190,27 @@ fn overloaded_router_lowers_the_quality_of_its_relayed_viewers_until_it_recovers
     play_for(&mut relayed, 10_000);
     assert_eq!(relayed.list_segment_tracks().last(), Some(&LARGE));
 }
+
+#[test]
+fn switches_up_only_when_the_larger_segment_fits_in_the_buffered_time() {
+    for (bit_s, start_ms, expected_tracks) in [
+        (1.2e6, 0, [SMALL, LARGE, LARGE]),
+        (4e6, 0, [SMALL, LARGE, LARGE]),
+        (1.2e6, 1600, [SMALL, SMALL, LARGE]),
+        (4e6, 1600, [SMALL, LARGE, LARGE]),
+    ] {
+        let mut player = Player::new(bit_s, Epoch(0));
+        player.source.measured_bit_s = Some(1e6);
+        player.seek_to(start_ms, false);
+        player.source.measured_bit_s = Some(bit_s);
+        play_for(&mut player, 300);
+        let expected_playhead = player.playhead + Duration::from_secs(5);
+        play_for(&mut player, 5000);
+        let actual = (&player.list_segment_tracks()[..3], player.playhead);
+        assert_eq!(
+            actual,
+            (&expected_tracks[..], expected_playhead),
+            "{bit_s} bit/s from {start_ms} ms"
+        );
+    }
+}
