@@ -7,6 +7,9 @@ import type { TrackNames } from "./progress";
 
 const STORAGE_KEY = "blindcast.player.languages.v1";
 
+/** A commentary or an audio description in the pages' languages. Only its label marks such a track. */
+const SUPPLEMENT_LABEL = /[ck]omm?ent|des[ck]ri/i;
+
 type Kind = "audio" | "subtitle";
 
 /** The label tells "English" from "English (Commentary)" and "English (Forced)". */
@@ -22,6 +25,11 @@ export function savePreferredLanguage(kind: Kind, track: TrackView | undefined):
   writeItem(STORAGE_KEY, { ...loadPreferences(), [kind]: preference });
 }
 
+/** Forced subtitles translate only a few lines, and a commentary is not the film's dialogue. */
+function isSupplement({ name, label }: TrackView): boolean {
+  return name.endsWith(":forced") || SUPPLEMENT_LABEL.test(label);
+}
+
 export function findPreferredTracks(title: TitleView): TrackNames {
   const findName = (kind: Kind) => {
     const { language, label } = loadPreferences()[kind] ?? {};
@@ -32,8 +40,7 @@ export function findPreferredTracks(title: TitleView): TrackNames {
         language &&
         getPrimarySubtag(track.language ?? "") === getPrimarySubtag(language),
     );
-    // Forced subtitles translate only a few lines.
-    const complete = candidates.filter(({ name }) => !name.endsWith(":forced"));
+    const complete = candidates.filter((track) => !isSupplement(track));
     const track =
       candidates.find((track) => track.label === label) ??
       complete.find((track) => track.language === language) ??

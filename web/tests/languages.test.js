@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { extractMessages, listLocales } from "../messages.js";
@@ -10,6 +11,7 @@ import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { getText, launchDefaultBrowser } from "./support/default-browser.js";
 import { generateFilm, generateSubtitles } from "./support/film.js";
+import { runProgram } from "./support/fixture.js";
 import { selectSetting, startWatching, waitForPlayback } from "./support/player.js";
 
 const PHONE = { viewport: { width: 360, height: 640 }, hasTouch: true, isMobile: true };
@@ -158,5 +160,26 @@ test("the audio and subtitle languages carry over to another film", async () => 
   const second = await startWatching(context, cluster.getPlayerUrl(films[1].link));
   const values = ["#audio", "#subtitles"].map((selector) => second.locator(selector).inputValue());
   assert.deepEqual(await Promise.all(values), ["audio:2", "subtitle:fr-CA"]);
+  await context.close();
+});
+
+test("a carried-over language selects neither a commentary nor an audio description", async () => {
+  const context = await launchProfile(cluster, "commentary");
+  const first = await startWatching(context, cluster.getPlayerUrl(films[0].link));
+  await selectSetting(first, "Audio", { label: "Portuguese" });
+  for (const [index, [options, expected]] of [
+    ["-disposition:a:1 visual_impaired -metadata:s:a:2 title=Stereo", "Portuguese (Stereo)"],
+    ["-disposition:a:1 visual_impaired -metadata:s:a:2 title=Comentários", "English"],
+  ].entries()) {
+    const path = join(cluster.directory, `streams-${index}.mkv`);
+    const streams =
+      "-v error -f lavfi -i testsrc2=s=160x90:d=2 -f lavfi -i sine=r=48000:d=2 -map 0 -map 1 " +
+      "-map 1 -map 1 -c:a aac -metadata:s:a language=por -metadata:s:a:0 language=eng";
+    await runProgram("ffmpeg", [...`${streams} ${options}`.split(" "), path]);
+    const { link } = await cluster.runCommand("upload", path);
+    const page = await openPage(context, cluster.getPlayerUrl(link));
+    await page.getByRole("button", { name: "Start watching" }).waitFor();
+    assert.equal(await page.locator("#audio :checked").textContent(), expected);
+  }
   await context.close();
 });
