@@ -54,6 +54,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The player on hls.js](browser-player.md)
 - [The player's Media Source pipeline](media-source.md)
 - [The player's controls on phones](phone-controls.md)
+- [An independent test of phones, TVs, embedding and languages](screens-test.md)
 - [Thumbnails from keyframes](thumbnails.md)
 - [Translating the pages](translations.md)
 - [Seeking from the command line](command-seek.md)

@@ -35,4 +35,4 @@ every move. It now seeks where a mouse is pressed and where the drag ends, and r
 | A seek without one | 126, 194 | 124, 194 |
 
 The seek after a thumbnail is usually faster, because the resting pointer has started to read its segment. A thumbnail
-needs at least one round trip, so a link with a much longer one misses 150 ms. Slower links were not measured.
+needs at least one round trip, so a link with a much longer one misses 150 ms. [A later test](screens-test.md) measured a slower one.

@@ -52,4 +52,4 @@ renditions with the same filters. `upload` also encrypts and stores them. Each r
 
 The separate pass finds damage and changes of format before anything is planned. HEVC can change its format only at a
 keyframe, and always gets a rendition, so its encoder's decoder now looks for the damage. Any error repeats the packaging
-with the full pass. Other codecs keep that pass, and their ratio is not measured.
+with the full pass. Other codecs keep that pass, and [miss the ratio](screens-test.md).

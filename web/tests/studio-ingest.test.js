@@ -652,6 +652,13 @@ for (const [name, options, expected] of REFUSED_SOURCES) {
   });
 }
 
+test("an HDR source is saved", { todo: "expected failure: studio-refuses-hdr" }, async () => {
+  const options =
+    "-f lavfi -i testsrc2=s=320x180:d=1 -deadline realtime -pix_fmt yuv420p10le " +
+    "-color_primaries bt2020 -colorspace bt2020nc -color_trc arib-std-b67";
+  assert.match(await uploadFilm(page, await generateSource("HLG.webm", options)), /Video: copied/);
+});
+
 test("a file that is overwritten after its hashing is not saved", async () => {
   const path = await generateSource("overwritten.mp4", `${FILM} -crf 30`);
   await utimes(path, 1000, 1000);

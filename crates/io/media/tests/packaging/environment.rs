@@ -1,6 +1,6 @@
 //! A failure of the machine fails the command, and is never taken for a property of the source.
 //!
-//! Each test runs itself again in a child process whose `PATH` starts with a wrapper of ffmpeg.
+//! Each test runs itself again in a child process whose `PATH` starts with wrappers of ffmpeg and ffprobe.
 
 use std::{os::unix::fs::PermissionsExt, process::Command};
 
@@ -10,7 +10,7 @@ use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note};
 
 const FAULT_VARIABLE: &str = "BLINDCAST_TEST_FAULT_PATH";
 
-/// Runs the shell commands in the fault file, if there is one, and then the real ffmpeg. If the
+/// Runs the shell commands in the fault file, if there is one, and then the real program. If the
 /// wrapper's standard error is a file, it is discarded, as on a full disk.
 const WRAPPER: &str = r#"#!/bin/sh
 PATH=${PATH#*:}
@@ -18,7 +18,7 @@ if [ -f "$BLINDCAST_TEST_FAULT_PATH" ]; then
     if [ -f /dev/stderr ]; then exec 2>/dev/null; fi
     . "$BLINDCAST_TEST_FAULT_PATH"
 fi
-exec ffmpeg "$@"
+exec "${0##*/}" "$@"
 "#;
 
 /// Returns the path of the fault file in the child process, and `None` after the child has passed.
@@ -29,6 +29,7 @@ fn enter_child_process() -> Option<String> {
     let workspace = Workspace::new();
     let wrapper = workspace.write_file("ffmpeg", WRAPPER);
     std::fs::set_permissions(&wrapper, PermissionsExt::from_mode(0o755)).unwrap();
+    std::fs::hard_link(&wrapper, workspace.get_path("ffprobe")).unwrap();
     let directory = wrapper.parent().unwrap().display();
     let output = Command::new(std::env::current_exe().unwrap())
         .args(["--exact", std::thread::current().name().unwrap()])
@@ -79,4 +80,27 @@ fn keeps_no_step_whose_last_write_failed() {
     assert!(error.to_string().contains("No space left on device"), "{error}");
     std::fs::remove_file(fault_path).unwrap();
     package_film(&source, &options, &work, &|_| {}).unwrap();
+}
+
+/// source-is-decoded-twice. An expected failure: only copied HEVC has no separate pass over all frames.
+#[test]
+fn counts_the_passes_that_decode_every_frame() {
+    let Some(fault_path) = enter_child_process() else { return };
+    let workspace = Workspace::new();
+    let script = r#"case "$*" in *-skip_frame*) ;; *pix_fmt,sample_aspect_ratio*|*libx264*)
+        printf . >> "$BLINDCAST_TEST_FAULT_PATH.passes";;
+    esac"#;
+    let hevc = "-c:v libx265 -x265-params log-level=error:open-gop=0";
+    for (name, encoder, expected_count) in [("hevc.mp4", hevc, 1), ("h264.mp4", H264, 2)] {
+        let source = workspace.generate_source(name, &format!("{VIDEO} {encoder} -t 2"));
+        let passes_path = format!("{fault_path}.passes");
+        std::fs::write(&passes_path, "").unwrap();
+        std::fs::write(&fault_path, script).unwrap();
+        let options =
+            PackageOptions { renditions: vec!["64p".parse().unwrap()], ..Default::default() };
+        let work = WorkDirectory::create_temporary().unwrap();
+        assert_note(&package_film(&source, &options, &work, &|_| {}).unwrap(), "video: copied");
+        std::fs::remove_file(&fault_path).unwrap();
+        assert_eq!(std::fs::read(passes_path).unwrap().len(), expected_count, "{name}");
+    }
 }
