@@ -125,13 +125,9 @@ pub(crate) fn has_connected_lanes(locate: &Locate, located: &Located) -> bool {
 
 /// Returns the mean rate of all tracks together, which bounds what one viewer plays.
 pub(crate) fn estimate_bytes_per_s(revision: &Revision) -> u64 {
-    let header = revision.get_header();
-    let (track, _) = header.get_position(0);
-    let (_, last_segment) = header.get_position(header.get_leaf_range(track).end - 1);
-    let end_ms = revision
-        .manifest
-        .prove(track, last_segment)
-        .map_or(0, |(leaf, _)| u64::from(leaf.start_ms) + u64::from(leaf.duration_ms));
+    let (track, _) = revision.get_header().get_position(0);
+    let end_ms = (revision.manifest.get_track_segments(track).last())
+        .map_or(0, |segment| u64::from(segment.start_ms) + u64::from(segment.duration_ms));
     let byte_count: u64 = revision.packs.iter().map(|pack| u64::from(pack.length)).sum();
     (byte_count * 1000).checked_div(end_ms).unwrap_or(0)
 }

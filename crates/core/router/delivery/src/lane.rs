@@ -172,11 +172,9 @@ pub(crate) fn find_least_loaded_cache(caches: &[Cache], request: &LaneRequest) -
     let get_load = |cache: &Cache| {
         (cache.viewers.len() + 1) as f64 / cache.source.get_payload_bytes_per_s() as f64
     };
-    let candidates = caches.iter().enumerate().filter(|(_, cache)| {
+    find_minimum(caches, get_load, |cache| {
         cache.viewers.len() < MAX_OVERLOADED_VIEWER_COUNT && request.allows_cache(cache)
-    });
-    let best = candidates.min_by(|left, right| get_load(left.1).total_cmp(&get_load(right.1)));
-    best.map(|(index, _)| index)
+    })
 }
 
 /// Returns the least busy cache that has room for the viewer, and whose queued seeks exceed their
@@ -196,7 +194,6 @@ pub(crate) fn find_cache(
             && slack.is_none_or(|slack| cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack)
             && request.allows_cache(cache)
     };
-    let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
     let get_load = |cache: &Cache| {
         (
             request.nat.ipv4 == NatBehavior::Unknown && !cache.source.nat.is_open(),
@@ -205,5 +202,22 @@ pub(crate) fn find_cache(
             cache.viewers.len(),
         )
     };
-    candidates.min_by_key(|(_, cache)| get_load(cache)).map(|(index, _)| index)
+    find_minimum(caches, get_load, has_room)
+}
+
+/// Returns the first of the usable caches with the least load. A lane has hundreds of caches, so it calls
+/// `is_usable` only for one that would be the best so far.
+fn find_minimum<Load: PartialOrd>(
+    caches: &[Cache],
+    get_load: impl Fn(&Cache) -> Load,
+    is_usable: impl Fn(&Cache) -> bool,
+) -> Option<usize> {
+    let mut best = None;
+    for (index, cache) in caches.iter().enumerate() {
+        let load = get_load(cache);
+        if best.as_ref().is_none_or(|(least, _)| load < *least) && is_usable(cache) {
+            best = Some((load, index));
+        }
+    }
+    best.map(|(_, index)| index)
 }

@@ -20,6 +20,7 @@ mod locate;
 mod peer_forecast;
 mod playhead;
 mod probe_targets;
+mod proofs;
 mod push;
 mod push_cost;
 mod range_endpoint;
@@ -45,7 +46,7 @@ use serde::{Deserialize, Serialize};
 use self::{
     access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
     demand::DemandTracker, edges::JoinedEdge, lanes::Lanes, probe_targets::ProbeTargets,
-    range_endpoint::RangeEndpoint, range_servers::RangeServers, relay::Relay,
+    proofs::ProofCache, range_endpoint::RangeEndpoint, range_servers::RangeServers, relay::Relay,
     session_warm_up::SessionWarmUp, spillover::Spillover,
 };
 
@@ -106,6 +107,7 @@ pub struct Delivery {
     edges: FxHashMap<ConnectionId, JoinedEdge>,
     lanes: Lanes,
     probe_targets: ProbeTargets,
+    proofs: ProofCache,
     range_endpoint: RangeEndpoint,
     range_servers: RangeServers,
     relay: Relay,
@@ -130,6 +132,7 @@ impl Delivery {
             edges: FxHashMap::default(),
             lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
+            proofs: ProofCache::default(),
             range_endpoint: RangeEndpoint::new(config),
             range_servers: RangeServers::new(config.cluster_secret),
             relay: Relay::new(config),

@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use blindcast_format::{
-    BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId, Revision, SegmentIndex, VerifiedTicket,
-};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId, SegmentIndex};
 use blindcast_protocol::{
     ConnectionId, PeerAddress,
     capability::ReadGrant,
     locate::{
-        Demand, Denial, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
+        ChunkPosition, Demand, Denial, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
         MAX_LOCATE_PEER_COUNT, PackSources, ReadMode, get_chunk_blocks, list_block_ranges,
     },
     nat::NatProfile,
@@ -106,12 +104,13 @@ impl Delivery {
         check_limits(locate)?;
         let title = self.access.authorize(context, connection, locate.root)?;
         let revision = context.catalog.get_revision(locate.root).ok_or(Denial::Unavailable)?;
-        let locate_chunk = |&(track, segment)| {
-            let chunk =
-                title.ticket.allows(track, segment).then(|| revision.locate(track, segment));
+        let mut locate_chunk = |(track, segment)| {
+            let is_allowed = title.ticket.allows(track, segment);
+            let chunk = is_allowed.then(|| self.proofs.locate_chunk(&revision, (track, segment)));
             chunk.flatten().ok_or(Denial::NotGranted { track, segment })
         };
-        let chunks = locate.chunks.iter().map(locate_chunk).collect::<Result<Vec<_>, _>>()?;
+        let chunks = locate.chunks.iter().copied().map(&mut locate_chunk);
+        let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
         // Every viewer of an overloaded router runs out of buffer, and then requests its segments as seeks.
         let is_rebuffering = locate.mode == ReadMode::Seek
             && title.playhead.is_next(&chunks)
@@ -123,7 +122,7 @@ impl Delivery {
                 .iter()
                 .all(|chunk| self.demand.has_large_audience(context.now, chunk.pack.serial));
         let later_chunks = match is_located_ahead {
-            true => list_later_chunks(&revision, &title.ticket, locate, &chunks),
+            true => list_later_chunks(locate, &chunks, |position| locate_chunk(position).ok()),
             false => Vec::new(),
         };
         if let Some(last_segment) = later_chunks.rchunks(chunks.len()).next() {
@@ -216,16 +215,14 @@ impl Delivery {
 
 /// Returns `Located::later_chunks`. They end with the packs of `chunks`, so they have the same sources.
 fn list_later_chunks(
-    revision: &Revision,
-    ticket: &VerifiedTicket,
     locate: &Locate,
     chunks: &[LocatedChunk],
+    mut locate_chunk: impl FnMut(ChunkPosition) -> Option<LocatedChunk>,
 ) -> Vec<LocatedChunk> {
     let locate_segment = |offset: usize| {
         let later_chunks = locate.chunks.iter().map(|&(track, segment)| {
             let segment = SegmentIndex(segment.0.checked_add(offset as u32)?);
-            let later =
-                ticket.allows(track, segment).then(|| revision.locate(track, segment))??;
+            let later = locate_chunk((track, segment))?;
             chunks.iter().any(|chunk| chunk.pack == later.pack).then_some(later)
         });
         later_chunks.collect::<Option<Vec<_>>>()
