@@ -3,12 +3,13 @@
 //! The thread has its own runtime, so a long step delays neither Raft nor any socket. On one core
 //! the state machine is an ordinary task instead, which saves a context switch per message.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use blindcast_native::{Driver, DriverConfig, Handle, get_time, has_several_cores};
 use blindcast_router_core::{CatalogFreshness, Router, RouterEvent};
 use tokio::{
+    runtime,
     sync::{Semaphore, mpsc, oneshot},
     task::{JoinSet, spawn_blocking},
 };
@@ -22,7 +23,10 @@ const MAX_JOB_COUNT: usize = 4;
 /// It holds those of several seconds of a premiere, in 5 MiB.
 const SIGNATURE_CACHE_SLOT_COUNT: usize = 1 << 17;
 
-/// Dropping it stops the thread.
+/// A wake-up costs this thread and a worker as much as several messages (journal/core-thread-cost.md).
+const BATCHING_DELAY: Duration = Duration::from_micros(250);
+
+/// Dropping it stops the thread, and that of the sockets to other routers.
 pub(crate) struct CoreThread {
     replica: Arc<Replica>,
     core: Handle<Router>,
@@ -33,10 +37,16 @@ pub(crate) struct CoreThread {
 impl CoreThread {
     pub(crate) async fn start(
         replica: Arc<Replica>,
-        config: DriverConfig,
+        mut config: DriverConfig,
         freshness: CatalogFreshness,
     ) -> anyhow::Result<Self> {
         blindcast_format::enable_signature_cache(SIGNATURE_CACHE_SLOT_COUNT);
+        let (mesh_guard, mesh_stopped) = oneshot::channel::<()>();
+        if has_several_cores() {
+            config.batching_delay = BATCHING_DELAY;
+            let wait_for_stop = async move { _ = mesh_stopped.await };
+            config.trusted_runtime = Some(spawn_thread("router-mesh", wait_for_stop).await?);
+        }
         let core_replica = replica.clone();
         let (driver, core) = run_blocking(move || create_core(&core_replica, config)).await?;
         core.call(|router, now| router.set_catalog_freshness(now, freshness));
@@ -47,9 +57,11 @@ impl CoreThread {
                 () = driver.run(move |_, _, event| drop(sender.send(event))) => {}
                 _ = stopped => {}
             }
+            // The driver must not outlive the runtime of its sockets.
+            drop(mesh_guard);
         };
         if has_several_cores() {
-            spawn_thread(run_driver)?;
+            spawn_thread("router-core", run_driver).await?;
         } else {
             tokio::spawn(run_driver);
         }
@@ -76,13 +88,22 @@ impl CoreThread {
     }
 }
 
-fn spawn_thread(task: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
-    let run_task = move || match tokio::runtime::Builder::new_current_thread().enable_all().build()
-    {
-        Ok(runtime) => runtime.block_on(task),
-        Err(error) => tracing::error!(%error, "cannot create the router core's runtime"),
+/// Returns the runtime of a new thread, which ends with `task`.
+async fn spawn_thread(
+    name: &str,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> anyhow::Result<runtime::Handle> {
+    // The thread owns the runtime from the start, because dropping one in a task panics.
+    let (sender, receiver) = oneshot::channel();
+    let run_task = move || match runtime::Builder::new_current_thread().enable_all().build() {
+        Ok(runtime) => {
+            _ = sender.send(Ok(runtime.handle().clone()));
+            runtime.block_on(task)
+        }
+        Err(error) => _ = sender.send(Err(error)),
     };
-    std::thread::Builder::new().name("router-core".to_owned()).spawn(run_task).map(drop)
+    std::thread::Builder::new().name(name.to_owned()).spawn(run_task)?;
+    receiver.await?.with_context(|| format!("cannot create the runtime of the thread {name}"))
 }
 
 /// Loads the catalog into a new core. The listener lock delays later changes until then.

@@ -11,6 +11,9 @@ use crate::{
 /// The first byte of every message in every version, so that any two programs detect a mismatch.
 pub const WIRE_VERSION: u8 = 4;
 
+/// Bytes. Growing from nothing would reallocate a signal's encoding six times.
+const INITIAL_ENCODING_CAPACITY: usize = 512;
+
 /// Send priority, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Priority {
@@ -134,8 +137,12 @@ impl Message {
 
     /// Panics on a modeled payload, which exists only in the simulator.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_vec(&(WIRE_VERSION, self))
-            .expect("messages with real payloads have an encoding")
+        let mut bytes = Vec::with_capacity(INITIAL_ENCODING_CAPACITY);
+        postcard::to_extend(&(WIRE_VERSION, self), &mut bytes)
+            .expect("messages with real payloads have an encoding");
+        // The limits of send queues count only the length.
+        bytes.shrink_to_fit();
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

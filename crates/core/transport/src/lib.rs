@@ -13,6 +13,7 @@ mod schedule;
 mod sctp;
 mod sdp;
 pub mod shaping;
+mod shared_frame;
 mod traffic;
 
 pub use description::{
@@ -24,4 +25,5 @@ pub use limits::{ConnectionError, Limits};
 pub use multiplexer::{ConnectionKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit};
 pub use request_queue::RequestQueue;
 pub use sctp::{SctpAssociation, SctpError};
+pub use shared_frame::SharedFrame;
 pub use traffic::{Traffic, TrafficCounters};

@@ -134,6 +134,12 @@ pub struct Multiplexer<F: Frame = Vec<u8>> {
 
 impl Multiplexer {
     pub fn new(limits: Limits) -> Self {
+        Self::with_limits(limits)
+    }
+}
+
+impl<F: Frame + Default> Multiplexer<F> {
+    pub fn with_limits(limits: Limits) -> Self {
         Self { limits, ..Self::default() }
     }
 }
@@ -355,7 +361,9 @@ impl<F: Frame> Multiplexer<F> {
     }
 
     fn is_data_channel(&self, connection: ConnectionId) -> bool {
-        !self.websockets.contains(&connection)
+        self.connections
+            .get(&connection)
+            .is_none_or(|state| state.kind == ConnectionKind::DataChannel)
     }
 
     pub fn poll_transmit(&mut self, now: Timestamp) -> Option<Transmit<F>> {

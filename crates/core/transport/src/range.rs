@@ -4,7 +4,6 @@
 //! its token is in no URL, which proxies and browsers log. The response is a sequence of `Data`
 //! messages that may end with a `Refuse`, each preceded by its length as a little-endian `u32`.
 
-use blindcast_format::Payload;
 use blindcast_protocol::{
     Message, Priority, RequestId,
     message::DecodeError,
@@ -14,7 +13,7 @@ use blindcast_protocol::{
 use bytes::{Buf, Bytes, BytesMut};
 
 use crate::{
-    ConnectionError, FrameError, Limits,
+    ConnectionError, FrameError, Limits, SharedFrame,
     frame::{PREFIX_LENGTH, parse_frame, split_into_frames},
 };
 
@@ -49,22 +48,10 @@ pub fn parse_request(body: &[u8]) -> Result<Box<RangeRead>, RequestError> {
 }
 
 /// Returns one message of a response in two parts. The second is its payload, which is not copied.
-pub fn encode_reply(mut reply: TransferMessage) -> (Bytes, Bytes) {
-    let mut payload = Bytes::new();
-    let is_data = matches!(reply, TransferMessage::Data { .. });
-    if let TransferMessage::Data { slice, .. } = &mut reply
-        && let Payload::Bytes(bytes) = &mut slice.payload
-    {
-        payload = std::mem::take(bytes);
-    }
-    let mut encoding = Message::from(reply).encode();
-    if is_data {
-        // The payload is the last field, so the encoding ends with its length, which is now 0.
-        encoding.pop();
-        encoding.extend(postcard::to_vec(&payload.len()).expect("an integer has an encoding"));
-    }
-    let prefix = ((encoding.len() + payload.len()) as u32).to_le_bytes();
-    ([&prefix, &encoding[..]].concat().into(), payload)
+pub fn encode_reply(reply: TransferMessage) -> (Bytes, Bytes) {
+    let SharedFrame { head, payload } = SharedFrame::from_message(reply.into());
+    let prefix = ((head.len() + payload.len()) as u32).to_le_bytes();
+    ([&prefix, &head[..]].concat().into(), payload)
 }
 
 /// What a client does for a message that its node sends on a range connection.
@@ -130,7 +117,7 @@ impl ResponseDecoder {
 
 #[cfg(test)]
 mod tests {
-    use blindcast_format::{BlockRange, Slice};
+    use blindcast_format::{BlockRange, Payload, Slice};
     use blindcast_protocol::transfer::RefusalReason;
 
     use super::*;

@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::OpenOptionsExt,
     path::PathBuf,
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use blindcast_protocol::{Input, Output};
@@ -43,6 +44,12 @@ pub struct DriverConfig {
     pub observer: Option<ActivityObserver>,
     /// Bytes. A longer received message closes its connection.
     pub max_websocket_message_length: usize,
+    /// While steps follow each other closely, the driver blocks its thread for this time after each, so that one
+    /// wake-up serves many messages. Only for a driver that has a thread of its own.
+    pub batching_delay: Duration,
+    /// Does the I/O of the WebSockets that the node opens or trusts, so that a router's heartbeats never wait for
+    /// its clients' sockets. Without it, the driver does that of the former.
+    pub trusted_runtime: Option<tokio::runtime::Handle>,
 }
 
 impl DriverConfig {
@@ -73,6 +80,8 @@ impl Default for DriverConfig {
             trusted_certificates_pem: None,
             tap: None,
             observer: None,
+            batching_delay: Duration::ZERO,
+            trusted_runtime: None,
             max_websocket_message_length: Limits::default().max_websocket_message_length,
         }
     }

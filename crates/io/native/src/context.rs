@@ -8,13 +8,16 @@ use std::{
 
 use blindcast_protocol::{ConnectionId, Input, Timestamp};
 use blindcast_transport::{
-    Multiplexer,
+    Multiplexer, SharedFrame,
     shaping::{Direction, LinkShaper},
 };
 
+use crate::websocket::PendingTasks;
+
 pub(crate) struct ConnectionContext {
     pub(crate) now: Timestamp,
-    pub(crate) multiplexer: Multiplexer,
+    pub(crate) multiplexer: Multiplexer<SharedFrame>,
+    pub(crate) socket_tasks: PendingTasks,
     /// Inputs that the node has not handled yet.
     pub(crate) inputs: VecDeque<Input>,
     pub(crate) shaper: Option<Arc<dyn LinkShaper>>,

@@ -52,6 +52,9 @@ pub struct Driver<N> {
     /// The deadline of the tokio timer, if it is pending.
     sleep_deadline: Option<Timestamp>,
     shutdown_deadline: Option<Timestamp>,
+    batching_delay: Duration,
+    /// When the driver last began to wait for a wake-up.
+    idle_since: Timestamp,
     _lifetime: watch::Sender<()>,
 }
 
@@ -64,6 +67,7 @@ enum Step {
 impl<N: Node> Driver<N> {
     /// Fails if `config.trusted_certificates_pem` is invalid.
     pub fn new(node: N, config: DriverConfig) -> io::Result<(Self, Handle<N>)> {
+        let batching_delay = config.batching_delay;
         let (observer, network) = (config.observer.clone(), Box::new(Network::new(config)?));
         let shared = Arc::new(Shared::new(node, network.ranges.inbox.clone()));
         let (sender, receiver) = watch::channel(());
@@ -73,6 +77,8 @@ impl<N: Node> Driver<N> {
             network,
             sleep_deadline: None,
             shutdown_deadline: None,
+            batching_delay,
+            idle_since: Timestamp::default(),
             _lifetime: sender,
         };
         Ok((driver, Handle::new(shared, receiver)))
@@ -130,7 +136,16 @@ impl<N: Node> Driver<N> {
         if is_busy || self.poll_deadline(task, sleep, find_earliest(deadlines)).is_ready() {
             return Poll::Ready(Step::Busy);
         }
+        self.wait_for_batch();
         Poll::Pending
+    }
+
+    /// See [`DriverConfig::batching_delay`].
+    fn wait_for_batch(&mut self) {
+        if self.network.context.now - self.idle_since < self.batching_delay {
+            std::thread::sleep(self.batching_delay);
+        }
+        self.idle_since = get_time();
     }
 
     fn report_activity(&self, activity: Activity<'_>) {

@@ -45,7 +45,7 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn new(config: DriverConfig) -> io::Result<Self> {
-        let mut multiplexer = Multiplexer::new(Limits {
+        let mut multiplexer = Multiplexer::with_limits(Limits {
             max_websocket_message_length: config.max_websocket_message_length,
             ..Limits::default()
         });
@@ -53,13 +53,14 @@ impl Network {
         let context = ConnectionContext {
             now: get_time(),
             multiplexer,
+            socket_tasks: Default::default(),
             inputs: VecDeque::new(),
             shaper: config.shaper.clone(),
             outage: Outage::default(),
         };
         Ok(Self {
             context,
-            websockets: WebSockets::new(config.trusted_certificates_pem.as_deref())?,
+            websockets: WebSockets::new(&config)?,
             channels: Channels::new(&config),
             ranges: RangeLinks::default(),
             known_connections: FxHashSet::default(),
@@ -74,12 +75,13 @@ impl Network {
     pub(crate) fn receive(&mut self, task: &mut Context<'_>) -> bool {
         self.turns_share.start_step();
         self.transmit_share.start_step();
-        self.websockets.receive(task, &mut self.context);
+        let has_unread_frames = self.websockets.receive(task, &mut self.context);
         for ip in self.websockets.take_local_ips() {
             self.channels.add_local_ip(ip);
         }
         self.ranges.receive(task, &mut self.context, &mut self.known_connections)
             | self.channels.receive(task, &mut self.context)
+            | has_unread_frames
     }
 
     /// Serves the next untrusted connection and returns it, unless the step's time for turns is over.
@@ -226,7 +228,7 @@ impl Network {
                     self.websockets.send_frame(context, connection, frame);
                 }
                 Some(Transmit::Frame { connection, frame }) => {
-                    self.channels.send_frame(context, connection, frame);
+                    self.channels.send_frame(context, connection, frame.into_vec());
                 }
                 Some(Transmit::Data { connection, request, slice }) => {
                     let data = TransferMessage::Data { request, slice };

@@ -8,7 +8,7 @@ use blindcast_transport::{ConnectionKind, MAX_INPUTS_PER_TURN};
 use super::{
     client::Client,
     socket::BoxedSocket,
-    stream::FrameStream,
+    stream::{FrameStream, Socket},
     table::{State, WebSockets},
 };
 use crate::{
@@ -24,8 +24,7 @@ pub(crate) struct AcceptedSocket {
     pub(crate) socket: BoxedSocket,
     pub(crate) remote_ip: IpAddr,
     pub(crate) early_open: Option<Box<EarlyOpen>>,
-    /// Where to move the socket's I/O while it is untrusted. A trusted connection returns
-    /// to the driver, so that a router's heartbeats never queue behind the clients' sockets.
+    /// Where to move the socket's I/O. See also `DriverConfig::trusted_runtime`.
     pub(crate) runtime: Option<tokio::runtime::Handle>,
 }
 
@@ -45,9 +44,11 @@ impl WebSockets {
             inputs: [Input::Accepted { connection, remote_ip, early_open }].into(),
             is_waiting: false,
         };
-        let mut stream = FrameStream::new(socket, context, None);
-        runtime.iter().for_each(|runtime| stream.offload_socket(runtime));
-        self.insert(connection, State::Open(stream), Some(client));
+        self.insert(connection, Some(client), |waker| {
+            let socket = Socket::new(socket, runtime.as_ref(), waker, false);
+            State::Open(FrameStream::new(socket, context, None))
+        });
+        context.socket_tasks.client_runtime = runtime;
         connection
     }
 
@@ -66,7 +67,8 @@ impl WebSockets {
         context: &mut ConnectionContext,
         now: Instant,
     ) -> Option<ConnectionId> {
-        let connection = self.fair_queue.pop(to_timestamp(now))?;
+        let now = to_timestamp(now);
+        let connection = self.fair_queue.pop(now)?;
         let Some(client) =
             self.connections.get_mut(&connection).and_then(|entry| entry.client.as_mut())
         else {
@@ -78,12 +80,14 @@ impl WebSockets {
         if let Some(client) =
             self.connections.get_mut(&connection).and_then(|entry| entry.client.as_mut())
         {
-            client.inputs.extend(context.inputs.drain(..));
-            context
+            // `client.inputs` stays untouched in the usual case, which saves a cache miss.
+            let taken_count = client.inputs.len().min(MAX_INPUTS_PER_TURN);
+            context.inputs.extend(client.inputs.drain(..taken_count));
+            client
                 .inputs
-                .extend(client.inputs.drain(..client.inputs.len().min(MAX_INPUTS_PER_TURN)));
+                .extend(context.inputs.drain(context.inputs.len().min(MAX_INPUTS_PER_TURN)..));
             if has_more || !client.inputs.is_empty() {
-                client.request_turn(&mut self.fair_queue, connection);
+                client.request_turn(&mut self.fair_queue, connection, now);
             }
         }
         Some(connection)
@@ -100,8 +104,9 @@ impl WebSockets {
         if let Some(client) = entry.client.take_if(|_| is_trusted) {
             context.multiplexer.set_trusted(connection, true);
             context.inputs.extend(client.inputs);
-            if let State::Open(stream) = &mut entry.state {
-                stream.reclaim_socket();
+            if let (State::Open(stream), Some(runtime)) = (&mut entry.state, &self.trusted_runtime)
+            {
+                stream.move_to_trusted_runtime(runtime);
             }
             entry.waker.wake_by_ref();
         }

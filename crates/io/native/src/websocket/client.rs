@@ -2,10 +2,8 @@
 
 use std::{collections::VecDeque, net::IpAddr};
 
-use blindcast_protocol::{ConnectionId, Input};
+use blindcast_protocol::{ConnectionId, Input, Timestamp};
 use blindcast_transport::FairQueue;
-
-use crate::clock::get_time;
 
 pub(super) struct Client {
     pub(super) network: IpAddr,
@@ -16,9 +14,14 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub(super) fn request_turn(&mut self, fair_queue: &mut FairQueue, connection: ConnectionId) {
+    pub(super) fn request_turn(
+        &mut self,
+        fair_queue: &mut FairQueue,
+        connection: ConnectionId,
+        now: Timestamp,
+    ) {
         if !std::mem::replace(&mut self.is_waiting, true) {
-            fair_queue.push(self.network, connection, get_time());
+            fair_queue.push(self.network, connection, now);
         }
     }
 

@@ -1,4 +1,5 @@
-//! Moves a socket's system calls, TLS, WebSocket framing and signature checks from the driver to a task of its own.
+//! Moves a socket's system calls, TLS, WebSocket framing, payload copies and signature checks from the driver to a
+//! task of its own.
 //!
 //! Both directions buffer little, so that backpressure and send priorities work as on the socket.
 
@@ -6,14 +7,13 @@ use std::{
     collections::VecDeque,
     future::poll_fn,
     io,
-    pin::Pin,
     sync::{Arc, Mutex, MutexGuard},
     task::{Context, Poll, Waker, ready},
 };
 
-use blindcast_transport::MAX_FRAME_LENGTH;
+use blindcast_transport::{Frame, MAX_FRAME_LENGTH, SharedFrame};
 use bytes::Bytes;
-use futures_util::{Sink, Stream};
+use tokio::runtime::Handle;
 
 use super::{signatures::cache_signatures, socket::BoxedSocket};
 
@@ -26,21 +26,47 @@ const MIN_AWAITED_LENGTH: usize = MAX_FRAME_LENGTH;
 
 type Item = io::Result<Option<Bytes>>;
 
+/// The socket tasks that a step has given work.
+#[derive(Default)]
+pub(crate) struct PendingTasks {
+    pub(super) client_runtime: Option<Handle>,
+    client_wakers: Vec<Waker>,
+    trusted_wakers: Vec<Waker>,
+}
+
+impl PendingTasks {
+    fn add_task(&mut self, exchange: &mut Exchange) {
+        let wakers =
+            if exchange.is_trusted { &mut self.trusted_wakers } else { &mut self.client_wakers };
+        wakers.extend(exchange.task_waker.take());
+    }
+
+    /// Waking a task from another thread takes a lock and often a system call, so one worker wakes the clients' tasks.
+    pub(super) fn wake_all(&mut self) {
+        if let (Some(runtime), 2..) = (&self.client_runtime, self.client_wakers.len()) {
+            let wakers = Vec::from_iter(self.client_wakers.drain(..));
+            runtime.spawn(async move { wakers.into_iter().for_each(Waker::wake) });
+        }
+        self.trusted_wakers.drain(..).chain(self.client_wakers.drain(..)).for_each(Waker::wake);
+    }
+}
+
 #[derive(Default)]
 struct Exchange {
     inbound: VecDeque<Item>,
     inbound_length: usize,
     has_read_ended: bool,
-    outbound: VecDeque<Bytes>,
+    outbound: VecDeque<SharedFrame>,
     /// Bytes in `outbound` and in the socket's write buffer.
     unsent_length: usize,
     is_close_requested: bool,
     /// Set once the close frame is sent or a write has failed.
     write_end: Option<Result<(), io::ErrorKind>>,
     is_dropped: bool,
-    /// Each is set while its owner waits. The driver reads and writes with one waker.
-    read_waker: Option<Waker>,
-    write_waker: Option<Waker>,
+    is_trusted: bool,
+    is_reader_waiting: bool,
+    is_writer_waiting: bool,
+    /// Set while the task waits.
     task_waker: Option<Waker>,
 }
 
@@ -53,47 +79,109 @@ impl SharedExchange {
     }
 }
 
-fn wake_waiter(waker: &mut Option<Waker>) {
-    waker.take().into_iter().for_each(Waker::wake);
-}
-
 fn count_length(item: &Item) -> usize {
     item.iter().flatten().map(Bytes::len).fold(MIN_COUNTED_LENGTH, usize::max)
 }
 
-/// The task of an offloaded socket.
-pub(super) struct Offload(Arc<Mutex<Option<SocketTask>>>);
+/// The driver's end. The task ends when it is dropped.
+pub(super) struct OffloadedSocket {
+    shared: SharedExchange,
+    task: Arc<Mutex<Option<SocketTask>>>,
+}
 
-impl Offload {
-    /// Moves `socket` to a task that ends when its replacement is dropped.
-    pub(super) fn start(socket: &mut BoxedSocket, runtime: &tokio::runtime::Handle) -> Self {
+impl OffloadedSocket {
+    /// The task wakes `driver` when a read or a flush that was pending can continue.
+    pub(super) fn start(
+        socket: BoxedSocket,
+        runtime: &Handle,
+        driver: Waker,
+        is_trusted: bool,
+    ) -> Self {
         let shared = SharedExchange::default();
-        let socket = std::mem::replace(socket, Box::pin(DriverEnd(shared.clone())));
-        let task = Arc::new(Mutex::new(Some(SocketTask { socket, shared, unflushed_length: 0 })));
-        let offload = Self(task.clone());
-        runtime.spawn(poll_fn(move |context| {
-            let mut task = task.lock().expect("a socket's task does not panic");
-            let result = task.as_mut().map_or(Poll::Ready(()), |task| task.poll(context));
-            result.map(|()| *task = None)
-        }));
-        offload
+        shared.lock().is_trusted = is_trusted;
+        let task = SocketTask { socket, shared: shared.clone(), driver, unflushed_length: 0 };
+        Self { shared, task: spawn_task(Some(task), runtime) }
     }
 
-    /// Returns the socket, unless frames are buffered or it has ended.
-    pub(super) fn reclaim_socket(self) -> Option<BoxedSocket> {
-        let is_idle = |task: &mut SocketTask| {
-            let exchange = task.shared.lock();
-            exchange.inbound.is_empty()
-                && exchange.unsent_length == 0
-                && !(exchange.has_read_ended || exchange.write_end.is_some())
-        };
-        Some(self.0.lock().ok()?.take_if(is_idle)?.socket)
+    /// Moves the task to `runtime`, with its buffered frames.
+    pub(super) fn move_to_trusted_runtime(&mut self, runtime: &Handle) {
+        let task = self.task.lock().expect("a socket's task does not panic").take();
+        let mut exchange = self.shared.lock();
+        exchange.is_trusted = true;
+        exchange.task_waker.take().into_iter().for_each(Waker::wake);
+        drop(exchange);
+        self.task = spawn_task(task, runtime);
     }
+
+    pub(super) fn poll_frame(&self, tasks: &mut PendingTasks) -> Poll<Option<Item>> {
+        let mut exchange = self.shared.lock();
+        let Some(item) = exchange.inbound.pop_front() else {
+            exchange.is_reader_waiting = true;
+            return if exchange.has_read_ended { Poll::Ready(None) } else { Poll::Pending };
+        };
+        if exchange.inbound_length >= MAX_INBOUND_LENGTH {
+            tasks.add_task(&mut exchange);
+        }
+        exchange.inbound_length -= count_length(&item);
+        Poll::Ready(Some(item))
+    }
+
+    /// The caller bounds what it pushes between two flushes.
+    pub(super) fn push_frame(&self, frame: SharedFrame) {
+        let mut exchange = self.shared.lock();
+        exchange.unsent_length += frame.get_length();
+        exchange.outbound.push_back(frame);
+    }
+
+    pub(super) fn poll_flush(&self, tasks: &mut PendingTasks) -> Poll<io::Result<()>> {
+        self.poll_writer(tasks, |exchange| exchange.unsent_length < MIN_AWAITED_LENGTH)
+    }
+
+    pub(super) fn poll_close(&self, tasks: &mut PendingTasks) -> Poll<io::Result<()>> {
+        self.shared.lock().is_close_requested = true;
+        self.poll_writer(tasks, |_| false)
+    }
+
+    /// Lets the task write, and waits until `is_done` or the end of writing.
+    fn poll_writer(
+        &self,
+        tasks: &mut PendingTasks,
+        is_done: impl Fn(&Exchange) -> bool,
+    ) -> Poll<io::Result<()>> {
+        let mut exchange = self.shared.lock();
+        if let Some(result) = exchange.write_end {
+            return Poll::Ready(result.map_err(io::Error::from));
+        }
+        tasks.add_task(&mut exchange);
+        exchange.is_writer_waiting = !is_done(&exchange);
+        if exchange.is_writer_waiting { Poll::Pending } else { Poll::Ready(Ok(())) }
+    }
+}
+
+impl Drop for OffloadedSocket {
+    fn drop(&mut self) {
+        let mut exchange = self.shared.lock();
+        exchange.is_dropped = true;
+        exchange.task_waker.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+/// The task ends when the returned option is emptied.
+fn spawn_task(task: Option<SocketTask>, runtime: &Handle) -> Arc<Mutex<Option<SocketTask>>> {
+    let task = Arc::new(Mutex::new(task));
+    let polled_task = task.clone();
+    runtime.spawn(poll_fn(move |context| {
+        let mut task = polled_task.lock().expect("a socket's task does not panic");
+        let result = task.as_mut().map_or(Poll::Ready(()), |task| task.poll(context));
+        result.map(|()| *task = None)
+    }));
+    task
 }
 
 struct SocketTask {
     socket: BoxedSocket,
     shared: SharedExchange,
+    driver: Waker,
     /// Bytes in the socket's write buffer.
     unflushed_length: usize,
 }
@@ -102,18 +190,28 @@ impl SocketTask {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let mut exchange = self.shared.lock();
         exchange.task_waker = Some(context.waker().clone());
-        let (is_dropped, is_writing) = (exchange.is_dropped, exchange.write_end.is_none());
+        let Exchange { is_dropped, is_trusted, .. } = *exchange;
+        let is_writing = exchange.write_end.is_none();
         drop(exchange);
         if is_writing && let Poll::Ready(result) = self.poll_write(context) {
-            let mut exchange = self.shared.lock();
-            exchange.write_end = Some(result.map_err(|error| error.kind()));
-            wake_waiter(&mut exchange.write_waker);
+            self.update_exchange(|exchange| {
+                exchange.write_end = Some(result.map_err(|error| error.kind()));
+                std::mem::take(&mut exchange.is_writer_waiting)
+            });
         }
         if is_dropped {
             return Poll::Ready(());
         }
-        self.read_frames(context);
+        self.read_frames(context, is_trusted);
         Poll::Pending
+    }
+
+    /// Wakes the driver, outside the lock, if `update` returns true.
+    fn update_exchange(&self, update: impl FnOnce(&mut Exchange) -> bool) {
+        let is_driver_waiting = update(&mut self.shared.lock());
+        if is_driver_waiting {
+            self.driver.wake_by_ref();
+        }
     }
 
     /// Is ready once nothing more can be written.
@@ -124,13 +222,15 @@ impl SocketTask {
             let (frame, is_closing) = (exchange.outbound.pop_front(), exchange.is_close_requested);
             drop(exchange);
             if let Some(frame) = frame {
-                self.unflushed_length += frame.len();
-                self.socket.as_mut().start_send(frame)?;
+                self.unflushed_length += frame.get_length();
+                self.socket.as_mut().start_send(frame.into_vec().into())?;
             } else if self.unflushed_length > 0 {
                 ready!(self.socket.as_mut().poll_flush(context))?;
-                let mut exchange = self.shared.lock();
-                exchange.unsent_length -= std::mem::take(&mut self.unflushed_length);
-                wake_waiter(&mut exchange.write_waker);
+                let length = std::mem::take(&mut self.unflushed_length);
+                self.update_exchange(|exchange| {
+                    exchange.unsent_length -= length;
+                    std::mem::take(&mut exchange.is_writer_waiting)
+                });
             } else if is_closing {
                 return self.socket.as_mut().poll_close(context);
             } else {
@@ -139,98 +239,22 @@ impl SocketTask {
         }
     }
 
-    fn read_frames(&mut self, context: &mut Context<'_>) {
+    fn read_frames(&mut self, context: &mut Context<'_>, is_trusted: bool) {
         let has_capacity = |exchange: &Exchange| {
             !exchange.has_read_ended && exchange.inbound_length < MAX_INBOUND_LENGTH
         };
         while has_capacity(&self.shared.lock())
             && let Poll::Ready(item) = self.socket.as_mut().poll_next(context)
         {
-            if let Some(Ok(Some(frame))) = &item {
+            if !is_trusted && let Some(Ok(Some(frame))) = &item {
                 cache_signatures(frame);
             }
-            let mut exchange = self.shared.lock();
-            exchange.has_read_ended = !matches!(item, Some(Ok(_)));
-            exchange.inbound_length += item.as_ref().map_or(0, count_length);
-            exchange.inbound.extend(item);
-            let mut waker = exchange.read_waker.take();
-            drop(exchange);
-            wake_waiter(&mut waker);
+            self.update_exchange(|exchange| {
+                exchange.has_read_ended = !matches!(item, Some(Ok(_)));
+                exchange.inbound_length += item.as_ref().map_or(0, count_length);
+                exchange.inbound.extend(item);
+                std::mem::take(&mut exchange.is_reader_waiting)
+            });
         }
-    }
-}
-
-struct DriverEnd(SharedExchange);
-
-impl DriverEnd {
-    /// Lets the task write, and waits until `is_done` or the end of writing.
-    fn poll_writer(
-        &self,
-        context: &Context<'_>,
-        is_done: impl Fn(&Exchange) -> bool,
-    ) -> Poll<io::Result<()>> {
-        let mut exchange = self.0.lock();
-        let result = match exchange.write_end {
-            Some(result) => return Poll::Ready(result.map_err(io::Error::from)),
-            None if is_done(&exchange) => Poll::Ready(Ok(())),
-            None => {
-                exchange.write_waker = Some(context.waker().clone());
-                Poll::Pending
-            }
-        };
-        let mut waker = exchange.task_waker.take();
-        drop(exchange);
-        wake_waiter(&mut waker);
-        result
-    }
-}
-
-impl Stream for DriverEnd {
-    type Item = Item;
-
-    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Item>> {
-        let mut exchange = self.0.lock();
-        let Some(item) = exchange.inbound.pop_front() else {
-            exchange.read_waker = Some(context.waker().clone());
-            return if exchange.has_read_ended { Poll::Ready(None) } else { Poll::Pending };
-        };
-        if exchange.inbound_length >= MAX_INBOUND_LENGTH {
-            wake_waiter(&mut exchange.task_waker);
-        }
-        exchange.inbound_length -= count_length(&item);
-        Poll::Ready(Some(item))
-    }
-}
-
-impl Sink<Bytes> for DriverEnd {
-    type Error = io::Error;
-
-    /// The driver bounds what it sends between two flushes.
-    fn poll_ready(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn start_send(self: Pin<&mut Self>, frame: Bytes) -> io::Result<()> {
-        let mut exchange = self.0.lock();
-        exchange.unsent_length += frame.len();
-        exchange.outbound.push_back(frame);
-        Ok(())
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_writer(context, |exchange| exchange.unsent_length < MIN_AWAITED_LENGTH)
-    }
-
-    fn poll_close(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.0.lock().is_close_requested = true;
-        self.poll_writer(context, |_| false)
-    }
-}
-
-impl Drop for DriverEnd {
-    fn drop(&mut self) {
-        let mut exchange = self.0.lock();
-        exchange.is_dropped = true;
-        wake_waiter(&mut exchange.task_waker);
     }
 }

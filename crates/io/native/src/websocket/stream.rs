@@ -3,25 +3,99 @@
 use std::{
     collections::VecDeque,
     io,
-    task::{Context, Poll, ready},
+    task::{Context, Poll, Waker, ready},
 };
 
 use blindcast_protocol::{ConnectionId, Timestamp};
-use blindcast_transport::shaping::{Direction, StreamShaper};
+use blindcast_transport::{
+    Frame, SharedFrame,
+    shaping::{Direction, StreamShaper},
+};
 use bytes::Bytes;
+use tokio::runtime::Handle;
 
-use super::{batch::WriteBatch, offload::Offload, socket::BoxedSocket};
+use super::{
+    batch::WriteBatch,
+    offload::{OffloadedSocket, PendingTasks},
+    socket::BoxedSocket,
+};
 use crate::{
     clock::find_earliest,
     context::{ConnectionContext, Outage},
 };
 
+pub(super) enum Socket {
+    /// With the frames that it has not taken yet.
+    Local(BoxedSocket, VecDeque<SharedFrame>),
+    Offloaded(OffloadedSocket),
+}
+
+impl Socket {
+    /// Offloads `socket` if there is a `runtime`. Its task wakes the driver with `waker`.
+    pub(super) fn new(
+        socket: BoxedSocket,
+        runtime: Option<&Handle>,
+        waker: &Waker,
+        is_trusted: bool,
+    ) -> Self {
+        match runtime {
+            Some(runtime) => {
+                Self::Offloaded(OffloadedSocket::start(socket, runtime, waker.clone(), is_trusted))
+            }
+            None => Self::Local(socket, VecDeque::new()),
+        }
+    }
+
+    fn poll_frame(
+        &mut self,
+        task: &mut Context<'_>,
+        tasks: &mut PendingTasks,
+    ) -> Poll<Option<io::Result<Option<Bytes>>>> {
+        match self {
+            Self::Local(socket, _) => socket.as_mut().poll_next(task),
+            Self::Offloaded(socket) => socket.poll_frame(tasks),
+        }
+    }
+
+    fn push_frame(&mut self, frame: SharedFrame) {
+        match self {
+            Self::Local(_, outbound) => outbound.push_back(frame),
+            Self::Offloaded(socket) => socket.push_frame(frame),
+        }
+    }
+
+    fn poll_flush(
+        &mut self,
+        task: &mut Context<'_>,
+        tasks: &mut PendingTasks,
+    ) -> Poll<io::Result<()>> {
+        let (socket, outbound) = match self {
+            Self::Local(socket, outbound) => (socket, outbound),
+            Self::Offloaded(socket) => return socket.poll_flush(tasks),
+        };
+        while !outbound.is_empty() {
+            ready!(socket.as_mut().poll_ready(task))?;
+            let frame = outbound.pop_front().expect("the queue is not empty");
+            socket.as_mut().start_send(frame.into_vec().into())?;
+        }
+        socket.as_mut().poll_flush(task)
+    }
+
+    fn poll_close(
+        &mut self,
+        task: &mut Context<'_>,
+        tasks: &mut PendingTasks,
+    ) -> Poll<io::Result<()>> {
+        match self {
+            Self::Local(socket, _) => socket.as_mut().poll_close(task),
+            Self::Offloaded(socket) => socket.poll_close(tasks),
+        }
+    }
+}
+
 pub(super) struct FrameStream {
-    socket: BoxedSocket,
-    offload: Option<Offload>,
-    /// Frames that the socket has not taken yet.
-    outbound: VecDeque<Bytes>,
-    /// Bytes in `outbound` and in the socket's write buffer.
+    socket: Socket,
+    /// Bytes that were pushed to `socket` since its last complete flush.
     unflushed_length: usize,
     batch: WriteBatch,
     is_blocked: bool,
@@ -35,12 +109,10 @@ pub(super) struct FrameStream {
 
 impl FrameStream {
     /// `url` is `None` for an accepted socket.
-    pub(super) fn new(socket: BoxedSocket, context: &ConnectionContext, url: Option<&str>) -> Self {
+    pub(super) fn new(socket: Socket, context: &ConnectionContext, url: Option<&str>) -> Self {
         let open_stream = |direction| context.shaper.as_ref()?.open_stream(url, direction);
         Self {
             socket,
-            offload: None,
-            outbound: VecDeque::new(),
             unflushed_length: 0,
             batch: WriteBatch::default(),
             is_blocked: false,
@@ -51,15 +123,9 @@ impl FrameStream {
         }
     }
 
-    /// Call it before the first write.
-    pub(super) fn offload_socket(&mut self, runtime: &tokio::runtime::Handle) {
-        self.offload = Some(Offload::start(&mut self.socket, runtime));
-    }
-
-    /// Ends the offload of an idle socket. A router that has dialed is idle until its hello is answered.
-    pub(super) fn reclaim_socket(&mut self) {
-        if let Some(socket) = self.offload.take().and_then(Offload::reclaim_socket) {
-            self.socket = socket;
+    pub(super) fn move_to_trusted_runtime(&mut self, runtime: &Handle) {
+        if let Socket::Offloaded(socket) = &mut self.socket {
+            socket.move_to_trusted_runtime(runtime);
         }
     }
 
@@ -69,12 +135,12 @@ impl FrameStream {
             && has_flow_capacity(&self.uplink)
     }
 
-    pub(super) fn push_frame(&mut self, context: &mut ConnectionContext, frame: Bytes) {
+    pub(super) fn push_frame(&mut self, context: &mut ConnectionContext, frame: SharedFrame) {
         if let Some(flow) = &mut self.uplink {
-            flow.push_frame(context.now, frame);
+            flow.push_frame(context.now, frame.into_vec().into());
         } else {
-            self.unflushed_length += frame.len();
-            self.outbound.push_back(frame);
+            self.unflushed_length += frame.get_length();
+            self.socket.push_frame(frame);
         }
     }
 
@@ -87,30 +153,30 @@ impl FrameStream {
     ) {
         while let Some(frame) = pop_due_frame(&mut self.uplink, context) {
             self.unflushed_length += frame.len();
-            self.outbound.push_back(frame);
+            self.socket.push_frame(Vec::from(frame).into());
         }
         let is_last = is_last && self.uplink.as_ref().is_none_or(|flow| flow.is_empty());
         // After a write error, the read side delivers what did arrive and then reports the end.
         if !self.has_write_failed {
             let length = self.unflushed_length;
-            let result = self.poll_write(task, is_last);
+            let result = self.poll_write(task, &mut context.socket_tasks, is_last);
             self.has_write_failed = matches!(result, Poll::Ready(Err(_)));
             self.is_blocked = result.is_pending() || self.has_write_failed;
             self.batch.record_flush(context.now, length, self.is_blocked);
         }
     }
 
-    fn poll_write(&mut self, task: &mut Context<'_>, is_last: bool) -> Poll<io::Result<()>> {
-        while !self.outbound.is_empty() {
-            ready!(self.socket.as_mut().poll_ready(task))?;
-            let frame = self.outbound.pop_front().expect("the queue is not empty");
-            self.socket.as_mut().start_send(frame)?;
-        }
+    fn poll_write(
+        &mut self,
+        task: &mut Context<'_>,
+        tasks: &mut PendingTasks,
+        is_last: bool,
+    ) -> Poll<io::Result<()>> {
         if self.unflushed_length > 0 {
-            ready!(self.socket.as_mut().poll_flush(task))?;
+            ready!(self.socket.poll_flush(task, tasks))?;
             self.unflushed_length = 0;
         }
-        if is_last { self.socket.as_mut().poll_close(task) } else { Poll::Ready(Ok(())) }
+        if is_last { self.socket.poll_close(task, tasks) } else { Poll::Ready(Ok(())) }
     }
 
     /// Passes up to `max_count` received frames to the multiplexer, and returns whether more may
@@ -131,7 +197,9 @@ impl FrameStream {
                 return Ok(true);
             }
             frame_count += 1;
-            let Poll::Ready(item) = self.socket.as_mut().poll_next(task) else { break };
+            let Poll::Ready(item) = self.socket.poll_frame(task, &mut context.socket_tasks) else {
+                break;
+            };
             let item = item.unwrap_or_else(|| Err(io::Error::other("closed by the remote node")));
             match (item, &mut self.downlink) {
                 (Ok(Some(frame)), Some(flow)) => flow.push_frame(context.now, frame),

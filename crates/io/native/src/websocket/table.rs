@@ -12,17 +12,19 @@ use std::{
 };
 
 use blindcast_protocol::{ConnectionId, Input, Timestamp};
-use blindcast_transport::FairQueue;
+use blindcast_transport::{FairQueue, SharedFrame};
 use futures_util::{future::BoxFuture, task::AtomicWaker};
 use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
 
 use super::{
     client::Client,
     socket::{BoxedSocket, Dialer},
-    stream::FrameStream,
+    stream::{FrameStream, Socket},
 };
 use crate::{
     clock::find_earliest,
+    config::DriverConfig,
     context::{ConnectionContext, ConnectionTimers, Outage},
     range::connect_range,
 };
@@ -85,19 +87,21 @@ pub(crate) struct WebSockets {
     timers: ConnectionTimers,
     pub(crate) fair_queue: FairQueue,
     dialer: Dialer,
+    pub(super) trusted_runtime: Option<Handle>,
     pub(super) next_accepted_connection: ConnectionId,
     local_ips: Vec<IpAddr>,
 }
 
 impl WebSockets {
-    pub(crate) fn new(trusted_certificates_pem: Option<&[u8]>) -> io::Result<Self> {
+    pub(crate) fn new(config: &DriverConfig) -> io::Result<Self> {
         Ok(Self {
             connections: FxHashMap::default(),
             ready: Arc::default(),
             unflushed_connections: Vec::new(),
             timers: ConnectionTimers::default(),
             fair_queue: FairQueue::default(),
-            dialer: Dialer::new(trusted_certificates_pem)?,
+            dialer: Dialer::new(config.trusted_certificates_pem.as_deref())?,
+            trusted_runtime: config.trusted_runtime.clone(),
             next_accepted_connection: ConnectionId::FIRST_ACCEPTED,
             local_ips: Vec::new(),
         })
@@ -133,7 +137,7 @@ impl WebSockets {
         protocols: Vec<String>,
     ) {
         let handshake = self.dialer.clone().connect(url.clone(), protocols, context.shaper.clone());
-        self.insert(connection, State::Connecting(url, Box::pin(handshake)), None);
+        self.insert(connection, None, |_| State::Connecting(url, Box::pin(handshake)));
     }
 
     /// A range connection's requests and responses pass as frames, so shaping and outages apply.
@@ -144,20 +148,20 @@ impl WebSockets {
         url: String,
     ) {
         let handshake = connect_range(self.dialer.clone(), url.clone(), context.shaper.clone());
-        self.insert(connection, State::Connecting(url, Box::pin(handshake)), None);
+        self.insert(connection, None, |_| State::Connecting(url, Box::pin(handshake)));
     }
 
     pub(super) fn insert(
         &mut self,
         connection: ConnectionId,
-        state: State,
         client: Option<Client>,
+        create_state: impl FnOnce(&Waker) -> State,
     ) {
         let waker =
             Waker::from(Arc::new(ConnectionWaker { connection, ready: self.ready.clone() }));
         waker.wake_by_ref();
         let entry = Connection {
-            state,
+            state: create_state(&waker),
             client,
             waker,
             armed_time: None,
@@ -197,14 +201,14 @@ impl WebSockets {
         &mut self,
         context: &mut ConnectionContext,
         connection: ConnectionId,
-        frame: Vec<u8>,
+        frame: SharedFrame,
     ) {
         let Some(Connection { state: State::Open(stream), is_flush_queued, .. }) =
             self.connections.get_mut(&connection)
         else {
             return;
         };
-        stream.push_frame(context, frame.into());
+        stream.push_frame(context, frame);
         if !stream.has_capacity() {
             context.multiplexer.set_writable(connection, false);
         }
@@ -217,8 +221,13 @@ impl WebSockets {
         self.ready.lock_connections().extend(self.connections.keys());
     }
 
-    /// Polls the connections whose socket is ready or whose timer has expired.
-    pub(crate) fn receive(&mut self, task: &mut Context<'_>, context: &mut ConnectionContext) {
+    /// Polls the connections whose socket is ready or whose timer has expired. Returns whether a trusted one may
+    /// have more frames.
+    pub(crate) fn receive(
+        &mut self,
+        task: &mut Context<'_>,
+        context: &mut ConnectionContext,
+    ) -> bool {
         self.ready.driver.register(task.waker());
         let mut ready_connections = std::mem::take(&mut *self.ready.lock_connections());
         for (time, connection) in self.timers.take_expired(context.now) {
@@ -230,16 +239,19 @@ impl WebSockets {
         }
         let frame_count =
             if self.is_router() { MAX_FRAMES_PER_ROUTER_READ } else { MAX_FRAMES_PER_READ };
+        let mut has_unread_frames = false;
         for connection in ready_connections {
             if let Some(client) =
                 self.connections.get_mut(&connection).and_then(|entry| entry.client.as_mut())
             {
                 // The turn also writes.
-                client.request_turn(&mut self.fair_queue, connection);
+                client.request_turn(&mut self.fair_queue, connection, context.now);
             } else if self.poll_connection(context, connection, frame_count) {
                 self.connections[&connection].waker.wake_by_ref();
+                has_unread_frames = true;
             }
         }
+        has_unread_frames
     }
 
     /// Reads and writes. Returns whether the connection is open and may have more frames to read.
@@ -264,6 +276,7 @@ impl WebSockets {
         for connection in std::mem::take(&mut self.unflushed_connections) {
             has_unblocked_connection |= self.write_connection(context, connection);
         }
+        context.socket_tasks.wake_all();
         has_unblocked_connection
     }
 
@@ -284,9 +297,12 @@ impl WebSockets {
         let mut task = Context::from_waker(&entry.waker);
         if let State::Connecting(url, handshake) = &mut entry.state
             && !is_outbound_blocked
+            // The runtime in whose context a socket is created waits for its events.
+            && let _context = self.trusted_runtime.as_ref().map(Handle::enter)
             && let Poll::Ready(result) = handshake.as_mut().poll(&mut task)
         {
             let (socket, local_ip) = result?;
+            let socket = Socket::new(socket, self.trusted_runtime.as_ref(), &entry.waker, true);
             entry.state = State::Open(FrameStream::new(socket, context, Some(url)));
             self.local_ips.push(local_ip);
             context.inputs.push_back(Input::Opened { connection });
