@@ -3,6 +3,11 @@
 use blindcast_process::global::{DEFAULT_LOG_FILTER, GlobalOptions};
 use clap::Parser;
 
+/// The core thread waits mostly for memory, which this allocator keeps in huge pages. It also frees the workers'
+/// buffers without a lock (journal/core-thread-cost.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Run and administer routers
 #[derive(Parser)]
 #[command(version)]

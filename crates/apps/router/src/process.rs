@@ -31,8 +31,8 @@ use crate::{
     store::DiskState,
 };
 
-/// Workers do socket I/O, TLS and replication. The router core has a thread of its own.
-const MAX_WORKER_THREAD_COUNT: usize = 4;
+/// Workers do socket I/O, TLS and replication, on all cores but that of the router core. This many saturate it.
+const MAX_WORKER_THREAD_COUNT: usize = 12;
 /// Time between the assessments of a catalog that is not current. Each asks every router.
 const ASSESSMENT_INTERVAL: Duration = Duration::from_millis(250);
 const REGISTRATION_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,7 +51,7 @@ pub struct RouterHandle {
 /// Returns the runtime of a router process.
 pub fn create_runtime() -> std::io::Result<Runtime> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let thread_count = core_count.clamp(2, MAX_WORKER_THREAD_COUNT);
+    let thread_count = (core_count - 1).clamp(2, MAX_WORKER_THREAD_COUNT);
     tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
 }
 
