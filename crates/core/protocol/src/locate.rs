@@ -164,6 +164,8 @@ pub struct EgressLoad {
     pub bytes_per_s: u64,
     /// Time that it needs for the urgent reads that it has admitted.
     pub backlog: Duration,
+    /// The part of that for seeks and fills.
+    pub seek_backlog: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -303,6 +305,8 @@ pub struct Located {
     pub capability: SignedCapability,
     /// Replacements for the request's lanes, by lane index.
     pub lanes: Vec<Option<Source>>,
+    /// For a seek: the lanes whose caches hold all of its blocks in `packs`' first hot one, and not only their own.
+    pub complete_lanes: [bool; LANE_COUNT],
     pub forwarded_offers: Vec<(OfferId, PeerAddress)>,
     pub pushes: Vec<Push>,
     /// HTTPS servers for the blocks of hot packs, the best first.

@@ -5,7 +5,9 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use blindcast_protocol::{Outbox, Timestamp, signal::Source, transfer::ReadOrigin};
+use blindcast_protocol::{
+    Outbox, Timestamp, locate::LANE_COUNT, signal::Source, transfer::ReadOrigin,
+};
 
 use crate::{
     Affinity, Path, PathRole,
@@ -30,6 +32,8 @@ pub struct SourceSet {
     pub holders: Vec<Source>,
     /// For hot content, the peers that cache the pack: each serves every `lanes.len()`th unit.
     pub lanes: Vec<Option<Source>>,
+    /// The lanes whose caches hold all blocks of the fetch, and so serve any unit.
+    pub complete_lanes: [bool; LANE_COUNT],
     /// Whether routers cache the pack, and serve what the lanes do not.
     pub is_hot: bool,
     /// Whether every block must come from a holder. It excludes `lanes` and `is_hot`, and seeks ignore it.
@@ -70,12 +74,13 @@ impl PathBuilder<'_> {
         for (index, (lane, source)) in lanes.iter().enumerate() {
             let start = if index == 0 { 0 } else { *lane };
             let end = lanes.get(index + 1).map_or(period, |(next_lane, _)| *next_lane);
-            let affinity = Affinity {
+            let is_complete = sources.complete_lanes.get(*lane as usize) == Some(&true);
+            let affinity = (!is_complete).then(|| Affinity {
                 period,
                 residues: start..end,
                 exclusive_until: deadline.unwrap_or(self.now) + TAKEOVER_DELAY,
-            };
-            paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, Some(affinity)));
+            });
+            paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, affinity));
         }
         let spares_routers = self.is_viewer
             && !lanes.is_empty()

@@ -174,7 +174,17 @@ impl ActiveRead {
             };
             let is_hot = sources.is_hot && !bypasses_caches;
             let lanes = if is_hot { lanes.to_vec() } else { Vec::new() };
-            SourceSet { holders: sources.holders.clone(), lanes, is_hot, bypasses_caches }
+            let first_hot = located.packs.iter().find(|sources| sources.is_hot);
+            let is_first_hot = first_hot.is_some_and(|first| first.serial == pack.serial);
+            let complete_lanes =
+                located.complete_lanes.map(|is_complete| is_complete && is_first_hot);
+            SourceSet {
+                holders: sources.holders.clone(),
+                lanes,
+                complete_lanes,
+                is_hot,
+                bypasses_caches,
+            }
         };
         if !self.parts.is_empty() {
             self.parts.iter().for_each(|part| {

@@ -40,6 +40,14 @@ pub(crate) const MAX_PUSH_BACKLOG: Duration = Duration::from_millis(200);
 /// Backlog at which the playback of viewers without another path starts to stall.
 const STALL_BACKLOG: Duration = Duration::from_millis(600);
 
+/// The most of the playback that is due which counts toward a push's price. An overload that playback causes would
+/// otherwise deny the uplink to seeks whose holders are far away, and which need little of it.
+const MAX_PRICED_PLAYBACK_BACKLOG: Duration = Duration::from_millis(400);
+
+/// Backlog at which a crowd gets no push. Its seeks can fill any uplink, so a longer queue would serve no more of
+/// them, and would delay all others (journal/crowd-caches.md).
+const MAX_CROWD_BACKLOG: Duration = Duration::from_millis(60);
+
 /// Weight of one seek in their mean length.
 const SEEK_LENGTH_WEIGHT: f64 = 1.0 / 32.0;
 
@@ -86,7 +94,8 @@ pub(crate) struct EgressBudget {
     pub(crate) uplink: Uplink,
     /// The part of `uplink` for seeks and fills.
     pub(crate) seek_uplink: Uplink,
-    pub(crate) remote_uplinks: FxHashMap<RouterId, Uplink>,
+    /// `uplink` and `seek_uplink` of other routers.
+    pub(crate) remote_uplinks: FxHashMap<RouterId, [Uplink; 2]>,
     /// The end of the backlog in the latest report.
     reported_until: Timestamp,
     /// Totals that decay with `BUDGET_WINDOW`.
@@ -168,13 +177,19 @@ impl EgressBudget {
 
     pub(crate) fn create_report(&mut self, now: Timestamp) -> EgressLoad {
         self.reported_until = self.uplink.busy_until;
-        EgressLoad { bytes_per_s: self.uplink.bytes_per_s, backlog: self.uplink.get_backlog(now) }
+        EgressLoad {
+            bytes_per_s: self.uplink.bytes_per_s,
+            backlog: self.uplink.get_backlog(now),
+            seek_backlog: self.seek_uplink.get_backlog(now),
+        }
     }
 
     pub(crate) fn record_report(&mut self, now: Timestamp, router: RouterId, load: EgressLoad) {
-        let busy_until = now + load.backlog.min(MAX_BACKLOG);
-        self.remote_uplinks
-            .insert(router, Uplink { bytes_per_s: load.bytes_per_s.max(1), busy_until });
+        let create_uplink = |backlog: Duration| Uplink {
+            bytes_per_s: load.bytes_per_s.max(1),
+            busy_until: now + backlog.min(MAX_BACKLOG),
+        };
+        self.remote_uplinks.insert(router, [load.backlog, load.seek_backlog].map(create_uplink));
     }
 
     /// Returns the share of the budget that is spent, which may exceed 1.
@@ -200,6 +215,18 @@ impl EgressBudget {
         self.get_relay_deadline(backlog).as_secs_f64().powi(2)
             / self.mean_seek_bytes.unwrap_or(1.0)
             / headroom.max(1e-6)
+    }
+
+    /// Returns `get_price` for a push of `duration`, behind the backlogs of `uplink` and of `seek_uplink`.
+    pub(crate) fn get_push_price(
+        &self,
+        [total_backlog, seek_backlog]: [Duration; 2],
+        duration: Duration,
+        is_in_crowd: bool,
+    ) -> f64 {
+        let backlog = total_backlog.min(MAX_PRICED_PLAYBACK_BACKLOG).max(seek_backlog);
+        let headroom = 1.0 - backlog.div_duration_f64(MAX_CROWD_BACKLOG);
+        self.get_price(backlog + duration / 2) / if is_in_crowd { headroom.max(1e-6) } else { 1.0 }
     }
 
     /// Returns `Located::seek_deadline` for a viewer that opens new channels.

@@ -111,10 +111,12 @@ impl Delivery {
             let capability = Some(capability.clone());
             send_prefetch(
                 context,
-                &cache,
+                cache.get_id(),
                 Read { capability, ..create_prefetch(pack, &lane_units[lane]) },
             );
         }
+        located.complete_lanes =
+            self.crowds.prepare_caches(context, &mut self.lanes, &request, blocks, located);
     }
 }
 
@@ -133,12 +135,12 @@ pub(crate) fn estimate_bytes_per_s(revision: &Revision) -> u64 {
 }
 
 /// Has a cache fill its lane before the viewer's handshake ends.
-fn send_prefetch(context: &mut Context, cache: &Source, read: Read) {
-    let Some(connection) = context.network.get_peer_connection(cache.get_id()) else { return };
+pub(crate) fn send_prefetch(context: &mut Context, cache: PeerId, read: Read) {
+    let Some(connection) = context.network.get_peer_connection(cache) else { return };
     context.network.send_control(connection, TransferMessage::Prefetch(Box::new(read)));
 }
 
-fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
+pub(crate) fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
     let slices =
         units.iter().copied().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
     Read {

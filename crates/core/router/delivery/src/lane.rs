@@ -27,7 +27,7 @@ const UPLINK_SHARE: f64 = 0.35;
 const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
 
 /// Caches that one cache fills. Only the first cache of a lane is filled by the router.
-const MAX_CHILD_COUNT: usize = 4;
+pub(crate) const MAX_CHILD_COUNT: usize = 4;
 
 /// A viewer's need for caches.
 #[derive(Clone, Copy)]
@@ -85,6 +85,8 @@ pub(crate) struct Cache {
     /// uplink.
     seeks_until: Timestamp,
     busy_until: Timestamp,
+    /// A spare cache is being filled until then, so a viewer gets it only if the others are as late.
+    pub(crate) ready_at: Timestamp,
     /// The first of the two viewers whose reports retire the cache.
     pub(crate) reporter: Option<PeerId>,
     /// An earlier cache of the lane, `remote_parent`, or `None` for the router.
@@ -103,10 +105,19 @@ impl Cache {
             viewers: Vec::new(),
             seeks_until: now,
             busy_until: now,
+            ready_at: Timestamp::default(),
             reporter: None,
             remote_parent: None,
             parent,
         }
+    }
+
+    /// Returns how many further viewers like that of `request` the cache can take.
+    pub(crate) fn count_free_slots(&self, request: &LaneRequest) -> usize {
+        let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
+        let capacity =
+            UPLINK_SHARE * self.source.get_payload_bytes_per_s() as f64 / lane_bytes_per_s;
+        (capacity as usize).min(MAX_VIEWER_COUNT).saturating_sub(self.viewers.len())
     }
 
     fn get_send_duration(&self, byte_count: f64) -> Duration {
@@ -185,19 +196,15 @@ pub(crate) fn find_cache(
     request: &LaneRequest,
     slack: Option<Duration>,
 ) -> Option<usize> {
-    let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
     let has_room = |cache: &Cache| {
-        let capacity = (UPLINK_SHARE * cache.source.get_payload_bytes_per_s() as f64
-            / lane_bytes_per_s)
-            .min(MAX_VIEWER_COUNT as f64);
-        (cache.viewers.len() + 1) as f64 <= capacity
+        cache.count_free_slots(request) > 0
             && slack.is_none_or(|slack| cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack)
             && request.allows_cache(cache)
     };
     let get_load = |cache: &Cache| {
         (
             request.nat.ipv4 == NatBehavior::Unknown && !cache.source.nat.is_open(),
-            cache.seeks_until.max(now),
+            cache.seeks_until.max(cache.ready_at).max(now),
             cache.busy_until.max(now),
             cache.viewers.len(),
         )

@@ -43,6 +43,9 @@ const MIN_SYMMETRIC_FAILURE_COUNT: usize = LANE_COUNT / 2;
 /// request every millisecond, and hundreds of caches.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Least interval between two spare caches of a lane. It suffices for 1,600 new viewers a second.
+const RECRUIT_INTERVAL: Duration = Duration::from_millis(30);
+
 /// A cache is told again to prefetch a scene after this time, because its fill may have failed.
 const PREFETCH_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -53,6 +56,7 @@ struct TitleLanes {
     title_id: TitleId,
     lanes: [Vec<Cache>; LANE_COUNT],
     refresh_at: Timestamp,
+    recruit_at: Timestamp,
     /// Until when the caches have viewers that are only connected.
     waiting_until: Timestamp,
     scenes: RecentScenes,
@@ -211,6 +215,7 @@ impl Lanes {
             title_id: request.title_id,
             lanes: Default::default(),
             refresh_at: now,
+            recruit_at: now,
             waiting_until: now,
             scenes: RecentScenes::default(),
             idle_peers: None,
@@ -346,6 +351,38 @@ impl Lanes {
         }
         self.titles.insert(request.root, title);
         uses_lanes.then_some(new_caches)
+    }
+
+    /// Adds a cache to each lane that has room for fewer than `viewer_count` further viewers. Returns those caches
+    /// with their lanes.
+    pub(crate) fn recruit_spare_caches(
+        &mut self,
+        context: &mut Context,
+        request: &LaneRequest,
+        viewer_count: usize,
+        ready_at: Timestamp,
+    ) -> Vec<(usize, PeerId)> {
+        let is_due =
+            self.titles.get(&request.root).is_some_and(|title| title.recruit_at <= context.now);
+        let Some(mut title) = is_due.then(|| self.titles.remove(&request.root)).flatten() else {
+            return Vec::new();
+        };
+        title.recruit_at = context.now + RECRUIT_INTERVAL;
+        let mut spares = Vec::new();
+        for (lane, caches) in title.lanes.iter_mut().enumerate() {
+            let slot_counts = caches.iter().map(|cache| cache.count_free_slots(request));
+            if slot_counts.sum::<usize>() < viewer_count
+                && let Some(mut cache) =
+                    self.allocate_cache(context, request, &mut title.idle_peers)
+            {
+                cache.ready_at = ready_at;
+                spares.push((lane, cache.source.get_id()));
+                caches.push(cache);
+                assign_parents(context, caches, false);
+            }
+        }
+        self.titles.insert(request.root, title);
+        spares
     }
 
     pub(crate) fn renew_parents(&mut self, context: &mut Context) {
@@ -497,7 +534,7 @@ impl Lanes {
         for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
             caches.retain_mut(|cache| {
                 cache.viewers.retain(|(_, located_at)| now - *located_at < VIEWER_TIMEOUT);
-                let is_idle = cache.viewers.is_empty();
+                let is_idle = cache.viewers.is_empty() && now - cache.ready_at >= VIEWER_TIMEOUT;
                 if is_idle {
                     self.unavailable.remove(&cache.source.get_id());
                 }

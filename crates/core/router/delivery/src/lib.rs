@@ -8,6 +8,7 @@ mod audience;
 mod budget;
 mod chunk_trees;
 mod context;
+mod crowds;
 mod demand;
 mod edges;
 mod fill_forecast;
@@ -45,9 +46,10 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
-    demand::DemandTracker, edges::JoinedEdge, lanes::Lanes, probe_targets::ProbeTargets,
-    proofs::ProofCache, range_endpoint::RangeEndpoint, range_servers::RangeServers, relay::Relay,
-    session_warm_up::SessionWarmUp, spillover::Spillover,
+    crowds::Crowds, demand::DemandTracker, edges::JoinedEdge, lanes::Lanes,
+    probe_targets::ProbeTargets, proofs::ProofCache, range_endpoint::RangeEndpoint,
+    range_servers::RangeServers, relay::Relay, session_warm_up::SessionWarmUp,
+    spillover::Spillover,
 };
 
 pub use self::{
@@ -103,6 +105,7 @@ pub struct Delivery {
     session_limits: FxHashMap<ConnectionId, SessionLimits>,
     announcements: Announcements,
     chunk_trees: ChunkTrees,
+    crowds: Crowds,
     demand: DemandTracker,
     edges: FxHashMap<ConnectionId, JoinedEdge>,
     lanes: Lanes,
@@ -128,6 +131,7 @@ impl Delivery {
             session_limits: FxHashMap::default(),
             announcements: Announcements::default(),
             chunk_trees: ChunkTrees::default(),
+            crowds: Crowds::default(),
             demand: DemandTracker::default(),
             edges: FxHashMap::default(),
             lanes: Lanes::new(uplink_bytes_per_s),
@@ -257,6 +261,7 @@ impl Delivery {
                 budget_usage = self.relay.budget.get_usage(),
                 "egress"
             );
+            self.crowds.remove_expired(context.now);
             self.demand.remove_expired(context.now);
             self.chunk_trees.remove_expired(context.now);
             self.range_servers.remove_expired(context.now);

@@ -195,6 +195,7 @@ impl Delivery {
             packs,
             capability: context.network.issuer.issue_capability(context.now, grant),
             lanes: Vec::new(),
+            complete_lanes: Default::default(),
             forwarded_offers: Vec::new(),
             pushes: Vec::new(),
             range_offers: Vec::new(),
@@ -319,7 +320,7 @@ fn check_limits(locate: &Locate) -> Result<(), Denial> {
 }
 
 /// Returns each pack of `chunks` with the blocks from its first requested chunk to its last.
-fn list_spans(chunks: &[LocatedChunk]) -> Vec<(PackRef, BlockRange)> {
+pub(crate) fn list_spans(chunks: &[LocatedChunk]) -> Vec<(PackRef, BlockRange)> {
     let mut spans: Vec<(PackRef, BlockRange)> = Vec::new();
     for chunk in chunks {
         let blocks = get_chunk_blocks(chunk);

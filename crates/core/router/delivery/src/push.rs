@@ -56,7 +56,10 @@ const MIN_SPLIT_BYTES_PER_S: f64 = 1e6;
 #[derive(Clone, Copy, Debug)]
 struct PushSender {
     router: RouterId,
+    /// Has the reads to which the push yields.
     uplink: Uplink,
+    /// Also has the playback that is due, which the push delays.
+    total_backlog: Duration,
     /// Of its blocks on an idle uplink, from the reply.
     forecast: Forecast,
     assigned_bytes: f64,
@@ -66,7 +69,7 @@ impl PushSender {
     /// `holders` are empty if the router has the blocks in memory.
     fn new(
         context: &Context,
-        (router, uplink): (RouterId, Uplink),
+        (router, [total, uplink]): (RouterId, [Uplink; 2]),
         viewer: ViewerPath,
         holders: &[Source],
     ) -> Self {
@@ -85,7 +88,13 @@ impl PushSender {
             (WARM_WINDOW_COUNT, false),
             bytes_per_s,
         );
-        Self { router, uplink, forecast, assigned_bytes: 0.0 }
+        Self {
+            router,
+            uplink,
+            total_backlog: total.get_backlog(context.now),
+            forecast,
+            assigned_bytes: 0.0,
+        }
     }
 
     /// Returns when `added_bytes` after the assigned ones would reach the viewer, after the reply.
@@ -155,7 +164,14 @@ impl Delivery {
         let is_cached =
             unit_lists.iter().all(|(pack, units)| self.relay.proxy.has_cached(*pack, units));
         let senders = self.list_senders(context, locate, path, sources, is_cached, total_bytes);
-        let (routers, prefixes) = self.assign_units(context.now, locate, path, &senders, &lengths);
+        let (routers, prefixes) = self.assign_units(
+            context.now,
+            locate,
+            path,
+            &senders,
+            &lengths,
+            self.crowds.has_crowd(located),
+        );
 
         let share = (f64::from(locate.urgent_percent.unwrap_or(0)) / 100.0).max(FIRST_FRAME_SHARE);
         let start_bytes =
@@ -165,7 +181,8 @@ impl Delivery {
         let duration_ms = located.chunks.iter().map(|chunk| chunk.leaf.duration_ms).max();
         let media_duration = Duration::from_millis(duration_ms.unwrap_or(0).into());
         let nat = context.network.get_nat(connection);
-        let server = (located.range_offers.first())
+        // Another router's uplink is as scarce as this one's.
+        let server = (located.range_offers.iter().find(|offer| offer.is_edge))
             .map(|offer| forecast_server(offer, path.rtt, path.downlink_bytes_per_s));
         let alternatives =
             forecast_peers(path, nat, locate, located, sources).into_iter().chain(server);
@@ -251,7 +268,11 @@ impl Delivery {
     ) -> Vec<PushSender> {
         let budget = &self.relay.budget;
         let get_holders = |is_cached| if is_cached { &[][..] } else { &sources.holders };
-        let own = (context.network.get_router_id(), budget.uplink);
+        // The viewer of a hot pack has near caches, so its push also yields to the playback that fills them.
+        let select_queues =
+            |[total, seeks]: [Uplink; 2]| [total, if sources.is_hot { total } else { seeks }];
+        let own =
+            (context.network.get_router_id(), select_queues([budget.uplink, budget.seek_uplink]));
         let own = PushSender::new(context, own, viewer, get_holders(is_cached || sources.is_hot));
         // A second sender competes for the holders' uplinks, which delays the first units. It gains if
         // this router's uplink or the viewer's session is slower than they are (journal/push-cost-model.md).
@@ -263,7 +284,7 @@ impl Delivery {
         let other = (locate.other_router)
             .filter(|_| is_shared && viewer.downlink_bytes_per_s >= MIN_SPLIT_BYTES_PER_S)
             .filter(|router| context.network.routers.get_router_connection(*router).is_some())
-            .and_then(|router| Some((router, *budget.remote_uplinks.get(&router)?)))
+            .and_then(|router| Some((router, select_queues(*budget.remote_uplinks.get(&router)?))))
             .map(|other| PushSender::new(context, other, viewer, get_holders(sources.is_hot)));
         [own].into_iter().chain(other).collect()
     }
@@ -277,6 +298,7 @@ impl Delivery {
         viewer: ViewerPath,
         senders: &[PushSender],
         lengths: &[f64],
+        is_in_crowd: bool,
     ) -> (Vec<RouterId>, Vec<Prefix>) {
         let mut senders = senders.to_vec();
         let reply_s = (locate.elapsed.min(MAX_READ_DEADLINE) + viewer.rtt).as_secs_f64();
@@ -295,7 +317,9 @@ impl Delivery {
             prefix.arrival_s =
                 reply_s + transfer_s.max(prefix.byte_count / viewer.downlink_bytes_per_s);
             let own_duration = sender.uplink.get_send_duration(sender.assigned_bytes as u64);
-            prefix.price += length * self.relay.budget.get_price(backlog + own_duration / 2);
+            let backlogs = [sender.total_backlog, backlog];
+            prefix.price +=
+                length * self.relay.budget.get_push_price(backlogs, own_duration, is_in_crowd);
             routers.push(sender.router);
             prefixes.push(prefix);
         }
@@ -308,10 +332,12 @@ impl Delivery {
         if router == context.network.get_router_id() {
             self.serve_push(context, order);
         } else if let Some(connection) = context.network.routers.get_router_connection(router)
-            && let Some(uplink) = self.relay.budget.remote_uplinks.get_mut(&router)
+            && let Some(uplinks) = self.relay.budget.remote_uplinks.get_mut(&router)
         {
             let block_count: u32 = order.push.units.iter().map(|unit| unit.len()).sum();
-            uplink.reserve_bytes(context.now, block_count * BLOCK_LENGTH);
+            for uplink in uplinks {
+                uplink.reserve_bytes(context.now, block_count * BLOCK_LENGTH);
+            }
             context.network.send_control(connection, LocateMessage::PushOrder(Box::new(order)));
         }
     }

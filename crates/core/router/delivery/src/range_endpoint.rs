@@ -145,8 +145,11 @@ impl Delivery {
             if is_seek { has_connected_lanes(locate, located) } else { !locate.lanes.is_empty() };
         // A seek is sooner on the sessions that the viewer has with its own routers.
         let own_routers = [Some(context.network.get_router_id()), locate.other_router];
-        let is_excluded = |server| {
+        // Each router has a crowd of its own for any uplink that it can spare.
+        let is_in_crowd = is_seek && self.crowds.has_crowd(located);
+        let is_excluded = |server, is_edge: bool| {
             locate.failed_peers.contains(&server)
+                || (is_in_crowd && !is_edge)
                 || (is_seek && own_routers.iter().flatten().any(|id| get_server_id(*id) == server))
         };
         let request = OfferRequest {

@@ -61,7 +61,8 @@ pub(crate) struct OfferRequest<'a> {
     pub(crate) expected_bytes: u64,
     /// Time for which the viewer will have waited at the reply.
     pub(crate) elapsed: Duration,
-    pub(crate) is_excluded: &'a dyn Fn(PeerId) -> bool,
+    /// Takes a server, and whether it is an edge.
+    pub(crate) is_excluded: &'a dyn Fn(PeerId, bool) -> bool,
 }
 
 impl Server {
@@ -153,7 +154,7 @@ impl RangeServers {
     ) -> Vec<RangeOffer> {
         self.remove_expired(now);
         let usable = self.servers.iter().filter(|(id, server)| {
-            !(request.is_excluded)(**id)
+            !(request.is_excluded)(**id, server.is_edge)
                 && (server.is_edge || server.queue.get_backlog(now) <= MAX_ROUTER_BACKLOG)
         });
         let mut offers =

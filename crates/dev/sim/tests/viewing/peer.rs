@@ -99,7 +99,7 @@ impl Peer {
             holders,
             lanes,
             is_hot: matches!(self.route, Route::RouterCache | Route::TabCache),
-            bypasses_caches: false,
+            ..SourceSet::default()
         };
         cluster.world.call(self.node, |endpoint, now| {
             endpoint.start_fetch_with_deadline(

@@ -29,6 +29,16 @@ fn seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers() {
     assert_eq!(report.seek.figures.over_2s_count, 0, "{report}");
 }
 
+/// Without spare and complete caches the p99 is about 980 ms. Behind the crowd's pushes, cold titles play after 185 ms.
+#[test]
+fn crowd_waits_for_no_single_lane_and_leaves_the_uplink_to_cold_seeks() {
+    let scenario = Scenario::parse(include_str!("../crowd.toml"), &[]).unwrap();
+    let report = simulate(&scenario, Options::default()).unwrap();
+    let [cold, crowd] = [0, 1].map(|load| &report.loads[load].seek.as_ref().unwrap().figures);
+    assert!(crowd.p99_ms < 920.0, "{report}");
+    assert!(cold.playable_p50_ms < 160.0, "{report}");
+}
+
 #[test]
 fn full_caches_take_further_viewers_when_no_tab_is_idle() {
     assert_no_collapse(&run_premiere(&[

@@ -1,0 +1,46 @@
+# Caches and pushes for a crowd
+
+All figures are simulated, one run each, with seed 102.
+
+## Problem
+
+In `premiere-30k.toml`, new viewers had a p99 of 1,500 ms even before the fault and with idle core threads. The steps of their seeks showed that the time from the
+first slice to the last was 480 ms on fiber, where slow start explains 120. Three causes:
+
+1. **Every viewer got a new cache.** A router takes 250 to 550 viewers a second, and each goes to every lane. A lane recruited a cache only when the others had 60 to 160 ms of seeks
+   queued, and filled it with 48 viewers in about half a second. So all seeks ran on full uplinks of caches that were still being filled, while 30,000 tabs were idle.
+2. **A seek ended with its slowest lane.** At 0.1% loss most mobile viewers lose a packet, which ends one channel's slow start. No other cache had that lane's units.
+3. **The crowd's pushes kept a standing queue at the routers.** Their demand has no limit, so the backlog rose until its price equaled their gain, at about 500 ms. That served no more of them, and
+   cold seeks and viewers without UDP waited behind it.
+
+## Method
+
+A third of the scenario: one router per region at its full rate, a third of the tabs, titles and viewers, and a `cpu_factor` of 0.4. Runs ended at 18 s, and measured uplinks ten times as fast during their warm-up.
+
+## Options
+
+Cells are p50/p99 in ms.
+
+| Variant | Cold | Connected | New |
+| --- | --- | --- | --- |
+| Before | 666/1,602 | 293/1,299 | 1,101/1,980 |
+| Spare caches for 2.5 s of viewers, alone | 670/1,648 | 290/1,152 | 892/2,081 |
+| Caches copy the whole scene and take over late units, alone | 661/1,627 | 284/1,183 | 1,084/2,016 |
+| Both | 663/1,590 | 283/989 | 797/1,611 |
+| Both, and a complete cache has no units of its own | 664/1,674 | 279/945 | 741/1,545 |
+| Both, and a crowd's pushes end at 60 ms of backlog | 567/1,484 | 278/1,418 | 799/1,747 |
+| The last two, and playback counts at most 400 ms toward a push's price | 504/1,009 | 271/1,419 | 744/1,761 |
+| Like that with own units, and spare caches for 4 s | 498/1,078 | 280/1,419 | 794/1,762 |
+| **The row before, and another router is no alternative to a push** | 497/1,073 | 269/920 | 745/1,544 |
+
+- Neither of the first two changes helps the tail alone: a copy needs a second before its viewers come, and a spare cache still leaves a lossy lane alone.
+- The limit on pushes at first made viewers without UDP the slowest. The router declined their push because another router's range endpoint was offered, and they then waited for the
+  deadline. Only an edge now counts as an alternative.
+- **The cost:** fewer of a crowd's starts are pushed. In `crowd.toml` (three seeds) its median time to playable rose from about 250 ms to 300 to 390, while the p99 of the whole segment fell from
+  about 990 to 860. Each cache also downloads the scene once, which adds a quarter to the bytes of its seeks.
+
+## Not built
+
+- **Caches near the viewer.** After the fault, the failed region's viewers get tabs of the router's region for about 3 s, which adds 30 ms to each of nine round trips. A router cannot tell a distant viewer
+  from one with a slow last mile. Mixing the regions' tabs evens that out, but the failed region's tabs register too late for it.
+- **More lanes** save 1.4 round trips of slow start for twice the signaling.
