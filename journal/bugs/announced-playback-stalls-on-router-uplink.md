@@ -36,6 +36,9 @@ follow each other then all read from the holders, and if those had slowed since 
 That is unchanged with the present scheduler: the rule lowers the last row from 1.2–8.2% to 0–0.7% by seed, and the segment takes 2.7 s.
 Applying it only to fills of over 600 ms fails the same test. [Range endpoints](../range-endpoint.md) add no uplink to a router.
 
+**Half a segment.** Lanes are now late for playback beyond half of a segment's duration, which leaves time for the seeks that overtake a fill. Over seeds 1 to 16,
+the last row's mean fell from 3.7 to 2.0%, and the worst seed with tabs of 20 Mbit/s from 1.0 to 0.1%. At 0.35 of the duration the last row has no stall, but at a third the same test fails, with 2.3 s.
+
 **Tests.** `different_parts_of_an_announced_title_play_without_stalls` failed before the fix.
 `staggered_playback_of_an_announced_title_does_not_wait_for_slowed_holders` fails with the rejected rule.
 `different_parts_of_an_announced_title_play_without_stalls_behind_slow_routers` is expected to fail.

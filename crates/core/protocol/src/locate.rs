@@ -305,7 +305,7 @@ pub struct Located {
     pub capability: SignedCapability,
     /// Replacements for the request's lanes, by lane index.
     pub lanes: Vec<Option<Source>>,
-    /// For a seek: the lanes whose caches hold all of its blocks in `packs`' first hot one, and not only their own.
+    /// For a seek: the lanes whose caches hold all of its blocks in the first hot pack, and not only their own.
     pub complete_lanes: [bool; LANE_COUNT],
     pub forwarded_offers: Vec<(OfferId, PeerAddress)>,
     pub pushes: Vec<Push>,

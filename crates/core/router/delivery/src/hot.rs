@@ -13,6 +13,10 @@ use blindcast_transfer::{Affinity, UNIT_BLOCK_COUNT};
 
 use crate::{Delivery, context::Context, lane::LaneRequest, peer_forecast::MAX_PEER_DURATION};
 
+/// Lanes may take this fraction of a segment's duration for its playback. The forecast of a fill omits the seeks that
+/// will overtake it (journal/bugs/announced-playback-stalls-on-router-uplink.md).
+const PLAYBACK_DEADLINE_DIVISOR: u32 = 2;
+
 impl Delivery {
     /// Fills `located.lanes` if a pack is hot. The holders serve it instead if the lanes would be late.
     pub(crate) fn assign_lanes(
@@ -63,7 +67,10 @@ impl Delivery {
             holder_bytes_per_s,
             deadline: match locate.mode {
                 ReadMode::Seek => MAX_PEER_DURATION,
-                _ => Duration::from_millis(located.chunks[0].leaf.duration_ms.into()),
+                _ => {
+                    Duration::from_millis(located.chunks[0].leaf.duration_ms.into())
+                        / PLAYBACK_DEADLINE_DIVISOR
+                }
             },
             pack,
             units: &units,
