@@ -292,11 +292,10 @@ fn randomized_faults_break_no_promise() {
         [LaggingCatalog, DamagedReplicas, Archives, Withdrawals, MachineFaults, WideAreaNetwork]
             .into_iter()
             .flat_map(list_seeds);
-    let second_seeds =
-        (FaultProfile::SECOND_CYCLE_START..).take(3 * FaultProfile::SECOND_CYCLE.len());
-    let third_seeds = (FaultProfile::THIRD_CYCLE_START..).take(3 * FaultProfile::THIRD_CYCLE.len());
+    let cycle_seeds = (FaultProfile::LATER_CYCLES.into_iter())
+        .flat_map(|(start, cycle)| (start..).take(3 * cycle.len()));
     let first_seeds = 0..3 * FaultProfile::CYCLE.len() as u64;
-    let report = run_sweep(first_seeds.chain(later_seeds).chain(second_seeds).chain(third_seeds));
+    let report = run_sweep(first_seeds.chain(later_seeds).chain(cycle_seeds));
     assert!(report.failures.is_empty(), "{report}");
     assert!(report.coverage.values().all(|seed_count| *seed_count > 0), "{report}");
 }

@@ -387,6 +387,29 @@ fn last_replica_may_be_evicted_only_for_lack_of_space_and_with_enough_archives()
 }
 
 #[test]
+fn adaptive_replication_waives_one_replica_only_while_two_running_archives_hold_the_pack() {
+    use Replication::{Adaptive, Full};
+    let start = EventKind::ArchiveStarted { archive: 1 };
+    let store = EventKind::PackArchived { archive: 1, pack: PACK };
+    let stop = EventKind::ArchiveStopped { archive: 1 };
+    let cases = [
+        (Adaptive, vec![&start, &store], 1, &[][..]),
+        (Adaptive, vec![&start, &store], 2, &[Promise::P7]),
+        (Adaptive, vec![&start], 1, &[Promise::P7]),
+        (Adaptive, vec![&start, &store, &stop], 1, &[Promise::P7]),
+        (Adaptive, vec![&start, &store, &stop, &start], 1, &[]),
+        (Full, vec![&start, &store], 1, &[Promise::P7]),
+    ];
+    for (replication, archive_events, departure_count, expected) in cases {
+        let departures = (0..departure_count).map(|tab| EventKind::TabStopped { tab });
+        let events = Vec::from_iter(archive_events.into_iter().cloned().chain(departures));
+        let timed_events = events.iter().map(|kind| (1, kind.clone()));
+        let report = evaluate_with_replication(replication, 2, 1e6, timed_events);
+        assert_eq!(list_violated(&report), expected, "{replication:?} after {events:?}");
+    }
+}
+
+#[test]
 fn archived_pack_must_use_free_quota_even_if_three_replicas_do_not_fit() {
     for (stopped_tabs, expected) in [([0, 3, 4], &[][..]), ([0, 1, 4], &[Promise::P7])] {
         let departures = stopped_tabs.map(|tab| (1, EventKind::TabStopped { tab }));

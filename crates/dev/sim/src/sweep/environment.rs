@@ -1,10 +1,12 @@
 //! The faults of archives, machines and networks that profiles add to a scenario.
 
+use std::ops::Range;
+
 use blindcast_testkit::{
     Scenario,
     scenario::{
-        Direction, Fault, GroupFault, LinkClass, MachineFault, NatShares, Network, RatioRange,
-        Region, RouterFault, RouterTarget, TabFault, Undeletion, Withdrawal,
+        Direction, Edges, Fault, GroupFault, LinkClass, MachineFault, NatShares, Network,
+        RatioRange, Region, RouterFault, RouterTarget, TabFault, Undeletion, Withdrawal,
     },
 };
 use rand::{RngExt, rngs::StdRng};
@@ -15,6 +17,11 @@ const MAX_CLOCK_STEP_S: i32 = 100 * 86_400;
 fn add_archives(scenario: &mut Scenario, rng: &mut StdRng) {
     scenario.storage.archive_mbit_s = Some([4.0, 15.0, 100.0][rng.random_range(0..3)]);
     scenario.storage.archive_count = Some(rng.random_range(1..=2));
+}
+
+pub(super) fn add_archive_restart(scenario: &mut Scenario, period_s: Range<f64>, rng: &mut StdRng) {
+    let (at_s, duration_s) = (rng.random_range(period_s), Some(rng.random_range(1.0..30.0)));
+    scenario.faults.push(Fault::KillArchive(GroupFault { at_s, count: 1, duration_s }));
 }
 
 fn add_split(scenario: &mut Scenario, count: usize, rng: &mut StdRng) {
@@ -41,8 +48,7 @@ pub(super) fn add_archive_faults(scenario: &mut Scenario, rng: &mut StdRng) {
         suppress_arrivals_s: 0.0,
         duration_s: None,
     }));
-    let (at_s, duration_s) = (rng.random_range(0.0..60.0), Some(rng.random_range(1.0..30.0)));
-    scenario.faults.push(Fault::KillArchive(GroupFault { at_s, count: 1, duration_s }));
+    add_archive_restart(scenario, 0.0..60.0, rng);
 }
 
 pub(super) fn add_withdrawals(scenario: &mut Scenario, rng: &mut StdRng) {
@@ -105,8 +111,7 @@ pub(super) fn add_undeletion(scenario: &mut Scenario, rng: &mut StdRng) {
         direction: Direction::default(),
         duration_s: Some(rng.random_range(3.0..40.0)),
     }));
-    let (at_s, duration_s) = (rng.random_range(0.0..at_s), Some(rng.random_range(1.0..30.0)));
-    scenario.faults.push(Fault::KillArchive(GroupFault { at_s, count: 1, duration_s }));
+    add_archive_restart(scenario, 0.0..at_s, rng);
 }
 
 /// Closes a third of the tabs for good, so slowly that working repair keeps up.
@@ -138,5 +143,20 @@ pub(super) fn add_download_limits(scenario: &mut Scenario, rng: &mut StdRng) {
     let download_limit_mbit_s = Some([0.25, 1.0, 4.0][rng.random_range(0..3)]);
     scenario.links[0].share -= share;
     scenario.links.push(LinkClass { share, download_limit_mbit_s, ..scenario.links[0] });
+    add_gradual_closure(scenario, rng.random_range(0.0..25.0));
+}
+
+pub(super) fn add_edges(scenario: &mut Scenario, rng: &mut StdRng) {
+    let edge_count = rng.random_range(1..=3);
+    scenario.edges = Some(Edges { count: edge_count, uplink_mbit_s: 100.0 });
+    scenario.routers.uplink_mbit_s = rng.random_range(20.0..100.0);
+    scenario.routers.wrong_proof_ratio = if rng.random() { 0.05 } else { 0.0 };
+    for period_s in [0.0..40.0, 55.0..90.0] {
+        scenario.faults.push(Fault::KillEdge(GroupFault {
+            at_s: rng.random_range(period_s),
+            count: rng.random_range(1..=edge_count),
+            duration_s: Some(rng.random_range(0.5..15.0)),
+        }));
+    }
     add_gradual_closure(scenario, rng.random_range(0.0..25.0));
 }

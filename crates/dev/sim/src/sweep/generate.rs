@@ -8,8 +8,8 @@ use blindcast_testkit::{
     random::create_rng,
     scenario::{
         Catalog, DamageFault, Destruction, Direction, Distribution, Fault, LinkClass, Load,
-        Network, PremiereLoad, RouterFault, RouterTarget, Routers, SeekLoad, Storage, TabFault,
-        Tabs, UploadLoad,
+        Network, PremiereLoad, Replication, RouterFault, RouterTarget, Routers, SeekLoad, Storage,
+        TabFault, Tabs, UploadLoad,
     },
     workload::LEASE_DURATION,
 };
@@ -122,9 +122,11 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         FaultProfile::Undeletion => environment::add_undeletion(&mut scenario, rng),
         FaultProfile::CutLink => environment::add_cut_link(&mut scenario, rng),
         FaultProfile::DownloadLimits => environment::add_download_limits(&mut scenario, rng),
+        FaultProfile::Edges => environment::add_edges(&mut scenario, rng),
         FaultProfile::ReturningTabs
         | FaultProfile::LyingReturns
-        | FaultProfile::DestroyedArchive => {
+        | FaultProfile::DestroyedArchive
+        | FaultProfile::FullReplication => {
             add_returns(&mut scenario, profile, rng);
             upload.title_count = 1;
         }
@@ -158,8 +160,10 @@ fn add_returns(scenario: &mut Scenario, profile: FaultProfile, rng: &mut StdRng)
         Distribution::Weibull { mean_s: 80.0, shape: rng.random_range(0.6..1.0) };
     scenario.tabs.return_ratio = rng.random_range(0.8..1.0);
     scenario.tabs.quota_mib = rng.random_range(75.0..110.0) / scenario.tabs.count as f64;
-    let archive_count =
-        if profile == FaultProfile::DestroyedArchive { 2 } else { rng.random_range(0..=2) };
+    let archive_count = match profile {
+        FaultProfile::DestroyedArchive | FaultProfile::FullReplication => 2,
+        _ => rng.random_range(0..=2),
+    };
     if archive_count > 0 {
         scenario.storage.archive_mbit_s = Some(100.0);
         scenario.storage.archive_count = Some(archive_count);
@@ -170,6 +174,9 @@ fn add_returns(scenario: &mut Scenario, profile: FaultProfile, rng: &mut StdRng)
         // An upload waits for every enrolled archive, so this follows it.
         let at_s = rng.random_range(60.0..90.0);
         scenario.faults.push(Fault::DestroyArchive(Destruction { at_s, count: 1 }));
+    } else if profile == FaultProfile::FullReplication {
+        scenario.storage.replication = Replication::Full;
+        environment::add_archive_restart(scenario, 0.0..90.0, rng);
     }
 }
 

@@ -52,6 +52,10 @@ pub enum FaultProfile {
     LyingReturns,
     /// Tabs return while one of two archives is destroyed, so that every pack needs a third replica.
     DestroyedArchive,
+    /// Tabs return to a nearly full cluster that keeps three replicas beside two archives, one of which restarts.
+    FullReplication,
+    /// Edges relieve slow routers, send wrong proofs and are killed, while tabs close.
+    Edges,
 }
 
 impl FaultProfile {
@@ -75,23 +79,16 @@ impl FaultProfile {
         Self::QuorumLoss,
     ];
 
-    /// The first seed of [`Self::SECOND_CYCLE`].
-    pub const SECOND_CYCLE_START: u64 = 4_000_000_000;
-
-    pub const SECOND_CYCLE: [Self; 3] = [Self::Undeletion, Self::CutLink, Self::DownloadLimits];
-
-    /// The first seed of [`Self::THIRD_CYCLE`], which has all seeds from there on.
-    pub const THIRD_CYCLE_START: u64 = 4_200_000_000;
-
-    pub const THIRD_CYCLE: [Self; 3] =
-        [Self::ReturningTabs, Self::LyingReturns, Self::DestroyedArchive];
+    /// The cycles that replace [`Self::CYCLE`], each with its first seed, in ascending order.
+    pub const LATER_CYCLES: [(u64, &[Self]); 3] = [
+        (4_000_000_000, &[Self::Undeletion, Self::CutLink, Self::DownloadLimits]),
+        (4_200_000_000, &[Self::ReturningTabs, Self::LyingReturns, Self::DestroyedArchive]),
+        (4_250_000_000, &[Self::FullReplication, Self::Edges]),
+    ];
 
     pub fn from_seed(seed: u64) -> Self {
-        if let Some(index) = seed.checked_sub(Self::THIRD_CYCLE_START) {
-            return Self::THIRD_CYCLE[(index % Self::THIRD_CYCLE.len() as u64) as usize];
-        }
-        if let Some(index) = seed.checked_sub(Self::SECOND_CYCLE_START) {
-            return Self::SECOND_CYCLE[(index % Self::SECOND_CYCLE.len() as u64) as usize];
+        if let Some((start, cycle)) = Self::LATER_CYCLES.iter().rfind(|(start, _)| *start <= seed) {
+            return cycle[((seed - start) % cycle.len() as u64) as usize];
         }
         let length = Self::CYCLE.len() as u64;
         // The first three cycles are regression tests, so they keep their scenarios.
