@@ -94,6 +94,9 @@ pub(crate) struct Confirmations {
     retries: DeadlineQueue<ConfirmationId>,
     results: VecDeque<(ConfirmationId, ConfirmationResult)>,
     pub(crate) progress_reports: Vec<ConfirmationId>,
+    /// The packs that have just failed with `NoSpace`, each with its `last_space` and the time of that
+    /// failure. The uploader repeats its request, which must not wait for evictions again.
+    refusals: FxHashMap<PackSerial, (Timestamp, Timestamp)>,
     last_id: u64,
 }
 
@@ -116,7 +119,7 @@ impl Confirmations {
             requests: Vec::new(),
             started: now,
             last_feasible: now,
-            last_space: now,
+            last_space: self.refusals.get(&pack.serial).map_or(now, |(last_space, _)| *last_space),
             last_report: now,
             archive_pack_count: None,
         };
@@ -171,9 +174,14 @@ impl Confirmations {
     }
 
     pub(crate) fn handle_tick(&mut self, scope: &mut Scope, capacity: &Capacity) {
+        self.refusals.retain(|_, (_, time)| scope.now - *time < SHORTAGE_TIMEOUT);
         while let Some(id) = self.retries.pop_expired(scope.now) {
             let Some(confirmation) = self.pending.get_mut(&id) else { continue };
             if let Err(error) = confirmation.check_feasibility(scope, capacity) {
+                if error == ConfirmationError::NoSpace {
+                    self.refusals
+                        .insert(confirmation.pack.serial, (confirmation.last_space, scope.now));
+                }
                 self.finish_confirmation(id, Err(error));
             } else {
                 self.progress_reports

@@ -485,6 +485,25 @@ fn upload_names_the_single_archive_when_a_tab_that_it_needs_has_only_last_replic
 }
 
 #[test]
+fn admitted_upload_that_does_not_fit_waits_for_evictions_only_once() {
+    let mut max_duration = Duration::ZERO;
+    for (quota_count, pack_count) in (12..16).flat_map(|count| [(count, 2), (count, 3)]) {
+        let mut cluster = Cluster::start(1, 4, quota_count * PACK_LENGTH);
+        cluster.start_enrolled_archive(200);
+        let refusal = (1..30).find_map(|title| {
+            let (start, uploader) =
+                (cluster.world.get_time(), cluster.start_upload(title, pack_count));
+            Some((cluster.finish_upload(uploader).err()?, cluster.world.get_time() - start))
+        });
+        let (error, duration) = refusal.unwrap();
+        assert!(error.to_string().contains("no space"), "{error}");
+        max_duration = max_duration.max(duration);
+    }
+    // A shorter duration means that no refused upload was admitted, so that nothing was tested.
+    assert!((seconds(20)..seconds(42)).contains(&max_duration), "refused after {max_duration:?}");
+}
+
+#[test]
 fn decoded_pack_never_leaves_another_pack_with_only_a_damaged_replica() {
     let mut cluster = Cluster::preload(3, 2, 10, 512 << 10);
     // The first title lacks two packs. The last packs of the second have two replicas.
