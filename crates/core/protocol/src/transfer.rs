@@ -70,8 +70,16 @@ pub struct EchoReply {
     pub sent_at: Timestamp,
     /// On the clock of the node that replies.
     pub remote_time: Timestamp,
-    /// The node could send more over further data channels.
-    pub has_spare_capacity: bool,
+    pub spare_capacity: SpareCapacity,
+}
+
+/// The reads for which a node could send more over further data channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SpareCapacity {
+    None,
+    /// `Priority::UrgentRepair`, at the expense of `Priority::Bulk`.
+    UrgentRepair,
+    All,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,8 @@ use blindcast_protocol::{
     ConnectionId, Priority, Timestamp,
     locate::{LocateMessage, RouterLoad},
     transfer::{
-        EchoReply, MAX_READ_DEADLINE, Probe, Read, ReadOrigin, RefusalReason, TransferMessage,
+        EchoReply, MAX_READ_DEADLINE, Probe, Read, ReadOrigin, RefusalReason, SpareCapacity,
+        TransferMessage,
     },
 };
 use blindcast_router_membership::{RelayBucket, Session, TokenBucket};
@@ -47,7 +48,11 @@ impl Delivery {
         mut message: TransferMessage,
     ) {
         if let TransferMessage::Echo { sent_at } = message {
-            let reply = EchoReply { sent_at, remote_time: context.now, has_spare_capacity: false };
+            let reply = EchoReply {
+                sent_at,
+                remote_time: context.now,
+                spare_capacity: SpareCapacity::None,
+            };
             return context.network.send_control(connection, TransferMessage::EchoReply(reply));
         }
         if let TransferMessage::Probe(Probe::Request { byte_count }) = message {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::{PackSerial, Stripe};
+use blindcast_format::{PackRef, PackSerial, Stripe};
 use blindcast_protocol::{
     RouterId, Timestamp,
     mesh::{DirectoryUpdate, Exclusion, GatewayRequest, Offer, TabRecord, TransferKey},
@@ -164,6 +164,7 @@ impl Sources {
         };
         SourceChoice::Copy(match choose_method(supply, is_recoverable) {
             None => return SourceChoice::None,
+            Some(Method::Parity) if has_queued_row(scope, serial) => return SourceChoice::None,
             Some(Method::Parity) => return SourceChoice::Parity(status),
             Some(Method::Parts) => CopySources::Parts(parts),
             Some(Method::Uploaders) => CopySources::Uploaders(uploaders),
@@ -198,6 +199,19 @@ impl Sources {
             scope.publish_update(DirectoryUpdate::AddTransfers { key, change: 1 });
         }
     }
+}
+
+/// Returns whether the pack's stripe has a row whose only holder is busy with last replicas. A decoding
+/// would delay those copies to read the same row, and would be in vain if that holder departed.
+fn has_queued_row(scope: &Scope, serial: PackSerial) -> bool {
+    let directory = &*scope.directory;
+    let is_queued = |row: &PackRef| {
+        let health = directory.get_pack(row.serial).health;
+        (health.replica_count, health.archive_count) == (1, 0)
+            && (directory.list_counted(row.serial))
+                .all(|holder| directory.transfers.is_sending_expedited(holder.address.id))
+    };
+    scope.catalog.get_stripe(serial).is_some_and(|stripe| stripe.list_packs().any(is_queued))
 }
 
 /// Returns whether all `sources` are holders that do not count.

@@ -33,6 +33,12 @@ const MIN_GAIN_RATIO: f64 = 1.08;
 /// Seconds over which the received rate is averaged.
 const AVERAGING_DURATION_S: f64 = 1.0;
 
+/// Seconds over which the readers' demand is averaged. A new copy shows within its first measurement.
+const DEMAND_AVERAGING_DURATION_S: f64 = 0.5;
+
+/// Share of repair's rate beyond which further channels gain urgent copies less than they cost.
+const MAX_URGENT_SHARE: f64 = 0.6;
+
 /// Share of the uplink at which viewers are served. The rest keeps the modem's queue empty, which
 /// would otherwise delay the handshakes of seeks.
 const PACED_UPLINK_SHARE: f64 = 0.92;
@@ -106,6 +112,8 @@ pub(crate) struct AccessLink {
     received_bytes_per_s: f64,
     /// The received rate when the window became full, or at its latest gain since.
     plateau_bytes_per_s: f64,
+    /// The rate at which readers request bytes above `Priority::Bulk`, at the time of the latest read.
+    urgent_demand: (f64, Timestamp),
     echo_at: Option<Timestamp>,
     /// The session and time of the latest echo.
     last_echo: Option<(ConnectionId, Timestamp)>,
@@ -132,6 +140,17 @@ impl AccessLink {
                         .upload_bytes_per_s
                         .is_some_and(|limit| uplink.reaches(limit as f64))
             })
+    }
+
+    /// Returns whether urgent repair could take much of the uplink from `Priority::Bulk`.
+    pub(crate) fn has_urgent_capacity(&self, now: Timestamp) -> bool {
+        let repair_bytes_per_s = self.get_egress_rate().repair_bytes_per_s as f64;
+        self.get_urgent_demand(now) < MAX_URGENT_SHARE * repair_bytes_per_s
+    }
+
+    fn get_urgent_demand(&self, now: Timestamp) -> f64 {
+        let (bytes_per_s, time) = self.urgent_demand;
+        bytes_per_s * (-(now - time).as_secs_f64() / DEMAND_AVERAGING_DURATION_S).exp()
     }
 
     /// Returns the queueing delay of the downlink that the latest echoes of all routers show.
@@ -219,7 +238,11 @@ impl AccessLink {
     }
 
     /// Records that a reader has requested `byte_count` bytes from the node.
-    pub(crate) fn record_read(&mut self, priority: Priority, byte_count: u64) {
+    pub(crate) fn record_read(&mut self, now: Timestamp, priority: Priority, byte_count: u64) {
+        if priority < Priority::Bulk {
+            let added_rate = byte_count as f64 / DEMAND_AVERAGING_DURATION_S;
+            self.urgent_demand = (self.get_urgent_demand(now) + added_rate, now);
+        }
         let Some([uplink, _]) = &mut self.controllers else { return };
         uplink.has_repair_read |= priority.is_repair();
         if priority <= Priority::Seek {

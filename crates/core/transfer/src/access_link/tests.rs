@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
+use blindcast_protocol::transfer::SpareCapacity;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{delay::QueueDelay, *};
@@ -70,7 +71,7 @@ fn run_home(home: &Home, period_ms: Range<u64>) -> Outcome {
             let reply = EchoReply {
                 sent_at: now,
                 remote_time: get_time(remote_ms),
-                has_spare_capacity: false,
+                spare_capacity: SpareCapacity::None,
             };
             replies.push_back((remote_ms + draw_delay_ms(), session, reply));
         }
@@ -79,7 +80,7 @@ fn run_home(home: &Home, period_ms: Range<u64>) -> Outcome {
         }
         let repair_limit = link.get_egress_rate().repair_bytes_per_s as f64;
         let repair_bytes = repair_limit.min(home.max_read_mbit_s * MBIT_S) / 1000.0;
-        link.record_read(Priority::Bulk, repair_bytes as u64);
+        link.record_read(now, Priority::Bulk, repair_bytes as u64);
         sent_bytes += repair_bytes;
         queue_ms += repair_bytes / bytes_per_ms - 1.0;
         if home.upload_ms.contains(&now_ms) {

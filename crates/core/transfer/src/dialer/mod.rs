@@ -10,7 +10,6 @@ mod reachability;
 
 use std::time::Duration;
 
-use blindcast_format::PeerId;
 use blindcast_protocol::{
     ConnectionId, Outbox, Timestamp,
     nat::NatBehavior,
@@ -63,7 +62,6 @@ struct ChannelMeasurement {
     relay_rtt: Option<Duration>,
     /// The lowest sample.
     rtt: Option<Duration>,
-    has_spare_capacity: bool,
 }
 
 /// An outgoing channel, open or not.
@@ -147,7 +145,6 @@ impl Dialer {
                 self.measurements.entry(channel.connection).or_insert(ChannelMeasurement {
                     relay_rtt: (source.rtt_ms > 0).then_some(relay_rtt),
                     rtt: None,
-                    has_spare_capacity: false,
                 });
             DialedChannel {
                 connection: channel.connection,
@@ -158,33 +155,10 @@ impl Dialer {
         dialed.collect()
     }
 
-    /// Returns how many further channels the copy of a last replica may open.
-    pub(crate) fn count_urgent_channels(&self) -> usize {
-        MAX_URGENT_OUTGOING_COUNT.saturating_sub(self.channels.list_outgoing().count())
-    }
-
-    /// Returns how many further channels a copy may open to `peer`. If the peer was busy, asks it again.
-    pub(crate) fn count_spare_channels(
-        &self,
-        now: Timestamp,
-        peer: PeerId,
-        outbox: &mut Outbox,
-    ) -> usize {
-        let mut channels = self.channels.list_outgoing().filter(|(id, _)| *id == peer);
-        let Some((_, newest)) =
-            channels.next_back().filter(|(_, status)| status.connecting_since.is_none())
-        else {
-            return 0;
-        };
-        if self
-            .measurements
-            .get(&newest.connection)
-            .is_some_and(|measurement| measurement.has_spare_capacity)
-        {
-            return MAX_OUTGOING_COUNT.saturating_sub(self.channels.list_outgoing().count());
-        }
-        outbox.send_control(newest.connection, TransferMessage::Echo { sent_at: now });
-        0
+    /// Returns how many further parallel channels a fetch may open.
+    pub(crate) fn count_spare_channels(&self, is_urgent: bool) -> usize {
+        let max_count = if is_urgent { MAX_URGENT_OUTGOING_COUNT } else { MAX_OUTGOING_COUNT };
+        max_count.saturating_sub(self.channels.list_outgoing().count())
     }
 
     /// Returns the prepared offers and open channels that a change of the public address has made useless.
@@ -244,7 +218,6 @@ impl Dialer {
         let measurement = self.measurements.get_mut(&connection)?;
         // The peer may have altered `sent_at`.
         let sample = now - reply.sent_at.max(self.channels.get_answer_time(connection)?);
-        measurement.has_spare_capacity = reply.has_spare_capacity;
         if let (None, Some(relay_rtt)) = (measurement.rtt, measurement.relay_rtt) {
             self.rtt_ratio.record_sample(sample, relay_rtt);
         }

@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{Priority, Timestamp, transfer::TransferMessage};
+use blindcast_protocol::{
+    ConnectionId, Priority, Timestamp,
+    transfer::{SpareCapacity, TransferMessage},
+};
 
 use super::Endpoint;
 use crate::FetchId;
@@ -19,10 +22,18 @@ const MEASUREMENT_DURATION: Duration = Duration::from_millis(1500);
 const MIN_REMAINING_DURATION: Duration = Duration::from_secs(6);
 
 /// The verified bytes of a fetch at the start of a measurement.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) struct Checkpoint {
-    pub(super) time: Timestamp,
-    pub(super) verified_bytes: u64,
+    time: Timestamp,
+    verified_bytes: u64,
+    /// The channels whose peers were then asked for their spare capacity, and have not answered.
+    queried_channels: Vec<ConnectionId>,
+}
+
+impl Checkpoint {
+    pub(super) fn new(time: Timestamp, verified_bytes: u64) -> Self {
+        Self { time, verified_bytes, queried_channels: Vec::new() }
+    }
 }
 
 impl Endpoint {
@@ -41,42 +52,69 @@ impl Endpoint {
         }
     }
 
-    /// Doubles the channels to each source that has spare capacity, if `fetch` is slow although the
-    /// downlink is not saturated. Urgent repair precedes the copies that keep a source busy, so it
-    /// quadruples its channels to any source.
-    pub(super) fn add_parallel_channels(&mut self, now: Timestamp, fetch: FetchId) {
+    /// Asks the sources of `fetch` for their spare capacity, if it is slow although the downlink is not
+    /// saturated.
+    pub(super) fn measure_bulk_rate(&mut self, now: Timestamp, fetch: FetchId) {
         let is_saturated = self.get_download_status().is_saturated;
         let Some(active) = self.fetches.get_mut(&fetch).filter(|active| active.deadline.is_none())
         else {
             return;
         };
-        let current = Checkpoint { time: now, verified_bytes: active.verified_bytes };
         if now - active.checkpoint.time < MEASUREMENT_DURATION {
             return;
         }
-        let previous = std::mem::replace(&mut active.checkpoint, current);
-        self.measure_downlink_queue(now);
-        let active = &self.fetches[&fetch];
-        let bytes_per_s = (current.verified_bytes - previous.verified_bytes) as f64
+        let previous =
+            std::mem::replace(&mut active.checkpoint, Checkpoint::new(now, active.verified_bytes));
+        let bytes_per_s = (active.verified_bytes - previous.verified_bytes) as f64
             / (now - previous.time).as_secs_f64();
         let missing_bytes = active.total_bytes.saturating_sub(active.verified_bytes);
-        if is_saturated
-            || missing_bytes as f64 <= bytes_per_s * MIN_REMAINING_DURATION.as_secs_f64()
+        if !is_saturated
+            && missing_bytes as f64 > bytes_per_s * MIN_REMAINING_DURATION.as_secs_f64()
         {
-            return;
+            for source in &active.sources.holders {
+                let channels = self.dialer.channels.list_outgoing();
+                let channels = Vec::from_iter(channels.filter(|(id, _)| *id == source.get_id()));
+                if let Some((_, newest)) = channels.last()
+                    && newest.connecting_since.is_none()
+                    && channels.len() < MAX_SOURCE_CHANNEL_COUNT
+                {
+                    let echo = TransferMessage::Echo { sent_at: now };
+                    self.outbox.send_control(newest.connection, echo);
+                    active.checkpoint.queried_channels.push(newest.connection);
+                }
+            }
+            self.add_missing_paths(now, fetch);
         }
-        for source in &active.sources.holders {
-            let peer = source.get_id();
-            let count = self.dialer.channels.list_outgoing().filter(|(id, _)| *id == peer).count();
-            if (1..MAX_SOURCE_CHANNEL_COUNT).contains(&count) {
-                let added_count = match active.priority {
-                    Priority::UrgentRepair => (3 * count).min(self.dialer.count_urgent_channels()),
-                    _ => count.min(self.dialer.count_spare_channels(now, peer, &mut self.outbox)),
-                };
+        self.measure_downlink_queue(now);
+    }
+
+    /// Doubles the channels to the peer of `connection` for a fetch that has asked it, or quadruples
+    /// them for urgent repair. Without `spare_capacity` they would only cause duplicate requests.
+    pub(super) fn add_parallel_channels(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        spare_capacity: SpareCapacity,
+    ) {
+        let Some(peer) = self.dialer.channels.get_peer(connection) else { return };
+        let count = self.dialer.channels.list_outgoing().filter(|(id, _)| *id == peer).count();
+        let mut extended_fetches = Vec::new();
+        for (&fetch, active) in &mut self.fetches {
+            let queries = active.checkpoint.queried_channels.extract_if(.., |id| *id == connection);
+            let is_urgent = active.priority == Priority::UrgentRepair;
+            let (factor, min_capacity) =
+                if is_urgent { (3, SpareCapacity::UrgentRepair) } else { (1, SpareCapacity::All) };
+            if queries.count() > 0
+                && spare_capacity >= min_capacity
+                && let Some(source) =
+                    active.sources.holders.iter().find(|holder| holder.get_id() == peer)
+            {
+                let added_count = (factor * count).min(self.dialer.count_spare_channels(is_urgent));
                 let count = MAX_SOURCE_CHANNEL_COUNT.min(count + added_count);
                 self.dialer.connect(now, source, count, &self.sessions, &mut self.outbox);
+                extended_fetches.push(fetch);
             }
         }
-        self.add_missing_paths(now, fetch);
+        extended_fetches.into_iter().for_each(|fetch| self.add_missing_paths(now, fetch));
     }
 }

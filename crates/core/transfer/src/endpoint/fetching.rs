@@ -276,7 +276,7 @@ impl Endpoint {
                 corrupt_count: 0,
                 total_bytes: verified_bytes + missing_bytes,
                 verified_bytes,
-                checkpoint: Checkpoint { time: now, verified_bytes },
+                checkpoint: Checkpoint::new(now, verified_bytes),
                 priority,
                 slices,
             },
@@ -320,7 +320,7 @@ impl Endpoint {
             match event {
                 FetchEvent::Slice { fetch, slice } => {
                     self.collect_slice(now, fetch, slice);
-                    self.add_parallel_channels(now, fetch);
+                    self.measure_bulk_rate(now, fetch);
                 }
                 FetchEvent::Completed { fetch, report } => {
                     if let Some(active) = self.fetches.remove(&fetch) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_protocol::{
     ConnectionId, Output, Timestamp,
-    transfer::{EchoReply, TransferMessage},
+    transfer::{EchoReply, SpareCapacity, TransferMessage},
 };
 
 use super::{Endpoint, EndpointEvent};
@@ -89,9 +89,15 @@ impl Endpoint {
         connection: ConnectionId,
         sent_at: Timestamp,
     ) {
-        let has_spare_capacity =
-            !self.access_link.is_uplink_saturated() && self.dialer.channels.has_spare_incoming();
-        let reply = EchoReply { sent_at, remote_time: now, has_spare_capacity };
+        let has_spare_channels = self.dialer.channels.has_spare_incoming();
+        let spare_capacity = if !self.access_link.is_uplink_saturated() && has_spare_channels {
+            SpareCapacity::All
+        } else if self.access_link.has_urgent_capacity(now) {
+            SpareCapacity::UrgentRepair
+        } else {
+            SpareCapacity::None
+        };
+        let reply = EchoReply { sent_at, remote_time: now, spare_capacity };
         self.outbox.send_control(connection, TransferMessage::EchoReply(reply));
     }
 
@@ -105,10 +111,10 @@ impl Endpoint {
             self.fetcher.record_rtt(connection, rtt);
         }
         if self.dialer.channels.contains(connection) {
-            if !reply.has_spare_capacity {
+            if reply.spare_capacity != SpareCapacity::All {
                 self.fetcher.record_busy_server(now, connection);
             }
-            return;
+            return self.add_parallel_channels(now, connection, reply.spare_capacity);
         }
         if !self.access_link.handle_echo(now, connection, reply, self.get_counters(now)) {
             return;

@@ -58,7 +58,7 @@ impl Endpoint {
         }
         self.record_transfer(now);
         let byte_count = u64::from(read.get_block_count()) * u64::from(BLOCK_LENGTH);
-        self.access_link.record_read(read.priority, byte_count);
+        self.access_link.record_read(now, read.priority, byte_count);
         self.access_link.record_reader(now, connection);
         match read.origin {
             ReadOrigin::Store

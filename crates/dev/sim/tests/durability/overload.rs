@@ -1,7 +1,18 @@
 //! Repair that needs far more than its sources can send at once.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
+use blindcast_protocol::{
+    Message,
+    signal::{SignalBody, SignalMessage},
+    storage::{GatewayMessage, StorageMessage},
+};
 use blindcast_sim::AccessLink;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -70,6 +81,70 @@ fn restores_four_packs_although_every_tab_is_full() {
     let duration = cluster.wait_until(seconds(120), |counts| !counts.contains(&0));
     println!("lost packs: {duration:?}");
     assert_eq!(cluster.count_failed_attempts(), 0);
+}
+
+/// Counts the messages that `is_counted` accepts among those that the cluster's tabs receive from now on.
+fn count_received_messages(
+    cluster: &mut Cluster,
+    is_counted: fn(&Message) -> bool,
+) -> impl Fn() -> usize + use<> {
+    let count = Arc::new(AtomicUsize::new(0));
+    for &tab in &cluster.tabs {
+        let count = count.clone();
+        cluster.world.intercept_received(tab, move |_, message| {
+            count.fetch_add(is_counted(message).into(), Ordering::Relaxed);
+            true
+        });
+    }
+    move || count.load(Ordering::Relaxed)
+}
+
+#[test]
+fn decoding_waits_until_the_last_replicas_of_its_stripe_are_copied() {
+    let (mut cluster, lost_pack) = (Cluster::preload(3, 1, 100, 2 << 20), 5);
+    let [holders, lost_holders] = [false, true].map(|is_lost| {
+        [(); 3].map(|()| {
+            cluster.start_holder(create_link(30.0), 0, |pack| (pack == lost_pack) == is_lost)
+        })
+    });
+    cluster.add_tabs(6, GIB);
+    cluster.world.run_for(seconds(20));
+    let count_orders = count_received_messages(&mut cluster, |message| {
+        matches!(message, Message::Storage(StorageMessage::FromGateway(GatewayMessage::Decode(_))))
+    });
+    cluster.close_tabs(&holders[1..]);
+    cluster.world.run_for(seconds(2));
+    cluster.close_tabs(&lost_holders);
+    let count_last = |counts: &[usize]| counts.iter().filter(|count| **count == 1).count();
+    cluster.wait_until(seconds(90), |counts| count_last(counts) <= 1);
+    assert_eq!(count_orders(), 0, "a decoding competed with the last replicas");
+    assert!(cluster.list_replica_counts().contains(&0));
+    cluster.wait_for_three_replicas(seconds(60));
+}
+
+/// Leaves 12 packs of 16 MB on one tab with `link`. Returns the channels that it is offered for each copy.
+fn measure_channels_per_copy(link: AccessLink) -> f64 {
+    let mut cluster = Cluster::preload(3, 1, 170, 16 << 20);
+    let holders = [(); 3].map(|()| cluster.start_holder(link, 0, |_| true));
+    for _ in 0..24 {
+        cluster.start_holder(link, GIB, |_| false);
+    }
+    cluster.world.run_for(seconds(20));
+    let count_offers = count_received_messages(&mut cluster, |message| {
+        matches!(message, Message::Signal(SignalMessage { body: SignalBody::Offer(_), .. }))
+    });
+    cluster.close_tabs(&holders[1..]);
+    cluster.world.run_for(seconds(15));
+    let copy_count =
+        cluster.sum_statistic(|repair| repair.active_copy_count + repair.copied_pack_count);
+    count_offers() as f64 / copy_count as f64
+}
+
+#[test]
+fn last_replicas_open_parallel_channels_only_if_their_source_could_send_more() {
+    let lossy_link = AccessLink { rtt_s: 0.075, loss_ratio: 0.005, ..create_link(30.0) };
+    let [saturated, lossy] = [create_link(30.0), lossy_link].map(measure_channels_per_copy);
+    assert!(saturated < 1.5 && lossy > 2.0, "channels per copy: {saturated} and {lossy}");
 }
 
 #[test]
