@@ -27,8 +27,11 @@ const SECOND_SLOW_HOLDER_WEIGHT: f32 = 1.0;
 /// Weight of the tab's used quota, over its uplink relative to the mean.
 const FILL_WEIGHT: f32 = 0.4;
 
-/// The same for a pack with two replicas, whose repair has no faster source to turn to.
+/// The same where the tab is likely to become the pack's only source.
 const SOLE_SOURCE_FILL_WEIGHT: f32 = 4.0;
+
+/// Share of the quota that is then added to the used one, so that of two empty tabs the faster wins.
+const SOLE_SOURCE_FILL_OFFSET: f32 = 0.125;
 
 /// Weight of the inverse of the tab's free share, which keeps space for bursts on fast tabs too.
 const HEADROOM_WEIGHT: f32 = 0.2;
@@ -107,11 +110,14 @@ impl UplinkProfile {
     pub(crate) fn compute_cost(&self, holders: &HolderSet, candidate: &Candidate) -> f32 {
         let relative_uplink = get_useful_uplink(candidate.uplink_kbit_s.max(1))
             / self.get_mean_kbit_s().max(1) as f32;
-        let fill_weight =
-            if holders.waived_count > 0 { SOLE_SOURCE_FILL_WEIGHT } else { FILL_WEIGHT };
+        let fill_cost = if holders.waived_count > 0 || holders.is_repair_behind {
+            SOLE_SOURCE_FILL_WEIGHT * (candidate.fill_ratio + SOLE_SOURCE_FILL_OFFSET)
+        } else {
+            FILL_WEIGHT * candidate.fill_ratio
+        };
         self.compute_uplink_cost(holders, candidate.uplink_kbit_s)
             + UNREACHED_WEIGHT * holders.compute_unreached_ratio(candidate.nat)
-            + fill_weight * candidate.fill_ratio / relative_uplink
+            + fill_cost / relative_uplink
             + HEADROOM_WEIGHT / (1.0 - candidate.fill_ratio).max(f32::EPSILON)
             + LOAD_WEIGHT * candidate.load_ratio
             + DEPARTURE_WEIGHT * candidate.departure_ratio
@@ -144,6 +150,8 @@ impl UplinkProfile {
 pub(crate) struct HolderSet {
     /// The number by which the pack's target is below `REPLICA_COUNT`.
     waived_count: usize,
+    /// The pack may lose further holders before it is copied again.
+    is_repair_behind: bool,
     uplink_sum: f32,
     min_uplink_kbit_s: Option<u32>,
     count: usize,
@@ -152,8 +160,8 @@ pub(crate) struct HolderSet {
 
 impl HolderSet {
     /// Returns the empty set of a pack that is kept on `target_count` tabs.
-    pub(crate) fn new(target_count: usize) -> Self {
-        Self { waived_count: REPLICA_COUNT - target_count, ..Self::default() }
+    pub(crate) fn new(target_count: usize, is_repair_behind: bool) -> Self {
+        Self { waived_count: REPLICA_COUNT - target_count, is_repair_behind, ..Self::default() }
     }
 
     /// Returns the share of the kinds of viewers behind NATs that reach neither a holder nor `nat`.
@@ -201,6 +209,24 @@ mod tests {
     use super::*;
 
     const UPLINKS_KBIT_S: [u32; 4] = [3_000, 10_000, 30_000, 100_000];
+
+    #[test]
+    fn slow_tab_gets_the_third_replica_of_fast_holders_unless_repair_is_behind() {
+        let tabs = [10_000, 30_000, 30_000, 100_000].map(|uplink_kbit_s| (uplink_kbit_s, 100));
+        let profile = UplinkProfile::compute(tabs.into(), 300);
+        let choose_third = |is_repair_behind| {
+            let mut holders = HolderSet::new(REPLICA_COUNT, is_repair_behind);
+            holders.add(30_000, NatProfile::default());
+            holders.add(100_000, NatProfile::default());
+            tabs.map(|(uplink_kbit_s, _)| uplink_kbit_s).into_iter().min_by_key(|&uplink_kbit_s| {
+                let (nat, fill_ratio, load_ratio, departure_ratio) = Default::default();
+                let tab = Candidate { uplink_kbit_s, nat, fill_ratio, load_ratio, departure_ratio };
+                profile.compute_cost(&holders, &tab).to_bits()
+            })
+        };
+        assert_eq!(choose_third(false), Some(10_000));
+        assert!(choose_third(true) >= Some(30_000));
+    }
 
     #[test]
     fn slower_holders_never_get_a_slower_third_one() {

@@ -11,7 +11,7 @@ use blindcast_protocol::{
     },
     storage::{CopySources, REPLICA_COUNT},
 };
-use blindcast_router_directory::{Directory, SCAN_INTERVAL, Scope};
+use blindcast_router_directory::{Directory, PackState, SCAN_INTERVAL, Scope};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -30,6 +30,9 @@ pub(super) const MAX_RELAYED_COUNT: usize = 2;
 
 /// Tabs whose free slots are advertised. They suffice for one tick.
 const ADVERTISED_TAB_COUNT: usize = 256;
+
+/// Missing replicas per tab beyond which copies wait for their sources. Ordinary churn leaves about two.
+const MAX_BACKLOG_PER_TAB: u64 = 8;
 
 /// Time for which evicted space is kept for copies like the one that caused the eviction.
 const RESERVATION_DURATION: Duration = Duration::from_secs(10);
@@ -199,7 +202,10 @@ impl Destinations {
         filter: TabFilter,
     ) -> Result<PeerId, PlacementOutcome> {
         let (pack, serial, directory) = (placement.pack, placement.pack.serial, &*scope.directory);
-        let mut holders = HolderSet::new(directory.get_sufficient_count(serial));
+        let backlog_count = directory.get_packs().get_totals(PackState::Saved).missing_replica_count;
+        let is_repair_behind = placement.is_urgent
+            || backlog_count > MAX_BACKLOG_PER_TAB * directory.get_tab_count() as u64;
+        let mut holders = HolderSet::new(directory.get_sufficient_count(serial), is_repair_behind);
         for holder in directory.list_counted(serial) {
             holders.add(holder.uplink_kbit_s, holder.nat);
         }
