@@ -11,7 +11,7 @@ use blindcast_protocol::{
 };
 
 use super::Endpoint;
-use crate::FetchId;
+use crate::{FetchId, access_link::CONGESTED_QUEUE_S};
 
 const MAX_SOURCE_CHANNEL_COUNT: usize = 6;
 
@@ -97,6 +97,9 @@ impl Endpoint {
         spare_capacity: SpareCapacity,
     ) {
         let Some(peer) = self.dialer.channels.get_peer(connection) else { return };
+        // A very slow downlink has a queue long before it counts as saturated, and loses its sessions
+        // to the first requests of further channels.
+        let has_queue = self.access_link.get_downlink_queue_s() >= CONGESTED_QUEUE_S;
         let count = self.dialer.channels.list_outgoing().filter(|(id, _)| *id == peer).count();
         let mut extended_fetches = Vec::new();
         for (&fetch, active) in &mut self.fetches {
@@ -105,6 +108,7 @@ impl Endpoint {
             let (factor, min_capacity) =
                 if is_urgent { (3, SpareCapacity::UrgentRepair) } else { (1, SpareCapacity::All) };
             if queries.count() > 0
+                && !has_queue
                 && spare_capacity >= min_capacity
                 && let Some(source) =
                     active.sources.holders.iter().find(|holder| holder.get_id() == peer)
