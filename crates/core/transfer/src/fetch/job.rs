@@ -346,7 +346,7 @@ impl Job {
                 _ => state.clear_queue(&mut self.units),
             };
         }
-        if reason == RefusalReason::Missing && role != PathRole::Direct && self.is_seek() {
+        if reason == RefusalReason::Missing && role != PathRole::Direct && self.is_interactive {
             events.push_back(FetchEvent::UpstreamMissing { fetch: self.id });
         }
         let is_missing = reason == RefusalReason::Missing && origin == ReadOrigin::Store;

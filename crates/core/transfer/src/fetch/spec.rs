@@ -72,7 +72,7 @@ pub enum FetchEvent {
     CapabilityExpired {
         fetch: FetchId,
     },
-    /// A router has found no holder of a seek's hot pack.
+    /// A router has found no holder of a hot pack that a viewer waits for.
     UpstreamMissing {
         fetch: FetchId,
     },
