@@ -7,7 +7,7 @@ use blindcast_protocol::{
     RequestId, RouterId, Timestamp,
     mesh::{Risk, TaskId, TransferKey},
 };
-use blindcast_router_directory::{PackHealth, SCAN_INTERVAL};
+use blindcast_router_directory::{LOST_RISK, PackHealth, SCAN_INTERVAL};
 use rustc_hash::FxHashMap;
 
 /// The position of a task in the queue.
@@ -61,6 +61,8 @@ pub(crate) struct Task {
     pub(crate) is_decoded: bool,
     pub(crate) attempt: Option<Attempt>,
     pub(crate) failure_count: u8,
+    /// One of those failures was a copy that left a slow tab.
+    pub(crate) has_moved: bool,
     pub(crate) rejection_count: u8,
     /// The latest result of `count_corrupt_replicas`.
     pub(crate) corrupt_count: u8,
@@ -78,6 +80,11 @@ impl Task {
     /// Returns whether gateways have answered nothing but `NoSpace` for longer than their loads lag.
     pub(crate) fn has_shortage(&self, now: Timestamp) -> bool {
         self.shortage_start.is_some_and(|start| now - start > SCAN_INTERVAL)
+    }
+
+    /// Returns whether the failures suggest other sources. One slow tab does not justify a decoding.
+    pub(crate) fn has_source_failure(&self) -> bool {
+        self.failure_count > u8::from(self.has_moved && self.get_risk() == LOST_RISK)
     }
 
     pub(crate) fn get_risk(&self) -> Risk {

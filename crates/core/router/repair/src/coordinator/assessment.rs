@@ -118,6 +118,7 @@ pub(super) fn update_task(
                 is_decoded: false,
                 attempt: previous.and_then(|task| task.attempt),
                 failure_count: 0,
+                has_moved: false,
                 rejection_count: 0,
                 corrupt_count,
                 skips_block_repair: false,

@@ -51,7 +51,7 @@ impl Coordinator {
         let choice = self.sources.choose_sources(
             scope,
             id.serial,
-            task.failure_count > 0,
+            task.has_source_failure(),
             !skips_block_repair,
         );
         match choice {

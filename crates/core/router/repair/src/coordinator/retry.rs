@@ -65,7 +65,7 @@ pub(super) fn record_failure(task: &mut Task, is_fallback: bool) -> Duration {
 /// Counts a copy that a gateway ended because its tab was too slow, and returns the delay.
 pub(super) fn record_slow_copy(task: &mut Task) -> Duration {
     task.failure_count = task.failure_count.saturating_add(1);
-    (task.rejection_count, task.fast_shortage_start) = (0, None);
+    (task.has_moved, task.rejection_count, task.fast_shortage_start) = (true, 0, None);
     MIN_RETRY_DELAY
 }
 

@@ -202,7 +202,8 @@ impl Destinations {
         filter: TabFilter,
     ) -> Result<PeerId, PlacementOutcome> {
         let (pack, serial, directory) = (placement.pack, placement.pack.serial, &*scope.directory);
-        let backlog_count = directory.get_packs().get_totals(PackState::Saved).missing_replica_count;
+        let backlog_count =
+            directory.get_packs().get_totals(PackState::Saved).missing_replica_count;
         let is_repair_behind = placement.is_urgent
             || backlog_count > MAX_BACKLOG_PER_TAB * directory.get_tab_count() as u64;
         let mut holders = HolderSet::new(directory.get_sufficient_count(serial), is_repair_behind);
