@@ -552,7 +552,7 @@ impl Storefront {
         requests.collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    async fn send_revocation(&self, title: TitleId, rental: RentalId) -> ApiResult<()> {
+    pub(crate) async fn send_revocation(&self, title: TitleId, rental: RentalId) -> ApiResult<()> {
         let (_, revision) = self.read_revision(title).await?;
         let delegation =
             Box::new(revision.issuer.delegation.clone().expect("a revision is delegated"));

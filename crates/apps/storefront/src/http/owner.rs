@@ -1,5 +1,7 @@
 //! Signed requests from owners.
 
+use std::time::Duration;
+
 use axum::{Json, body::Bytes, extract::State};
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_listing::{
@@ -56,6 +58,10 @@ pub(super) async fn handle_request(
             is_restoration =
                 check_publication(&storefront, signer, title_id, publication, current.as_deref())
                     .await?;
+            if current.is_some() {
+                // The routers may have changes of its showing that a restore has lost.
+                storefront.check_title(title_id, Duration::ZERO).await?;
+            }
             if let Some(image) = &publication.poster {
                 scaled_posters = acquire_scaler().await.scale_poster(image.clone()).await?;
             }
@@ -79,15 +85,24 @@ pub(super) async fn handle_request(
         if !action.is_read_only() {
             store.record_nonce(nonce)?;
         }
+        let showing = store.find_showing(title_id)?.filter(|_| is_publication);
         let reply = apply_action(&state, store, title_id, action.clone(), is_restoration)?;
-        store.add_scaled_posters(title_id, &scaled_posters).map(|()| reply)
+        store.add_scaled_posters(title_id, &scaled_posters)?;
+        let marker = showing.map_or(Ok(None), |showing| store.find_showing_marker(showing.id))?;
+        Ok((reply, marker))
     };
-    let mut reply = match is_publication {
+    let (mut reply, marker) = match is_publication {
         true => storefront.database.transact_exclusively(apply_request).await?,
         false => storefront.database.transact(apply_request).await?,
     };
     if let Some(denial) = denial {
         reply["denial"] = json!(denial);
+    }
+    // It precedes the reply and the revocations of the tickets. After a failure it stays queued.
+    if let Some(marker) = marker
+        && let Err(error) = storefront.send_revocation(title_id, marker).await
+    {
+        tracing::warn!(?error, %title_id, "the routers lack the change of a showing");
     }
     if revoked_id.is_some() {
         storefront.send_revocations(revoked_id).await?;

@@ -15,6 +15,7 @@ mod restoration;
 mod revocations;
 mod search;
 mod seats;
+mod showing_markers;
 mod showings;
 mod sqlite;
 mod subtitles;

@@ -46,7 +46,7 @@ pub(super) enum Origin<'a> {
 }
 
 impl Store<'_> {
-    fn derive_public_id(&self, context: &str, message: &[u8]) -> RentalId {
+    pub(super) fn derive_public_id(&self, context: &str, message: &[u8]) -> RentalId {
         let mac = self.compute_mac(context, message);
         RentalId(*mac.as_bytes().first_chunk().expect("a MAC is longer than a rental ID"))
     }
@@ -141,7 +141,7 @@ impl Store<'_> {
     }
 
     /// Does nothing if the set has `id`.
-    fn queue_revocation(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
+    pub(super) fn queue_revocation(&self, title_id: TitleId, id: RentalId) -> ApiResult<()> {
         let sql = "INSERT INTO revocations VALUES (?, ?, FALSE) ON CONFLICT DO NOTHING";
         self.execute(sql, (title_id.to_string(), id.to_string())).map(drop)
     }
@@ -271,16 +271,18 @@ impl Store<'_> {
         let confirmed_ids =
             self.query_rows(sql, [title_id.to_string()], |row| parse_column(row, "public_id"))?;
         let confirmed_ids = BTreeSet::from_iter(confirmed_ids);
-        for &id in router_ids.difference(&confirmed_ids) {
+        let new_ids = Vec::from_iter(router_ids.difference(&confirmed_ids).copied());
+        for &id in &new_ids {
             self.set_revocation_state(title_id, id, true)?;
         }
-        for &id in router_ids.difference(&confirmed_ids) {
+        for &id in &new_ids {
             for id in
                 [id, get_refund_marker(id), get_replacement_marker(id), strip_event_marker(id)]
             {
                 self.apply_revocation(title_id, id)?;
             }
         }
+        self.apply_showing_markers(title_id, &new_ids)?;
         Ok(&confirmed_ids - router_ids)
     }
 

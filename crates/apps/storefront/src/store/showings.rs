@@ -36,7 +36,7 @@ pub(crate) struct Showing {
 }
 
 impl Showing {
-    fn from_row(row: &Row) -> ApiResult<Self> {
+    pub(super) fn from_row(row: &Row) -> ApiResult<Self> {
         Ok(Self {
             id: row.get("id")?,
             title_id: parse_column(row, "title_id")?,
@@ -156,7 +156,11 @@ impl Store<'_> {
                 "a showing cannot move from {FINAL_PERIOD_S} s before its start; cancel it to refund its tickets"
             )));
         }
-        if is_moved { self.move_showing(showing, start_s) } else { Ok(()) }
+        if is_moved {
+            self.move_showing(showing, start_s)?;
+            self.queue_showing_marker(showing)?;
+        }
+        Ok(())
     }
 
     fn add_showing(&self, title: &StoredTitle, start_s: u64, time_zone: &str) -> ApiResult<()> {
@@ -186,7 +190,7 @@ impl Store<'_> {
     }
 
     /// The key is replaced, so that no link which was sealed for the previous start ever opens.
-    fn move_showing(&self, showing: &Showing, start_s: u64) -> ApiResult<()> {
+    pub(super) fn move_showing(&self, showing: &Showing, start_s: u64) -> ApiResult<()> {
         let sql = "UPDATE showings SET starts_at = ?, release_key = ?, move_count = move_count + 1 WHERE id = ?";
         self.execute(sql, (start_s, rand::random::<[u8; 32]>(), showing.id))?;
         // No ticket starts before its purchase, which is `delay_s` before its present start.
@@ -237,9 +241,10 @@ impl Store<'_> {
     }
 
     /// Unlists the title, which would otherwise be on sale at once.
-    fn cancel_showing(&self, showing: &Showing) -> ApiResult<()> {
+    pub(super) fn cancel_showing(&self, showing: &Showing) -> ApiResult<()> {
         self.execute("UPDATE showings SET is_canceled = TRUE WHERE id = ?", [showing.id])?;
         self.execute("DELETE FROM seats WHERE showing_id = ?", [showing.id])?;
+        self.queue_showing_marker(showing)?;
         self.refund_tickets(showing, None)?;
         self.unlist_title(showing.title_id)
     }

@@ -1,5 +1,7 @@
 //! Tickets, seats and the time of their keys.
 
+use std::collections::BTreeSet;
+
 use blindcast_keys::Link;
 use blindcast_listing::ShowingChange;
 
@@ -49,6 +51,15 @@ impl Fixture {
 
     fn settle_at(&self, now_s: u64, payment: &Payment) {
         self.database.transact_at(now_s, |store| store.settle_order(payment)).unwrap();
+    }
+
+    /// The routers have all revocations that were queued before the restore.
+    fn restore_and_merge_revocations(self, now_s: u64) -> Self {
+        let router_ids = BTreeSet::from_iter(self.list_pending_ids());
+        let fixture = self.restore_backup();
+        let merge = |store: &Store| store.merge_revocations(TITLE_ID, &router_ids);
+        fixture.database.transact_at(now_s, merge).unwrap();
+        fixture
     }
 
     fn count_tickets(&self) -> u64 {
@@ -239,6 +250,40 @@ fn cancellation_refunds_tickets_and_open_orders_and_puts_nothing_on_sale() {
         fixture.change_listing(change_offers("")).unwrap();
         fixture.claim_offer(now_s, OTHER_VIEWER, "film", Some(&code)).unwrap();
     }
+}
+
+#[test]
+fn routers_copy_restores_a_cancellation_even_after_the_showings_end() {
+    for (now_s, has_ticket) in [(20, false), (20, true), (2 * START_S, false)] {
+        let fixture = Fixture::create_with_showing(Some(5));
+        let (id, _) = (fixture.get_showing().id, has_ticket.then(|| fixture.pay_offer("film")));
+        fixture.save_backup();
+        fixture.change_showing(5, create_schedule(Some(3 * START_S), None)).unwrap();
+        fixture.change_showing(10, ShowingChange::Cancel).unwrap();
+        let fixture = fixture.restore_and_merge_revocations(now_s);
+        assert!(fixture.transact(|store| store.find_showing_by_id(id)).is_none());
+        assert_eq!(fixture.order_ticket(now_s, 1), Err(ApiError::NotFound("offer")));
+        assert_eq!(fixture.list_refund_reasons().len(), usize::from(has_ticket));
+    }
+}
+
+#[test]
+fn routers_copy_restores_the_last_move_and_never_undoes_a_later_one() {
+    let fixture = Fixture::create_with_showing(None);
+    fixture.save_backup();
+    for start_s in [4 * START_S, 3 * START_S] {
+        fixture.change_showing(10, create_schedule(Some(start_s), None)).unwrap();
+    }
+    let router_ids = BTreeSet::from_iter(fixture.list_pending_ids());
+    let fixture = fixture.restore_and_merge_revocations(20);
+    fixture.pay_offer("film");
+    assert_eq!(fixture.get_showing().starts_at, 3 * START_S);
+    assert!(fixture.start_playback(START_S).is_none());
+    fixture.change_showing(30, create_schedule(Some(2 * START_S), None)).unwrap();
+    for ids in [BTreeSet::new(), router_ids] {
+        fixture.transact(|store| store.merge_revocations(TITLE_ID, &ids));
+    }
+    assert_eq!(fixture.get_showing().starts_at, 2 * START_S);
 }
 
 #[test]
