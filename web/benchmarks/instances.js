@@ -68,6 +68,7 @@ export async function startProxy(cluster, instances, { host, hasTls, workerCount
   const site = packaged
     .split("# Whoever can change Studio")[0]
     .replaceAll(/\/etc\/letsencrypt\/live\/[^/]+/g, cluster.directory)
+    .replace("/var/cache/", `${cluster.directory}/`)
     .replace(/listen \[::\].*/, "")
     .replace(/listen 443( ssl http2)/, `listen ${host}:${port}${hasTls ? "$1" : ""}`)
     .replace(/server 127.0.0.1:8090.*/g, (line) =>

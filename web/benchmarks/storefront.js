@@ -4,9 +4,9 @@
 // It needs `cargo build --release --example storefront_load`. Without `with-postgres`, pass `--instances 1`.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { loadavg } from "node:os";
-import { dirname, join } from "node:path";
+import { basename, dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
@@ -22,12 +22,14 @@ import {
 } from "./instances.js";
 
 const LANGUAGES = "en fr de es it pt nl pl sv ja".split(" ");
-const GENERATOR_COUNT = 4;
 
 const defaults = {
   viewers: "30000",
   instances: "3",
   "duration-s": "60",
+  /** The numbers of nginx's workers and of the processes that run the viewers. */
+  workers: "4",
+  generators: "4",
   /** With a number, the viewers buy tickets, and then wait for the release key. */
   seats: "none",
   /** Half way, `instance` kills one, and `database` restarts PostgreSQL. */
@@ -54,11 +56,40 @@ async function uploadFeature(cluster) {
   return (await cluster.runCommand("upload", filmPath, ...subtitles)).title_id;
 }
 
-function measureChildrenCpuS(pid) {
-  const children = readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8")
-    .split(" ")
-    .filter(Boolean);
-  return Math.round(children.reduce((sum, child) => sum + (readProcess(child)?.cpuS ?? 0), 0));
+/** Returns the CPU seconds of the process `pid` and its descendants, by program and subcommand. */
+function measureCpuS(pid, totals = {}) {
+  const { commandLine = "", cpuS = 0 } = readProcess(pid) ?? {};
+  const [program, subcommand] = commandLine.split(/[\0:]/);
+  const name = program === BINARY ? subcommand : basename(program);
+  totals[name] = (totals[name] ?? 0) + cpuS;
+  const path = `/proc/${pid}/task/${pid}/children`;
+  const children = existsSync(path) ? readFileSync(path, "utf8").split(" ") : [];
+  children.filter(Boolean).forEach((child) => measureCpuS(child, totals));
+  return totals;
+}
+
+/** Returns the CPU seconds of all programs, and PostgreSQL's counters. */
+async function readCounters() {
+  const counters = measureCpuS(process.pid);
+  if (DATABASE_URL !== undefined) {
+    const [row] = await queryRows(
+      `SELECT split_part(pg_read_file('postmaster.pid'), E'\\n', 1), xact_commit, xact_rollback, wal_sync
+        FROM pg_stat_database, pg_stat_wal WHERE datname = current_database()`,
+    );
+    const [pid, commits, rollbacks, flushes] = row.split("|").map(Number);
+    Object.assign(measureCpuS(pid, counters), { commits, rollbacks, flushes });
+  }
+  return counters;
+}
+
+function countProxyErrors(cluster) {
+  const log = readFileSync(join(cluster.directory, "error.log"), "utf8");
+  const counts = {};
+  for (const [, cause] of log.matchAll(/: \*\d+ ([^,\n]+)/g)) {
+    const name = cause.replaceAll(/\d{4,}/g, "N");
+    counts[name] = (counts[name] ?? 0) + 1;
+  }
+  return counts;
 }
 
 function sumCounts(summaries, field) {
@@ -104,7 +135,7 @@ try {
   const proxy = await startProxy(cluster, instances, {
     host: "127.0.0.1",
     hasTls: true,
-    workerCount: 4,
+    workerCount: options.workers,
   });
   const [startS, durationS] = [Math.ceil(Date.now() / 1000) + 5, Number(options["duration-s"])];
   const offers = ["--offer", "film=3.50", "--offer", "chapters=1", "--offer", "subtitles=free"];
@@ -121,7 +152,7 @@ try {
   const runGenerator = async (_, index) => {
     const command = [
       ...[`https://127.0.0.1:${proxy.port}`, titleId, "--certificate", proxy.certificatePath],
-      ...["--webhook-key", WEBHOOK_KEY, "--viewer-count", options.viewers / GENERATOR_COUNT],
+      ...["--webhook-key", WEBHOOK_KEY, "--viewer-count", options.viewers / options.generators],
       ...["--start-s", startS, "--duration-s", durationS, "--process-index", index],
     ];
     const program = join(dirname(BINARY), "examples/storefront_load");
@@ -129,7 +160,8 @@ try {
       (await runProgram(program, command.map(String), { maxBuffer: Infinity })).stdout,
     );
   };
-  const generators = Promise.all(Array.from({ length: GENERATOR_COUNT }, runGenerator));
+  const generators = Promise.all(Array.from({ length: options.generators }, runGenerator));
+  const initialCounters = await readCounters();
   await sleep(1000 * (startS + durationS / 2) - Date.now());
   if (options.fault === "instance") {
     instances.at(-1).child.kill("SIGKILL");
@@ -137,6 +169,8 @@ try {
     const [program, ...control] = process.env.BLINDCAST_TEST_PG_CTL.split(" ");
     await runProgram(program, [...control, "restart", "--mode=immediate"]);
   }
+  await sleep(1000 * (startS + durationS - 0.2) - Date.now());
+  const finalCounters = await readCounters();
   const summaries = await generators;
   const summarizeStep = (step) => {
     const values = summaries.flatMap((summary) => summary.latencies_ms[step] ?? []);
@@ -154,10 +188,15 @@ try {
     count_p50_p99_max_ms: Object.fromEntries([...steps].map(summarizeStep)),
     outcomes: sumCounts(summaries, "outcomes"),
     retries: sumCounts(summaries, "retries"),
-    instance_cpu_s: instances
-      .map(({ child }) => Math.round(readProcess(child.pid)?.cpuS))
-      .join(" "),
-    nginx_cpu_s: measureChildrenCpuS(proxy.child.pid),
+    nginx_errors: countProxyErrors(cluster),
+    // A fault resets the counters of the processes that it ends.
+    cpu_ms_and_counts_per_viewer: Object.fromEntries(
+      Object.entries(finalCounters).map(([name, value]) => {
+        const scale = ["commits", "rollbacks", "flushes"].includes(name) ? 1 : 1000;
+        const total = value - (initialCounters[name] ?? 0);
+        return [name, Number(((scale * total) / options.viewers).toFixed(2))];
+      }),
+    ),
     load_average: loadavg()[0],
   };
   console.log(JSON.stringify(report, null, 2));

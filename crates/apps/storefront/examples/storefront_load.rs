@@ -22,9 +22,10 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-const PAGE_FILES: [&str; 4] = ["/", "/main.js", "/style.css", "/api/branding"];
+/// Each page's own address comes first, and gets the title's ID.
+const PAGE_FILES: [&str; 4] = ["/?title=", "/main.js", "/style.css", "/api/branding"];
 const PLAYER_FILES: [&str; 6] = [
-    "/player/",
+    "/player/?title=",
     "/player/main.js",
     "/player/style.css",
     "/player/viewer_bg.wasm",
@@ -173,7 +174,8 @@ impl Load {
         resource: &'static str,
     ) -> anyhow::Result<[Value; 2]> {
         for path in files {
-            self.fetch_json(client, "file", path).await?;
+            let path = path.replace("?title=", &format!("?title={}", self.options.title_id));
+            self.fetch_json(client, "file", &path).await?;
         }
         let path = format!("/api/titles/{}", self.options.title_id);
         let title = self.fetch_json(client, "title", &path).await?;
