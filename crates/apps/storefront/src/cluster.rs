@@ -279,7 +279,7 @@ impl Storefront {
     }
 
     async fn read_title(&self, title_id: TitleId) -> ApiResult<StoredTitle> {
-        let title = self.database.transact(move |store| store.get_title(title_id)).await?;
+        let title = self.database.read_rows(move |store| store.get_title(title_id)).await?;
         Ok(self.apply_unsaved_denial(title))
     }
 
@@ -358,7 +358,7 @@ impl Storefront {
         &self,
         title_id: TitleId,
     ) -> ApiResult<(StoredTitle, Arc<Revision>)> {
-        let read = self.database.transact(move |store| {
+        let read = self.database.read_rows(move |store| {
             let title = store.get_title(title_id)?;
             store.get_revision(title.revision_id).map(|revision| (title, revision))
         });
@@ -396,7 +396,7 @@ impl Storefront {
             sleep(MIN_CHECK_INTERVAL.saturating_sub(time.elapsed())).await;
         }
         let question_time = Instant::now();
-        let read_revisions = self.database.transact(move |store| {
+        let read_revisions = self.database.read_rows(move |store| {
             let ids = store.list_revisions_in_use(title_id)?.into_iter();
             let list_lost_scopes = |id| match store.get_denial(id)? {
                 Some(_) => Ok(BTreeSet::from([Scope::Film])),

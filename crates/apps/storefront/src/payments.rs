@@ -78,7 +78,7 @@ impl Storefront {
     ) -> ApiResult<()> {
         let order_id = payment.order_id.clone();
         let title_id =
-            self.database.transact(move |store| store.get_order_title(&order_id)).await?;
+            self.database.read_rows(move |store| store.get_order_title(&order_id)).await?;
         self.check_title(title_id, Duration::ZERO).await?;
         let settle_order = self.database.transact(move |store| {
             let Some(Checkout { state: SessionState::Paid { payment_intent }, changed_at, .. }) =

@@ -115,7 +115,7 @@ impl Entry {
 }
 
 async fn read_showing(database: &Database, id: ReleaseId) -> ApiResult<Reading> {
-    let read = database.transact(move |store| {
+    let read = database.read_rows(move |store| {
         let read_at = Instant::now();
         let showing = store.find_showing_by_id(id.showing_id)?;
         let showing = showing.filter(|showing| showing.release_key.derive_name() == id.key_name);

@@ -96,7 +96,7 @@ pub(super) async fn list_titles(
     State(storefront): SharedState,
     Query(Search { query, offset }): Query<Search>,
 ) -> ApiResult<Json<Value>> {
-    let search = storefront.database.transact(move |store| {
+    let search = storefront.database.read_rows(move |store| {
         let titles = store.search_titles(&query, offset, PAGE_TITLE_COUNT + 1)?;
         let next_offset =
             (titles.len() > PAGE_TITLE_COUNT).then(|| offset as usize + PAGE_TITLE_COUNT);
@@ -117,7 +117,7 @@ pub(super) async fn get_title(
     let title_id = parse_id(&title_id, "title")?;
     storefront.check_title(title_id, CHECK_VALIDITY).await?;
     let database = storefront.database.clone();
-    let read_title = database.transact(move |store| {
+    let read_title = database.read_rows(move |store| {
         let mut title = storefront.apply_unsaved_denial(store.get_title(title_id)?);
         if title.denial.is_some() {
             let (viewer, _) = identify_viewer(&storefront, jar.clone());
@@ -225,7 +225,7 @@ pub(super) async fn get_poster(
     {
         image
     } else {
-        storefront.database.transact(move |store| store.get_poster(title_id)).await?
+        storefront.database.read_rows(move |store| store.get_poster(title_id)).await?
     };
     let content_type = detect_poster_type(&image).map_err(ApiError::Internal)?;
     Ok(([(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "max-age=3600")], image))

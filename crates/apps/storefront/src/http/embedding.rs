@@ -39,7 +39,7 @@ fn parse_page_query(uri: &Uri) -> Option<PageQuery> {
 /// Fails unless the title's owner allows a site to embed it.
 async fn find_embeddable_title(storefront: &Storefront, title_id: &str) -> ApiResult<StoredTitle> {
     let title_id = parse_id(title_id, "title")?;
-    let title = storefront.database.transact(move |store| store.get_title(title_id)).await?;
+    let title = storefront.database.read_rows(move |store| store.get_title(title_id)).await?;
     let is_embeddable = !title.listing.embed_sites.is_empty() && title.denial.is_none();
     is_embeddable.then_some(title).ok_or(ApiError::NotFound("embeddable title"))
 }

@@ -104,16 +104,20 @@ async fn read_access(
     let describe = |starts_rentals| {
         let unsaved_denials = storefront.list_unsaved_denials(title_id);
         let issue = if starts_rentals { start_access } else { issue_available_access };
-        storefront.database.transact(move |store| {
+        move |store: &Store| {
             let access = issue(store, viewer, title_id, options, &unsaved_denials)?;
-            describe_access(store, viewer, title_id, access, has_link)
-        })
+            let is_waiting = !access.waits_s.is_empty();
+            Ok((describe_access(store, viewer, title_id, access, has_link)?, is_waiting))
+        }
     };
-    let mut body = match describe(has_link).await {
-        // On a full disk viewers still play, and a later link starts their rentals.
-        Err(ApiError::Storage(_)) if has_link => describe(false).await?,
-        result => result?,
-    };
+    let (mut body, is_waiting) = storefront.database.read_rows(describe(false)).await?;
+    if has_link && is_waiting {
+        match storefront.database.transact(describe(true)).await {
+            // On a full disk viewers still play, and a later link starts their rentals.
+            Err(ApiError::Storage(_)) => {}
+            result => body = result?.0,
+        }
+    }
     body["refusal"] = json!(query.refusal.map(|conflict| conflict.to_string()));
     Ok((jar, Json(body)))
 }
@@ -223,7 +227,7 @@ fn describe_access(
 /// with the other active ones.
 pub(super) async fn list_rentals(State(storefront): SharedState, jar: CookieJar) -> ViewerResponse {
     let (viewer, jar) = identify_viewer(&storefront, jar);
-    let body = storefront.database.transact(move |store| describe_viewer_titles(store, viewer));
+    let body = storefront.database.read_rows(move |store| describe_viewer_titles(store, viewer));
     Ok((jar, Json(body.await?)))
 }
 

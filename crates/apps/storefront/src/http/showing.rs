@@ -102,7 +102,7 @@ pub(super) async fn get_calendar(
     let title_id = parse_id(&title_id, "title")?;
     let (title, now_s) = storefront
         .database
-        .transact(move |store| Ok((store.get_title(title_id)?, store.now_s)))
+        .read_rows(move |store| Ok((store.get_title(title_id)?, store.now_s)))
         .await?;
     let showing =
         title.showing.filter(|_| title.denial.is_none()).ok_or(ApiError::NotFound("showing"))?;

@@ -49,13 +49,13 @@ impl Store<'_> {
 
     pub(crate) fn get_denial(&self, revision_id: RevisionId) -> ApiResult<Option<String>> {
         let sql = "SELECT denial FROM revisions WHERE id = ?";
-        Ok(self.query_rows(sql, [revision_id], |row| row.get(0))?.pop().flatten())
+        Ok(self.query_catalog(sql, [revision_id], |row| row.get(0))?.pop().flatten())
     }
 
     pub(crate) fn list_lost_scopes(&self, revision_id: RevisionId) -> ApiResult<BTreeSet<Scope>> {
         let sql = "SELECT scope FROM scope_losses WHERE revision_id = ?";
         Ok(BTreeSet::from_iter(
-            self.query_rows(sql, [revision_id], |row| parse_column(row, "scope"))?,
+            self.query_catalog(sql, [revision_id], |row| parse_column(row, "scope"))?,
         ))
     }
 

@@ -17,6 +17,7 @@ use super::{
     heartbeat::HeartbeatFile,
     postgres::{DatabaseUrl, MAX_CONNECTION_COUNT, Postgres},
     sqlite::{FILE_NAME, MAX_BATCH_LENGTH, Sqlite},
+    sqlite_readers::MAX_READER_COUNT,
     transaction::{RevisionCache, Store},
 };
 use crate::error::{ApiError, ApiResult};
@@ -51,8 +52,10 @@ impl DatabaseOptions {
 pub(super) enum Locking {
     /// It is repeated after a conflict.
     Optimistic,
-    /// Like `Optimistic`, but it only reads, and takes no lock, so it may last long.
+    /// Like `Optimistic`, but it only reads, so it waits for no writer except an exclusive one.
     ReadOnly,
+    /// Like `ReadOnly`, but it takes no lock, so it may last long.
+    Scan,
     /// No other runs beside it, so the order of their clock readings is their serial order.
     Exclusive,
 }
@@ -73,6 +76,8 @@ pub(super) struct Shared {
     queue_slots: Semaphore,
     /// Waiting transactions hold no thread, which the pages' files need.
     connection_slots: Arc<Semaphore>,
+    /// The same on PostgreSQL, where any connection serves any transaction.
+    reader_slots: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
@@ -116,6 +121,11 @@ impl Database {
             }
         };
         mark_directory(directory);
+        let connection_slots = Arc::new(Semaphore::new(connection_count));
+        let reader_slots = match backend {
+            Backend::Sqlite(_) => Arc::new(Semaphore::new(MAX_READER_COUNT)),
+            Backend::Postgres(_) => connection_slots.clone(),
+        };
         Ok(Self(Arc::new(Shared {
             backend,
             heartbeat_file,
@@ -123,7 +133,8 @@ impl Database {
             has_failed: AtomicBool::new(false),
             latest: Mutex::default(),
             queue_slots: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
-            connection_slots: Arc::new(Semaphore::new(connection_count)),
+            connection_slots,
+            reader_slots,
         })))
     }
 
@@ -174,8 +185,15 @@ impl Database {
         &self,
         operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        self.run_blocking(|database| database.run_transaction(Locking::Optimistic, None, operation))
-            .await
+        self.spawn_transaction(Locking::Optimistic, operation).await
+    }
+
+    /// Like `transact`, for an `operation` that writes nothing.
+    pub(crate) async fn read_rows<T: Send + 'static>(
+        &self,
+        operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        self.spawn_transaction(Locking::ReadOnly, operation).await
     }
 
     /// Like `transact`, for a read of many rows, for which no other transaction waits.
@@ -183,8 +201,7 @@ impl Database {
         &self,
         operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        self.run_blocking(|database| database.run_transaction(Locking::ReadOnly, None, operation))
-            .await
+        self.spawn_transaction(Locking::Scan, operation).await
     }
 
     /// Like `transact`, but waits for all running transactions, and all later ones wait for it.
@@ -192,22 +209,26 @@ impl Database {
         &self,
         operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        self.run_blocking(|database| database.run_transaction(Locking::Exclusive, None, operation))
-            .await
+        self.spawn_transaction(Locking::Exclusive, operation).await
     }
 
-    /// Runs `task` on a thread, once a connection is free.
-    async fn run_blocking<T: Send + 'static>(
+    /// Runs `operation` on a thread, once a connection is free.
+    async fn spawn_transaction<T: Send + 'static>(
         &self,
-        task: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
+        locking: Locking,
+        operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         let _queue_slot = self.0.queue_slots.try_acquire().map_err(|_| ApiError::Busy)?;
-        let slot = self.0.connection_slots.clone().acquire_owned().await;
+        let slots = match locking {
+            Locking::ReadOnly | Locking::Scan => &self.0.reader_slots,
+            Locking::Optimistic | Locking::Exclusive => &self.0.connection_slots,
+        };
+        let slot = slots.clone().acquire_owned().await;
         let database = self.clone();
         // The thread holds the slot, because it continues when its request is dropped.
         let run_task = move || {
             let _slot = slot;
-            task(&database)
+            database.run_transaction(locking, None, operation)
         };
         tokio::task::spawn_blocking(run_task).await.map_err(ApiError::internal)?
     }
@@ -226,7 +247,7 @@ impl Database {
             operation(store)
         };
         let result = match &self.0.backend {
-            Backend::Sqlite(sqlite) => sqlite.transact(cache, now_ms, operation),
+            Backend::Sqlite(sqlite) => sqlite.transact(cache, locking, now_ms, operation),
             Backend::Postgres(postgres) => postgres.transact(cache, locking, now_ms, operation),
         };
         if matches!(result, Err(ApiError::Storage(_))) {

@@ -1,6 +1,7 @@
 //! The database, in SQLite or PostgreSQL. Each request is one transaction, which is on disk before it is answered.
 
 mod availability;
+mod catalog_cache;
 mod compensation;
 mod database;
 mod earnings;
@@ -18,6 +19,7 @@ mod seats;
 mod showing_markers;
 mod showings;
 mod sqlite;
+mod sqlite_readers;
 mod subtitles;
 mod televisions;
 #[cfg(test)]

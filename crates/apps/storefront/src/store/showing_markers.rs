@@ -45,11 +45,7 @@ impl Store<'_> {
         title_id: TitleId,
         ids: &[RentalId],
     ) -> ApiResult<()> {
-        if ids.is_empty() {
-            return Ok(());
-        }
-        let sql = "SELECT * FROM showings WHERE title_id = ? AND NOT is_canceled";
-        for showing in self.query_rows(sql, [title_id.to_string()], Showing::from_row)? {
+        for showing in self.list_showings(title_id)? {
             let payloads = ids.iter().filter_map(|id| {
                 let payload = u64::from_le_bytes(*id.0.last_chunk()?);
                 (self.create_marker(showing.id, payload) == *id).then_some(payload)

@@ -36,7 +36,7 @@ pub(crate) struct Showing {
 }
 
 impl Showing {
-    pub(super) fn from_row(row: &Row) -> ApiResult<Self> {
+    fn from_row(row: &Row) -> ApiResult<Self> {
         Ok(Self {
             id: row.get("id")?,
             title_id: parse_column(row, "title_id")?,
@@ -66,15 +66,21 @@ fn check_time_zone(name: &str) -> ApiResult<()> {
 impl Store<'_> {
     /// Returns the title's showing that is ahead or running.
     pub(crate) fn find_showing(&self, title_id: TitleId) -> ApiResult<Option<Showing>> {
-        let sql = "SELECT * FROM showings
-            WHERE title_id = ? AND NOT is_canceled AND starts_at + duration_s > ? ORDER BY starts_at";
-        Ok(self.query_rows(sql, (title_id.to_string(), self.now_s), Showing::from_row)?.pop())
+        let mut showings = self.list_showings(title_id)?.into_iter();
+        Ok(showings.rfind(|showing| showing.starts_at + showing.duration_s > self.now_s))
+    }
+
+    /// Returns the title's showings that are not canceled, earliest first.
+    pub(super) fn list_showings(&self, title_id: TitleId) -> ApiResult<Vec<Showing>> {
+        let sql =
+            "SELECT * FROM showings WHERE title_id = ? AND NOT is_canceled ORDER BY starts_at";
+        self.query_catalog(sql, [title_id.to_string()], Showing::from_row)
     }
 
     /// Returns `None` for a showing that is canceled, or that a restore has lost.
     pub(crate) fn find_showing_by_id(&self, id: u64) -> ApiResult<Option<Showing>> {
         let sql = "SELECT * FROM showings WHERE id = ? AND NOT is_canceled";
-        Ok(self.query_rows(sql, [id], Showing::from_row)?.pop())
+        Ok(self.query_catalog(sql, [id], Showing::from_row)?.pop())
     }
 
     pub(crate) fn list_upcoming_showings(&self, duration_s: u64) -> ApiResult<Vec<Showing>> {

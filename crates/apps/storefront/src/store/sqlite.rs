@@ -6,7 +6,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, OnceLock, PoisonError,
+        Arc, Mutex, OnceLock, PoisonError, RwLock,
         atomic::{AtomicUsize, Ordering},
     },
 };
@@ -17,7 +17,9 @@ use rusqlite::{
 };
 
 use super::{
+    database::Locking,
     heartbeat::HeartbeatFile,
+    sqlite_readers::Readers,
     transaction::{Connection, Identity, RevisionCache, Store},
     upgrade::Upgrade,
     values::{Arguments, Row, Value, parse_column},
@@ -55,7 +57,10 @@ const MIN_FREE_LENGTH: u64 = 1 << 20;
 pub(super) const MAX_BATCH_LENGTH: usize = 24;
 
 /// More than the storefront has queries.
-const CACHED_STATEMENT_COUNT: usize = 256;
+pub(super) const CACHED_STATEMENT_COUNT: usize = 256;
+
+/// Device and inode.
+pub(super) type FileId = (u64, u64);
 
 impl From<rusqlite::Error> for ApiError {
     fn from(error: rusqlite::Error) -> Self {
@@ -130,21 +135,24 @@ pub(super) struct OpenFile {
     pub(super) connection: rusqlite::Connection,
     identity: Identity,
     batch: Option<Batch>,
-    /// Device and inode.
-    file_id: (u64, u64),
+    file_id: FileId,
     /// Whether the connection locks out other processes, and so serves only one transaction.
     is_exclusive: bool,
 }
 
 pub(super) struct Sqlite {
     path: PathBuf,
+    /// Dropped before `file`, whose connection removes the log only if it is the last.
+    readers: Readers,
+    /// Keeps readers from running beside an exclusive transaction.
+    exclusive_lock: RwLock<()>,
     /// `None` while the file is unavailable.
     file: Mutex<Option<OpenFile>>,
     /// The threads that wait for `file`.
     waiting_count: AtomicUsize,
 }
 
-fn get_file_id(path: &Path) -> std::io::Result<(u64, u64)> {
+pub(super) fn get_file_id(path: &Path) -> std::io::Result<FileId> {
     fs::metadata(path).map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
@@ -229,6 +237,10 @@ impl OpenFile {
         Ok(Self { connection, identity, batch: None, file_id, is_exclusive })
     }
 
+    fn find_shared_file_id(&self) -> Option<FileId> {
+        (!self.is_exclusive).then_some(self.file_id)
+    }
+
     /// Commits if `is_intact`, and otherwise rolls back and fails.
     fn end_transaction(&mut self, is_intact: bool) -> ApiResult<()> {
         let result = match is_intact {
@@ -261,7 +273,15 @@ impl Sqlite {
             tracing::error!(?path, "the database is missing: mount its volume or restore a backup");
             None
         };
-        Ok(Self { path, file: Mutex::new(file), waiting_count: AtomicUsize::new(0) })
+        let readers = Readers::default();
+        readers.set_file(file.as_ref().and_then(OpenFile::find_shared_file_id));
+        Ok(Self {
+            path,
+            readers,
+            exclusive_lock: RwLock::default(),
+            file: Mutex::new(file),
+            waiting_count: AtomicUsize::new(0),
+        })
     }
 
     pub(super) fn read_snapshot<T>(
@@ -285,14 +305,22 @@ impl Sqlite {
         read().with_context(|| format!("cannot read {path:?}"))
     }
 
-    /// Transactions run one at a time. Those that wait for each other share one commit, because a
+    /// Writers run one at a time. Those that wait for each other share one commit, because a
     /// flush takes longer than all their queries. None returns before that commit.
     pub(super) fn transact<T>(
         &self,
         cache: &RevisionCache,
+        locking: Locking,
         now_ms: Option<u64>,
         mut operation: impl FnMut(&Store) -> ApiResult<T>,
     ) -> ApiResult<T> {
+        if matches!(locking, Locking::ReadOnly | Locking::Scan) {
+            let _guard = (locking == Locking::ReadOnly).then(|| self.exclusive_lock.read());
+            if let Some(result) = self.readers.transact(&self.path, cache, now_ms, &mut operation) {
+                return result;
+            }
+        }
+        let _guard = (locking == Locking::Exclusive).then(|| self.exclusive_lock.write());
         match self.run_operation(cache, now_ms, &mut operation, true) {
             // The failure may be another member's, such as a write to a full disk.
             (_, Some(is_committed)) if !is_committed.wait() => {
@@ -356,7 +384,14 @@ impl Sqlite {
             // A checkpoint would end by deleting the log at the path, which is another file's.
             stale.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         }
-        let opened = file.take().map_or_else(|| OpenFile::open(&self.path, false), Ok);
+        let opened = file.take().map_or_else(
+            || {
+                self.readers.set_file(None);
+                OpenFile::open(&self.path, false)
+                    .inspect(|opened| self.readers.set_file(opened.find_shared_file_id()))
+            },
+            Ok,
+        );
         Ok(file.insert(opened.map_err(|error| ApiError::Storage(format!("{error:#}")))?))
     }
 

@@ -28,7 +28,7 @@ impl Store<'_> {
     /// Returns the `subtitle_sequence` of an order or a rental that is created now.
     pub(super) fn get_subtitle_sequence(&self) -> ApiResult<u64> {
         let sql = "SELECT coalesce(max(sequence), 0) FROM former_free_subtitles";
-        self.query_value(sql, ())
+        Ok(self.query_catalog(sql, (), |row| row.get(0))?[0])
     }
 
     /// Returns the tracks of `revision_id` that any of `rentals` includes, except unreadable ones.
@@ -45,7 +45,7 @@ impl Store<'_> {
         };
         let sql = "SELECT scope FROM former_free_subtitles WHERE title_id = ? AND sequence > ?";
         let parameters = (title_id.to_string(), subtitle_sequence);
-        let mut free = self.query_rows(sql, parameters, |row| parse_column(row, "scope"))?;
+        let mut free = self.query_catalog(sql, parameters, |row| parse_column(row, "scope"))?;
         free.extend(self.get_title(title_id)?.listing.list_free_subtitles().cloned());
         let mut lost = self.list_lost_scopes(revision_id)?;
         // The loss of a chapter lists all subtitles as lost, but the other chapters still need them.

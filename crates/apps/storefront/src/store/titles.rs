@@ -88,7 +88,7 @@ impl Store<'_> {
 
     pub(crate) fn get_revision(&self, id: RevisionId) -> ApiResult<Arc<Revision>> {
         let mut tags =
-            self.query_rows("SELECT tag FROM revisions WHERE id = ?", [id], |row| row.get(0))?;
+            self.query_catalog("SELECT tag FROM revisions WHERE id = ?", [id], |row| row.get(0))?;
         self.revision_cache.get_or_open(tags.pop().ok_or(ApiError::NotFound("revision"))?, || {
             Revision::open(&self.read_delegated_title(id)?, self.signing_key)
         })
@@ -173,7 +173,9 @@ impl Store<'_> {
     ) -> ApiResult<bool> {
         let sql = "SELECT coalesce(titles.denial, revisions.denial) IS NULL AND NOT is_deleted
             FROM titles, revisions WHERE titles.id = ? AND revisions.id = ?";
-        self.query_value(sql, (title_id.to_string(), revision_id))
+        Ok(self
+            .query_catalog(sql, (title_id.to_string(), revision_id), |row| row.get::<bool>(0))?
+            == [true])
     }
 
     /// Applies `changes` and lists the title, which the routers have just accepted.
@@ -227,7 +229,7 @@ impl Store<'_> {
 
     pub(crate) fn find_title(&self, id: TitleId) -> ApiResult<Option<StoredTitle>> {
         let sql = "SELECT *, EXISTS (SELECT 1 FROM posters WHERE title_id = id) AS has_poster FROM titles WHERE id = ?";
-        let title = self.query_rows(sql, [id.to_string()], StoredTitle::from_row)?.pop();
+        let title = self.query_catalog(sql, [id.to_string()], StoredTitle::from_row)?.pop();
         title.map(|title| Ok(StoredTitle { showing: self.find_showing(id)?, ..title })).transpose()
     }
 

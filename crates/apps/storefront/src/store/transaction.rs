@@ -10,14 +10,16 @@ use std::{
     cell::RefCell,
     collections::BTreeMap,
     num::NonZeroUsize,
-    rc::Rc,
     sync::{Arc, Mutex, PoisonError},
 };
 
 use blindcast_format::SigningKey;
 use rusqlite::types::FromSql;
 
-use super::values::{Arguments, Parameters, Row, Value};
+use super::{
+    catalog_cache::{CATALOG_TABLES, CatalogCache},
+    values::{Arguments, Parameters, Row, Value},
+};
 use crate::{
     error::{ApiError, ApiResult},
     revision::Revision,
@@ -81,7 +83,7 @@ impl RevisionCache {
     }
 }
 
-type QueryResults = BTreeMap<(String, Vec<Value>), Rc<[Row]>>;
+type QueryResults = BTreeMap<(String, Vec<Value>), Arc<[Row]>>;
 
 /// The database during one transaction.
 pub(crate) struct Store<'a> {
@@ -95,6 +97,8 @@ pub(crate) struct Store<'a> {
     pub(super) revision_cache: &'a RevisionCache,
     /// The results of the reads since the last write. A repeated read costs no round trip.
     results: RefCell<QueryResults>,
+    /// With the tag of the transaction's snapshot. `None` on SQLite, and after a write to the catalog.
+    pub(super) catalog: RefCell<Option<(&'a CatalogCache, Arc<str>)>>,
 }
 
 impl<'a> Store<'a> {
@@ -113,26 +117,34 @@ impl<'a> Store<'a> {
             now_s: now_ms / 1000,
             revision_cache,
             results,
+            catalog: RefCell::default(),
         }
+    }
+
+    fn invalidate_results(&self, write_sql: &str) {
+        self.results.borrow_mut().clear();
+        self.catalog
+            .borrow_mut()
+            .take_if(|_| CATALOG_TABLES.iter().any(|table| write_sql.contains(table)));
     }
 
     /// Returns the number of changed rows.
     pub(super) fn execute(&self, sql: &str, parameters: impl Parameters) -> ApiResult<usize> {
-        self.results.borrow_mut().clear();
+        self.invalidate_results(sql);
         self.connection.execute(sql, &parameters.into_arguments()?)
     }
 
-    fn fetch_rows(&self, sql: &str, arguments: Arguments) -> ApiResult<Rc<[Row]>> {
+    fn fetch_rows(&self, sql: &str, arguments: Arguments) -> ApiResult<Arc<[Row]>> {
         if !sql.starts_with("SELECT") {
-            self.results.borrow_mut().clear();
-            return self.connection.query(sql, &arguments).map(Rc::from);
+            self.invalidate_results(sql);
+            return self.connection.query(sql, &arguments).map(Arc::from);
         }
         let key = (sql.to_owned(), arguments.values.clone());
         if let Some(rows) = self.results.borrow().get(&key) {
             return Ok(rows.clone());
         }
-        let rows = Rc::from(self.connection.query(sql, &arguments)?);
-        self.results.borrow_mut().insert(key, Rc::clone(&rows));
+        let rows = Arc::from(self.connection.query(sql, &arguments)?);
+        self.results.borrow_mut().insert(key, Arc::clone(&rows));
         Ok(rows)
     }
 
@@ -143,6 +155,23 @@ impl<'a> Store<'a> {
         convert_row: impl FnMut(&Row) -> ApiResult<T>,
     ) -> ApiResult<Vec<T>> {
         self.fetch_rows(sql, parameters.into_arguments()?)?.iter().map(convert_row).collect()
+    }
+
+    /// Like `query_rows`, for a query that reads only what the catalog's tag covers.
+    pub(super) fn query_catalog<T>(
+        &self,
+        sql: &'static str,
+        parameters: impl Parameters,
+        convert_row: impl FnMut(&Row) -> ApiResult<T>,
+    ) -> ApiResult<Vec<T>> {
+        let (arguments, catalog) = (parameters.into_arguments()?, self.catalog.borrow().clone());
+        let rows = match catalog {
+            Some((cache, tag)) => cache.get_or_fetch((tag, sql, arguments.values.clone()), || {
+                self.fetch_rows(sql, arguments)
+            }),
+            None => self.fetch_rows(sql, arguments),
+        };
+        rows?.iter().map(convert_row).collect()
     }
 
     /// Converts the result of a query that always has one row.

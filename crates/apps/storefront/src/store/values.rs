@@ -7,7 +7,7 @@ use tokio_postgres::types::Type;
 
 use crate::error::{ApiError, ApiResult};
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Value {
     Null,
     /// Booleans are 0 and 1.

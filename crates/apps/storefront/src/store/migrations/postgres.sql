@@ -3,7 +3,7 @@
 -- Nor are rentals that have an order or a voucher. A check would read the last page of their index,
 -- to which all concurrent purchases write.
 
-CREATE TABLE schema_version (version BIGINT NOT NULL);
+CREATE TABLE schema_version (version BIGINT NOT NULL, catalog_tag TEXT NOT NULL DEFAULT '');
 
 -- SQLite's scalar functions. Unlike `least` and `greatest`, `min` and `max` are NULL if an argument is.
 CREATE OR REPLACE FUNCTION min(BIGINT, BIGINT) RETURNS BIGINT IMMUTABLE LANGUAGE sql
@@ -242,3 +242,23 @@ CREATE TABLE televisions (
     connected_at BIGINT
 );
 CREATE INDEX pending_televisions ON televisions (expires_at) WHERE connected_at IS NULL;
+
+-- See `catalog_cache.rs`. The time keeps the tag unique when a restore repeats transaction IDs.
+CREATE FUNCTION replace_catalog_tag() RETURNS TRIGGER LANGUAGE plpgsql AS $$
+DECLARE tag TEXT := concat(pg_current_xact_id(), '@', extract(epoch FROM now()));
+BEGIN
+    UPDATE schema_version SET catalog_tag = tag WHERE catalog_tag != tag;
+    RETURN NULL;
+END $$;
+CREATE TRIGGER catalog_change AFTER INSERT OR DELETE OR UPDATE ON titles
+    FOR EACH ROW EXECUTE FUNCTION replace_catalog_tag();
+CREATE TRIGGER catalog_change AFTER INSERT OR DELETE OR UPDATE OF tag, denial, is_deleted ON revisions
+    FOR EACH ROW EXECUTE FUNCTION replace_catalog_tag();
+CREATE TRIGGER catalog_change AFTER INSERT OR DELETE OR UPDATE ON showings
+    FOR EACH ROW EXECUTE FUNCTION replace_catalog_tag();
+CREATE TRIGGER catalog_change AFTER INSERT OR DELETE OR UPDATE ON scope_losses
+    FOR EACH ROW EXECUTE FUNCTION replace_catalog_tag();
+CREATE TRIGGER catalog_change AFTER INSERT OR DELETE OR UPDATE ON former_free_subtitles
+    FOR EACH ROW EXECUTE FUNCTION replace_catalog_tag();
+CREATE TRIGGER catalog_change AFTER INSERT OR DELETE OR UPDATE ON posters
+    FOR EACH ROW EXECUTE FUNCTION replace_catalog_tag();

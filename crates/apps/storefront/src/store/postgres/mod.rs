@@ -7,7 +7,7 @@ mod session;
 mod url;
 
 use std::{
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -17,6 +17,7 @@ pub(super) use session::Session;
 pub(super) use url::DatabaseUrl;
 
 use super::{
+    catalog_cache::CatalogCache,
     database::Locking,
     heartbeat::HeartbeatFile,
     sqlite::SCHEMA_VERSION,
@@ -44,7 +45,14 @@ const SCHEMA_LOCK: &str = "hashtext('blindcast schema'), hashtext(current_schema
 const INSTANCE_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s';
     SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 2; SET tcp_keepalives_count = 5";
 
-const CLOCK_SQL: &str = "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
+/// Takes the transaction's snapshot.
+const START_SQL: &str = "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint, catalog_tag FROM schema_version";
+
+/// What a transaction reads when it begins.
+struct Start {
+    now_ms: u64,
+    catalog_tag: Arc<str>,
+}
 
 struct Instance {
     session: Session,
@@ -55,22 +63,26 @@ pub(super) struct Postgres {
     url: DatabaseUrl,
     heartbeat_file: HeartbeatFile,
     idle_connections: Mutex<Vec<Instance>>,
+    catalog_cache: CatalogCache,
 }
 
 impl Session {
-    /// Runs `statements`, and returns the database's clock after them.
-    fn read_clock_after(&self, statements: &str) -> ApiResult<u64> {
-        let time_ms = self.run_batch(&format!("{statements}; {CLOCK_SQL}"))?;
-        time_ms.unwrap_or_default().parse().map_err(ApiError::internal)
+    fn read_start_after(&self, statements: &str) -> ApiResult<Start> {
+        let row = self.query_after_batch(statements, START_SQL)?.pop();
+        let row = row.ok_or_else(|| ApiError::Storage("it has no schema version".into()))?;
+        Ok(Start { now_ms: row.get(0)?, catalog_tag: row.get(1)? })
     }
 
     /// The lock precedes the first query, which takes the snapshot.
-    fn begin_transaction(&self, locking: Locking) -> ApiResult<u64> {
-        self.read_clock_after(match locking {
+    fn begin_transaction(&self, locking: Locking) -> ApiResult<Start> {
+        self.read_start_after(match locking {
             Locking::Optimistic => {
                 "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN ROW SHARE MODE"
             }
             Locking::ReadOnly => {
+                "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; LOCK identity IN ROW SHARE MODE"
+            }
+            Locking::Scan => {
                 "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '10min'"
             }
             Locking::Exclusive => {
@@ -118,7 +130,12 @@ impl Postgres {
         heartbeat_file: HeartbeatFile,
         is_new: bool,
     ) -> anyhow::Result<Self> {
-        let postgres = Self { url, heartbeat_file, idle_connections: Mutex::default() };
+        let postgres = Self {
+            url,
+            heartbeat_file,
+            idle_connections: Mutex::default(),
+            catalog_cache: CatalogCache::default(),
+        };
         if is_new {
             let session = Session::connect(&postgres.url)?;
             if !session.begin_schema_change()? {
@@ -142,11 +159,11 @@ impl Postgres {
     ) -> anyhow::Result<T> {
         let read = || {
             let session = Session::connect(url)?;
+            session.check_version()?;
             // The snapshot is what a crash at this time would leave, and waits for no writer.
-            let now_ms = session.read_clock_after(
+            let Start { now_ms, .. } = session.read_start_after(
                 "SET enable_seqscan = on; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
             )?;
-            session.check_version()?;
             let (identity, cache) = (Identity::read_from(&session)?, RevisionCache::default());
             operation(&Store::new(&session, &identity, &cache, now_ms))
         };
@@ -167,7 +184,7 @@ impl Postgres {
         let (identity, cache) = (Identity::read_from(&session)?, RevisionCache::default());
         if Store::new(&session, &identity, &cache, 0).is_behind_file(&self.heartbeat_file)? {
             session.run_batch("SET idle_in_transaction_session_timeout = '10min'")?;
-            let now_ms = session.begin_transaction(Locking::Exclusive)?;
+            let now_ms = session.begin_transaction(Locking::Exclusive)?.now_ms;
             let store = Store::new(&session, &identity, &cache, now_ms);
             store.complete_restoration(&self.heartbeat_file, None)?;
             session.run_batch(&format!("COMMIT; {INSTANCE_SETTINGS}"))?;
@@ -175,18 +192,18 @@ impl Postgres {
         Ok(Instance { session, identity })
     }
 
-    /// Returns a connection with a new transaction, and the database's clock.
-    fn begin_transaction(&self, locking: Locking) -> ApiResult<(Instance, u64)> {
+    /// Returns a connection with a new transaction.
+    fn begin_transaction(&self, locking: Locking) -> ApiResult<(Instance, Start)> {
         let idle = self.lock_idle_connections().pop();
         if let Some(connection) = idle {
             match connection.session.begin_transaction(locking) {
-                Ok(now_ms) => return Ok((connection, now_ms)),
+                Ok(start) => return Ok((connection, start)),
                 // The server may have restarted since the connections' last use.
                 Err(_) => self.lock_idle_connections().clear(),
             }
         }
         let connection = self.connect()?;
-        connection.session.begin_transaction(locking).map(|now_ms| (connection, now_ms))
+        connection.session.begin_transaction(locking).map(|start| (connection, start))
     }
 
     /// If the connection fails during the commit, the error does not say whether that took effect.
@@ -201,11 +218,13 @@ impl Postgres {
         loop {
             let is_starved = conflict_count > 1 && start.elapsed() >= MAX_OPTIMISTIC_DURATION;
             let locking = if is_starved { Locking::Exclusive } else { locking };
-            let (connection, clock_ms) = self.begin_transaction(locking)?;
+            let (connection, Start { now_ms: clock_ms, catalog_tag }) =
+                self.begin_transaction(locking)?;
             let Instance { session, identity } = &connection;
+            let store = Store::new(session, identity, cache, now_ms.unwrap_or(clock_ms));
+            store.catalog.replace(Some((&self.catalog_cache, catalog_tag)));
             let result =
-                operation(&Store::new(session, identity, cache, now_ms.unwrap_or(clock_ms)))
-                    .and_then(|value| session.run_batch("COMMIT").map(|_| value));
+                operation(&store).and_then(|value| session.run_batch("COMMIT").map(|_| value));
             let is_reusable = match &result {
                 Ok(_) => true,
                 Err(ApiError::Storage(_)) => false,

@@ -3,6 +3,7 @@
 use std::{cell::RefCell, collections::HashMap, error::Error, sync::Arc, time::Duration};
 
 use bytes::BytesMut;
+use futures_util::future::try_join;
 use tokio::{runtime::Runtime, time::timeout};
 use tokio_postgres::{
     Client, SimpleQueryMessage, Statement,
@@ -115,6 +116,14 @@ fn translate_query(sql: &str) -> String {
     [start].into_iter().chain(tails).collect()
 }
 
+fn convert_rows(rows: Vec<tokio_postgres::Row>, columns: &Arc<[String]>) -> ApiResult<Vec<Row>> {
+    let convert_row = |row: tokio_postgres::Row| {
+        let values = (0..row.len()).map(|index| row.try_get(index).map_err(ApiError::internal));
+        Ok(Row { values: values.collect::<ApiResult<_>>()?, columns: columns.clone() })
+    };
+    rows.into_iter().map(convert_row).collect()
+}
+
 type PreparedQuery = (Statement, Arc<[String]>);
 
 pub(in crate::store) struct Session {
@@ -162,6 +171,15 @@ impl Session {
         }))
     }
 
+    /// Like `run_batch` followed by `query`, in one round trip.
+    pub(super) fn query_after_batch(&self, batch: &str, sql: &str) -> ApiResult<Vec<Row>> {
+        let (statement, columns) = self.prepare_query(sql, &[])?;
+        // The driver sends requests in the order in which they are first polled.
+        let requests =
+            try_join(self.client.batch_execute(batch), self.client.query(&statement, &[]));
+        convert_rows(self.wait_for(requests)?.1, &columns)
+    }
+
     fn prepare_query(&self, sql: &str, types: &[Type]) -> ApiResult<PreparedQuery> {
         let key = (sql.to_owned(), types.to_vec());
         if let Some(query) = self.queries.borrow().get(&key) {
@@ -198,14 +216,7 @@ impl Connection for Session {
     fn query(&self, sql: &str, Arguments { values, types }: &Arguments) -> ApiResult<Vec<Row>> {
         let (statement, columns) = self.prepare_query(sql, types)?;
         let values = Vec::from_iter(values.iter().map(|value| value as &(dyn ToSql + Sync)));
-        let convert_row = |row: tokio_postgres::Row| {
-            let values = (0..row.len()).map(|index| row.try_get(index).map_err(ApiError::internal));
-            Ok(Row { values: values.collect::<ApiResult<_>>()?, columns: columns.clone() })
-        };
-        self.wait_for(self.client.query(&statement, &values))?
-            .into_iter()
-            .map(convert_row)
-            .collect()
+        convert_rows(self.wait_for(self.client.query(&statement, &values))?, &columns)
     }
 
     fn allocate_record_index(&self) -> ApiResult<u64> {

@@ -253,6 +253,84 @@ fn concurrent_instances_use_a_voucher_and_a_payment_once_and_save_every_rental()
 }
 
 #[test]
+fn transactions_see_each_change_of_the_catalog_and_none_that_is_rolled_back() {
+    let fixture = Fixture::new();
+    let other = fixture.open_instance("other");
+    let read_catalog = |store: &Store| {
+        let title = store.get_title(TITLE_ID)?;
+        let revision = (store.get_denial(1)?, store.is_revision_deliverable(TITLE_ID, 1)?);
+        let scopes = (store.list_lost_scopes(1)?, store.get_subtitle_sequence()?);
+        Ok((title.is_listed, title.has_poster, title.showing.is_some(), revision, scopes))
+    };
+    for sql in [
+        "UPDATE titles SET is_listed = FALSE",
+        "INSERT INTO posters SELECT id, seed FROM titles, identity",
+        "INSERT INTO showings (id, title_id, starts_at, duration_s, time_zone, release_key)
+            SELECT 1, id, 9, 9, 'UTC', seed FROM titles, identity",
+        "UPDATE revisions SET is_deleted = TRUE",
+        "UPDATE revisions SET denial = 'deleted'",
+        "INSERT INTO scope_losses VALUES (1, 'film', 0)",
+        "DELETE FROM scope_losses",
+        "INSERT INTO former_free_subtitles SELECT 9, id, 'subtitle:de' FROM titles",
+    ] {
+        let previous = fixture.transact(read_catalog);
+        let aborted = fixture.database.transact_at(0, |store| {
+            store.execute(sql, ())?;
+            assert_ne!(read_catalog(store)?, previous, "{sql}");
+            ApiResult::<()>::Err(ApiError::Busy)
+        });
+        assert_eq!((aborted, &fixture.transact(read_catalog)), (Err(ApiError::Busy), &previous));
+        other.transact_at(0, |store| store.execute(sql, ())).unwrap();
+        assert_ne!(fixture.transact(read_catalog), previous, "{sql}");
+    }
+}
+
+#[test]
+fn reader_waits_for_an_exclusive_transaction_and_for_no_other() {
+    let fixture = Fixture::new();
+    let run = |locking, operation: &mut dyn FnMut(&Store) -> ApiResult<bool>| {
+        fixture.database.run_transaction(locking, Some(0), operation).unwrap()
+    };
+    for (locking, timeout_ms, expected) in
+        [(Locking::Optimistic, 4000, true), (Locking::Exclusive, 100, false)]
+    {
+        let is_listed = fixture.transact(|store| store.get_title(TITLE_ID)).is_listed;
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::scope(|scope| {
+            let is_concurrent = run(locking, &mut |store| {
+                store.execute("UPDATE titles SET is_listed = NOT is_listed", ())?;
+                let sender = sender.clone();
+                scope.spawn(move || {
+                    let mut read = |store: &Store| Ok(store.get_title(TITLE_ID)?.is_listed);
+                    assert_eq!(run(Locking::ReadOnly, &mut read) == is_listed, expected);
+                    sender.send(()).unwrap();
+                });
+                Ok(receiver.recv_timeout(Duration::from_millis(timeout_ms)).is_ok())
+            });
+            assert_eq!(is_concurrent, expected);
+        });
+    }
+}
+
+#[test]
+fn reader_follows_a_restore_that_replaces_the_file() {
+    let fixture = Fixture::create_in_sqlite();
+    fixture.save_backup();
+    fixture.pay_offer("film");
+    let read_state = || {
+        fixture.database.run_transaction(Locking::ReadOnly, Some(0), |store| {
+            Ok((store.list_title_rentals(TITLE_ID)?.len(), store.list_lost_intervals()?.len()))
+        })
+    };
+    assert_eq!(read_state(), Ok((1, 0)));
+    std::fs::rename(fixture.get_path("data"), fixture.get_path("replaced")).unwrap();
+    assert!(matches!(read_state(), Err(ApiError::Storage(_))));
+    std::fs::create_dir(fixture.get_path("data")).unwrap();
+    std::fs::copy(fixture.get_path("backup"), fixture.get_path("data").join(FILE_NAME)).unwrap();
+    assert_eq!([read_state(), read_state()], [Ok((0, 1)), Ok((0, 1))]);
+}
+
+#[test]
 fn lease_has_one_holder_until_it_is_released_or_expires() {
     let (fixture, [first, second]) = (Fixture::new(), [(); 2].map(|()| InstanceId::generate()));
     let acquire = |now_s, holder| {
