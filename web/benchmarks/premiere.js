@@ -44,6 +44,10 @@ async function watchStart(page, startS) {
   await page.getByRole("button", { name: "Take your seat" }).click();
   return page.evaluate(async (startS) => {
     const video = document.querySelector("video");
+    const eventsMs = {};
+    for (const type of ["loadstart", "loadedmetadata", "loadeddata", "playing"]) {
+      video.addEventListener(type, () => (eventsMs[`${type}Ms`] ??= Date.now() - 1000 * startS));
+    }
     await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
     const firstFrameMs = Date.now() - 1000 * startS;
     const entry = performance
@@ -53,6 +57,7 @@ async function watchStart(page, startS) {
     const keyMs = Math.round(performance.timeOrigin + entry.responseEnd - 1000 * startS);
     return {
       keyMs,
+      ...eventsMs,
       firstFrameMs,
       driftMs: Math.round(Date.now() - 1000 * (startS + video.currentTime)),
     };
@@ -89,7 +94,7 @@ try {
   await sleep(1000 * startS - 200 - Date.now());
   instances[1].child.kill("SIGKILL");
   const results = await pending;
-  for (const field of ["keyMs", "firstFrameMs", "driftMs"]) {
+  for (const field of Object.keys(results[0])) {
     console.log(
       field,
       ...results.map((result) => result[field]).sort((first, second) => first - second),
