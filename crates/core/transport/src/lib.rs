@@ -14,6 +14,7 @@ mod sctp;
 mod sdp;
 pub mod shaping;
 mod shared_frame;
+pub mod socket;
 mod traffic;
 
 pub use description::{

@@ -9,6 +9,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
+use blindcast_transport::socket;
 use socket2::SockRef;
 use tokio::{
     io::{AsyncWrite, Interest},
@@ -16,15 +17,6 @@ use tokio::{
 };
 
 use crate::pacing_limit::PacingLimit;
-
-/// Bandwidth below which the usual unsent bytes take longer than about 100 ms.
-const MIN_FAST_BYTES_PER_S: f64 = 1e6;
-
-/// Unsent bytes from which a slow socket and a fast one accept no further write.
-#[cfg(target_os = "linux")]
-const SLOW_UNSENT_LENGTH: u32 = 4096;
-#[cfg(target_os = "linux")]
-const FAST_UNSENT_LENGTH: u32 = 2 * blindcast_transport::MAX_FRAME_LENGTH as u32;
 
 /// The state of one accepted socket. It has no effect unless the socket uses Linux's BBR.
 #[derive(Debug, Default)]
@@ -46,12 +38,12 @@ impl PacedWriter {
         })?;
         self.pacing_limit.record_write(stream, length);
         let bytes_per_s = self.pacing_limit.get_peak_bytes_per_s();
-        let is_slow = bytes_per_s.is_some_and(|rate| rate < MIN_FAST_BYTES_PER_S);
+        let is_slow = bytes_per_s.is_some_and(|rate| rate < socket::MIN_FAST_BYTES_PER_S);
         if std::mem::replace(&mut self.is_slow, is_slow) != is_slow {
             #[cfg(target_os = "linux")]
             SockRef::from(&*stream).set_tcp_notsent_lowat(match is_slow {
-                true => SLOW_UNSENT_LENGTH,
-                false => FAST_UNSENT_LENGTH,
+                true => socket::SLOW_UNSENT_LENGTH as u32,
+                false => socket::FAST_UNSENT_LENGTH as u32,
             })?;
         }
         Poll::Ready(Ok(length))
@@ -81,24 +73,24 @@ mod tests {
 
     use tokio::{net::TcpListener, time::timeout};
 
-    use super::*;
+    use super::{socket::SLOW_UNSENT_LENGTH, *};
 
     /// Less than one segment on loopback, and than the bytes after which the bandwidth is read.
-    const MAX_BYTE_COUNT: usize = 6 * SLOW_UNSENT_LENGTH as usize;
+    const MAX_BYTE_COUNT: usize = 6 * SLOW_UNSENT_LENGTH;
 
     /// Returns the bytes that a corked socket, which sends only whole segments, accepts.
     async fn count_accepted_bytes(is_slow: bool) -> usize {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        SockRef::from(&stream).set_tcp_notsent_lowat(SLOW_UNSENT_LENGTH).unwrap();
+        SockRef::from(&stream).set_tcp_notsent_lowat(SLOW_UNSENT_LENGTH as u32).unwrap();
         SockRef::from(&stream).set_tcp_cork(true).unwrap();
-        let (slices, mut byte_count) = ([IoSlice::new(&[0; SLOW_UNSENT_LENGTH as usize])], 0);
+        let (slices, mut byte_count) = ([IoSlice::new(&[0; SLOW_UNSENT_LENGTH])], 0);
         while byte_count < MAX_BYTE_COUNT {
             let mut writer = PacedWriter { is_slow, ..PacedWriter::default() };
             let write = poll_fn(|context| writer.poll_write(&mut stream, context, &slices));
             let Ok(length) = timeout(Duration::from_millis(20), write).await else { break };
             byte_count += length.unwrap();
-            SockRef::from(&stream).set_tcp_notsent_lowat(SLOW_UNSENT_LENGTH).unwrap();
+            SockRef::from(&stream).set_tcp_notsent_lowat(SLOW_UNSENT_LENGTH as u32).unwrap();
         }
         byte_count
     }

@@ -1,24 +1,20 @@
-//! Keeps the burst of a seek from overflowing the queue of a viewer's downlink.
+//! Starts the burst of a seek at the highest known bandwidth of a viewer's downlink.
 //!
 //! BBR leaves its startup only after three busy round trips without growth, which a seek is too short
 //! for. Every seek would thus be sent at 2.9 times the known bandwidth (journal/router-sockets.md).
+//! After its startup, BBR would instead keep a low bandwidth that it measured beside other connections.
 
 use std::{os::fd::AsFd, time::Duration};
 
 use blindcast_protocol::Timestamp;
-
-/// The limit as a multiple of the highest bandwidth so far. The excess waits in the queue.
-const PROBE_GAIN: f64 = 1.125;
+use blindcast_transport::socket::{ESTIMATE_INTERVAL_LENGTH, PROBE_GAIN, is_restart_due};
 
 /// Growth of the bandwidth that shows spare capacity, and the round trips for which it lifts the limit.
 const MIN_GROWTH_RATIO: f64 = 1.08;
 const GROWTH_RTT_COUNT: u32 = 2;
 
-/// Bytes per round trip that are always allowed, because a session's small messages measure nothing.
+/// Bytes per round trip that are allowed until a restart, because a session's small messages measure nothing.
 const MIN_FLIGHT_LENGTH: f64 = 64.0 * 1024.0;
-
-/// Bytes that are written between two readings of the kernel's estimate.
-const UPDATE_INTERVAL_LENGTH: usize = 32 * 1024;
 
 #[derive(Clone, Copy, Debug)]
 struct PathEstimate {
@@ -30,7 +26,11 @@ struct PathEstimate {
 #[derive(Debug, Default)]
 pub(crate) struct PacingLimit {
     written_length: usize,
+    written_at: Timestamp,
+    /// The latest reading, unless BBR has been restarted since.
+    estimate: Option<PathEstimate>,
     peak_bytes_per_s: f64,
+    is_restarted: bool,
     /// The bandwidth at the latest growth.
     base_bytes_per_s: f64,
     updated_at: Timestamp,
@@ -46,22 +46,44 @@ impl PacingLimit {
 
     /// Call it after each write of `length` bytes to `socket`.
     pub(crate) fn record_write(&mut self, socket: &impl AsFd, length: usize) {
+        let now = crate::get_time();
+        #[cfg(target_os = "linux")]
+        if self.is_restart_due(now) && linux::count_queued_bytes(socket.as_fd()) <= length {
+            (self.estimate, self.is_restarted) = (None, true);
+            self.apply_limit(socket, Some((PROBE_GAIN * self.peak_bytes_per_s) as u32));
+            // The kernel initializes only an algorithm that differs from the current one.
+            socket2::SockRef::from(socket).set_tcp_congestion(b"reno").ok();
+            crate::select_congestion_control(socket).ok();
+        }
+        self.written_at = now;
         self.written_length += length;
-        if self.written_length < UPDATE_INTERVAL_LENGTH {
+        if self.written_length < ESTIMATE_INTERVAL_LENGTH {
             return;
         }
         self.written_length = 0;
         #[cfg(target_os = "linux")]
         if let Some(estimate) = linux::read_estimate(socket.as_fd()) {
-            let limit = self.update_limit(crate::get_time(), estimate);
-            if std::mem::replace(&mut self.applied_bytes_per_s, limit) != limit {
-                linux::set_max_pacing_rate(socket.as_fd(), limit.unwrap_or(u32::MAX));
-            }
+            let limit = self.update_limit(now, estimate);
+            self.apply_limit(socket, limit);
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn apply_limit(&mut self, socket: &impl AsFd, bytes_per_s: Option<u32>) {
+        if std::mem::replace(&mut self.applied_bytes_per_s, bytes_per_s) != bytes_per_s {
+            linux::set_max_pacing_rate(socket.as_fd(), bytes_per_s.unwrap_or(u32::MAX));
+        }
+    }
+
+    fn is_restart_due(&self, now: Timestamp) -> bool {
+        self.estimate.is_some_and(|PathEstimate { bytes_per_s, rtt }| {
+            is_restart_due(bytes_per_s / self.peak_bytes_per_s, now - self.written_at, rtt)
+        })
     }
 
     /// Returns the limit in bytes per second, or `None` while the bandwidth grows.
     fn update_limit(&mut self, now: Timestamp, estimate: PathEstimate) -> Option<u32> {
+        self.estimate = Some(estimate);
         let growth_duration = GROWTH_RTT_COUNT * estimate.rtt;
         // Growth that is first seen after a pause belongs to the previous burst.
         let is_sending = now - std::mem::replace(&mut self.updated_at, now) <= growth_duration;
@@ -72,14 +94,15 @@ impl PacingLimit {
             self.base_bytes_per_s = self.peak_bytes_per_s;
             self.unlimited_until = now + growth_duration;
         }
-        let min_bytes_per_s = MIN_FLIGHT_LENGTH / estimate.rtt.as_secs_f64();
+        let min_length = if self.is_restarted { 0.0 } else { MIN_FLIGHT_LENGTH };
+        let min_bytes_per_s = min_length / estimate.rtt.as_secs_f64();
         (self.unlimited_until <= now)
             .then_some((PROBE_GAIN * self.peak_bytes_per_s).max(min_bytes_per_s) as u32)
     }
 }
 
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "socket2 has neither TCP_CC_INFO nor SO_MAX_PACING_RATE")]
+#[allow(unsafe_code, reason = "socket2 lacks TCP_CC_INFO, SO_MAX_PACING_RATE and SIOCOUTQ")]
 mod linux {
     use std::{
         os::fd::{AsRawFd, BorrowedFd},
@@ -107,6 +130,14 @@ mod linux {
             bytes_per_s: (u64::from(bandwidth_high) << 32 | u64::from(bandwidth_low)) as f64,
             rtt: Duration::from_micros(rtt_us.into()),
         })
+    }
+
+    /// Returns the bytes that are unsent or unacknowledged, or `usize::MAX` after an error.
+    pub(super) fn count_queued_bytes(socket: BorrowedFd) -> usize {
+        let mut byte_count: libc::c_int = -1;
+        // SAFETY: the kernel writes one `c_int`. `SIOCOUTQ` has the value of `TIOCOUTQ`.
+        unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+        byte_count.try_into().unwrap_or(usize::MAX)
     }
 
     /// A failure leaves the socket unlimited, which costs only latency.
@@ -140,6 +171,22 @@ mod tests {
     fn first_burst_is_unlimited_until_its_bandwidth_stops_growing() {
         let limits = list_limits([(1000, 1e4), (1100, 1e6), (1200, 4e6), (1300, 4e6), (1400, 4e6)]);
         assert_eq!(limits, [Some(1_024_000), None, None, None, Some(4_500_000)]);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn idle_socket_restarts_bbr_only_after_its_bandwidth_has_fallen() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let restarts = [0.9e6, 0.5e6].map(|bytes_per_s| {
+            let (mut limit, rtt) = (PacingLimit::default(), Duration::ZERO);
+            for bytes_per_s in [1e6, bytes_per_s] {
+                limit.update_limit(Timestamp(0), PathEstimate { bytes_per_s, rtt });
+            }
+            limit.record_write(&stream, 0);
+            limit.estimate.is_none()
+        });
+        assert_eq!(restarts, [false, true]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The sending side of connections.
 
 use blindcast_protocol::{ConnectionId, Input, Timestamp};
-use blindcast_testkit::network::{get_send_buffer_length, get_wire_length};
+use blindcast_testkit::network::get_wire_length;
 use blindcast_transport::Transmit;
 
 use super::{Interface, SendStream, frame::ModeledFrame, path::RoutedPath};
@@ -89,7 +89,7 @@ impl Interface {
             let (incarnation, action) = (self.incarnation, Deferred::Advance);
             context.schedule(time, Signal::Deferred { incarnation, connection: id, action });
         }
-        let is_writable = flow.get_unsent_length() < get_send_buffer_length(connection.kind);
+        let is_writable = flow.is_writable(connection.kind);
         if connection.is_sending_finished && flow.is_empty() {
             self.finish_closing(context, id);
         } else if std::mem::replace(&mut connection.is_writable, is_writable) != is_writable {

@@ -9,10 +9,15 @@
 use std::{collections::VecDeque, time::Duration};
 
 use blindcast_protocol::Timestamp;
+use blindcast_transport::{
+    ConnectionKind,
+    socket::{ESTIMATE_INTERVAL_LENGTH, SLOW_UNSENT_LENGTH},
+};
 
 use super::{
     congestion::{Acknowledgement, Algorithm, Controller},
     delivery_rate::DeliveryState,
+    get_send_buffer_length,
 };
 
 /// Bursts whose acknowledgements are no further apart become one, so that they do not fragment.
@@ -121,8 +126,12 @@ impl<T> Flow<T> {
         self.frames.is_empty()
     }
 
-    pub fn get_unsent_length(&self) -> usize {
-        self.unsent_length as usize
+    /// Returns whether a driver would give the socket of a connection of `kind` another frame.
+    pub fn is_writable(&self, kind: ConnectionKind) -> bool {
+        let sent_length = self.total_packet_count * u64::from(self.algorithm.get_packet_length());
+        let is_slow = sent_length >= ESTIMATE_INTERVAL_LENGTH as u64 && self.controller.is_slow();
+        let limit = if is_slow { SLOW_UNSENT_LENGTH } else { get_send_buffer_length(kind) };
+        (self.unsent_length as usize) < limit
     }
 
     pub fn push_frame(&mut self, now: Timestamp, path: &mut impl Path, content: T, length: u32) {

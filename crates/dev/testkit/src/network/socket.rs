@@ -1,6 +1,6 @@
 //! What the sockets of both kinds of connection add to frames, and how many they hold.
 
-use blindcast_transport::{ConnectionKind, MAX_BUFFERED_LENGTH, MAX_FRAME_LENGTH};
+use blindcast_transport::{ConnectionKind, MAX_BUFFERED_LENGTH, socket::FAST_UNSENT_LENGTH};
 
 /// Bytes of WebSocket and TLS framing around each frame.
 const WEBSOCKET_OVERHEAD: usize = 28;
@@ -13,5 +13,5 @@ pub fn get_wire_length(kind: ConnectionKind, frame_length: usize) -> u32 {
 
 /// Returns the unsent bytes from which the drivers give a socket no further frame.
 pub fn get_send_buffer_length(kind: ConnectionKind) -> usize {
-    if kind == ConnectionKind::WebSocket { 2 * MAX_FRAME_LENGTH } else { MAX_BUFFERED_LENGTH }
+    if kind == ConnectionKind::WebSocket { FAST_UNSENT_LENGTH } else { MAX_BUFFERED_LENGTH }
 }

@@ -79,7 +79,7 @@ impl StreamShaper for TcpStream {
     }
 
     fn has_capacity(&self) -> bool {
-        self.flow.get_unsent_length() < get_send_buffer_length(KIND)
+        self.flow.is_writable(KIND)
     }
 
     fn push_frame(&mut self, now: Timestamp, frame: Bytes) {

@@ -1,9 +1,10 @@
 //! Linux's BBR (draft-cardwell-iccrg-bbr-congestion-control-00), which paces at the delivery rate
-//! and keeps that rate through losses and idleness.
+//! and keeps that rate through losses and idleness. It is restarted as the native driver restarts it.
 
 use std::time::Duration;
 
 use blindcast_protocol::Timestamp;
+use blindcast_transport::socket::{MIN_FAST_BYTES_PER_S, PROBE_GAIN, is_restart_due};
 
 use super::{Acknowledgement, Algorithm, Controller, INITIAL_WINDOW};
 
@@ -45,6 +46,10 @@ pub(super) struct Bbr {
     /// The highest rate of each of the latest rounds.
     rates: [f64; 10],
     max_rate: f64,
+    /// The highest `max_rate` so far.
+    peak_rate: f64,
+    /// The driver has restarted BBR, and limits its pacing.
+    is_restarted: bool,
     round_start: Timestamp,
     round_count: usize,
     /// The `round_count` of `rates[0]`.
@@ -93,6 +98,7 @@ impl Bbr {
             }
             self.rates[0] = self.rates[0].max(rate);
             self.max_rate = self.max_rate.max(rate);
+            self.peak_rate = self.peak_rate.max(rate);
         }
         if is_new_round && !sample.is_application_limited && !self.has_reached_plateau() {
             self.plateau_count += 1;
@@ -143,7 +149,12 @@ impl Controller for Bbr {
     }
 
     fn get_pacing_rate(&self) -> Option<f64> {
-        Some(self.pacing_rate)
+        let limit = if self.is_restarted { PROBE_GAIN * self.peak_rate } else { f64::MAX };
+        Some(self.pacing_rate.min(limit))
+    }
+
+    fn is_slow(&self) -> bool {
+        self.peak_rate * f64::from(Algorithm::Bbr.get_packet_length()) < MIN_FAST_BYTES_PER_S
     }
 
     fn handle_acknowledgement(&mut self, acknowledgement: &Acknowledgement) {
@@ -177,7 +188,12 @@ impl Controller for Bbr {
         self.recovery_window = Some(self.flight_count.max(PROBE_RTT_WINDOW));
     }
 
-    fn handle_restart(&mut self, now: Timestamp, _: Duration) {
+    fn handle_restart(&mut self, now: Timestamp, idle_duration: Duration) {
+        let Self { rtt, window, max_rate, peak_rate, .. } = *self;
+        if self.has_reached_plateau() && is_restart_due(max_rate / peak_rate, idle_duration, rtt) {
+            let pacing_rate = STARTUP_GAIN * window / rtt.as_secs_f64();
+            *self = Self { window, pacing_rate, peak_rate, is_restarted: true, ..Self::new(rtt) };
+        }
         (self.is_restarting, self.recovery_window) = (true, None);
         self.finish_probe_rtt(now);
         if self.mode == Mode::ProbeBandwidth {

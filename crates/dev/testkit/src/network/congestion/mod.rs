@@ -75,6 +75,10 @@ pub(super) trait Controller: Send {
     fn get_pacing_rate(&self) -> Option<f64> {
         None
     }
+    /// Returns whether the native driver would limit the socket's unsent bytes as for a slow link.
+    fn is_slow(&self) -> bool {
+        false
+    }
     fn handle_acknowledgement(&mut self, acknowledgement: &Acknowledgement);
     /// Called once for each window with losses, and for each timeout.
     fn handle_loss(&mut self, now: Timestamp, is_timeout: bool);
