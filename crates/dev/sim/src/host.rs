@@ -319,6 +319,7 @@ impl<A: Application> Host<A> {
 
 impl<A: Application> Actor<Signal> for Host<A> {
     fn handle_signal(&mut self, context: &mut Context<'_>, signal: Signal) {
+        let _span = tracing::info_span!("host", id = context.actor.0, us = context.now.0).entered();
         self.update_wall_time(context.now);
         match signal {
             Signal::Control(control) => {
