@@ -20,6 +20,9 @@ use crate::reader::{
 /// Added to the expected round trip before a seek also asks the other router.
 const SEEK_HEDGE_MARGIN: Duration = Duration::from_millis(20);
 
+/// Bytes of a downlink that take as long as a reply does, with its request on a third of that rate.
+const EXCHANGE_BYTES: f64 = 12e3;
+
 /// Least interval between retries, the hedge margin of other reads, and the slack of a hedge.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -62,7 +65,8 @@ impl Reader {
             };
             let load = self.endpoint.get_router_load(now, router).unwrap_or_default();
             let queue_delay = load.request_delay.min(RETRY_INTERVAL);
-            active.locate_at = Some(now + rtt.mul_f64(1.25) + margin + queue_delay);
+            let link_delay = self.endpoint.predict_link_delay(now, EXCHANGE_BYTES);
+            active.locate_at = Some(now + rtt.mul_f64(1.25) + margin + queue_delay + link_delay);
         }
         if active.offers.is_empty() && active.parts.is_empty() {
             active.offers = self.endpoint.lend_offers(now);
@@ -73,6 +77,9 @@ impl Reader {
             _ => active.started_at + active.options.deadline.unwrap_or(PLAYBACK_DEADLINE) / 2 - now,
         };
         let hedge_slack = RETRY_INTERVAL * active.asked_routers.len() as u32;
+        // If the first router is only late, two pushes would share a slow downlink.
+        let is_pushed = active.parts.is_empty()
+            && (active.asked_routers.is_empty() || !self.endpoint.is_downlink_slow());
         active.asked_routers.push((router, now));
 
         let failed_peers: Vec<_> = self.endpoint.list_failed_peers(now).collect();
@@ -88,7 +95,7 @@ impl Reader {
             root: active.root,
             chunks: active.positions.clone(),
             mode: active.options.mode,
-            urgent_percent: active.parts.is_empty().then_some(active.options.urgent_percent),
+            urgent_percent: is_pushed.then_some(active.options.urgent_percent),
             layout: active.options.layout,
             other_router: routers
                 .iter()

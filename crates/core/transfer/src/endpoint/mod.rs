@@ -324,7 +324,13 @@ impl Endpoint {
         self.fetcher.downlink.as_ref()?.get_measured_bytes_per_s()
     }
 
-    /// Returns whether padding has filled the downlink, so that its rate is more than a lower bound.
+    /// Returns the time in which a viewer's link would carry `byte_count` bytes behind those on their way.
+    pub fn predict_link_delay(&self, now: Timestamp, byte_count: f64) -> Duration {
+        let downlink = self.fetcher.downlink.as_ref();
+        downlink.map_or(Duration::ZERO, |downlink| downlink.predict_delay(now, byte_count))
+    }
+
+    /// Returns whether the downlink has been full, so that its rate is more than a lower bound.
     pub fn is_downlink_slow(&self) -> bool {
         self.fetcher.downlink.as_ref().is_some_and(Downlink::is_slow)
     }

@@ -17,7 +17,7 @@ use blindcast_protocol::{
 
 use super::{
     config::FetchConfig,
-    downlink::{Downlink, DownlinkQueue},
+    downlink::{Downlink, DownlinkLoad},
     estimator::PathEstimator,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
     path::{Path, PathRole, PathState},
@@ -43,8 +43,8 @@ pub(super) struct Job {
     started_at: Timestamp,
     progress_at: Timestamp,
     starved_at: Timestamp,
-    /// This fetch's part of the receive window.
-    pub(super) window_bytes: u64,
+    /// This fetch's part of the downlink's used rate.
+    pub(super) load: f64,
     /// This fetch's part of the pacer's windows.
     pub(super) repair_bytes: OutstandingBytes,
     /// The position in the pacer's queue, while a request waits there.
@@ -71,7 +71,7 @@ impl Job {
             started_at: now,
             progress_at: now,
             starved_at: now,
-            window_bytes: 0,
+            load: 0.0,
             repair_bytes: OutstandingBytes::default(),
             paced_since: None,
             is_pathless: false,
@@ -487,10 +487,12 @@ impl Job {
         pacer.replace_outstanding(&mut self.repair_bytes, current);
     }
 
-    fn update_window(&mut self, now: Timestamp, window: Option<&mut Downlink>) -> DownlinkQueue {
-        window.map_or(DownlinkQueue::UNLIMITED, |window| {
-            let queued_bytes = self.count_queued_bytes();
-            window.replace_outstanding(now, &mut self.window_bytes, queued_bytes)
+    fn update_window(&mut self, now: Timestamp, window: Option<&mut Downlink>) -> DownlinkLoad {
+        window.map_or(DownlinkLoad::UNLIMITED, |window| {
+            let load = self.paths.iter().map(|state| state.predict_load(now, 0.0)).sum();
+            let live = self.paths.iter().filter(|state| state.is_live());
+            window.record_outstanding(now, live.map(|state| state.queued_bytes).sum());
+            window.replace_load(&mut self.load, load)
         })
     }
 
@@ -508,7 +510,7 @@ impl Job {
     fn choose_requests(
         &mut self,
         now: Timestamp,
-        downlink: DownlinkQueue,
+        downlink: DownlinkLoad,
         pacer: &mut RequestPacer,
         has_turn: bool,
     ) -> Vec<PlannedRequest> {
@@ -536,6 +538,8 @@ impl Job {
             units: &self.units,
             paths: &self.paths,
             downlink,
+            idle_bytes: downlink.bytes_per_s * (now - self.started_at).as_secs_f64()
+                - (self.report.direct_bytes + self.report.relayed_bytes) as f64,
             is_due: self.deadline.is_some_and(|deadline| deadline <= now),
             late_at: match self.is_interactive {
                 true => self.get_late_time(),

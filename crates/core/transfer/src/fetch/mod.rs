@@ -188,7 +188,7 @@ impl Fetcher {
 
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
         if let Some(mut job) = self.jobs.remove(&fetch) {
-            self.downlink.iter_mut().for_each(|window| window.remove_outstanding(job.window_bytes));
+            self.downlink.as_mut().map(|downlink| downlink.replace_load(&mut job.load, 0.0));
             self.pacer.replace_outstanding(&mut job.repair_bytes, OutstandingBytes::default());
             job.get_pacer_entry().map(|entry| self.paced.remove(&entry));
             for (path, estimator) in job.list_estimators() {

@@ -6,11 +6,14 @@ use blindcast_format::{BlockRange, PeerId};
 use blindcast_protocol::{ConnectionId, RequestId, Timestamp, transfer::ReadOrigin};
 
 use super::{
-    downlink::DownlinkQueue,
+    downlink::DownlinkLoad,
     estimator::{Forecast, PathEstimator},
     spec::UNIT_BLOCK_COUNT,
     units::Units,
 };
+
+/// Seconds for which requested bytes may wait at the downlink.
+const MAX_QUEUE_S: f64 = 0.2;
 
 /// Assigns to a path the units whose index modulo `period` is in `residues`.
 ///
@@ -201,6 +204,18 @@ impl PathState {
         .max(0.0)
     }
 
+    /// Returns the bytes per second that the path is about to deliver, with `added_bytes` requested.
+    pub(super) fn predict_load(&self, now: Timestamp, added_bytes: f64) -> f64 {
+        let horizon_s = 2.0 * self.estimator.rtt_s + MAX_QUEUE_S;
+        let bytes_per_s = (self.queued_bytes as f64 + added_bytes) / horizon_s;
+        let overdue_s = if self.queue.is_empty() { 0.0 } else { self.get_overdue_s(now) };
+        match (self.is_timed_out, self.delivered_bytes > 0 || overdue_s > 0.0) {
+            (true, _) => 0.0,
+            (false, true) => bytes_per_s.min(self.forecast_sender(overdue_s).bytes_per_s),
+            (false, false) => bytes_per_s,
+        }
+    }
+
     /// Returns the requested bytes that keep the sender busy, even if its rate grows by `gain`.
     pub(super) fn get_pipeline_bytes(&self, gain: f64) -> f64 {
         let is_unmeasured = self.path.is_persistent && self.delivered_bytes == 0;
@@ -341,7 +356,7 @@ impl PathState {
         &mut self,
         now: Timestamp,
         fetch_silence: Duration,
-        downlink: DownlinkQueue,
+        downlink: DownlinkLoad,
         tolerance: Duration,
     ) {
         self.downlink_wait = downlink.get_transfer_duration(self.interleaved_bytes);

@@ -15,17 +15,20 @@ use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
 
 use super::{
     config::FetchConfig,
-    downlink::DownlinkQueue,
+    downlink::DownlinkLoad,
     estimator::Forecast,
     path::{PathRole, PathState},
     units::{Unit, Units},
 };
 
-/// `Busy` replies after which a path gets no copy of a unit that is on its way.
+/// `Busy` replies after which a path gets only units that have no other path.
 const MAX_BUSY_COUNT: u32 = 2;
 
 /// The most that a server is assumed to have passed to its socket.
 const MAX_COMMITTED_BYTES: f64 = 256.0 * 1024.0;
+
+/// Bytes that a retransmission holds back on a slow link, which meanwhile only seems idle.
+const MAX_HELD_BYTES: f64 = 80e3;
 
 /// Share of its own time that a priced request must save, and at least `FetchConfig::tolerance`.
 const MARGIN_RATIO: f64 = 0.2;
@@ -41,7 +44,9 @@ pub(super) struct PlanInput<'a> {
     pub(super) config: &'a FetchConfig,
     pub(super) units: &'a Units,
     pub(super) paths: &'a [PathState],
-    pub(super) downlink: DownlinkQueue,
+    pub(super) downlink: DownlinkLoad,
+    /// What the downlink could have carried since the fetch's start, beyond its slices.
+    pub(super) idle_bytes: f64,
     /// The fetch's deadline has passed.
     pub(super) is_due: bool,
     /// Time after which a unit is late enough to risk a full downlink for it.
@@ -67,6 +72,8 @@ struct Candidate<'a> {
     reserved_s: f64,
     planned_bytes: f64,
     planned_count: usize,
+    /// The part of `planned_bytes` that this plan requests.
+    requested_bytes: f64,
     pipeline_bytes: f64,
 }
 
@@ -112,13 +119,14 @@ pub(super) fn plan_requests(input: PlanInput) -> Vec<PlannedRequest> {
         }),
     );
     waits.retain(|(_, wait_s, _)| *wait_s > planner.input.config.tolerance.as_secs_f64());
-    waits.sort_by(|left, right| right.1.total_cmp(&left.1));
-    let (lost, expected) = waits.split_at(waits.partition_point(|wait| wait.1.is_infinite()));
+    let lost = Vec::from_iter(waits.extract_if(.., |wait| wait.1.is_infinite()));
+    // Of equal waits the last unit comes first, because its server is least likely to have sent it.
+    waits.sort_by(|left, right| left.1.total_cmp(&right.1));
     let unrequested = units.list_unrequested().map(|index| (index, f64::INFINITY, &[][..]));
 
     let (mut first_requests, mut copies, mut requested_bytes) = (Vec::new(), Vec::new(), 0);
     for (unit_index, wait_s, requests) in
-        lost.iter().copied().chain(unrequested).chain(expected.iter().copied())
+        lost.into_iter().chain(unrequested).chain(waits.into_iter().rev())
     {
         if !planner.has_room() {
             break;
@@ -177,6 +185,7 @@ impl<'a> Planner<'a> {
             },
             planned_bytes: state.queued_bytes as f64,
             planned_count: state.queue.len(),
+            requested_bytes: 0.0,
             pipeline_bytes: state.get_pipeline_bytes(config.pipeline_gain),
         };
         let mut candidates = Vec::with_capacity(paths.len());
@@ -209,20 +218,14 @@ impl<'a> Planner<'a> {
             let (is_forecast, mut byte_count) = (state.has_forecast(self.input.now), 0.0);
             // A silent cache usually waits for its fill, so it keeps its forecast.
             let is_lost = !state.is_live() && state.path.affinity.is_none();
-            // No forecast shows that a server waits for its own source. Once the fetch is late, and the
-            // downlink should be idle, any pause counts as overdue.
+            // No forecast shows that a server waits for its own source. Any pause counts as overdue once
+            // the fetch is late beside an idle downlink, or at its deadline if a push has not started.
             let PlanInput { now, is_due, late_at, downlink, .. } = self.input;
-            let is_server_late = late_at <= now
-                && state.path.origin != ReadOrigin::Store
-                && downlink.backlog_s <= state.estimator.rtt_s;
-            // A push that has not started by the deadline does not load the downlink.
             let is_late =
-                is_server_late || (is_due && state.is_pushed && state.delivered_bytes == 0);
-            let min_s = if is_late {
-                SILENCE_WEIGHT * (now - state.progress_at).as_secs_f64()
-            } else {
-                0.0
-            };
+                (late_at <= now && state.path.origin != ReadOrigin::Store && !downlink.is_used())
+                    || (is_due && state.is_pushed && state.delivered_bytes == 0);
+            let min_s =
+                f64::from(is_late) * SILENCE_WEIGHT * (now - state.progress_at).as_secs_f64();
             for request in &state.queue {
                 byte_count += f64::from(request.byte_count);
                 let arrival_s = match (is_lost, is_forecast || is_late) {
@@ -275,16 +278,18 @@ impl<'a> Planner<'a> {
             .min_by(|left, right| left.0.total_cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
         let (candidate, byte_count) = (&self.candidates[index], f64::from(unit.get_byte_count()));
         // Flows that overfill a slow link lose packets, and delay the seek that cancels them.
-        let is_downlink_full =
-            requests.is_empty() && self.input.downlink.is_full(candidate.state.estimator.rtt_s);
-        let is_requested =
-            self.can_request(candidate, candidate.is_owner(unit)) && !is_downlink_full;
+        let is_requested = self.can_request(candidate, candidate.is_owner(unit))
+            && !(self.input.downlink.is_slow && self.input.downlink.is_used());
         let candidate = &mut self.candidates[index];
         candidate.planned_bytes += byte_count;
         candidate.planned_count += 1;
         self.planned_bytes += byte_count;
         if is_requested {
-            self.input.downlink.backlog_s += byte_count / self.input.downlink.bytes_per_s;
+            let Candidate { state, requested_bytes, .. } = candidate;
+            let previous_load = state.predict_load(self.input.now, *requested_bytes);
+            *requested_bytes += byte_count;
+            self.input.downlink.used_bytes_per_s +=
+                state.predict_load(self.input.now, *requested_bytes) - previous_load;
             self.copied_bytes += if requests.is_empty() { 0.0 } else { byte_count };
         }
         is_requested.then_some((arrival_s, candidate.path_index))
@@ -323,7 +328,9 @@ impl<'a> Planner<'a> {
             arrival_s = arrival_s.max(self.predict_downlink_s(byte_count, wait_s, requests));
         }
         let is_foreign = state.path.affinity.is_some() && !is_owner;
-        let floor_s = if is_foreign && !self.may_take_over(state, unit) {
+        let is_unfit =
+            state.busy_count >= MAX_BUSY_COUNT || (is_foreign && !self.may_take_over(state, unit));
+        let floor_s = if is_unfit {
             LAST_RESORT_S
         } else if reserved_s > self.min_reserved_s || (is_hedge && reserved_s < LAST_RESORT_S) {
             reserved_s
@@ -338,27 +345,27 @@ impl<'a> Planner<'a> {
 
     /// The readers of a hot pack are late together, so a server gets only a few of their hedges.
     fn can_hedge(&self, candidate: &Candidate) -> bool {
-        let PathState { path, busy_count, .. } = candidate.state;
+        let path = &candidate.state.path;
         let is_hot_server = path.role != PathRole::Direct && path.origin == ReadOrigin::Upstream;
         self.can_request(candidate, false)
-            && *busy_count < MAX_BUSY_COUNT
             && (!is_hot_server || candidate.planned_count <= self.input.config.min_queue_length)
     }
 
-    /// Returns the time that a copy would wait at the downlink.
+    /// Returns the time in which the unused part of the downlink would carry a copy.
     fn predict_downlink_s(&self, byte_count: f64, wait_s: f64, requests: &[Outstanding]) -> f64 {
         let PlanInput { now, downlink, late_at, .. } = self.input;
+        let spare_s = byte_count / (downlink.bytes_per_s - downlink.used_bytes_per_s).max(0.0);
         if downlink.is_slow {
-            downlink.backlog_s
+            if self.input.idle_bytes < MAX_HELD_BYTES { f64::INFINITY } else { spare_s }
         } else if requests.iter().all(|request| !request.is_committed) {
             // The copy cancels those requests, so it adds no bytes.
             0.0
         } else if wait_s > (late_at - now).as_secs_f64() {
             // The rate may be only that of a slow path, so the copies are assumed to have a link of their
             // own. They raise the rate if that is true.
-            downlink.backlog_s.min((self.copied_bytes + byte_count) / downlink.bytes_per_s)
+            spare_s.min((self.copied_bytes + byte_count) / downlink.bytes_per_s)
         } else {
-            downlink.backlog_s
+            spare_s
         }
     }
 

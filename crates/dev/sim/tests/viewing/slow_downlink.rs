@@ -9,8 +9,8 @@ use std::{
 use blindcast_client_core::playback::PlaybackPolicy;
 use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{Message, transfer::TransferMessage};
-use blindcast_sim::AccessLink;
-use blindcast_testkit::content::AUDIO_TRACK;
+use blindcast_sim::{AccessLink, Options, simulate};
+use blindcast_testkit::{Scenario, content::AUDIO_TRACK};
 
 use crate::fixture::Cluster;
 
@@ -64,5 +64,43 @@ fn lowest_rendition_plays_without_stalls_and_with_few_duplicate_blocks() {
         let (stall_duration, received_ratio) = measure_playback(LOWEST_VIDEO_MBIT_S, link);
         assert_eq!(stall_duration, Duration::ZERO, "buffer_s {buffer_s}");
         assert!(received_ratio < 1.1, "buffer_s {buffer_s}: received_ratio {received_ratio}");
+    }
+}
+
+/// Asserts P4 for `slow-links.toml` with all viewers on its slowest link.
+fn assert_slowest_link_keeps_promises(overrides: &[&str]) {
+    let common = [
+        "duration_s=50",
+        "loads.0.duration_s=40",
+        "loads.0.seeks_per_s=1.2",
+        "tabs.count=40",
+        "catalog.title_count=2",
+        "links.1.share=1.0",
+        "links.2.share=0.0",
+        "links.3.share=0.0",
+    ];
+    let overrides = Vec::from_iter(common.iter().chain(overrides).map(ToString::to_string));
+    let text = include_str!("../../../../../scenarios/slow-links.toml");
+    let report = simulate(&Scenario::parse(text, &overrides).unwrap(), Options::default()).unwrap();
+    assert!(report.violations.is_empty(), "{overrides:?}: {report}");
+}
+
+/// slow-links-seek-late
+#[test]
+#[should_panic(expected = "stalled for")]
+fn seeks_that_interrupt_playback_are_in_time_on_the_slowest_link() {
+    assert_slowest_link_keeps_promises(&["loads.0.viewer_count=12"]);
+}
+
+#[test]
+fn small_film_plays_on_a_still_slower_link_with_and_without_channels() {
+    for relay_only in ["links.1.relay_only=false", "links.1.relay_only=true"] {
+        assert_slowest_link_keeps_promises(&[
+            relay_only,
+            "loads.0.viewer_count=30",
+            "links.1.downlink_mbit_s=0.7",
+            "catalog.rendition_mbit_s=[0.2]",
+            "catalog.audio_kbit_s=48",
+        ]);
     }
 }
