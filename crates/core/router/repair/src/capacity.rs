@@ -30,8 +30,11 @@ const MAX_SAMPLE_COUNT: usize = 90;
 /// Entries of the pack table whose lengths one tick may read from the catalog.
 const LENGTH_LOOKUP_COUNT: usize = 128;
 
-/// Share of the quotas that uploads and extra replicas leave free, so that a copy starts at once.
+/// Share of the quotas that uploads leave free, so that a copy starts at once.
 const REPAIR_RESERVE_PERCENT: u64 = 6;
+
+/// The least share that extra replicas leave free. It holds the last replicas after a closure of 10%.
+const MIN_FREE_PERCENT: u64 = 2;
 
 pub(crate) struct Capacity {
     pub(crate) statistics: CapacityStatistics,
@@ -159,7 +162,11 @@ impl Capacity {
         let free_pack_count = sum_direct(|space| space.free_pack_count);
         // The factor allows for free space that is on a pack's own holder, or too short for it.
         self.is_space_reserved = free_pack_count < 4 * endangered_count;
-        let reserve_bytes = sum_direct(|space| space.quota_bytes) / 100 * REPAIR_RESERVE_PERCENT;
+        let largest_quotas = scope.list_loads().flat_map(|load| load.largest_quotas);
+        let reserve_bytes = compute_free_reserve(
+            sum_direct(|space| space.quota_bytes),
+            merge_largest(LargestSizes::default(), largest_quotas),
+        );
         self.reserve_deficit_count =
             (reserve_bytes / u64::from(self.mean_pack_length)).saturating_sub(free_pack_count);
         self.is_space_low =
@@ -231,6 +238,14 @@ pub(crate) fn merge_largest(
     largest
 }
 
+/// Returns the bytes that extra replicas leave free: enough for the departure of the largest tabs.
+/// Beyond that, a spare replica saves more than free space does (journal/replica-value.md).
+fn compute_free_reserve(quota_bytes: u64, largest_quotas: LargestSizes) -> u64 {
+    let [min_bytes, max_bytes] =
+        [MIN_FREE_PERCENT, REPAIR_RESERVE_PERCENT].map(|percent| quota_bytes / 100 * percent);
+    largest_quotas.iter().sum::<u64>().clamp(min_bytes, max_bytes)
+}
+
 /// Returns the part of `total_bytes` that is used when fewer than `REPLICA_COUNT` tabs have space
 /// left, if all tabs fill at the same rate. Placement does not save small tabs for last, so no tab
 /// counts for more than the smallest of the `REPLICA_COUNT` largest.
@@ -272,6 +287,12 @@ pub fn recommend_pack_length(quotas: impl IntoIterator<Item = u64>) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn free_reserve_holds_three_tabs_within_its_bounds() {
+        let reserves = [10, 100, 1000].map(|count| compute_free_reserve(100 * count, [100; _]));
+        assert_eq!(reserves, [60, 300, 2000]);
+    }
 
     #[test]
     fn placeable_space_limits_each_tab_to_the_third_largest() {
