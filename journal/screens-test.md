@@ -57,5 +57,4 @@ scrubber was not tried.
 | H.264, 35 Mbit/s | 14.3, 29.8 | 9.6, 21.4 | 1.48, 1.39 |
 | VP9 with HLG, 26 Mbit/s | 20.7, 47.7 | 17.5, 33.4 | 1.19, 1.43 |
 
-The single pass of HEVC was not extended. VP9 and AV1 can change their size at any frame, and H.264 can interlace single
-frames, which a pass over keyframes misses. The encoder would have to report each frame's format first.
+These sources were decoded twice, which has [since changed](uhd-and-hdr.md#time).

@@ -52,4 +52,25 @@ renditions with the same filters. `upload` also encrypts and stores them. Each r
 
 The separate pass finds damage and changes of format before anything is planned. HEVC can change its format only at a
 keyframe, and always gets a rendition, so its encoder's decoder now looks for the damage. Any error repeats the packaging
-with the full pass. Other codecs keep that pass, and [miss the ratio](screens-test.md).
+with the full pass.
+
+[A later test](screens-test.md) found that the other codecs missed the ratio. They can change between keyframes, so the encoder's
+filters now check what the plan assumed, and each difference becomes a frame at a wrong time, which the existing check finds:
+
+| Difference | How it shows |
+| --- | --- |
+| Another size | The filters restart, and with them the frame count. A test fails without this |
+| An interlaced frame | It is dropped. Untested, because x264 cannot interlace single frames |
+| A packet without a frame | The span may not take a later frame in its position. Untested |
+
+A film without renditions has no encoder, so it gets the separate pass. `showinfo` would report each frame's format directly, but
+only at a log level whose other messages would count as damage.
+
+| 2160p H.264 of 30 Mbit/s on 4 pinned cores, wall and CPU seconds | With the separate pass | Without it | Plain ffmpeg |
+| --- | --- | --- | --- |
+| 8 s, three runs in turn | 14.2, 14.3, 13.0; 35.0, 35.5, 35.1 | 13.2, 12.2, 11.4; 33.9, 30.9, 34.7 | 8.8, 9.1, 9.2; 24.2, 25.6, 27.4 |
+| 64 s, one run | | 82.8; 227 | 60.1; 211 |
+
+Both versions yielded the same chunks. The gain is smaller than I expected, and the ratio of 1.2 is met only in the longer clip's CPU time.
+The short clip has a process for each second. The longer one's wall time includes storing its packs on a busy machine; that share was not measured.
+The AV1 decoder of ffmpeg 5 ignores `-skip_frame`, so AV1 gains nothing there, which a count of the passes had hidden.

@@ -59,6 +59,15 @@ impl DecodedVideo {
         Ok(())
     }
 
+    /// Fails unless `actual`, the result of decoding every frame, is what `assume_frames` assumed.
+    pub(crate) fn verify_frames(&self, actual: &Self) -> Result<(), MediaError> {
+        let is_as_assumed = (&actual.timestamps, &actual.runs) == (&self.timestamps, &self.runs)
+            && !actual.has_interlaced_frames
+            && actual.error.is_none();
+        let cause = "its other frames are damaged, or differ from its keyframes";
+        is_as_assumed.then_some(()).ok_or_else(|| MediaError::Mismatch(cause.into()))
+    }
+
     /// Removes the leading frames before `first_time`, and the trailing ones after `last_time`.
     pub(crate) fn trim_frames(&mut self, [first_time, last_time]: [i64; 2]) {
         let timestamps = &mut self.timestamps;

@@ -17,6 +17,7 @@ use blindcast_title::{FileStream, FilmOrigin, Metadata, Track, TrackKind};
 use crate::{
     MediaError, PackageOptions, PackagingProgress, TrackFile, WorkDirectory,
     audio::{AudioPackager, AudioTrack},
+    decode::decode_video,
     error::separate_copy_failure,
     input::Input,
     progress::{ProgressCallback, ProgressTracker},
@@ -245,6 +246,15 @@ fn package_streams(
 
     let mut targets = Vec::from_iter(copy.is_err().then_some(main));
     targets.extend(renditions.iter().map(|(_, target)| target));
+    if is_single_pass && targets.is_empty() {
+        let frame_count = film.video.decoded.times.len() as f64;
+        let tracker = ProgressTracker::new("Analyzing", frame_count, report_progress);
+        let actual = tracker.track_step(frame_count, |report_ratio| {
+            let report_count = &mut |count| report_ratio(count as f64 / frame_count);
+            decode_video(film.input, film.video.stream, false, report_count)
+        })?;
+        film.video.decoded.verify_frames(&actual)?;
+    }
     // Earlier versions keep their seeks, so that a repair runs the commands that made its chunks.
     let seeks_exactly =
         copy.is_ok() && source.probe.format.has_index() && film.packaging_version >= UHD_VERSION;

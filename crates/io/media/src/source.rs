@@ -308,12 +308,13 @@ impl Source {
         })
     }
 
-    /// Returns whether the video may be copied with a rendition in every case, and can change its
-    /// format only at a keyframe. Encoding that rendition can then be the only pass that decodes it all.
+    /// Returns whether the video may be copied, and its packets give the times of its frames.
+    /// Encoding its renditions can then be the only pass that decodes it all.
     pub(crate) fn allows_single_pass(&self, packaging_version: u32) -> bool {
         let scan = &self.scans[self.primary_index];
+        let codec = &self.probe.streams[self.primary_index].codec_name;
         packaging_version >= UHD_VERSION
-            && self.probe.streams[self.primary_index].codec_name == "hevc"
+            && matches!(&**codec, "h264" | "hevc" | "vp9" | "av1")
             && self.probe.format.has_index()
             && !(scan.has_hidden_packets || scan.lacks_timestamps || self.damage.is_some())
     }

@@ -321,9 +321,11 @@ impl<'a> VideoEncoder<'a> {
         seek: Option<Seek>,
         hdr_parameters: &str,
     ) -> Invocation {
+        // A change of size that the plan lacks restarts the filters, whose frames then have wrong times.
+        let restarts_filters = u8::from(self.film.video.decoded.is_unverified);
         let mut invocation = Invocation::new_ffmpeg()
             .add_options("-copyts -filter_complex_threads 1 -threads 1")
-            .add_options("-noautorotate -reinit_filter 0");
+            .add_options(&format!("-noautorotate -reinit_filter {restarts_filters}"));
         if let Some(seek_s) = seek.map(|seek| to_seconds(seek.time)) {
             invocation = invocation
                 .add_options(&format!("-noaccurate_seek -seek_timestamp 1 -ss {seek_s:.6}"));
@@ -370,6 +372,11 @@ impl<'a> VideoEncoder<'a> {
         let [start, end] = [source_frames.start, source_frames.end]
             .map(|index| hidden_count + index - anchor_index);
         filters.push(format!("trim=start_frame={start}:end_frame={end}"));
+        if decoded.is_unverified {
+            // A later frame must not take the position of one that the decoder did not return.
+            let last_time = decoded.times[self.schedule.frames[span.end - 1].source_index];
+            filters.push(format!("settb=AVTB,select='lte(pts,{last_time})'"));
+        }
         if decoded.runs.len() > 1 {
             filters.push(format.create_input_filters());
         }
@@ -384,6 +391,10 @@ impl<'a> VideoEncoder<'a> {
             &self.schedule.frames[span.clone()],
             source_frames.start,
         ));
+        if decoded.is_unverified {
+            // The check of the frames' times then finds an interlaced frame missing.
+            filters.push("select='eq(interlace_type,PROGRESSIVE)'".into());
+        }
         format!(
             "[0:{}]{},{}",
             stream.index,

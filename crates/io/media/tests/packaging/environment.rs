@@ -82,16 +82,16 @@ fn keeps_no_step_whose_last_write_failed() {
     package_film(&source, &options, &work, &|_| {}).unwrap();
 }
 
-/// source-is-decoded-twice. An expected failure: only copied HEVC has no separate pass over all frames.
 #[test]
-fn counts_the_passes_that_decode_every_frame() {
+fn decodes_every_frame_of_a_copied_video_once() {
     let Some(fault_path) = enter_child_process() else { return };
     let workspace = Workspace::new();
     let script = r#"case "$*" in *-skip_frame*) ;; *pix_fmt,sample_aspect_ratio*|*libx264*)
         printf . >> "$BLINDCAST_TEST_FAULT_PATH.passes";;
     esac"#;
     let hevc = "-c:v libx265 -x265-params log-level=error:open-gop=0";
-    for (name, encoder, expected_count) in [("hevc.mp4", hevc, 1), ("h264.mp4", H264, 2)] {
+    for (name, encoder) in [("hevc.mp4", hevc), ("h264.mp4", H264), ("vp9.webm", "-c:v libvpx-vp9")]
+    {
         let source = workspace.generate_source(name, &format!("{VIDEO} {encoder} -t 2"));
         let passes_path = format!("{fault_path}.passes");
         std::fs::write(&passes_path, "").unwrap();
@@ -101,6 +101,24 @@ fn counts_the_passes_that_decode_every_frame() {
         let work = WorkDirectory::create_temporary().unwrap();
         assert_note(&package_film(&source, &options, &work, &|_| {}).unwrap(), "video: copied");
         std::fs::remove_file(&fault_path).unwrap();
-        assert_eq!(std::fs::read(passes_path).unwrap().len(), expected_count, "{name}");
+        assert_eq!(std::fs::read(passes_path).unwrap().len(), 1, "{name}");
+    }
+}
+
+#[test]
+fn a_change_of_size_between_keyframes_prevents_a_copy() {
+    let Some(fault_path) = enter_child_process() else { return };
+    let source_options = "-f lavfi -i testsrc2=s=320x192:r=25:d=1 -c:v libsvtav1 \
+        -svtav1-params resize-mode=1:resize-denom=16:resize-kf-denom=8";
+    let workspace = Workspace::new();
+    let source = workspace.generate_source("a.mp4", source_options);
+    // The AV1 decoder of ffmpeg 5 ignores `-skip_frame`.
+    let script = r#"case "$*" in *-skip_frame*) ffprobe "$@" | grep key_frame=1; exit;; esac"#;
+    std::fs::write(&fault_path, script).unwrap();
+    // An encoder finds the change, or without renditions a pass of its own.
+    for no_renditions in [false, true] {
+        let options = PackageOptions { no_renditions, ..Default::default() };
+        let work = WorkDirectory::create_temporary().unwrap();
+        assert_note(&package_film(&source, &options, &work, &|_| {}).unwrap(), "video: re-encoded");
     }
 }

@@ -38,7 +38,8 @@ impl Workspace {
     /// Runs `program` in the workspace and requires that it logs no error.
     pub(crate) fn run_program(&self, program: &str, arguments: &str, path: &Path) -> Vec<u8> {
         let mut command = Command::new(program);
-        command.current_dir(self.0.path()).args(["-v", "error"]);
+        // SVT-AV1 has a log level of its own.
+        command.current_dir(self.0.path()).env("SVT_LOG", "1").args(["-v", "error"]);
         for argument in arguments.split_whitespace() {
             command.arg(if argument == "{}" { path.as_os_str() } else { argument.as_ref() });
         }
