@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::SocketAddr,
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -9,9 +10,12 @@ use std::{
 use anyhow::ensure;
 use blindcast_process::ports::find_free_ports;
 use blindcast_protocol::RouterId;
-use blindcast_router::{RouterConfig, Secret, TlsConfig};
+use blindcast_router::{RangeEndpointConfig, RouterConfig, Secret, TlsConfig};
 
-use crate::{burst::Burst, catalog::DATA_PACK_COUNT};
+use crate::{
+    burst::{Burst, BurstTiming, Delivery},
+    catalog::DATA_PACK_COUNT,
+};
 
 #[derive(clap::Parser)]
 pub(crate) struct Arguments {
@@ -34,15 +38,26 @@ pub(crate) struct Arguments {
     #[arg(long, default_value_t = 0)]
     pub(crate) viewer_count: usize,
     /// Bursts of new viewers that replace the first churn factor's period and all that follows it,
-    /// each as VIEWERS_PER_S:PLAYBACK_REQUESTS[:push|:relay]
-    #[arg(long, value_delimiter = ',', requires = "tab_count", conflicts_with = "machines")]
+    /// each as VIEWERS_PER_S:PLAYBACK_REQUESTS[:range|:push|:relay]
+    #[arg(long, value_delimiter = ',', requires = "tab_count")]
     pub(crate) bursts: Vec<Burst>,
+    #[command(flatten)]
+    pub(crate) burst_timing: BurstTiming,
+    /// Stops the last router's process this long into the last burst, and leaves its sockets open
+    #[arg(long, requires = "bursts", conflicts_with = "cost_table")]
+    pub(crate) pause_router_at_s: Option<u64>,
+    /// The rate to which each router paces its egress
+    #[arg(long, default_value_t = 1000.0)]
+    uplink_mbit_s: f64,
     /// Runs the routers in this program, and writes their CPU costs during the bursts to this file
-    #[arg(long, requires = "bursts")]
+    #[arg(long, requires = "bursts", conflicts_with = "machines")]
     pub(crate) cost_table: Option<PathBuf>,
     /// Serves all connections over TLS, with a generated certificate
     #[arg(long, conflicts_with = "machines")]
     tls: bool,
+    /// The same with this directory's certificate.pem, which names the routers' machines, and key.pem
+    #[arg(long, conflicts_with = "tls")]
+    tls_directory: Option<PathBuf>,
     /// Multiples of the departure rate of tabs that live 40 minutes, measured in this order
     #[arg(long, value_delimiter = ',', default_value = "1")]
     pub(crate) churn_factors: Vec<f64>,
@@ -57,7 +72,7 @@ pub(crate) struct Arguments {
     /// How many of the first machines run routers
     #[arg(long, default_value_t = 1)]
     router_machines: usize,
-    /// Router N listens on this port plus N, on several machines
+    /// On several machines, router N listens on this port plus 2N, and its range endpoint on the next
     #[arg(long, default_value_t = 7000)]
     first_port: u16,
     /// 64 hexadecimal digits, the same on every machine
@@ -107,25 +122,33 @@ impl Arguments {
         secret: &Secret,
     ) -> anyhow::Result<Vec<RouterConfig>> {
         let (mut configs, mut urls) = (Vec::new(), Vec::new());
-        let tls = self.tls.then(|| create_certificate(directory)).transpose()?;
+        let tls = match &self.tls_directory {
+            Some(directory) => Some(create_tls_config(&std::path::absolute(directory)?)),
+            None => self.tls.then(|| create_certificate(directory)).transpose()?,
+        };
+        let scheme = if tls.is_some() { "wss" } else { "ws" };
+        let has_range_endpoints = self.bursts.iter().any(|burst| burst.delivery == Delivery::Range);
+        let free_ports = find_free_ports(2 * usize::from(self.router_count))?;
         for id in 0..self.router_count {
             let host = self.machines.get(usize::from(id) % self.router_machines);
-            let address = match host {
-                Some(_) => ([0, 0, 0, 0], self.first_port + id).into(),
-                None => ([127, 0, 0, 1], find_free_ports(1)?[0]).into(),
-            };
+            let [address, range_address] = [2 * id, 2 * id + 1].map(|offset| match host {
+                Some(_) => SocketAddr::from(([0, 0, 0, 0], self.first_port + offset)),
+                None => SocketAddr::from(([127, 0, 0, 1], free_ports[usize::from(offset)])),
+            });
             let mut config = RouterConfig::new(
                 RouterId(id),
                 directory.join(id.to_string()),
                 address,
                 secret.clone(),
             );
-            config.public_url = host.map(|host| format!("ws://{host}:{}", address.port()));
+            config.public_url = host.map(|host| format!("{scheme}://{host}:{}", address.port()));
+            config.range_endpoint = has_range_endpoints
+                .then_some(RangeEndpointConfig { listen_address: range_address, public_url: None });
             config.trusted_certificates_file = tls.as_ref().map(|tls| tls.certificate_file.clone());
             config.tls.clone_from(&tls);
             urls.push(config.to_record()?.url);
             config.router_urls.clone_from(&urls);
-            config.uplink_mbit_s = Some(1000.0);
+            config.uplink_mbit_s = Some(self.uplink_mbit_s);
             config.limits.has_address_limits = false;
             configs.push(config);
         }
@@ -133,11 +156,17 @@ impl Arguments {
     }
 }
 
+fn create_tls_config(directory: &Path) -> TlsConfig {
+    TlsConfig {
+        certificate_file: directory.join("certificate.pem"),
+        private_key_file: directory.join("key.pem"),
+    }
+}
+
 fn create_certificate(directory: &Path) -> anyhow::Result<TlsConfig> {
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
-    let [certificate_file, private_key_file] =
-        ["certificate.pem", "key.pem"].map(|name| directory.join(name));
-    fs::write(&certificate_file, certified.cert.pem())?;
-    fs::write(&private_key_file, certified.signing_key.serialize_pem())?;
-    Ok(TlsConfig { certificate_file, private_key_file })
+    let config = create_tls_config(directory);
+    fs::write(&config.certificate_file, certified.cert.pem())?;
+    fs::write(&config.private_key_file, certified.signing_key.serialize_pem())?;
+    Ok(config)
 }

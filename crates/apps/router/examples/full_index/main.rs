@@ -16,7 +16,7 @@ mod viewer;
 use std::{
     collections::BTreeMap,
     fs,
-    io::Write,
+    io::{BufReader, Write},
     ops::Range,
     os::unix::fs::MetadataExt,
     process::{Command, Stdio},
@@ -32,18 +32,19 @@ use blindcast_router::{
 use blindcast_router_core::RouterStatistics;
 use clap::Parser;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::{
     arguments::Arguments,
-    burst::{BURST_DURATION, VIEWER_LIFETIME},
     period::{Sample, summarize_period},
     population::{Load, PREMIERE_DURATION, Population},
     process::Process,
+    viewer::ViewerResult,
 };
 
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const SAMPLE_COUNT: u32 = 200;
 /// Each peer has two sockets, and many systems limit a process to about 20,000.
 const PEERS_PER_PROCESS: usize = 2500;
@@ -76,30 +77,41 @@ fn measure_mean_us<T>(items: &[T], operation: impl Fn(&T)) -> f64 {
     started.elapsed().as_secs_f64() * 1e6 / items.len() as f64
 }
 
+/// Returns the median, the 99th percentile and the maximum.
+fn summarize_latencies(latencies: impl Iterator<Item = Duration>) -> [Option<f64>; 3] {
+    let mut latencies = Vec::from_iter(latencies);
+    latencies.sort();
+    [50, 99, 100].map(|percent| {
+        let latency = latencies.get(latencies.len().saturating_sub(1) * percent / 100)?;
+        Some(latency.as_micros() as f64 / 1e3)
+    })
+}
+
 /// Waits for the viewers of `processes`.
-fn print_locate_latencies(processes: Vec<Process>) -> anyhow::Result<()> {
-    let (mut latencies_ms, mut max_by_arrival_ms) = (Vec::new(), [0; 20]);
+fn print_viewer_results(processes: Vec<Process>) -> anyhow::Result<()> {
+    let (mut results, mut max_by_arrival_ms) = (Vec::new(), [0; 20]);
     for mut process in processes {
         let output = process.0.stdout.take().context("no output pipe")?;
-        let own_ms = serde_json::from_reader::<_, Vec<Option<f64>>>(output)?;
-        let intervals = own_ms.chunks(own_ms.len().div_ceil(max_by_arrival_ms.len()).max(1));
+        let own = serde_json::from_reader::<_, Vec<ViewerResult>>(BufReader::new(output))?;
+        let intervals = own.chunks(own.len().div_ceil(max_by_arrival_ms.len()).max(1));
         for (max_ms, interval) in max_by_arrival_ms.iter_mut().zip(intervals) {
-            *max_ms = interval.iter().flatten().map(|ms| *ms as u32).fold(*max_ms, u32::max);
+            let latencies = interval.iter().filter_map(|result| result.locate_latency);
+            *max_ms = latencies.map(|latency| latency.as_millis()).fold(*max_ms, u128::max);
         }
-        latencies_ms.extend(own_ms);
+        results.extend(own);
     }
-    let (count, mut answered) =
-        (latencies_ms.len(), Vec::from_iter(latencies_ms.into_iter().flatten()));
-    answered.sort_by(f64::total_cmp);
-    if count > 0 {
-        let percentiles = [50, 99, 100]
-            .map(|percent| answered.get(answered.len().saturating_sub(1) * percent / 100));
+    let locates = results.iter().filter_map(|result| result.locate_latency);
+    let reads = results.iter().filter_map(|result| result.range_latency);
+    if !results.is_empty() {
         println!(
             "{}",
             json!({
-                "locate_p50_p99_max_ms": percentiles,
+                "locate_p50_p99_max_ms": summarize_latencies(locates.clone()),
                 "max_by_arrival_ms": max_by_arrival_ms,
-                "unanswered_count": count - answered.len(),
+                "unanswered_count": results.len() - locates.count(),
+                "range_p50_p99_max_ms": summarize_latencies(reads.clone()),
+                "range_offered_count": results.iter().filter(|result| result.has_range_offer).count(),
+                "range_completed_count": reads.count(),
             })
         );
     }
@@ -192,8 +204,10 @@ impl Benchmark {
         while Instant::now() < end {
             ticks.tick().await;
             for (&router, process) in &self.routers {
-                // An overloaded router may not answer.
-                if let Ok(statistics) = self.read_statistics(router).await {
+                // An overloaded or paused router may not answer.
+                if let Ok(Ok(statistics)) =
+                    timeout(STATUS_TIMEOUT, self.read_statistics(router)).await
+                {
                     samples.entry(router).or_default().push(Sample::take(process, statistics)?);
                 }
             }
@@ -216,24 +230,41 @@ impl Benchmark {
             segment_count,
         })?;
         self.measure_period("premiere", PREMIERE_DURATION).await?;
-        print_locate_latencies(processes)
+        print_viewer_results(processes)
     }
 
     async fn measure_bursts(&self) -> anyhow::Result<()> {
         let (start, segment_count) = (blindcast_native::get_time(), self.arguments.segment_count);
+        let first_start = tokio::time::Instant::now() + BURST_GAP;
         self.measure_period("idle", BURST_GAP).await?;
-        for &burst in &self.arguments.bursts {
+        let Arguments { bursts, burst_timing: timing, pause_router_at_s, .. } = &self.arguments;
+        let (timing, duration) = (*timing, timing.get_duration() + timing.get_viewer_lifetime());
+        for (index, &burst) in bursts.iter().enumerate() {
+            // The machines keep one schedule, whatever time each needs to collect its results.
+            sleep_until(first_start + (duration + BURST_GAP) * index as u32).await;
             println!("{}", json!({ "burst": burst }));
             let create_load =
-                |own: Range<usize>| Load::Burst { count: own.len(), segment_count, burst };
-            let processes =
-                self.start_peers(burst.get_viewer_count(), BURST_VIEWERS_PER_PROCESS, create_load)?;
-            self.measure_period("burst", BURST_DURATION + VIEWER_LIFETIME).await?;
-            print_locate_latencies(processes)?;
-            sleep(BURST_GAP).await;
+                |own: Range<usize>| Load::Burst { count: own.len(), segment_count, burst, timing };
+            let count = burst.get_viewer_count(timing);
+            let processes = self.start_peers(count, BURST_VIEWERS_PER_PROCESS, create_load)?;
+            let pause_delay_s = pause_router_at_s.filter(|_| index + 1 == bursts.len());
+            tokio::try_join!(
+                self.measure_period("burst", duration),
+                self.pause_last_router(pause_delay_s.map(Duration::from_secs)),
+            )?;
+            print_viewer_results(processes)?;
         }
+        sleep(BURST_GAP).await;
         let path = self.arguments.cost_table.as_ref();
         path.map_or(Ok(()), |path| costs::write_cost_table(&self.configs, start, path))
+    }
+
+    /// Does nothing without a `delay`, or if another machine runs that router.
+    async fn pause_last_router(&self, delay: Option<Duration>) -> anyhow::Result<()> {
+        let router = self.routers.get(&(self.configs.len() - 1));
+        let Some((delay, router)) = delay.zip(router) else { return Ok(()) };
+        sleep(delay).await;
+        router.pause()
     }
 
     /// Waits until router 0 counts nearly all tabs and replicas and coordinates repair. Prints those
@@ -293,7 +324,7 @@ impl Benchmark {
                 }
                 let end = tokio::time::Instant::now() + RESTART_DURATION;
                 self.restart_last_router().await?;
-                tokio::time::sleep_until(end).await;
+                sleep_until(end).await;
             }
         }
         Ok(tabs)

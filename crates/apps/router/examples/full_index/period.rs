@@ -45,6 +45,7 @@ pub(crate) fn summarize_period(samples: &[Sample]) -> Option<Value> {
             let network = &sample.statistics.network;
             (network.received_control_message_count + network.sent_control_message_count) as f64
         }),
+        "peak_viewer_mbit_s": compute_peak(|sample| sample.statistics.delivery.viewer_bytes as f64 * 8e-6),
         "departures_per_s": compute_mean(|sample| sample.statistics.repair.departure_count as f64),
         "copies_per_s": compute_mean(|sample| sample.statistics.repair.copied_pack_count as f64),
         "false_silences_per_s": compute_mean(|sample| sample.statistics.repair.false_silent_count as f64),

@@ -14,10 +14,10 @@ use tokio::{
 };
 
 use crate::{
-    burst::{BURST_DURATION, Burst, VIEWER_LIFETIME},
+    burst::{Burst, BurstTiming},
     catalog::{Contents, PACK_LENGTH, create_ticket_issuer},
     tab::LoadTab,
-    viewer::LoadViewer,
+    viewer::{LoadViewer, ViewerResult},
 };
 
 const MEAN_LIFETIME: Duration = Duration::from_secs(2400);
@@ -38,10 +38,10 @@ pub(crate) const PREMIERE_DURATION: Duration = Duration::from_secs(30);
 pub(crate) enum Load {
     /// A line of input sets the churn factor, and the end of input ends the process.
     Tabs { pack_count: u64, tab_count: usize, own_tabs: Range<usize> },
-    /// Prints each viewer's latency in milliseconds, or null, as a JSON array.
+    /// Prints each viewer's `ViewerResult`, as a JSON array.
     Viewers { count: usize, segment_count: u32 },
     /// The same for `count` of the viewers of `burst`.
-    Burst { count: usize, segment_count: u32, burst: Burst },
+    Burst { count: usize, segment_count: u32, burst: Burst, timing: BurstTiming },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,8 +101,8 @@ impl Population {
             Load::Tabs { pack_count, tab_count, own_tabs } => {
                 run_tabs(self.router_urls, list_inventories(pack_count, tab_count, own_tabs)).await
             }
-            Load::Burst { count, segment_count, burst } => {
-                run_burst(self.router_urls, count, segment_count, burst).await
+            Load::Burst { count, segment_count, burst, timing } => {
+                run_burst(self.router_urls, count, segment_count, burst, timing).await
             }
             Load::Viewers { count, segment_count } => {
                 run_viewers(self.router_urls, count, segment_count).await
@@ -129,8 +129,7 @@ async fn run_viewers(
     };
     let viewers = start_nodes((0..count).map(create_viewer)).await?;
     sleep_until(end).await;
-    let latencies = viewers.iter().map(|viewer| viewer.call(|viewer, _| viewer.locate_latency));
-    print_latencies(latencies)
+    print_results(viewers.iter().map(|viewer| viewer.call(|viewer, _| viewer.result)).collect())
 }
 
 async fn run_burst(
@@ -138,26 +137,26 @@ async fn run_burst(
     count: usize,
     segment_count: u32,
     burst: Burst,
+    timing: BurstTiming,
 ) -> anyhow::Result<()> {
     let (issue_ticket, start, mut tasks) =
         (create_ticket_issuer(segment_count), Instant::now(), Vec::new());
     for index in 0..count {
-        sleep_until(start + BURST_DURATION.mul_f64(index as f64 / count as f64)).await;
-        let now = get_time();
-        let viewer = LoadViewer::new(router_urls.clone(), issue_ticket(), Some(burst), now, now);
+        sleep_until(start + timing.get_duration().mul_f64(index as f64 / count as f64)).await;
+        let (now, lifetime) = (get_time(), timing.get_viewer_lifetime());
+        let viewer =
+            LoadViewer::new(router_urls.clone(), issue_ticket(), Some((burst, lifetime)), now, now);
         let handle = start_node(viewer)?;
         tasks.push(tokio::spawn(async move {
-            sleep(VIEWER_LIFETIME).await;
-            handle.call(|viewer, _| viewer.locate_latency)
+            sleep(lifetime).await;
+            handle.call(|viewer, _| viewer.result)
         }));
     }
-    print_latencies(futures_util::future::try_join_all(tasks).await?.into_iter())
+    print_results(futures_util::future::try_join_all(tasks).await?)
 }
 
-fn print_latencies(latencies: impl Iterator<Item = Option<Duration>>) -> anyhow::Result<()> {
-    let latencies_ms: Vec<_> =
-        latencies.map(|latency| Some(latency?.as_secs_f64() * 1e3)).collect();
-    println!("{}", serde_json::to_string(&latencies_ms)?);
+fn print_results(results: Vec<ViewerResult>) -> anyhow::Result<()> {
+    println!("{}", serde_json::to_string(&results)?);
     Ok(())
 }
 

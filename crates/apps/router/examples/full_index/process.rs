@@ -8,6 +8,7 @@ use std::{
 use anyhow::Context;
 use blindcast_bench::{read_core_thread_cpu_s, read_process_usage};
 use blindcast_router::RouterConfig;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{arguments::Arguments, costs};
 
@@ -30,6 +31,11 @@ impl Process {
         let mut command = Command::new(binary);
         command.args(["router", "--config-file"]).arg(path).stdout(Stdio::null());
         Ok(Self(command.spawn().with_context(|| format!("cannot run {}", binary.display()))?))
+    }
+
+    /// Sends SIGSTOP.
+    pub(crate) fn pause(&self) -> anyhow::Result<()> {
+        Ok(kill_process(Pid::from_child(&self.0), Signal::STOP)?)
     }
 
     fn open_procfs(&self) -> procfs::ProcResult<procfs::process::Process> {
