@@ -9,7 +9,13 @@ import { configureNetwork, createNamespace, PUBLIC_IP } from "../tests/support/n
 
 const SHAPER_BINARY = join(dirname(BINARY), "examples/tun_link");
 
-export async function createShapedNamespace(fixture, index, link, flags = []) {
+export async function createShapedNamespace(
+  fixture,
+  index,
+  link,
+  flags = [],
+  sourceIp = PUBLIC_IP,
+) {
   const namespace = await createNamespace(fixture);
   const shape = [link.uplink_mbit_s, link.downlink_mbit_s, link.rtt_ms, link.loss_ratio];
   const shaper = spawn(
@@ -25,7 +31,7 @@ export async function createShapedNamespace(fixture, index, link, flags = []) {
   await configureNetwork(`
     ip link set inner${index} netns ${namespace}
     ip link set outer${index} up
-    ip route add 10.220.${index}.0/24 dev outer${index} src ${PUBLIC_IP}`);
+    ip route add 10.220.${index}.0/24 dev outer${index} src ${sourceIp}`);
   await configureNetwork(
     `ip link set inner${index} up
     ip address add 10.220.${index}.2/24 dev inner${index}
