@@ -24,8 +24,8 @@ use crate::{
 /// More threads for HTTP would only wait for the database.
 const MAX_WORKER_THREAD_COUNT: usize = 4;
 
-/// Threads for database transactions, of which at most 32 run at a time, and for reading pages.
-const MAX_BLOCKING_THREAD_COUNT: usize = 48;
+/// Threads for database transactions, of which at most 12 run at a time, and for reading pages.
+const MAX_BLOCKING_THREAD_COUNT: usize = 40;
 
 #[derive(clap::Args)]
 pub struct ServerOptions {

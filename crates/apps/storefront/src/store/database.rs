@@ -11,14 +11,15 @@ use std::{
 
 use blindcast_format::PublicKey;
 use blindcast_process::files::{read_backup_time_s, write_file};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::{
     heartbeat::HeartbeatFile,
     postgres::{DatabaseUrl, MAX_CONNECTION_COUNT, Postgres},
-    sqlite::{FILE_NAME, MAX_BATCH_LENGTH, Sqlite},
+    sqlite::{FILE_NAME, Sqlite},
     sqlite_readers::MAX_READER_COUNT,
     transaction::{RevisionCache, Store},
+    write_queue::{Write, WriteQueue},
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -76,8 +77,8 @@ pub(super) struct Shared {
     queue_slots: Semaphore,
     /// Waiting transactions hold no thread, which the pages' files need.
     connection_slots: Arc<Semaphore>,
-    /// The same on PostgreSQL, where any connection serves any transaction.
-    reader_slots: Arc<Semaphore>,
+    /// SQLite's writers wait here instead.
+    write_queue: WriteQueue,
 }
 
 #[derive(Clone)]
@@ -108,7 +109,7 @@ impl Database {
         let is_new = !has_earlier_state(directory);
         let heartbeat_file = HeartbeatFile::in_directory(directory);
         let (backend, connection_count) = match options.parse_url()? {
-            None => (Backend::Sqlite(Sqlite::open(directory, is_new)?), MAX_BATCH_LENGTH),
+            None => (Backend::Sqlite(Sqlite::open(directory, is_new)?), MAX_READER_COUNT),
             Some(url) => {
                 let path = directory.join(FILE_NAME);
                 anyhow::ensure!(
@@ -121,11 +122,6 @@ impl Database {
             }
         };
         mark_directory(directory);
-        let connection_slots = Arc::new(Semaphore::new(connection_count));
-        let reader_slots = match backend {
-            Backend::Sqlite(_) => Arc::new(Semaphore::new(MAX_READER_COUNT)),
-            Backend::Postgres(_) => connection_slots.clone(),
-        };
         Ok(Self(Arc::new(Shared {
             backend,
             heartbeat_file,
@@ -133,8 +129,8 @@ impl Database {
             has_failed: AtomicBool::new(false),
             latest: Mutex::default(),
             queue_slots: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
-            connection_slots,
-            reader_slots,
+            connection_slots: Arc::new(Semaphore::new(connection_count)),
+            write_queue: WriteQueue::default(),
         })))
     }
 
@@ -219,11 +215,10 @@ impl Database {
         operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         let _queue_slot = self.0.queue_slots.try_acquire().map_err(|_| ApiError::Busy)?;
-        let slots = match locking {
-            Locking::ReadOnly | Locking::Scan => &self.0.reader_slots,
-            Locking::Optimistic | Locking::Exclusive => &self.0.connection_slots,
-        };
-        let slot = slots.clone().acquire_owned().await;
+        if !self.is_shared() && matches!(locking, Locking::Optimistic | Locking::Exclusive) {
+            return self.queue_write(locking == Locking::Exclusive, operation).await;
+        }
+        let slot = self.0.connection_slots.clone().acquire_owned().await;
         let database = self.clone();
         // The thread holds the slot, because it continues when its request is dropped.
         let run_task = move || {
@@ -233,27 +228,71 @@ impl Database {
         tokio::task::spawn_blocking(run_task).await.map_err(ApiError::internal)?
     }
 
+    async fn queue_write<T: Send + 'static>(
+        &self,
+        is_exclusive: bool,
+        mut operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let (sender, receiver) = oneshot::channel();
+        // A repetition of `operation` sends another value, which replaces the previous one.
+        let (value_sender, values) = std::sync::mpsc::channel();
+        let operation = Box::new(move |store: &Store| {
+            operation(store).map(|value| _ = value_sender.send(value))
+        });
+        if self.0.write_queue.push_write(Write { operation, is_exclusive, sender }) {
+            let database = self.clone();
+            tokio::task::spawn_blocking(move || database.run_queued_writes());
+        }
+        receiver.await.map_err(ApiError::internal)??;
+        Ok(values.try_iter().last().expect("the operation has succeeded"))
+    }
+
+    fn run_queued_writes(&self) {
+        let Backend::Sqlite(sqlite) = &self.0.backend else { return };
+        while let Some(mut batch) = self.0.write_queue.take_batch() {
+            let is_exclusive = batch.iter().any(|write| write.is_exclusive);
+            let mut operations = Vec::from_iter(
+                batch.iter_mut().map(|write| self.observe_clock(&mut write.operation)),
+            );
+            let results =
+                sqlite.run_batch(&self.0.revision_cache, is_exclusive, None, &mut operations);
+            drop(operations);
+            for (write, result) in batch.into_iter().zip(results) {
+                _ = write.sender.send(self.observe_result(result));
+            }
+        }
+    }
+
+    fn observe_clock<T>(
+        &self,
+        mut operation: impl FnMut(&Store) -> ApiResult<T>,
+    ) -> impl FnMut(&Store) -> ApiResult<T> {
+        move |store| {
+            *self.lock_latest() =
+                Some((store.signing_key.get_public_key(), store.now_ms, Instant::now()));
+            operation(store)
+        }
+    }
+
+    fn observe_result<T>(&self, result: ApiResult<T>) -> ApiResult<T> {
+        if matches!(result, Err(ApiError::Storage(_))) {
+            self.0.has_failed.store(true, Ordering::Relaxed);
+        }
+        result
+    }
+
     /// `now_ms` replaces the database's clock.
     pub(super) fn run_transaction<T>(
         &self,
         locking: Locking,
         now_ms: Option<u64>,
-        mut operation: impl FnMut(&Store) -> ApiResult<T>,
+        operation: impl FnMut(&Store) -> ApiResult<T>,
     ) -> ApiResult<T> {
-        let cache = &self.0.revision_cache;
-        let operation = |store: &Store| {
-            *self.lock_latest() =
-                Some((store.signing_key.get_public_key(), store.now_ms, Instant::now()));
-            operation(store)
-        };
-        let result = match &self.0.backend {
+        let (cache, operation) = (&self.0.revision_cache, self.observe_clock(operation));
+        self.observe_result(match &self.0.backend {
             Backend::Sqlite(sqlite) => sqlite.transact(cache, locking, now_ms, operation),
             Backend::Postgres(postgres) => postgres.transact(cache, locking, now_ms, operation),
-        };
-        if matches!(result, Err(ApiError::Storage(_))) {
-            self.0.has_failed.store(true, Ordering::Relaxed);
-        }
-        result
+        })
     }
 
     /// Fails with the cause if the database cannot be read or written.

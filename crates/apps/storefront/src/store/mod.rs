@@ -32,6 +32,7 @@ mod values;
 mod versions;
 mod viewers;
 mod vouchers;
+mod write_queue;
 
 pub(crate) use availability::{DATA_LOSS_REASON, TitleDenial};
 pub(crate) use database::{Database, DatabaseOptions};

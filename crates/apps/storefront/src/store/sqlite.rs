@@ -5,10 +5,7 @@ use std::{
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
-    sync::{
-        Arc, Mutex, OnceLock, PoisonError, RwLock,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::{Arc, Mutex, PoisonError, RwLock},
 };
 
 use anyhow::{Context, ensure};
@@ -52,9 +49,6 @@ const SEARCH_VERSION: usize = 7;
 
 /// Free bytes below which the health check reports a full disk.
 const MIN_FREE_LENGTH: u64 = 1 << 20;
-
-/// Transactions that can share a commit. Each holds a thread.
-pub(super) const MAX_BATCH_LENGTH: usize = 24;
 
 /// More than the storefront has queries.
 pub(super) const CACHED_STATEMENT_COUNT: usize = 256;
@@ -118,23 +112,9 @@ impl Connection for rusqlite::Connection {
     }
 }
 
-/// Whether a batch has been committed.
-type BatchOutcome = Arc<OnceLock<bool>>;
-
-/// Transactions that have run, and wait for their common commit.
-#[derive(Default)]
-struct Batch(BatchOutcome);
-
-impl Drop for Batch {
-    fn drop(&mut self) {
-        self.0.get_or_init(|| false);
-    }
-}
-
 pub(super) struct OpenFile {
     pub(super) connection: rusqlite::Connection,
     identity: Identity,
-    batch: Option<Batch>,
     file_id: FileId,
     /// Whether the connection locks out other processes, and so serves only one transaction.
     is_exclusive: bool,
@@ -148,8 +128,6 @@ pub(super) struct Sqlite {
     exclusive_lock: RwLock<()>,
     /// `None` while the file is unavailable.
     file: Mutex<Option<OpenFile>>,
-    /// The threads that wait for `file`.
-    waiting_count: AtomicUsize,
 }
 
 pub(super) fn get_file_id(path: &Path) -> std::io::Result<FileId> {
@@ -195,7 +173,8 @@ impl OpenFile {
             connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
         }
         connection.execute_batch(
-            "PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY;",
+            "PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY;
+            PRAGMA cache_size = -32768",
         )?;
         // Every release switches its database to WAL mode, which a backup does not inherit.
         let journal_mode: String =
@@ -234,26 +213,35 @@ impl OpenFile {
             tracing::warn!(%error, "cannot record the upgrade");
         }
         connection.execute_batch("PRAGMA journal_mode = WAL")?;
-        Ok(Self { connection, identity, batch: None, file_id, is_exclusive })
+        Ok(Self { connection, identity, file_id, is_exclusive })
     }
 
     fn find_shared_file_id(&self) -> Option<FileId> {
         (!self.is_exclusive).then_some(self.file_id)
     }
 
-    /// Commits if `is_intact`, and otherwise rolls back and fails.
-    fn end_transaction(&mut self, is_intact: bool) -> ApiResult<()> {
-        let result = match is_intact {
-            true => self.connection.execute_batch("COMMIT").map_err(ApiError::from),
-            false => Err(ApiError::Storage("the transaction was rolled back".into())),
-        };
-        if let Some(batch) = self.batch.take() {
-            batch.0.get_or_init(|| result.is_ok());
+    /// Runs each of `operations` in a savepoint of one transaction. A storage error rolls back all.
+    fn commit_operations(
+        &mut self,
+        cache: &RevisionCache,
+        now_ms: Option<u64>,
+        operations: &mut [impl FnMut(&Store) -> ApiResult<()>],
+    ) -> ApiResult<Vec<ApiResult<()>>> {
+        let (mut transaction, mut results) = (self.connection.transaction()?, Vec::new());
+        for operation in operations {
+            let savepoint = transaction.savepoint()?;
+            let now_ms = now_ms.unwrap_or_else(get_unix_milliseconds);
+            let store = Store::new(&*savepoint, &self.identity, cache, now_ms);
+            let result = catch_unwind(AssertUnwindSafe(|| operation(&store)))
+                .unwrap_or_else(|_| Err(ApiError::internal("a transaction has panicked")));
+            match &result {
+                Ok(()) => savepoint.commit()?,
+                Err(error @ ApiError::Storage(_)) => return Err(error.clone()),
+                Err(_) => savepoint.finish()?,
+            }
+            results.push(result);
         }
-        if !self.connection.is_autocommit() {
-            self.connection.execute_batch("ROLLBACK")?;
-        }
-        result
+        Ok(transaction.commit().map(|()| results)?)
     }
 }
 
@@ -275,13 +263,7 @@ impl Sqlite {
         };
         let readers = Readers::default();
         readers.set_file(file.as_ref().and_then(OpenFile::find_shared_file_id));
-        Ok(Self {
-            path,
-            readers,
-            exclusive_lock: RwLock::default(),
-            file: Mutex::new(file),
-            waiting_count: AtomicUsize::new(0),
-        })
+        Ok(Self { path, readers, exclusive_lock: RwLock::default(), file: Mutex::new(file) })
     }
 
     pub(super) fn read_snapshot<T>(
@@ -305,8 +287,6 @@ impl Sqlite {
         read().with_context(|| format!("cannot read {path:?}"))
     }
 
-    /// Writers run one at a time. Those that wait for each other share one commit, because a
-    /// flush takes longer than all their queries. None returns before that commit.
     pub(super) fn transact<T>(
         &self,
         cache: &RevisionCache,
@@ -320,61 +300,35 @@ impl Sqlite {
                 return result;
             }
         }
-        let _guard = (locking == Locking::Exclusive).then(|| self.exclusive_lock.write());
-        match self.run_operation(cache, now_ms, &mut operation, true) {
-            // The failure may be another member's, such as a write to a full disk.
-            (_, Some(is_committed)) if !is_committed.wait() => {
-                self.run_operation(cache, now_ms, &mut operation, false).0
-            }
-            (result, _) => result,
-        }
+        let mut value = None;
+        let operation = |store: &Store| operation(store).map(|result| value = Some(result));
+        self.run_batch(cache, locking == Locking::Exclusive, now_ms, &mut [operation]).remove(0)?;
+        Ok(value.expect("the operation has succeeded"))
     }
 
-    /// Returns the result, and the batch on whose commit it depends. Unless `may_join`, there is none.
-    fn run_operation<T>(
+    /// Returns the results of `operations`, which share one commit.
+    pub(super) fn run_batch(
         &self,
         cache: &RevisionCache,
+        is_exclusive: bool,
         now_ms: Option<u64>,
-        operation: impl FnOnce(&Store) -> ApiResult<T>,
-        may_join: bool,
-    ) -> (ApiResult<T>, Option<BatchOutcome>) {
-        self.waiting_count.fetch_add(1, Ordering::SeqCst);
-        let mut guard = self.file.lock().unwrap_or_else(PoisonError::into_inner);
-        self.waiting_count.fetch_sub(1, Ordering::SeqCst);
-        let file = match self.reopen_file(&mut guard) {
-            Ok(file) => file,
-            Err(error) => return (Err(error), None),
+        operations: &mut [impl FnMut(&Store) -> ApiResult<()>],
+    ) -> Vec<ApiResult<()>> {
+        let results = {
+            let _guard = is_exclusive.then(|| self.exclusive_lock.write());
+            let mut file = self.file.lock().unwrap_or_else(PoisonError::into_inner);
+            let results = (self.reopen_file(&mut file))
+                .and_then(|file| file.commit_operations(cache, now_ms, operations));
+            file.take_if(|file| file.is_exclusive || !file.connection.is_autocommit());
+            results
         };
-        if !may_join && file.batch.is_some() {
-            // Its members learn the outcome.
-            let _ = file.end_transaction(true);
-        }
-        let mut outcome = file.batch.as_ref().map(|batch| batch.0.clone());
-        let change_count = file.connection.total_changes();
-        // The batch must end even after a panic, because its members wait for it.
-        let result = catch_unwind(AssertUnwindSafe(|| {
-            if outcome.is_none() {
-                file.connection.execute_batch("BEGIN")?;
-            }
-            let (savepoint, now_ms) =
-                (file.connection.savepoint()?, now_ms.unwrap_or_else(get_unix_milliseconds));
-            let value = operation(&Store::new(&*savepoint, &file.identity, cache, now_ms))?;
-            Ok(savepoint.commit().map(|()| value)?)
-        }));
-        let mut result =
-            result.unwrap_or_else(|_| Err(ApiError::internal("a transaction has panicked")));
-        let is_intact =
-            !file.connection.is_autocommit() && !matches!(result, Err(ApiError::Storage(_)));
-        let has_changes = outcome.is_some() || file.connection.total_changes() != change_count;
-        let has_successor = !file.is_exclusive && self.waiting_count.load(Ordering::SeqCst) > 0;
-        if may_join && is_intact && has_changes && has_successor {
-            outcome = Some(file.batch.get_or_insert_default().0.clone());
-        } else {
-            let end = file.end_transaction(is_intact);
-            result = result.and_then(|value| end.map(|()| value));
-        }
-        guard.take_if(|file| file.is_exclusive);
-        (result, outcome)
+        results.unwrap_or_else(|error| match operations {
+            [_] => vec![Err(error)],
+            // The failure may be one member's, such as a write to a full disk.
+            _ => (operations.chunks_mut(1))
+                .flat_map(|operation| self.run_batch(cache, is_exclusive, now_ms, operation))
+                .collect(),
+        })
     }
 
     /// Returns the file that is at the path now. A write to any other would be lost at a restart.

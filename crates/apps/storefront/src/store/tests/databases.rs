@@ -351,6 +351,7 @@ fn lease_has_one_holder_until_it_is_released_or_expires() {
 #[test]
 fn transactions_that_share_a_commit_return_after_it_and_fail_alone() {
     let fixture = Fixture::create_in_sqlite();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let run_thread = |thread: u8| {
         let reader = rusqlite::Connection::open(fixture.get_path("data").join(FILE_NAME)).unwrap();
         for index in 0..40 {
@@ -360,8 +361,9 @@ fn transactions_that_share_a_commit_return_after_it_and_fail_alone() {
                 1 => Err(ApiError::Storage("its disk is full".into())),
                 _ => Ok(()),
             };
-            let write = |store: &Store| store.record_nonce(nonce).and(expected.clone());
-            assert_eq!(fixture.database.transact_at(0, write), expected);
+            let result = expected.clone();
+            let write = move |store: &Store| store.record_nonce(nonce).and(result.clone());
+            assert_eq!(runtime.block_on(fixture.database.transact(write)), expected);
             let sql = "SELECT count(*) FROM nonces WHERE nonce = ?";
             assert_eq!(reader.query_row(sql, [nonce], |row| row.get(0)), Ok(expected.is_ok()));
         }
