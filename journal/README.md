@@ -131,6 +131,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The storefront with 15,000 titles](storefront-scale.md)
 - [Revoking rentals instead of links](rental-revocation.md)
 - [Storefront instances on PostgreSQL](storefront-instances.md)
+- [Where a viewer's time goes in the storefront](storefront-load.md)
 - [Showings, seats and rentals that wait](showings.md)
 - [Outages without a leader](observed-outages.md)
 - [Connecting a TV](televisions.md)

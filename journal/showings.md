@@ -22,6 +22,20 @@ for its first link, are therefore stored as such a delay, which a move changes a
 recovers a lost start. It even recovers a lost move, from the times of the backup's tickets. A flag says that a rental still waits, because a clock that
 steps back would otherwise make a running rental look as if it did. A link whose write fails on a full disk lasts one period from then.
 
+## Moves and cancellations across a restore
+
+A restore put a canceled premiere back on sale. Without a ticket in the backup, it also returned a moved one to its earlier time.
+
+| Option | Outcome |
+| --- | --- |
+| A record for each showing in the heartbeat files | Up to 3 s late, and lost with the machine |
+| Infer the cancellation from the tickets' refund markers | Needs a ticket in the backup |
+| A new command in the routers' catalog | A stored format and a wire message for 16 bytes |
+| **A marker in the title's revoked rental IDs: a MAC, the number of moves and the new start** | The routers already keep that set, and each check merges it |
+
+The marker is sent before the owner gets the reply, and stays queued if that fails. A publication merges the set first, so its number of moves is the highest.
+Purchases wait for a check. Reads and the release key do not, so they follow the backup until a router has answered about the title.
+
 ## Seats
 
 A counter or a `count(*)` conflicts with every concurrent purchase. Each seat is a row, and a purchase takes a random free one. Refusing an address's
@@ -48,4 +62,4 @@ monotonic clock, without the database. The URL has a hash of the key, so no cach
 
 One run of `web/benchmarks/premiere.js`: 20 Chromiums on 12 shared cores at a load average of 66, with one of two instances killed 200 ms before the start. The key
 arrived after 14 to 38 ms, and the first frame after 404 to 609 ms, 11 of them within 500. After 10 s all were within 0.7 s of the common position. With 2 browsers
-the first frames took 265 and 326 ms. The time after the key was not broken down; it includes creating the Media Source and the decoder, which could precede the key.
+the first frames took 265 and 326 ms. [A later run](storefront-load.md#the-first-frame) breaks that time down.

@@ -1,4 +1,4 @@
-//! Open-loop viewers of a storefront, each with a connection of its own. `web/benchmarks/storefront.js`
+//! Open-loop viewers of a storefront, each with an HTTP/2 connection of its own. `web/benchmarks/storefront.js`
 //! runs several of these processes.
 //!
 //! A viewer sends the requests of the film's page, pays, and sends those of the player. If the film
@@ -289,6 +289,8 @@ async fn main() -> anyhow::Result<()> {
     // Each viewer is a new browser.
     tls.resumption = rustls::client::Resumption::disabled();
     let provider = create_client(&tls, Ipv4Addr::LOCALHOST)?;
+    // With HTTP/1.1, the pool opens another connection whenever the previous one returns late.
+    tls.alpn_protocols = vec![b"h2".to_vec()];
     let load = Arc::new(Load { options, tls, provider, summary: Mutex::default() });
     let viewers = (0..load.options.viewer_count).map(|index| {
         let load = load.clone();
