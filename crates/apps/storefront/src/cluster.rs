@@ -379,20 +379,26 @@ impl Storefront {
     /// callers share one question.
     pub(crate) async fn check_title(&self, title_id: TitleId, max_age: Duration) -> ApiResult<()> {
         let start = Instant::now();
-        if !self.lock_status().check_times.contains_key(&title_id) {
+        if !self.lock_status().checks.contains_key(&title_id) {
             // An unknown ID must not take memory.
             self.read_title(title_id).await?;
         }
-        let check_time = self.lock_status().check_times.entry(title_id).or_default().clone();
-        let mut check_time = match check_time.try_lock() {
+        let check = self.lock_status().checks.entry(title_id).or_default().clone();
+        let is_recent = |time: &Option<Instant>| time.is_some_and(|time| time + max_age > start);
+        let mut starts = check.start.subscribe();
+        let _guard = match check.lock.try_lock() {
             Ok(guard) => guard,
             Err(_) if !max_age.is_zero() => return Ok(()),
-            Err(_) => check_time.lock().await,
+            Err(_) => tokio::select! {
+                _ = starts.wait_for(is_recent) => return Ok(()),
+                guard = check.lock.lock() => guard,
+            },
         };
-        if check_time.is_some_and(|time| time + max_age > start) {
+        let previous_start = *starts.borrow();
+        if is_recent(&previous_start) {
             return Ok(());
         }
-        if let Some(time) = *check_time {
+        if let Some(time) = previous_start {
             sleep(MIN_CHECK_INTERVAL.saturating_sub(time.elapsed())).await;
         }
         let question_time = Instant::now();
@@ -456,7 +462,7 @@ impl Storefront {
             Ok(()) | Err(ApiError::Storage(_)) => {}
             Err(error) => return Err(error),
         }
-        *check_time = Some(question_time);
+        check.start.send_replace(Some(question_time));
         Ok(())
     }
 

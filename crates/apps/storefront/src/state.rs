@@ -39,12 +39,20 @@ pub(crate) struct Storefront {
     pub(crate) status: Mutex<Status>,
 }
 
+/// The questions to the routers about one title.
+#[derive(Default)]
+pub(crate) struct TitleCheck {
+    /// Held while a question is open.
+    pub(crate) lock: tokio::sync::Mutex<()>,
+    /// When the latest completed one started. It wakes all waiters at once, which `lock` would do one by one.
+    pub(crate) start: tokio::sync::watch::Sender<Option<Instant>>,
+}
+
 /// Observations that need not survive a restart.
 #[derive(Default)]
 pub(crate) struct Status {
-    /// When the latest question to the routers about each title started. Locked while it is open.
-    pub(crate) check_times: BTreeMap<TitleId, Arc<tokio::sync::Mutex<Option<Instant>>>>,
-    /// Why the latest such question got no answer.
+    pub(crate) checks: BTreeMap<TitleId, Arc<TitleCheck>>,
+    /// Why the latest question to the routers got no answer.
     pub(crate) router_error: Option<String>,
     /// When the first of the consecutive questions without an answer started, also as a Unix time.
     pub(crate) first_failure: Option<(Instant, u64)>,
