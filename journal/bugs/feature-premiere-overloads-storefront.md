@@ -1,6 +1,6 @@
 # Feature premiere overloads the storefront
 
-Found by an independent model-run test of deployments. A third of 15,000 viewers in a minute got 503. **It is still open on SQLite.**
+Found by an independent model-run test of deployments. A third of 15,000 viewers in a minute got 503. **It is still open on SQLite, at a higher rate.**
 
 **Cause.** Every transaction verified and decrypted the revision again, under the database's one lock.
 
@@ -8,5 +8,4 @@ Found by an independent model-run test of deployments. A third of 15,000 viewers
 8,870 of 15,000, with 115 s of the storefront's CPU, at a load average of 30 to 55 on 32 cores. The earlier release was not run beside it, so this
 shows no gain. About 130,000 transactions ran in 80 s, which is 0.6 ms each, and the load needs 0.35.
 
-**Next.** A profile. Reads still hold the one lock while they derive keys, sign a ticket and describe 35 offers, and could use connections of their own.
-See [the instances](../storefront-instances.md) for PostgreSQL.
+**Then.** Reads got connections of their own, and 320 viewers a second were served without an error. 500 still overload it. [The load's entry](../storefront-load.md) has the measurements.
