@@ -184,9 +184,16 @@ impl Network {
         if let Message::Session(SessionMessage::Nat(nat)) = message {
             session.nat = nat;
         }
+        // A page connects before it has loaded the module that signs its hello, so its handshake overstates the
+        // round trip. It has sent no ticket with its upgrade either, and its pong precedes its first seek.
+        let needs_rtt = session.rtt.is_none()
+            && matches!(message, Message::Locate(LocateMessage::Open { needs_header: true, .. }));
         if std::mem::take(&mut session.is_silent) {
             self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: false });
             self.schedule_check(connection, now + TAB_PING_INTERVAL_STEP);
+        }
+        if needs_rtt {
+            self.send_ping(now, connection);
         }
         match message {
             Message::Session(SessionMessage::Ping { sequence }) => {

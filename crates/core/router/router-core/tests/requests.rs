@@ -476,3 +476,24 @@ fn early_open_gets_no_header_without_a_valid_ticket_and_loads_no_revision() {
         assert!(fixture.router.poll_event().is_none());
     }
 }
+
+#[test]
+fn viewer_without_a_header_is_pinged_before_it_can_seek() {
+    for needs_header in [false, true] {
+        let mut fixture = Fixture::start();
+        fixture.catalog.is_loaded.store(true, Ordering::Relaxed);
+        let ticket = Box::new(create_ticket(&fixture.owner, &fixture.revision, TicketId(1)));
+        let open = LocateMessage::Open { request: RequestId(1), ticket, needs_header };
+        fixture.send(SESSION, open.clone());
+        let messages = take_messages(&mut fixture.router);
+        assert_eq!(messages.len(), 1 + usize::from(needs_header), "{messages:?}");
+        if let (_, Message::Session(SessionMessage::Ping { sequence })) = messages[0] {
+            fixture.send(SESSION, SessionMessage::Pong { sequence });
+            fixture.send(SESSION, open);
+        } else {
+            assert!(!needs_header, "{messages:?}");
+        }
+        let is_ping = |message: &Message| matches!(message, Message::Session(_));
+        assert!(!take_messages(&mut fixture.router).iter().any(|(_, message)| is_ping(message)));
+    }
+}
