@@ -175,6 +175,25 @@ fn late_seek_requests_the_unit_of_a_silent_cache_on_an_idle_path() {
     }
 }
 
+#[test]
+fn router_spreads_a_seek_evenly_although_one_holder_was_fast_before() {
+    let create_session = |peer| Path { is_persistent: true, ..create_channel(peer) };
+    let (mut fetcher, fetch, mut outbox) = start_fetch(Priority::Seek, vec![create_session(1)]);
+    let Read { request, pack, slices, .. } = drain_requests(&mut outbox).remove(0).1.unwrap();
+    for (delay_ms, &blocks) in (45..).step_by(5).zip(&slices) {
+        let reply = TransferMessage::Data { request, slice: model_slice(&pack, blocks) };
+        let now = NOW + Duration::from_millis(delay_ms);
+        fetcher.handle_reply(now, ConnectionId(1), reply, &mut outbox);
+    }
+    fetcher.cancel(fetch, &mut outbox);
+    let (mut spec, mut outbox) = (create_spec(Priority::Seek), Outbox::default());
+    spec.units.truncate(6);
+    let paths = Vec::from_iter((1..=3).map(create_session));
+    fetcher.start(NOW + Duration::from_secs(5), spec, paths, &mut outbox);
+    let requests = drain_requests(&mut outbox).into_iter();
+    assert_eq!(Vec::from_iter(requests.map(|(_, read)| read.unwrap().slices.len())), [2; 3]);
+}
+
 fn drain_canceled_blocks(outbox: &mut Outbox) -> Vec<(ConnectionId, BlockRange)> {
     let convert = |output| match output {
         Output::Send {

@@ -110,8 +110,12 @@ impl Fetcher {
         outbox: &mut Outbox,
     ) {
         let Some(job) = self.jobs.get_mut(&fetch) else { return };
+        // A seek finds the sessions of its holders idle. The rates of earlier fetches would put most of its
+        // units on the holder that was read last (journal/browser-seek-phases.md).
+        let has_idle_sources = self.downlink.is_none() && job.priority == Priority::Seek;
         for path in paths {
-            let mut known = self.estimators.get(&path.connection).into_iter().flatten();
+            let known = self.estimators.get(&path.connection).filter(|_| !has_idle_sources);
+            let mut known = known.into_iter().flatten();
             let estimator = known.find(|(origin, _)| *origin == path.origin).map(|entry| entry.1);
             job.add_path(now, path, estimator);
         }
