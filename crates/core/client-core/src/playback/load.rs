@@ -170,9 +170,8 @@ impl<W: ChunkWriter> Load<W> {
         }
     }
 
-    /// Returns whether the read is delivering, and lacks less than `bit_count`.
-    pub(super) fn is_ending(&self, bit_count: f64) -> bool {
-        self.received_bits > 0.0 && self.count_missing_bits() < bit_count
+    pub(super) fn is_delivering(&self) -> bool {
+        self.received_bits > 0.0
     }
 
     /// Returns the rate of a running read since its deadline, or for a seek since `latency`. It is

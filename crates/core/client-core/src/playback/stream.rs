@@ -316,8 +316,12 @@ impl<W: ChunkWriter> Stream<W> {
             lead <= self.conditions.adjust_read_ahead(self.read_ahead, played, bit_s)
         };
         let overlap_bits = self.count_overlap_bits(segment, source.get_rtt());
-        let is_downlink_free =
-            self.loads.len() < 2 && self.loads.iter().all(|load| load.is_ending(overlap_bits));
+        // Playback cannot start without a segment that is within the decoder's lead.
+        let is_ending = |load: &Load<W>| {
+            (load.is_delivering() || lead <= DECODER_LEAD)
+                && load.count_missing_bits() < overlap_bits
+        };
+        let is_downlink_free = self.loads.len() < 2 && self.loads.iter().all(is_ending);
         let is_yielding = !self.is_imminent(segment)
             && (self.prefetched.as_ref())
                 .is_some_and(|load| matches!(load.state, LoadState::Reading(_)));
@@ -340,11 +344,14 @@ impl<W: ChunkWriter> Stream<W> {
     fn count_overlap_bits(&self, segment: SegmentIndex, rtt: Duration) -> f64 {
         let throughput = &self.adaptation.throughput;
         // A read delivers after one to six round trips. A seek shares the link only if it must.
-        let rtt_count = match segment.0 == self.find_segment(self.request.start).0 + 1 {
-            true => f64::from(self.is_imminent(segment) && throughput.has_sample()),
-            false => 3.0,
+        let overlap_s = match segment.0 == self.find_segment(self.request.start).0 + 1 {
+            true if self.is_imminent(segment) => {
+                throughput.get_latency_s().min(2.0 * rtt.as_secs_f64())
+            }
+            true => 0.0,
+            false => 3.0 * rtt.as_secs_f64(),
         };
-        rtt_count * rtt.as_secs_f64() * throughput.get_bit_s().unwrap_or(0.0)
+        overlap_s * throughput.get_bit_s().unwrap_or(0.0)
     }
 
     fn start_load(

@@ -73,10 +73,6 @@ impl Throughput {
         self.latency_s.unwrap_or(0.0)
     }
 
-    pub(super) fn has_sample(&self) -> bool {
-        self.latency_s.is_some()
-    }
-
     pub(super) fn get_measurement_time(&self) -> Timestamp {
         self.measured_at
     }

@@ -69,6 +69,19 @@ fn next_segment_is_small_too_if_the_larger_one_would_be_late() {
 }
 
 #[test]
+fn seek_to_the_end_of_a_segment_also_reads_the_next_one_unless_the_link_is_slow() {
+    for (bit_s, time_ms, expected_count) in [(20e6, 31_900, 2), (20e6, 31_500, 1), (4e5, 31_900, 1)]
+    {
+        let mut player = create_player(bit_s, 150);
+        player.seek_to(0, false);
+        player.advance_time(5000);
+        player.seek_to(time_ms, false);
+        player.advance_time(50);
+        assert_eq!(player.source.reads.len(), expected_count, "{bit_s}, {time_ms}");
+    }
+}
+
+#[test]
 fn link_that_cannot_sustain_the_larger_rendition_never_reads_it() {
     let mut player = create_player(500e3, 100);
     player.seek_to(0, false);
