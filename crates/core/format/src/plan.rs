@@ -38,11 +38,17 @@ pub struct PackPlan {
 /// the longest pack, which determines the length of parity.
 ///
 /// A chunk of the lowest track shares its pack with the other tracks' chunks that cover its start,
-/// so a pack exceeds `target_length` if one such group does.
+/// so a pack exceeds `target_length` if one such group does. Those that start with it follow it, the
+/// shortest first. Audio is thus adjacent to the main video and to the smallest rendition, in which a
+/// seek starts, and either pair is one range of blocks.
 pub fn plan_packs(chunks: &[ChunkShape], target_length: u32) -> Vec<PackPlan> {
     let mut order: Vec<usize> = (0..chunks.len()).collect();
-    order.sort_by_key(|index| (chunks[*index].start_ms, chunks[*index].track));
-    let groups = list_groups(chunks, &order);
+    let lowest_track = chunks.iter().map(|chunk| chunk.track).min();
+    order.sort_by_key(|index| {
+        let ChunkShape { track, start_ms, length } = chunks[*index];
+        (start_ms, Some(track) != lowest_track, length, track)
+    });
+    let groups = list_groups(chunks, &order, lowest_track);
     let mut capacities = 0..u64::from(target_length.min(MAX_TARGET_PACK_LENGTH));
     let pack_count = merge_groups(&groups, capacities.end).len();
     while !capacities.is_empty() {
@@ -73,9 +79,12 @@ struct Group {
 }
 
 /// Ends a group after the chunks that start together with a chunk of the lowest track.
-fn list_groups(chunks: &[ChunkShape], order: &[usize]) -> Vec<Group> {
+fn list_groups(
+    chunks: &[ChunkShape],
+    order: &[usize],
+    lowest_track: Option<TrackIndex>,
+) -> Vec<Group> {
     let entry_length = get_pack_header_length(1) - get_pack_header_length(0);
-    let lowest_track = chunks.iter().map(|chunk| chunk.track).min();
     let mut groups: Vec<Group> = Vec::new();
     let mut group_start_ms = None;
     for (position, chunk) in order.iter().map(|index| chunks[*index]).enumerate() {

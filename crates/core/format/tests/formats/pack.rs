@@ -82,3 +82,12 @@ fn plan_evens_out_a_short_remainder() {
     let plans = plan_packs(&shapes, 17_000);
     assert_eq!(plans.iter().map(|plan| plan.chunks.len()).collect::<Vec<_>>(), [9, 9]);
 }
+
+#[test]
+fn plan_puts_audio_between_the_main_video_and_the_smallest_rendition() {
+    let lengths = [1_000_000, 33_000, 250_000, 110_000];
+    let create_shape =
+        |(track, length)| ChunkShape { track: TrackIndex(track), start_ms: 0, length };
+    let plans = plan_packs(&Vec::from_iter((0..).zip(lengths).map(create_shape)), 4 << 20);
+    assert_eq!(Vec::from_iter(plans[0].chunks.iter().map(|chunk| chunk.index)), [0, 1, 3, 2]);
+}
