@@ -7,7 +7,9 @@
 use std::{os::fd::AsFd, time::Duration};
 
 use blindcast_protocol::Timestamp;
-use blindcast_transport::socket::{ESTIMATE_INTERVAL_LENGTH, PROBE_GAIN, is_restart_due};
+use blindcast_transport::socket::{
+    ESTIMATE_INTERVAL_LENGTH, MIN_FAST_BYTES_PER_S, PROBE_GAIN, is_restart_due,
+};
 
 /// Growth of the bandwidth that shows spare capacity, and the round trips for which it lifts the limit.
 const MIN_GROWTH_RATIO: f64 = 1.08;
@@ -15,6 +17,13 @@ const GROWTH_RTT_COUNT: u32 = 2;
 
 /// Bytes per round trip that are allowed until a restart, because a session's small messages measure nothing.
 const MIN_FLIGHT_LENGTH: f64 = 64.0 * 1024.0;
+
+/// A burst is unlimited until it would queue for this long at the highest bandwidth so far. That is only a lower
+/// bound of the link's, because BBR measures no more than one burst per round trip.
+const MAX_QUEUE_S: f64 = 0.03;
+
+/// Written bytes that are assumed to be still in the socket.
+const UNSENT_LENGTH: f64 = 64.0 * 1024.0;
 
 #[derive(Clone, Copy, Debug)]
 struct PathEstimate {
@@ -29,12 +38,15 @@ pub(crate) struct PacingLimit {
     written_at: Timestamp,
     /// The latest reading, unless BBR has been restarted since.
     estimate: Option<PathEstimate>,
+    /// The written bytes that a link of `peak_bytes_per_s` had not delivered at `written_at`.
+    backlog_length: f64,
     peak_bytes_per_s: f64,
     is_restarted: bool,
     /// The bandwidth at the latest growth.
     base_bytes_per_s: f64,
     updated_at: Timestamp,
     unlimited_until: Timestamp,
+    limit_bytes_per_s: Option<u32>,
     applied_bytes_per_s: Option<u32>,
 }
 
@@ -50,29 +62,39 @@ impl PacingLimit {
         #[cfg(target_os = "linux")]
         if self.is_restart_due(now) && linux::count_queued_bytes(socket.as_fd()) <= length {
             (self.estimate, self.is_restarted) = (None, true);
-            self.apply_limit(socket, Some((PROBE_GAIN * self.peak_bytes_per_s) as u32));
+            self.limit_bytes_per_s = Some((PROBE_GAIN * self.peak_bytes_per_s) as u32);
+            self.apply_limit(socket, self.limit_bytes_per_s);
             // The kernel initializes only an algorithm that differs from the current one.
             socket2::SockRef::from(socket).set_tcp_congestion(b"reno").ok();
             crate::select_congestion_control(socket).ok();
         }
-        self.written_at = now;
+        let is_queuing = self.update_backlog(now, length);
         self.written_length += length;
-        if self.written_length < ESTIMATE_INTERVAL_LENGTH {
-            return;
+        if self.written_length >= ESTIMATE_INTERVAL_LENGTH {
+            self.written_length = 0;
+            #[cfg(target_os = "linux")]
+            if let Some(estimate) = linux::read_estimate(socket.as_fd()) {
+                self.limit_bytes_per_s = self.update_limit(now, estimate);
+            }
         }
-        self.written_length = 0;
-        #[cfg(target_os = "linux")]
-        if let Some(estimate) = linux::read_estimate(socket.as_fd()) {
-            let limit = self.update_limit(now, estimate);
-            self.apply_limit(socket, limit);
+        // BBR raises its rate at an acknowledgement, such as that of the reply that precedes a push.
+        self.apply_limit(socket, self.limit_bytes_per_s.filter(|_| is_queuing));
+    }
+
+    fn apply_limit(&mut self, socket: &impl AsFd, bytes_per_s: Option<u32>) {
+        if std::mem::replace(&mut self.applied_bytes_per_s, bytes_per_s) != bytes_per_s {
+            #[cfg(target_os = "linux")]
+            linux::set_max_pacing_rate(socket.as_fd(), bytes_per_s.unwrap_or(u32::MAX));
         }
     }
 
-    #[cfg(target_os = "linux")]
-    fn apply_limit(&mut self, socket: &impl AsFd, bytes_per_s: Option<u32>) {
-        if std::mem::replace(&mut self.applied_bytes_per_s, bytes_per_s) != bytes_per_s {
-            linux::set_max_pacing_rate(socket.as_fd(), bytes_per_s.unwrap_or(u32::MAX));
-        }
+    /// Returns whether the bytes written so far may fill the link's queue. On a slow link one frame does.
+    fn update_backlog(&mut self, now: Timestamp, length: usize) -> bool {
+        let idle_s = (now - std::mem::replace(&mut self.written_at, now)).as_secs_f64();
+        self.backlog_length =
+            (self.backlog_length - self.peak_bytes_per_s * idle_s).max(0.0) + length as f64;
+        self.peak_bytes_per_s < MIN_FAST_BYTES_PER_S
+            || self.backlog_length > UNSENT_LENGTH + self.peak_bytes_per_s * MAX_QUEUE_S
     }
 
     fn is_restart_due(&self, now: Timestamp) -> bool {
@@ -187,6 +209,15 @@ mod tests {
             limit.estimate.is_none()
         });
         assert_eq!(restarts, [false, true]);
+    }
+
+    #[test]
+    fn burst_is_limited_only_while_it_would_fill_the_queue() {
+        let mut limit = PacingLimit { peak_bytes_per_s: 2.5e6, ..PacingLimit::default() };
+        let writes = [(1000, 100_000), (1010, 60_000), (1020, 60_000), (1200, 4000)];
+        let results =
+            writes.map(|(time_ms, length)| limit.update_backlog(Timestamp(1000 * time_ms), length));
+        assert_eq!(results, [false, false, true, false]);
     }
 
     #[test]
