@@ -245,7 +245,9 @@ impl Endpoint {
         deadline: Option<Timestamp>,
         slices: Vec<VerifiedSlice>,
     ) -> FetchId {
-        self.warm_up.record_fetch();
+        // A premiere has no bytes to spare, and a slow downlink gets its pushes from one router.
+        let standby = self.sessions.list().get(1).map(|session| session.connection);
+        self.warm_up.record_fetch(standby.filter(|_| !sources.is_hot && !self.is_downlink_slow()));
         let pack = spec.pack;
         // A new channel needs three round trips for a whole unit, so a cold seek reads single blocks.
         if spec.priority == Priority::Seek && !sources.is_hot {

@@ -685,7 +685,9 @@ impl Node for Endpoint {
             self.send_to_gateway(Priority::Control, LocateMessage::FindProbeTargets);
         }
         self.send_due_echo(now);
-        self.warm_up.handle_timeout(now, &mut self.outbox);
+        if self.fetches.is_empty() {
+            self.warm_up.handle_timeout(now, &mut self.outbox);
+        }
         self.fetcher.handle_timeout(now, &mut self.outbox);
         self.process_changes(now);
     }
@@ -719,7 +721,7 @@ impl Node for Endpoint {
             self.dialer.reachability.poll_timeout(),
             self.dialer.nat.poll_timeout(),
             self.fetcher.poll_timeout(),
-            self.warm_up.poll_timeout(),
+            self.warm_up.poll_timeout().filter(|_| self.fetches.is_empty()),
             self.access_link.poll_timeout(),
             self.retained_blocks.expires_at,
         ];

@@ -13,7 +13,7 @@ use blindcast_protocol::{
 
 use crate::{fetch::Downlink, sessions::Sessions};
 
-/// A viewer that reads this soon after it opens a title needs no padding.
+/// A viewer that reads this soon after it opens a title needs no padding from its gateway.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
 
 /// Bytes of padding that are worth a second of a seek.
@@ -46,8 +46,10 @@ impl WarmUp {
         self.waiting.push_back((now + IDLE_DELAY, connection));
     }
 
-    pub(super) fn record_fetch(&mut self) {
-        self.waiting.clear();
+    /// Only `standby` keeps waiting. A page reads its first segment at once, which warms up the gateway's
+    /// session alone, and the standby would send its share of the first seek from an initial window.
+    pub(super) fn record_fetch(&mut self, standby: Option<ConnectionId>) {
+        self.waiting.retain(|entry| Some(entry.1) == standby);
         self.flight = None;
     }
 

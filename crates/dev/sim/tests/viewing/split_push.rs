@@ -3,7 +3,11 @@
 use std::{collections::BTreeSet, sync::mpsc, time::Duration};
 
 use blindcast_client_core::reader::Reader;
-use blindcast_protocol::{Message, locate::LocateMessage, transfer::TransferMessage};
+use blindcast_protocol::{
+    Message,
+    locate::LocateMessage,
+    transfer::{Probe, TransferMessage},
+};
 use blindcast_sim::{AccessLink, NodeHandle};
 
 use crate::fixture::Cluster;
@@ -36,6 +40,24 @@ fn idle_routers_each_push_a_part() {
     cluster.finish_seek(reader).unwrap();
     let routers: BTreeSet<_> = receiver.try_iter().flatten().collect();
     assert_eq!(routers.len(), 2);
+}
+
+#[test]
+fn standby_sends_its_padding_after_a_first_read_that_left_no_idle_time() {
+    let mut cluster = Cluster::start();
+    let reader = cluster.start_reader(AccessLink::new(200.0, 30.0), false);
+    let (sender, flights) = mpsc::channel();
+    cluster.world.intercept_received(reader.host, move |_, message| {
+        if matches!(message, Message::Transfer(TransferMessage::Probe(Probe::End(_)))) {
+            sender.send(()).unwrap();
+        }
+        true
+    });
+    cluster.start_seek(reader);
+    cluster.finish_seek(reader).unwrap();
+    assert_eq!(flights.try_iter().count(), 0);
+    cluster.world.run_for(Duration::from_secs(2));
+    assert!(flights.try_iter().count() >= 2);
 }
 
 #[test]
