@@ -92,16 +92,17 @@ impl Endpoint {
     }
 
     /// Cancels `fetch` and, for playback, closes the channels to its holders. They cannot take back what
-    /// SCTP has queued, and on a lossy link those bytes would compete with all of the next seek.
+    /// SCTP has queued, and on a lossy link those bytes would compete with all of the next seek. On a slow
+    /// link one queued unit takes a second or more, so the channels of all earlier fetches close too.
     pub fn abort_fetch(&mut self, now: Timestamp, fetch: FetchId) {
         let Some(active) = self.fetches.get(&fetch) else { return };
-        let uses_holders = !active.is_reporting_progress && !active.sources.is_hot;
+        let is_slow = self.is_downlink_slow();
+        let is_loaded = |peer| {
+            let is_holder = active.sources.holders.iter().any(|holder| holder.get_id() == peer);
+            !active.sources.is_hot && (is_slow || (is_holder && !active.is_reporting_progress))
+        };
         let connections: Vec<_> = (self.dialer.channels.list_outgoing())
-            .filter(|(peer, channel)| {
-                uses_holders
-                    && channel.connecting_since.is_none()
-                    && active.sources.holders.iter().any(|holder| holder.get_id() == *peer)
-            })
+            .filter(|(peer, channel)| channel.connecting_since.is_none() && is_loaded(*peer))
             .map(|(_, channel)| channel.connection)
             .collect();
         self.cancel_fetch(fetch);

@@ -1,4 +1,4 @@
-//! `Reader::abort` closes the channels that still carry a playback read, and no others.
+//! `Reader::abort` closes the channels that still carry a playback read, and on a slow downlink all of them.
 
 use std::time::Duration;
 
@@ -52,6 +52,24 @@ fn abort_closes_the_channels_of_a_playback_read_and_cancel_keeps_them() {
 #[test]
 fn abort_keeps_the_channels_of_a_seek() {
     assert_eq!(count_channels_around(ReadMode::Seek, RUNNING_DELAY, Reader::abort), [6, 6]);
+}
+
+#[test]
+fn abort_closes_the_channels_of_a_seek_on_a_slow_downlink() {
+    let mut cluster = Cluster::start();
+    let reader = cluster.start_reader(AccessLink::new(1.5, 50.0), false);
+    cluster.world.run_for(Duration::from_secs(120));
+    let root = cluster.title.link.get_root();
+    let read = cluster
+        .world
+        .call(reader, |reader, now| reader.read(now, root, &TARGET[..1], ReadMode::Seek));
+    cluster.world.run_for(Duration::from_millis(1500));
+    let [previous_count, count] = cluster.world.call(reader, |reader, now| {
+        let previous_count = reader.get_endpoint().get_totals().open_channel_count;
+        reader.abort(now, read);
+        [previous_count, reader.get_endpoint().get_totals().open_channel_count]
+    });
+    assert!(previous_count > 0 && count == 0, "{previous_count}, {count}");
 }
 
 #[test]
