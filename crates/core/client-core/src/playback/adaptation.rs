@@ -66,6 +66,8 @@ pub(super) struct Adaptation {
     pub(super) policy: PlaybackPolicy,
     pub(super) throughput: Throughput,
     pub(super) pressure: RouterPressure,
+    /// What each read takes of the link beyond its chunks.
+    pub(super) read_overhead_bits: f64,
     /// The bit rate of recent video segments over their tracks' peaks, which are all that a title's
     /// metadata has.
     density: f64,
@@ -79,6 +81,7 @@ impl Adaptation {
             policy,
             throughput,
             pressure: RouterPressure::default(),
+            read_overhead_bits: 0.0,
             density: 1.0,
             density_sample_count: 0.0,
         }
@@ -123,7 +126,8 @@ impl Adaptation {
             let start_s = FIRST_FRAME_SHARE * bit_count / bit_s;
             let end_s = variant.get_peak_bit_s() * duration_s / bit_s;
             self.pressure.allows_variant(variant.get_peak_bit_s(), previous_bit_s)
-                && bit_count * timing.speedup <= share * bit_s * duration_s
+                && (bit_count + self.read_overhead_bits) * timing.speedup
+                    <= share * bit_s * duration_s
                 && timing.predict_stall_s(start_s, end_s) + self.throughput.get_latency_s() <= 0.0
         })
     }

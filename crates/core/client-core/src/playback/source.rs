@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::MerkleRoot;
+use blindcast_format::{BLOCK_LENGTH, MerkleRoot};
 use blindcast_protocol::Timestamp;
 use blindcast_title::OpenTitle;
 
@@ -34,6 +34,8 @@ pub trait ChunkSource {
     fn get_router_delay(&self, now: Timestamp) -> Duration;
     /// Returns the round-trip time to the nearest router.
     fn get_rtt(&self) -> Duration;
+    /// Returns the bytes that the link carries for a read beyond its chunks.
+    fn get_read_overhead_bytes(&self) -> u32;
 }
 
 impl ChunkSource for Reader {
@@ -72,6 +74,12 @@ impl ChunkSource for Reader {
 
     fn get_rtt(&self) -> Duration {
         self.get_endpoint().get_gateway_rtt().unwrap_or_default()
+    }
+
+    /// The rest of the chunks' first and last blocks, a router's reply, and handshakes. That is an eighth of
+    /// a 1.5 Mbit/s link (journal/browser-seek-phases.md).
+    fn get_read_overhead_bytes(&self) -> u32 {
+        3 * BLOCK_LENGTH
     }
 }
 

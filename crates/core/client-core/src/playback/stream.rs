@@ -34,6 +34,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A click this much before the hovered time still uses the prefetched segment.
 const PREFETCH_MARGIN: Duration = Duration::from_millis(250);
 
+/// Time after a sign of browsing for which a filled buffer does not grow.
+const BROWSING_DURATION: Duration = Duration::from_secs(2);
+
 /// Buffered media that keeps playing while later segments are replaced by a better rendition.
 const UPGRADE_LEAD: Duration = Duration::from_secs(3);
 
@@ -49,6 +52,8 @@ pub struct Stream<W: ChunkWriter = MediaSourceWriter> {
     conditions: PlayerConditions,
     /// The media to read ahead of the playhead. It never shrinks until the next start.
     read_ahead: Duration,
+    /// Until then the viewer is looking for a scene.
+    browsing_until: Timestamp,
     /// The segments for which no load exists yet.
     unread_segments: Range<u32>,
     /// Consecutive segments that are not completely appended. Only the first has output.
@@ -76,6 +81,7 @@ impl<W: ChunkWriter> Stream<W> {
             state: PlayerState::Idle,
             conditions: PlayerConditions::default(),
             read_ahead: Duration::ZERO,
+            browsing_until: Timestamp::default(),
             unread_segments: 0..0,
             loads: VecDeque::new(),
             prefetched: None,
@@ -114,6 +120,7 @@ impl<W: ChunkWriter> Stream<W> {
         // A restart can come when playback has reached the end.
         let first = first.min(SegmentIndex(end.0.saturating_sub(1)));
         self.approach_downlink(source);
+        self.adaptation.read_overhead_bits = f64::from(8 * source.get_read_overhead_bytes());
         let variants = self.list_variants(first);
         let mut new_load = self.create_load(now, first, self.choose_start(first));
         let valid_from = self.get_valid_from(self.request.start);
@@ -155,6 +162,11 @@ impl<W: ChunkWriter> Stream<W> {
         self.events.clear();
     }
 
+    /// Leaves the link to thumbnails and to the seek that may follow, while the buffer has its initial length.
+    pub fn record_browsing(&mut self, now: Timestamp) {
+        self.browsing_until = now + BROWSING_DURATION;
+    }
+
     /// Reads the segment at `time`, to which the viewer may be about to seek.
     pub fn prefetch_segment(
         &mut self,
@@ -162,6 +174,7 @@ impl<W: ChunkWriter> Stream<W> {
         source: &mut impl ChunkSource,
         time: Duration,
     ) {
+        self.record_browsing(now);
         let segment = self.find_segment(time);
         let is_loading =
             self.loads.iter().chain(&self.prefetched).any(|load| load.segment == segment);
@@ -322,9 +335,10 @@ impl<W: ChunkWriter> Stream<W> {
                 && load.count_missing_bits() < overlap_bits
         };
         let is_downlink_free = self.loads.len() < 2 && self.loads.iter().all(is_ending);
-        let is_yielding = !self.is_imminent(segment)
-            && (self.prefetched.as_ref())
-                .is_some_and(|load| matches!(load.state, LoadState::Reading(_)));
+        let is_prefetching = (self.prefetched.as_ref())
+            .is_some_and(|load| matches!(load.state, LoadState::Reading(_)));
+        let is_yielding = (is_prefetching && !self.is_imminent(segment))
+            || (now < self.browsing_until && lead > self.adaptation.policy.initial_buffer_duration);
         if is_due && !is_yielding && is_downlink_free && self.unread_segments.next().is_some() {
             let mut load =
                 self.create_load(now, segment, self.choose_variant(&self.adaptation, segment));

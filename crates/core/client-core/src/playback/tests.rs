@@ -100,6 +100,7 @@ struct Source {
     bit_s: f64,
     available_bits: f64,
     measured_bit_s: Option<f64>,
+    read_overhead_bytes: u32,
 }
 
 impl ChunkSource for Source {
@@ -137,6 +138,10 @@ impl ChunkSource for Source {
 
     fn get_rtt(&self) -> Duration {
         self.latency / 2
+    }
+
+    fn get_read_overhead_bytes(&self) -> u32 {
+        self.read_overhead_bytes
     }
 
     fn get_downlink_bit_s(&self) -> Option<f64> {
@@ -305,6 +310,7 @@ impl Player {
                 bit_s,
                 available_bits: 0.0,
                 measured_bit_s: None,
+                read_overhead_bytes: 0,
             },
             now: Timestamp::default(),
             playhead: Duration::ZERO,
@@ -483,6 +489,19 @@ fn reads_a_prefetched_segment_once() {
     player.seek_to(50_500, false);
     player.advance_time(50);
     assert_eq!(player.list_frame_indices(), Vec::from_iter(500..520));
+}
+
+#[test]
+fn buffer_stops_growing_only_while_the_viewer_browses() {
+    let mut player = Player::new(1e9, Epoch(0)).with_fixed_quality();
+    player.state = PlayerState::Paused;
+    player.stream.record_browsing(player.now);
+    player.seek_to(0, false);
+    let request_counts = [1900, 3000].map(|duration_ms| {
+        player.advance_time(duration_ms);
+        player.source.requests.len()
+    });
+    assert_eq!(request_counts, [3, 16]);
 }
 
 #[test]

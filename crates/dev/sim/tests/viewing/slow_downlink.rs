@@ -85,9 +85,7 @@ fn assert_slowest_link_keeps_promises(overrides: &[&str]) {
     assert!(report.violations.is_empty(), "{overrides:?}: {report}");
 }
 
-/// slow-links-seek-late
 #[test]
-#[should_panic(expected = "stalled for")]
 fn seeks_that_interrupt_playback_are_in_time_on_the_slowest_link() {
     assert_slowest_link_keeps_promises(&["loads.0.viewer_count=12"]);
 }

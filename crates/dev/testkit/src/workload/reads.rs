@@ -144,4 +144,8 @@ impl ChunkSource for RecordingSource<'_> {
     fn get_rtt(&self) -> Duration {
         self.client.reader.get_rtt()
     }
+
+    fn get_read_overhead_bytes(&self) -> u32 {
+        self.client.reader.get_read_overhead_bytes()
+    }
 }

@@ -153,6 +153,7 @@ impl Viewer {
         track: u16,
         segment: u32,
     ) -> Result<Option<Ts<KeyframeView>>, JsError> {
+        self.client.call_stream(|stream, now, _| stream.record_browsing(now));
         let keyframe = self.client.read_keyframe((TrackIndex(track), SegmentIndex(segment))).await;
         Ok(keyframe.map(|keyframe| KeyframeView::from(keyframe).into_ts()).transpose()?)
     }

@@ -90,6 +90,17 @@ fn link_that_cannot_sustain_the_larger_rendition_never_reads_it() {
 }
 
 #[test]
+fn overhead_of_reads_counts_against_a_larger_rendition() {
+    for (read_overhead_bytes, expected_track) in [(0, LARGE), (3 * BLOCK_LENGTH, SMALL)] {
+        let mut player = create_player(1.05e6, 50);
+        player.source.read_overhead_bytes = read_overhead_bytes;
+        player.seek_to(0, false);
+        play_for(&mut player, 20_000);
+        assert_eq!(player.list_segment_tracks().last(), Some(&expected_track));
+    }
+}
+
+#[test]
 fn stopped_player_keeps_its_picture_until_a_better_one_is_complete() {
     for state in [PlayerState::Idle, PlayerState::Paused] {
         let mut player = create_player(4e6, 100);
