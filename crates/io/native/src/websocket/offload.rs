@@ -99,7 +99,13 @@ impl OffloadedSocket {
     ) -> Self {
         let shared = SharedExchange::default();
         shared.lock().is_trusted = is_trusted;
-        let task = SocketTask { socket, shared: shared.clone(), driver, unflushed_length: 0 };
+        let task = SocketTask {
+            socket,
+            shared: shared.clone(),
+            driver,
+            unflushed_length: 0,
+            is_message_unflushed: false,
+        };
         Self { shared, task: spawn_task(Some(task), runtime) }
     }
 
@@ -184,6 +190,8 @@ struct SocketTask {
     driver: Waker,
     /// Bytes in the socket's write buffer.
     unflushed_length: usize,
+    /// That buffer ends with a short frame, which completes a message.
+    is_message_unflushed: bool,
 }
 
 impl SocketTask {
@@ -219,13 +227,27 @@ impl SocketTask {
         loop {
             ready!(self.socket.as_mut().poll_ready(context))?;
             let mut exchange = self.shared.lock();
+            // A receiver decrypts only whole TLS records. In one with the next slice, a slice's last bytes
+            // would wait for 16 KB, which is 90 ms of a slow link (journal/browser-seek-phases.md).
+            let is_long = |frame: &SharedFrame| frame.get_length() > MAX_FRAME_LENGTH / 2;
+            if self.is_message_unflushed
+                && !exchange.is_trusted
+                && exchange.outbound.front().is_some_and(is_long)
+            {
+                drop(exchange);
+                ready!(self.socket.as_mut().poll_flush(context))?;
+                self.is_message_unflushed = false;
+                continue;
+            }
             let (frame, is_closing) = (exchange.outbound.pop_front(), exchange.is_close_requested);
             drop(exchange);
             if let Some(frame) = frame {
                 self.unflushed_length += frame.get_length();
+                self.is_message_unflushed = frame.get_length() < MAX_FRAME_LENGTH;
                 self.socket.as_mut().start_send(frame.into_vec().into())?;
             } else if self.unflushed_length > 0 {
                 ready!(self.socket.as_mut().poll_flush(context))?;
+                self.is_message_unflushed = false;
                 let length = std::mem::take(&mut self.unflushed_length);
                 self.update_exchange(|exchange| {
                     exchange.unsent_length -= length;
@@ -256,5 +278,71 @@ impl SocketTask {
                 std::mem::take(&mut exchange.is_reader_waiting)
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::Pin;
+
+    use futures_util::{Sink, Stream};
+
+    use super::*;
+
+    /// Records the lengths of the frames in each flush.
+    struct RecordingSocket {
+        unflushed: Vec<usize>,
+        flushes: Arc<Mutex<Vec<Vec<usize>>>>,
+    }
+
+    impl Stream for RecordingSocket {
+        type Item = Item;
+
+        fn poll_next(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Option<Item>> {
+            Poll::Pending
+        }
+    }
+
+    impl Sink<Bytes> for RecordingSocket {
+        type Error = io::Error;
+
+        fn poll_ready(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn start_send(mut self: Pin<&mut Self>, frame: Bytes) -> io::Result<()> {
+            self.unflushed.push(frame.len());
+            Ok(())
+        }
+
+        fn poll_flush(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            let lengths = std::mem::take(&mut self.unflushed);
+            self.flushes.lock().unwrap().push(lengths);
+            Poll::Ready(Ok(()))
+        }
+
+        fn poll_close(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+            self.poll_flush(context)
+        }
+    }
+
+    #[test]
+    fn end_of_a_message_is_flushed_before_a_long_frame() {
+        let expected = [vec![MAX_FRAME_LENGTH, 250, 10], vec![MAX_FRAME_LENGTH, 250]];
+        let (flushes, shared) = (Arc::default(), SharedExchange::default());
+        let socket = RecordingSocket { unflushed: Vec::new(), flushes: Arc::clone(&flushes) };
+        let lengths = expected.concat();
+        shared.lock().unsent_length = lengths.iter().sum();
+        shared.lock().outbound.extend(lengths.iter().map(|length| vec![0; *length].into()));
+        let mut task = SocketTask {
+            socket: Box::pin(socket),
+            shared: shared.clone(),
+            driver: Waker::noop().clone(),
+            unflushed_length: 0,
+            is_message_unflushed: false,
+        };
+        assert!(task.poll_write(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert_eq!(*flushes.lock().unwrap(), expected);
+        assert_eq!(shared.lock().unsent_length, 0);
     }
 }
