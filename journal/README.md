@@ -51,6 +51,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [What delays a seek on a slow link in Chromium](slow-link-seeks.md)
 - [Segments of one second](segment-duration.md)
 - [The timeline of a seek in Chromium](browser-seek.md)
+- [Where the time of a small seek goes in Chromium](browser-seek-phases.md)
 - [The player on hls.js](browser-player.md)
 - [The player's Media Source pipeline](media-source.md)
 - [The player's controls on phones](phone-controls.md)

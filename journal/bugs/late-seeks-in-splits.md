@@ -40,6 +40,10 @@ timings and passes, which is no fix.
 
 In sweep seed 84000343, a seek began 28 ms after three killed routers restarted, and was located only after 1,985 of its 2,142 ms. That wait was not traced.
 
+During the work on [small seeks](../browser-seek-phases.md), `sweep-25001437.toml` had one seek of 2,771 ms on an intermediate commit, with the default `cpu_factor` and with one of
+ten others. Its viewer's routers knew no holder during the split, and answered `Missing` for a second. The viewer reached one that did after 1.2 s, 234 ms away, but got the holders
+only after 2.0 s, although it had a channel to one. Later commits pass by their timing, which is no fix.
+
 **Idle channels filled the tabs.** In seed 1 at 5.5 Mbit/s, tabs rejected about 4,100 of 13,000 offers. A viewer keeps up to four channels per holder for
 30 s, so the tabs were at their limit of 96, and the traced late seeks had few or no channels when a router paused. At the limit, an offer now displaces a
 channel that has been idle for 5 s if its peer has another.
