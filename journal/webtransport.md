@@ -8,7 +8,7 @@ and share a link fairly.
 
 ## Experiment
 
-Commit COMMIT adds it as `experiments/webtransport`, and the next one removes it. The server is `wtransport` 0.7.2 on `quinn` 0.11.12. It sends shards of 1,088 bytes
+Commit c6e12197 adds it as `experiments/webtransport`, and the next one removes it. The server is `wtransport` 0.7.2 on `quinn` 0.11.12. It sends shards of 1,088 bytes
 with 5% and four more of `reed-solomon-simd` 3.1 parity. Chromium 156 decodes them in wasm, checks every byte, and requests more shards if too few have arrived. Each session
 first gets the padding of an idle viewer, and each link has a queue of 50 ms. Up to nine browsers shared four cores, at a load average of about 55 on 32.
 
