@@ -63,6 +63,9 @@ These later runs had 8 cores of a machine with a load average of 45 to 59, and o
 | The same over HTTP/2 | 7.9 s, 38 s | 1.5 s | All got links, after tens of thousands of refusals |
 | The same, and waiters wake at once | 25 s, 65 s | 1.2 s, of those who had links | 260 payments were still refused after 40 attempts |
 
+With 3,000 viewers in 30 s and a restart of PostgreSQL, 1,546 requests got 503, for up to 4.5 s. Each of 2,900 payments had its rental and its seat. The check has not passed
+with a restart and 30,000 viewers since these changes.
+
 SQLite is thus past its capacity at 500 viewers a second, and the spread between runs hides the effect of the last change.
 
 ## The first frame
