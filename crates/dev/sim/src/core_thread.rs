@@ -6,22 +6,24 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    fmt::Debug,
+    io::{Cursor, Write},
     net::IpAddr,
     sync::LazyLock,
     time::Duration,
 };
 
 use blindcast_protocol::{ConnectionId, Input, Output, Timestamp, session::get_client_network};
-use blindcast_testkit::router_costs::{CostTable, Work, WorkKind};
+use blindcast_testkit::router_costs::{CostTable, Work};
 use blindcast_transport::{FairQueue, MAX_INPUTS_PER_TURN, RequestQueue};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    range_workers::RANGE_COSTS,
     signal::{Context, Signal, Timer},
+    workers::RANGE_COSTS,
 };
 
-static COSTS: LazyLock<CostTable> = LazyLock::new(|| {
+pub(crate) static COSTS: LazyLock<CostTable> = LazyLock::new(|| {
     CostTable::parse(include_str!("../router-costs.toml")).expect("router-costs.toml is valid")
 });
 
@@ -49,8 +51,8 @@ pub(crate) struct CoreThread {
     /// The second in which the latest work started, and the cost of all work that started in it.
     current_second: u64,
     current_busy_ns: u64,
-    /// Only for the debug log.
-    current_work_counts: BTreeMap<WorkKind, u32>,
+    /// Only for the debug log: the count and the microseconds of each activity in `current_second`.
+    current_activities: BTreeMap<String, (u32, f64)>,
     max_busy_ns: u64,
     unreported_busy_ns: u64,
 }
@@ -89,10 +91,12 @@ impl CoreThread {
                     self.range_connections.remove(&connection);
                 }
                 if is_range_input {
-                    self.charge_cpu_time(now, RANGE_COSTS.node_input_us);
+                    let name = || format!("range {}", describe_input(&input));
+                    self.charge_cpu_time(now, RANGE_COSTS.node_input_us, name);
                     return Some((input, self.fair_queue.get_last_wait()));
                 }
-                self.charge_work(now, Work::for_reception(&input));
+                let name = || format!("receive {}", describe_input(&input));
+                self.charge_work(now, Work::for_reception(&input), name);
                 let delay = self.fair_queue.get_last_wait();
                 self.requests.admit_input(now, delay, input).map(|input| (input, delay))
             } else if let Some(request) = self.requests.pop_input(now, &self.fair_queue) {
@@ -103,7 +107,8 @@ impl CoreThread {
                 break;
             };
             if let Some((input, delay)) = next {
-                self.charge_work(now, Work::for_input(&input));
+                let work = Work::for_input(&input);
+                self.charge_work(now, work, || format!("handle {:?}", work.kind));
                 return Some((input, delay));
             }
         }
@@ -130,11 +135,12 @@ impl CoreThread {
 
     /// Charges for `output`, and drops the waiting inputs of a connection that it closes.
     pub(crate) fn handle_output(&mut self, now: Timestamp, output: &Output) {
-        if matches!(output, Output::Send { connection, .. } if self.range_connections.contains(connection))
-        {
-            self.charge_cpu_time(now, RANGE_COSTS.node_message_us);
-        } else if let Some(work) = Work::for_output(output) {
-            self.charge_work(now, work);
+        if let Output::Send { connection, message, .. } = output {
+            if self.range_connections.contains(connection) {
+                self.charge_cpu_time(now, RANGE_COSTS.node_message_us, || "range send".to_owned());
+            } else if let Some(work) = Work::for_output(output) {
+                self.charge_work(now, work, || format!("send {}", describe_variant(message)));
+            }
         } else if let Output::Close { connection } = output {
             self.clients.remove(connection);
             self.requests.remove_connection(*connection);
@@ -144,7 +150,7 @@ impl CoreThread {
 
     pub(crate) fn charge_timeout(&mut self, now: Timestamp) {
         let previous = self.last_timeout.replace(now).unwrap_or(now);
-        self.charge_work(now, Work::for_timeout(now - previous));
+        self.charge_work(now, Work::for_timeout(now - previous), || "timeout".to_owned());
     }
 
     /// A process that was paused does not catch up on its periodic tasks.
@@ -180,27 +186,45 @@ impl CoreThread {
         Timestamp(self.busy_until_ns / 1000)
     }
 
-    fn charge_work(&mut self, now: Timestamp, work: Work) {
-        self.charge_cpu_time(now, COSTS.get_cpu_us(work));
-        if tracing::enabled!(tracing::Level::DEBUG) {
-            *self.current_work_counts.entry(work.kind).or_default() += 1;
-        }
+    fn charge_work(&mut self, now: Timestamp, work: Work, get_name: impl FnOnce() -> String) {
+        self.charge_cpu_time(now, COSTS.get_cpu_us(work), get_name);
     }
 
-    fn charge_cpu_time(&mut self, now: Timestamp, cpu_us: f64) {
+    fn charge_cpu_time(&mut self, now: Timestamp, cpu_us: f64, get_name: impl FnOnce() -> String) {
         let cost_ns = (self.cpu_factor * cpu_us * 1e3) as u64;
         let start_ns = self.busy_until_ns.max(now.0 * 1000);
         self.busy_until_ns = start_ns + cost_ns;
         let second = start_ns / NANOSECONDS_PER_SECOND;
         if std::mem::replace(&mut self.current_second, second) != second {
-            let work_counts = std::mem::take(&mut self.current_work_counts);
-            tracing::debug!(second, busy_ms = self.current_busy_ns / 1_000_000, ?work_counts);
+            let activities = std::mem::take(&mut self.current_activities);
+            let busy_ms = self.current_busy_ns / 1_000_000;
+            tracing::debug!(second, busy_ms, "{activities:.0?}");
             self.current_busy_ns = 0;
+        }
+        if tracing::enabled!(tracing::Level::DEBUG) {
+            let (count, total_us) = self.current_activities.entry(get_name()).or_default();
+            (*count, *total_us) = (*count + 1, *total_us + cost_ns as f64 / 1e3);
         }
         self.current_busy_ns += cost_ns;
         self.unreported_busy_ns += cost_ns;
         self.max_busy_ns = self.max_busy_ns.max(self.current_busy_ns);
     }
+}
+
+fn describe_input(input: &Input) -> String {
+    match input {
+        Input::Received { message, .. } => describe_variant(message),
+        input => describe_variant(input),
+    }
+}
+
+/// Returns the names of the nested variants at the start of `value`, such as `Session(Ping`.
+fn describe_variant(value: &dyn Debug) -> String {
+    let mut cursor = Cursor::new([0; 48]);
+    write!(cursor, "{value:?}").ok();
+    let text = String::from_utf8_lossy(&cursor.get_ref()[..cursor.position() as usize]);
+    let names = text.split(' ').next().unwrap_or_default().split('(');
+    Vec::from_iter(names.take(2)).join("(").replace(')', "")
 }
 
 #[cfg(test)]

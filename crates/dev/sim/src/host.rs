@@ -14,6 +14,7 @@ use crate::{
     engine::{Actor, ActorId},
     network::{AccessLink, Interface, refuse_packet},
     signal::{Context, Control, Interceptor, Signal, Timer, consensus::ConsensusSignal},
+    workers::Workers,
 };
 
 /// Timeouts at one instant after which a node is taken to be in a livelock.
@@ -85,9 +86,9 @@ impl Environment<'_, '_> {
         self.interface.egress.transmit(self.context, to, time, signal);
     }
 
-    /// Multiplies the CPU time of the process's range endpoint.
-    pub(crate) fn set_worker_cpu_factor(&mut self, cpu_factor: f64) {
-        self.interface.range_workers.cpu_factor = cpu_factor;
+    /// Without this call, the CPU time of the process's accepted connections is free.
+    pub(crate) fn set_workers(&mut self, workers: Workers) {
+        self.interface.workers = workers;
     }
 
     pub(crate) fn get_access_link(&self) -> AccessLink {

@@ -12,10 +12,10 @@ mod core_thread;
 mod engine;
 mod host;
 mod network;
-mod range_workers;
 mod scenario;
 mod signal;
 mod sweep;
+mod workers;
 mod world;
 
 /// A simulation waits mostly for memory, which this allocator keeps compact and in huge pages.

@@ -1,4 +1,4 @@
-//! The kinds of work on a router's core thread, and the CPU time of each.
+//! The kinds of work on a router's core thread and its workers, and the CPU time of each.
 //!
 //! The `full_index` example measures the costs on real routers, and `sim` charges them. Both
 //! classify work with this module (journal/router-cpu-model.md).
@@ -55,6 +55,10 @@ define_work_kinds! {
     MeshBatch,
     /// Any other input.
     Other,
+    /// The workers' time for a session: TCP, TLS, the upgrade, signatures and closing.
+    WorkerSession,
+    /// Their time for a message in either direction. The unit is a KiB of payload.
+    WorkerMessage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -204,8 +208,12 @@ impl CostTable {
         WorkKind::ALL.iter().map(get_cost).collect::<Result<_, _>>().map(Self)
     }
 
+    pub fn get_cost(&self, kind: WorkKind) -> Cost {
+        self.0[kind as usize]
+    }
+
     pub fn get_cpu_us(&self, work: Work) -> f64 {
-        self.0[work.kind as usize].get_cpu_us(1.0, work.unit_count)
+        self.get_cost(work.kind).get_cpu_us(1.0, work.unit_count)
     }
 }
 

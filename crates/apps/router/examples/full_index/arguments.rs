@@ -164,9 +164,11 @@ fn create_tls_config(directory: &Path) -> TlsConfig {
 }
 
 fn create_certificate(directory: &Path) -> anyhow::Result<TlsConfig> {
-    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    // The curve of Let's Encrypt's usual clients. That of rcgen's default is several times slower.
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    let certificate = rcgen::CertificateParams::new(["127.0.0.1".to_owned()])?.self_signed(&key)?;
     let config = create_tls_config(directory);
-    fs::write(&config.certificate_file, certified.cert.pem())?;
-    fs::write(&config.private_key_file, certified.signing_key.serialize_pem())?;
+    fs::write(&config.certificate_file, certificate.pem())?;
+    fs::write(&config.private_key_file, key.serialize_pem())?;
     Ok(config)
 }

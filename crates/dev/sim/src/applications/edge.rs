@@ -8,6 +8,7 @@ use crate::{
     core_thread::CoreThread,
     host::{Application, Environment},
     signal::Control,
+    workers::{EDGE_WORKER_COUNT, Workers},
 };
 
 pub(crate) struct EdgeApplication {
@@ -30,7 +31,7 @@ impl Application for EdgeApplication {
     type Node = Edge;
 
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Edge {
-        environment.set_worker_cpu_factor(self.cpu_factor);
+        environment.set_workers(Workers::new(self.cpu_factor, EDGE_WORKER_COUNT));
         self.core_thread = (self.cpu_factor > 0.0).then(|| CoreThread::new(self.cpu_factor));
         self.last_sample = ServerLoad::default();
         self.config.seed = self.config.seed.wrapping_add(1);

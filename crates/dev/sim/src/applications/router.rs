@@ -18,6 +18,7 @@ use crate::{
         Context, Control, Signal,
         consensus::{ConsensusSignal, Proposal, ProposalId},
     },
+    workers::{ROUTER_WORKER_COUNT, Workers},
 };
 
 pub(crate) struct RouterApplication {
@@ -90,7 +91,7 @@ impl Application for RouterApplication {
 
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Router {
         let now = environment.context.now;
-        environment.set_worker_cpu_factor(self.cpu_factor);
+        environment.set_workers(Workers::new(self.cpu_factor, ROUTER_WORKER_COUNT));
         self.proposals.clear();
         self.forwarding = ForwardingCounter::default();
         self.core_thread = (self.cpu_factor > 0.0).then(|| CoreThread::new(self.cpu_factor));

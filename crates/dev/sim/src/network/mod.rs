@@ -31,11 +31,11 @@ pub(crate) use self::{
 };
 use crate::{
     engine::ActorId,
-    range_workers::RangeWorkers,
     signal::{
         Context, Signal, Timer,
         packet::{self, Deferred, Families, Packet, Socket},
     },
+    workers::{ServedKind, Workers},
 };
 
 /// Time until ICE gives up on a peer that does not answer.
@@ -74,7 +74,8 @@ struct Connection {
     remote_families: Families,
     send_stream: Option<Box<SendStream>>,
     /// The server's end of a connection to a range endpoint.
-    is_range_server: bool,
+    /// Set while the workers serve the connection.
+    served_kind: Option<ServedKind>,
     is_open: bool,
     is_writable: bool,
     /// The node has closed the connection, and gets no further input from it.
@@ -127,7 +128,7 @@ pub(crate) struct Interface {
     probed_delay: Duration,
     inputs: VecDeque<Input>,
     pub(crate) egress: Egress,
-    pub(crate) range_workers: RangeWorkers,
+    pub(crate) workers: Workers,
 }
 
 impl Interface {
@@ -151,7 +152,7 @@ impl Interface {
             probed_delay: Duration::ZERO,
             inputs: VecDeque::new(),
             egress: Egress::default(),
-            range_workers: RangeWorkers::default(),
+            workers: Workers::default(),
         }
     }
 
@@ -210,6 +211,9 @@ impl Interface {
 
     /// Lifts the multiplexer's limits from an accepted connection, as `Node::is_connection_trusted` allows.
     pub(crate) fn trust_connection(&mut self, connection: ConnectionId) {
+        if let Some(state) = self.connections.get_mut(&connection) {
+            state.served_kind.take_if(|kind| *kind == ServedKind::Session);
+        }
         self.multiplexer.set_trusted(connection, true);
     }
 
@@ -299,7 +303,7 @@ impl Connection {
             remote: None,
             remote_families: Families::default(),
             send_stream: None,
-            is_range_server: false,
+            served_kind: None,
             is_open: false,
             is_writable: false,
             is_closing: false,

@@ -12,7 +12,10 @@ use super::{
     packet::{Caller, Socket},
     parse_range_url,
 };
-use crate::signal::{Context, Signal};
+use crate::{
+    signal::{Context, Signal},
+    workers::ServedKind,
+};
 
 /// Round trips until a server has the TLS hello. Its reply lets the client send requests.
 const HELLO_ROUND_TRIPS: f64 = 1.5;
@@ -48,10 +51,10 @@ impl Interface {
         self.last_accepted_connection.0 += 1;
         let connection = self.last_accepted_connection;
         let state = self.add_connection(connection, ConnectionKind::WebSocket);
-        (state.is_open, state.is_range_server) = (true, true);
+        (state.is_open, state.served_kind) = (true, Some(ServedKind::Range));
         self.multiplexer.set_trusted(connection, false);
         let latency = self.create_send_stream(connection, caller).latency;
-        let delay = self.range_workers.charge_connection(context.now) - context.now;
+        let delay = self.workers.charge_connection(context.now, ServedKind::Range) - context.now;
         self.send_established(context, connection, caller.socket, delay, latency);
         self.advance_flow(context, connection, None);
         let remote_ip = get_public_ip(caller.socket.host, &caller.access_link).into();

@@ -111,8 +111,13 @@ impl Interface {
         } else {
             exit_time
         };
-        if connection.is_range_server {
-            time = time.max(self.range_workers.charge_requests(now, messages.len()));
+        if let Some(kind) = connection.served_kind {
+            time = time.max(self.workers.charge_reception(
+                now,
+                kind,
+                messages.len(),
+                wire_length as usize,
+            ));
         }
         if !messages.is_empty() || is_lost {
             self.deliver(context, to, time, Deferred::Deliver(messages));

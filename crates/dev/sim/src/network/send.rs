@@ -61,8 +61,8 @@ impl Interface {
         let (Some(send_stream), Some(to)) = (&mut connection.send_stream, connection.remote) else {
             return;
         };
-        if let Some(frame) = frame.as_ref().filter(|_| connection.is_range_server) {
-            self.range_workers.charge_sent_bytes(context.now, frame.length);
+        if let (Some(frame), Some(kind)) = (&frame, connection.served_kind) {
+            self.workers.charge_sending(context.now, kind, frame.messages.len(), frame.length);
         }
         let SendStream { route, flow, unreported_length, advance_at } = &mut **send_stream;
         let (now, path) = (context.now, &mut RoutedPath(&mut self.modem, route));

@@ -16,6 +16,7 @@ use super::{
 use crate::{
     engine::ActorId,
     signal::{Context, Signal},
+    workers::ServedKind,
 };
 
 /// Round trips before a WebSocket's upgrade request: TCP and TLS 1.3.
@@ -195,10 +196,12 @@ impl Interface {
     ) {
         self.last_accepted_connection.0 += 1;
         let connection = self.last_accepted_connection;
-        self.add_connection(connection, ConnectionKind::WebSocket).is_open = true;
+        let state = self.add_connection(connection, ConnectionKind::WebSocket);
+        (state.is_open, state.served_kind) = (true, Some(ServedKind::Session));
         self.multiplexer.set_trusted(connection, false);
         let latency = self.create_send_stream(connection, caller).latency;
-        self.send_established(context, connection, caller.socket, Duration::ZERO, latency);
+        let delay = self.workers.charge_connection(context.now, ServedKind::Session) - context.now;
+        self.send_established(context, connection, caller.socket, delay, latency);
         self.advance_flow(context, connection, None);
         let remote_ip = get_public_ip(caller.socket.host, &caller.access_link).into();
         self.inputs.push_back(Input::Accepted { connection, remote_ip, early_open });
