@@ -84,6 +84,7 @@ impl Delivery {
         let fill_backlog = self.lanes.get_fill_backlog(context.now);
         let Some(new_caches) = self.lanes.assign(context, &request) else {
             located.later_chunks.clear();
+            located.packs.truncate(spans.len());
             // An audience that prepares must not connect to the holders.
             return located.packs.iter_mut().for_each(|pack| pack.is_hot &= !is_reading);
         };

@@ -122,13 +122,12 @@ impl Delivery {
                 .iter()
                 .all(|chunk| self.demand.has_large_audience(context.now, chunk.pack.serial));
         let later_chunks = match is_located_ahead {
-            true => list_later_chunks(locate, &chunks, |position| locate_chunk(position).ok()),
+            true => list_later_chunks(locate, |position| locate_chunk(position).ok()),
             false => Vec::new(),
         };
         if let Some(last_segment) = later_chunks.rchunks(chunks.len()).next() {
             title.playhead.record_later_segment(last_segment);
         }
-        let segment_count = 1 + (later_chunks.len() / chunks.len()) as u32;
         if locate.mode != ReadMode::Download {
             title.record_viewing(context.now);
         }
@@ -144,7 +143,7 @@ impl Delivery {
             self.announcements.contains(locate.root) && locate.mode != ReadMode::Download;
         let spans = list_spans(&chunks);
         let mut packs = Vec::new();
-        for &(pack, blocks) in &spans {
+        for ((pack, blocks), segment_count) in count_segments_by_pack(&chunks, &later_chunks) {
             let mut holders =
                 context.network.routers.add_distances(context.directory.get_sources(pack.serial));
             if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
@@ -156,7 +155,7 @@ impl Delivery {
                     viewer: peer,
                     blocks,
                     is_seek,
-                    is_hot: is_following,
+                    is_hot: is_following || packs.len() >= spans.len(),
                     request_count: segment_count,
                 };
                 if let Some(demand) = self.demand.record_local(context.now, demand, &holders) {
@@ -214,21 +213,18 @@ impl Delivery {
     }
 }
 
-/// Returns `Located::later_chunks`. They end with the packs of `chunks`, so they have the same sources.
+/// Returns `Located::later_chunks`.
 fn list_later_chunks(
     locate: &Locate,
-    chunks: &[LocatedChunk],
     mut locate_chunk: impl FnMut(ChunkPosition) -> Option<LocatedChunk>,
 ) -> Vec<LocatedChunk> {
     let locate_segment = |offset: usize| {
         let later_chunks = locate.chunks.iter().map(|&(track, segment)| {
-            let segment = SegmentIndex(segment.0.checked_add(offset as u32)?);
-            let later = locate_chunk((track, segment))?;
-            chunks.iter().any(|chunk| chunk.pack == later.pack).then_some(later)
+            locate_chunk((track, SegmentIndex(segment.0.checked_add(offset as u32)?)))
         });
         later_chunks.collect::<Option<Vec<_>>>()
     };
-    let segment_count = MAX_SEGMENT_COUNT.min(MAX_LOCATE_CHUNK_COUNT / chunks.len());
+    let segment_count = MAX_SEGMENT_COUNT.min(MAX_LOCATE_CHUNK_COUNT / locate.chunks.len());
     (1..segment_count).map_while(locate_segment).flatten().collect()
 }
 
@@ -317,6 +313,21 @@ fn check_limits(locate: &Locate) -> Result<(), Denial> {
         ))),
         _ => Ok(()),
     }
+}
+
+/// Returns each pack with its span in the first segment that needs it, and the number of segments that do.
+fn count_segments_by_pack(
+    chunks: &[LocatedChunk],
+    later_chunks: &[LocatedChunk],
+) -> Vec<((PackRef, BlockRange), u32)> {
+    let mut counts: Vec<((PackRef, BlockRange), u32)> = Vec::new();
+    for span in [chunks].into_iter().chain(later_chunks.chunks(chunks.len())).flat_map(list_spans) {
+        match counts.iter_mut().find(|((pack, _), _)| *pack == span.0) {
+            Some((_, count)) => *count += 1,
+            None => counts.push((span, 1)),
+        }
+    }
+    counts
 }
 
 /// Returns each pack of `chunks` with the blocks from its first requested chunk to its last.
