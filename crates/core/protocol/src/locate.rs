@@ -297,9 +297,10 @@ pub struct Located {
     pub request: RequestId,
     /// In the order of the request.
     pub chunks: Vec<LocatedChunk>,
-    /// For the playback of a large audience: the same tracks of the following segments in `packs`, segment
+    /// For the playback of a large audience: the same tracks of the following segments, segment
     /// by segment. For `LOCATION_LIFETIME` the reader may play them without a further request.
     pub later_chunks: Vec<LocatedChunk>,
+    /// Those of `chunks` first.
     pub packs: Vec<PackSources>,
     /// Grants the blocks of `chunks` and `later_chunks`. Repeating the request renews it.
     pub capability: SignedCapability,
