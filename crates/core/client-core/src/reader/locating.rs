@@ -197,7 +197,9 @@ impl Reader {
         title.later_segments = LaterSegments::new(now, router, &active.positions, located);
         (active.locate_at, active.renew_at) = (None, Some(now + RENEWAL_INTERVAL));
         // During a failover the holders register again within a few round trips.
-        if located.packs.iter().any(|sources| sources.holders.is_empty()) && now < active.fails_at {
+        let is_needed = |serial| located.chunks.iter().any(|chunk| chunk.pack.serial == serial);
+        let mut packs = located.packs.iter().filter(|sources| is_needed(sources.serial));
+        if packs.any(|sources| sources.holders.is_empty()) && now < active.fails_at {
             active.locate_at = Some(now + RETRY_INTERVAL);
             self.endpoint.check_routers(now);
         }
