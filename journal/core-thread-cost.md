@@ -60,3 +60,70 @@ interval was late. Both changes were dropped, and the cause is unknown. That ver
 With 10,000 packs the longest timeout takes 3 to 4 ms. A scan after a change of the routers read the whole pack table in one tick, and evaluated 16,384 packs in
 each. It now reads 64 pages and evaluates 4,096. That follows from the code, not from a profile: the longest step with the full directory was not measured.
 `full_index --cost-table` prints it as `max_cpu_us`.
+
+## The second round: 1,000 to 2,000 viewers a second
+
+### Where the time went
+
+A [ninth of `premiere-30k.toml`](baseline-premiere.md), seed 102, with the costs of c77ad00b. Shares of all core threads' time in the first 25 s:
+
+| Work | Share | Remedy |
+| --- | --- | --- |
+| Playback requests | 25% | Cached proofs, and [locating across packs](locating-ahead.md#across-packs) |
+| Sending blocks | 16% | The worker makes the only copy |
+| Receiving and verifying blocks | 15% | None |
+| Pings, pongs and echoes | 12% | A cheaper driver |
+| Offers and answers | 6% | The same |
+| Reads, their refusals and cancellations | 7% | The same |
+| Seeks | 4% | Fewer checks of caches |
+| `Prefetch`, `SetParent`, `Challenge` and relayed heartbeats, which I had suspected | Under 1% each | None |
+
+`perf` on a real router at 400 viewers/s: 21% of the core thread was in context switches, and most of the rest in the first access to a hash table's
+entry, a queue or a block of the allocator. Instructions hardly matter. A router has 20,000 connections, and a worker touched each one last.
+
+### Changes
+
+| Change | Why |
+| --- | --- |
+| mimalloc | Huge pages, and no lock to free what a worker allocated. An idle router with 6,667 TLS sessions has 294 MiB instead of 226 |
+| A busy driver sleeps for 250 µs before it waits | One wake-up serves a batch. It adds 2 ms to the median of a new viewer's five round trips on loopback |
+| One worker wakes the socket tasks of a step | One system call per step instead of one per socket |
+| `SharedFrame` | A sent KiB costs the core thread 0.35 µs instead of 0.76 |
+| A thread for the sockets to other routers | Their TLS and system calls were on the core thread, so that heartbeats would not wait for clients |
+| A worker per spare core instead of four | The old router's workers were 93% busy when its core thread saturated |
+| `ProofCache`, and no proof for a title's bitrate | A reply for eight segments took 240 hashes |
+
+They were measured only together, because the shared machine's noise exceeded each one's gain.
+
+### Result
+
+`full_index --tls --title-count 40 --tab-count 6667 --viewer-lifetime-s 2 --bursts 2000:6,4000:6,6000:6` on an idle 32-core EPYC VM, with each router on 8
+cores and thin LTO. Three alternating runs. A viewer that has no reply after 2 s is unanswered.
+
+| New viewers/s per router | Version | Locate p50 in ms | p99 | Unanswered | Core thread | All threads | Peak MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | 235eeb03 | 3, 3, 3 | 29, 33, 30 | 0 | 0.67 | 3.3 | 317 |
+| 1,000 | New | 5, 5, 6 | 32, 24, 30 | 0 | 0.49 | 3.1 | 416 |
+| 2,000 | 235eeb03 | 422, 293, 209 | Timeout | 54 to 62% | 1.00 | 4.7 | 567 |
+| 2,000 | New | 23, 12, 18 | 67, 50, 58 | 0 | 0.87 | 5.3 | 515 |
+| 3,000 | 235eeb03 | 1,229, 1,224, 690 | Timeout | 87 to 92% | 0.99 | 4.6 | 640 |
+| 3,000 | New | 1,129, 818, 606 | Timeout | 51 to 65% | 1.00 | 5.6 | 656 |
+
+### The bound, and what stands in the way
+
+A viewer of this load costs 0.40 ms, and about 0.52 ms with the meter's clock readings, which the table includes. The bound is about 0.04 ms: two signatures at 12 µs, and 86 messages at two cache misses of 0.1 µs each.
+
+| Part | µs per viewer | Next step |
+| --- | --- | --- |
+| 52 sent and 34 received messages | 290 | Each touches five tables and three queues. One slab entry per connection would halve that. Twelve offers and their answers are 36 of them |
+| A seek and one playback request | 175 | Each scans all caches of all 12 lanes, which were 3,333 here. Keep a heap per lane, and the index of a viewer's cache |
+| Hello, open and close on two routers | 55 | |
+
+At 3,000 viewers a second the workers would need all seven cores too.
+
+### The full directory
+
+With `--segment-count 240`, Navalia's 4 million packs are on 6,667 tabs and two routers. That is six times a router's share of inventories and repair.
+In one run, repair alone took 38% of the core thread, 1,000 viewers/s had a locate p99 of 184 ms, and the routers peaked at 1,686 and 2,374 MiB. The longest steps were
+254 ms (a message of the kind `other`), 85 ms (a tick), 45 ms (a mesh batch) and 36 ms (a tab's departure), so **repair can still delay a seek**. On four cores for
+everything, the tabs never finished registering, with either allocator, and each router grew to 3.6 GiB.

@@ -95,8 +95,21 @@ Two tests failed with routers at 1% use, and now set `cpu_factor = 0`, which is 
   give the same seek, and 0, 1.1 and 2 none. So this is a late seek of the product that depends on the order of events, and it is not fixed.
 - `viewers_on_slow_links_play_a_smaller_rendition` stalls for 5.18% of seven playbacks, against its limit of 5%.
 
+## Workers, and the table of 0.4.0
+
+The workers have one CPU clock, so their time is regressed on sessions and on messages with their KiB. The two are nearly collinear: three runs on an idle
+32-core VM gave 573, 354 and 150 µs per session with 18, 18 and 31 µs per message, for about the same total. The first is checked in, because its burst of 2,500
+viewers/s per router just saturated the core threads. At 2,000 the core thread's costs were within 15% of it. `sim` has seven workers as one server, and
+only handshakes and received messages wait for it.
+
+Two changes of the measurement lower the costs by themselves. The certificate is now P-256: rcgen's default, P-384, saturated the load processes at 600
+viewers/s per router. And the scene cache has 32 MiB, so that it is full, as in a router that has run for a minute. Filling 256 MiB for the first time spent
+30% of the core thread in page faults.
+
+A reply has one cost, that of eight segments in one pack per track. A reply of one segment is cheaper, and one that spans 16 packs costs more.
+
 ## Not modeled
 
-Worker threads, calls that hold the core's lock from other threads, and costs that grow with the directory. A message is charged
+Calls that hold the core's lock from other threads, and costs that grow with the directory. A message is charged
 when it is queued, even if it is discarded later. Trusted connections always go first, whereas the driver leaves the others a
 third of a busy step.
