@@ -136,6 +136,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Where a viewer's time goes in the storefront](storefront-load.md)
 - [Showings, seats and rentals that wait](showings.md)
 - [Outages without a leader](observed-outages.md)
+- [Filters, trailers and invitations to volunteer](discovery.md)
 - [Connecting a TV](televisions.md)
 - [Embedding the player](embedding.md)
 - [Free subtitles](free-subtitles.md)

@@ -108,5 +108,7 @@ export interface Overview {
   };
   routers: RouterEntry[];
   hot_titles: HotTitle[];
+  /** The published ones, by ID. */
+  title_names: Partial<Record<string, string>>;
   points: Point[];
 }

@@ -150,7 +150,13 @@ function renderEdges(routers: RouterEntry[]): void {
   );
 }
 
-function createHotTitleTable(titles: HotTitle[]): HTMLElement {
+function createTitleCell(id: string, names: Overview["title_names"]): HTMLElement {
+  const [code, name] = [createElement("code", {}, id), names[id]];
+  const heading = createElement("div", { className: "title-name", dir: "auto" }, name ?? "");
+  return createElement("div", {}, heading, code);
+}
+
+function createHotTitleTable(titles: HotTitle[], names: Overview["title_names"]): HTMLElement {
   if (titles.length === 0) {
     return createElement(
       "p",
@@ -159,25 +165,28 @@ function createHotTitleTable(titles: HotTitle[]): HTMLElement {
     );
   }
   const rows = titles.map((title) => [
-    createElement("code", {}, title.title_id),
+    createTitleCell(title.title_id, names),
     formatCount(title.viewer_count),
     formatCount(title.cache_count),
   ]);
-  return createTable(["Title ID", "Viewers", "Caching tabs"], 1, rows);
+  return createTable(["Title", "Viewers", "Caching tabs"], 1, rows);
 }
 
-function createTitleHealthTable(titles: TitleHealth[]): HTMLElement {
+function createTitleHealthTable(
+  titles: TitleHealth[],
+  names: Overview["title_names"],
+): HTMLElement {
   const rows = titles.map((title) => [
-    createElement("code", {}, title.title_id),
+    createTitleCell(title.title_id, names),
     createBadge(...TITLE_BADGES[title.state]),
     formatCount(title.pack_count),
     formatCount(title.degraded_pack_count),
   ]);
-  return createTable(["Title ID", "State", "Packs", "Degraded packs"], 2, rows);
+  return createTable(["Title", "State", "Packs", "Degraded packs"], 2, rows);
 }
 
 export function renderOverview(overview: Overview): void {
-  const { routers, gauges, titles, hot_titles: hotTitles } = overview;
+  const { routers, gauges, titles, hot_titles: hotTitles, title_names: names } = overview;
   renderAlerts(listAlerts(overview));
   getElement("storefront-note", HTMLElement).hidden = overview.storefront.state !== "unmonitored";
   renderFigures(overview);
@@ -191,9 +200,9 @@ export function renderOverview(overview: Overview): void {
       ? createElement("p", { className: "muted" }, "Unknown until a router is ready.")
       : overview.title_counts === null
         ? createElement("p", { className: "muted" }, "Unknown until the tabs have registered.")
-        : createTitleHealthTable(titles),
+        : createTitleHealthTable(titles, names),
   );
-  getElement("titles", HTMLElement).replaceChildren(createHotTitleTable(hotTitles));
+  getElement("titles", HTMLElement).replaceChildren(createHotTitleTable(hotTitles, names));
 }
 
 /** Removes everything that claims to be current. The charts have their own times. */

@@ -13,6 +13,7 @@ import { translate } from "../shared/translate";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { attachControls } from "./controls";
 import { EmbeddedOffers, findFreeFilm, IS_EMBEDDED } from "./embedding";
+import { renderEndCard } from "./end-card";
 import { restoreFocus } from "./focus";
 import { takeInitialWorker } from "./launch";
 import { attachMediaSession, setMediaMetadata } from "./media-session";
@@ -40,6 +41,9 @@ import { Thumbnails } from "./thumbnails";
 import { attachTimeLink, parseLinkedTime, removeLinkedTime } from "./time-link";
 
 const RENDER_INTERVAL_MS = 200;
+
+/** Playback stops where the shortest track ends. */
+const END_MARGIN_S = 1;
 
 /** The longest time from the first play or seek until peers are contacted. */
 const PEER_DELAY_MS = 500;
@@ -405,6 +409,7 @@ export class Player {
     this.#premiere.update(this.#playback);
     const content = this.#describeOverlay();
     renderOverlay(content);
+    renderEndCard(content === undefined && this.#hasEnded(), this.#findTrailedFilm());
     restoreFocus();
     this.#thumbnails.setSource(this.#title, this.#viewer);
     // An error that is being retried may end without the viewer.
@@ -433,6 +438,16 @@ export class Player {
       setText("shared-bytes", formatBytes(transfers.shared_bytes));
       setText("channel-count", String(transfers.channel_count));
     });
+  }
+
+  #hasEnded(): boolean {
+    const remainingS = (this.#title?.duration_s ?? Infinity) - (this.#playback?.getTime() ?? 0);
+    return remainingS < END_MARGIN_S && this.#playback?.isPlayRequested() === false;
+  }
+
+  /** Returns the film of which the title is the trailer. */
+  #findTrailedFilm(): string | null {
+    return this.#state?.listing.details.trailer_of ?? null;
   }
 
   #describeOverlay(): OverlayContent | undefined {
@@ -475,7 +490,8 @@ export class Player {
   }
 
   #describeFreeFilm(): OverlayContent | undefined {
-    const offer = IS_EMBEDDED || IS_TELEVISION ? findFreeFilm(this.#state) : undefined;
+    const hasNoTitlePage = IS_EMBEDDED || IS_TELEVISION || this.#findTrailedFilm() !== null;
+    const offer = hasNoTitlePage ? findFreeFilm(this.#state) : undefined;
     if (offer === undefined) {
       return undefined;
     }

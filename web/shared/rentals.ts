@@ -1,5 +1,6 @@
 // A title's offers and the viewer's rentals of it, as the storefront's API reports them.
 
+import type { Details } from "./details";
 import { fetchJson, postJson } from "./http";
 import type { Showing } from "./showing";
 
@@ -31,6 +32,8 @@ export interface Listing {
   description: string;
   credits: string;
   poster_url: string | null;
+  details: Details;
+  trailer_id: string | null;
   duration_s: number;
   chapter_count: number;
   audio_labels: string[];

@@ -1,16 +1,19 @@
 // The list of films, with search and the viewer's rentals.
 
-import { createElement, getElement } from "../shared/dom";
+import { setPageName } from "../shared/branding";
+import { createElement, getElement, setText } from "../shared/dom";
 import { fetchJson } from "../shared/http";
 import { translateOfferLabel } from "../shared/labels";
 import { describeRentalState, formatDate } from "../shared/rental-text";
 import type { Rental } from "../shared/rentals";
 import { translate } from "../shared/translate";
 import { createPoster, showError, type TitleHeading } from "./common";
+import { readSearch, showFilters } from "./filters";
 import { showRecoveryLink } from "./recovery";
 
 interface TitleSummary extends TitleHeading {
   filmmaker: string;
+  year: number | null;
   /** Display text, or null if the film or a chapter is free. */
   lowest_price: string | null;
   /** Unix seconds. */
@@ -30,17 +33,31 @@ type Rentals = Record<
 
 const savedView = history.state as { titleCount: number; scrollY: number } | null;
 
-export async function showCatalog(query: string): Promise<void> {
-  getElement("query", HTMLInputElement).value = query;
-  const [, titleCount] = await Promise.all([
-    query === "" ? showRentals() : undefined,
-    restoreTitles(query),
+export async function showCatalog(): Promise<void> {
+  const search = readSearch();
+  const [query, collection] = [search.get("query"), search.get("collection")];
+  const isComplete = search.toString() === "";
+  getElement("query", HTMLInputElement).value = query ?? "";
+  getElement("hero", HTMLElement).hidden = !isComplete;
+  if (collection !== null) {
+    Object.assign(getElement("collection", HTMLInputElement), {
+      value: collection,
+      disabled: false,
+    });
+    setText("titles-heading", collection);
+    setPageName(collection);
+  }
+  const [titleCount] = await Promise.all([
+    restoreTitles(search),
+    showFilters(search),
+    isComplete ? showRentals() : undefined,
   ]);
   const emptyState = getElement("no-titles", HTMLElement);
   emptyState.hidden = titleCount > 0;
-  emptyState.textContent =
-    query === ""
-      ? translate("No film has been published yet.")
+  emptyState.textContent = isComplete
+    ? translate("No film has been published yet.")
+    : query === null
+      ? translate("No film matches these filters.")
       : translate("No film matches “{query}”.", { query });
   getElement("catalog", HTMLElement).hidden = false;
   if (savedView !== null) {
@@ -49,14 +66,14 @@ export async function showCatalog(query: string): Promise<void> {
 }
 
 /** Shows the titles that were shown when the viewer left this entry of the history. Returns their count. */
-async function restoreTitles(query: string): Promise<number> {
+async function restoreTitles(search: URLSearchParams): Promise<number> {
   const list = getElement("titles", HTMLElement);
   const saveView = () => history.replaceState({ titleCount: list.children.length, scrollY }, "");
   // The history's state cannot change once the page is being left.
   list.addEventListener("click", saveView);
-  let offset = await appendTitles(query, 0);
+  let offset = await appendTitles(search, 0);
   while (offset !== null && offset < (savedView?.titleCount ?? 0)) {
-    offset = await appendTitles(query, offset);
+    offset = await appendTitles(search, offset);
   }
   return list.children.length;
 }
@@ -95,10 +112,16 @@ function describeSale(title: TitleSummary): string {
 }
 
 /** Appends one page of titles, and returns the offset of the next. */
-async function appendTitles(query: string, offset: number): Promise<number | null> {
-  const parameters = new URLSearchParams({ query, offset: String(offset) });
+async function appendTitles(search: URLSearchParams, offset: number): Promise<number | null> {
+  const parameters = new URLSearchParams([...search, ["offset", String(offset)]]);
   const page = await fetchJson<TitlePage>(`api/titles?${parameters.toString()}`);
-  const cards = page.titles.map((title) => createCard(title, title.filmmaker, describeSale(title)));
+  const cards = page.titles.map((title) =>
+    createCard(
+      title,
+      [title.filmmaker, title.year].filter(Boolean).join(" · "),
+      describeSale(title),
+    ),
+  );
   getElement("titles", HTMLElement).append(...cards);
   if (offset > 0 && offset >= (savedView?.titleCount ?? 0)) {
     cards[0]?.querySelector("a")?.focus();
@@ -107,7 +130,7 @@ async function appendTitles(query: string, offset: number): Promise<number | nul
   moreButton.hidden = page.next_offset === null;
   moreButton.onclick = () => {
     moreButton.disabled = true;
-    void appendTitles(query, page.next_offset ?? 0)
+    void appendTitles(search, page.next_offset ?? 0)
       .catch(showError)
       .finally(() => (moreButton.disabled = false));
   };

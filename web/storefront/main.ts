@@ -20,7 +20,7 @@ function showView(): Promise<void> {
     return showTelevisions(code);
   }
   return titleId === null
-    ? showCatalog(parameters.get("query") ?? "")
+    ? showCatalog()
     : new TitlePage(titleId).refresh(parameters.get("refusal"));
 }
 

@@ -26,6 +26,7 @@ import {
 } from "../shared/rentals";
 import { translate } from "../shared/translate";
 import { createPoster, showError } from "./common";
+import { createDetailLinks } from "./filters";
 import { showRecoveryLink } from "./recovery";
 import { ShowingPanel } from "./showing";
 
@@ -184,7 +185,12 @@ function renderSummary(listing: Listing): void {
     listing.chapter_count > 1
       ? ` · ${translate("{count, plural, one {# chapter} other {# chapters}}", { count: listing.chapter_count })}`
       : "";
-  setText("title-facts", formatTime(listing.duration_s) + chapters);
+  const year = listing.details.year === null ? "" : `${listing.details.year} · `;
+  setText("title-facts", year + formatTime(listing.duration_s) + chapters);
+  getElement("title-details", HTMLElement).replaceChildren(...createDetailLinks(listing.details));
+  const trailerLink = getElement("trailer", HTMLAnchorElement);
+  trailerLink.hidden = listing.trailer_id === null;
+  trailerLink.href = `player/?title=${listing.trailer_id ?? ""}`;
   const audioLabels = listing.audio_labels.filter((label) => label !== "Audio");
   const languages = [
     ...listLabels(translate("Audio"), audioLabels),

@@ -107,6 +107,10 @@ export class Spool {
     readonly records?: Records,
   ) {}
 
+  get length(): number {
+    return this.#length;
+  }
+
   /** Returns the offset of `bytes`. */
   append(bytes: Uint8Array): number {
     this.file.writeAll(this.#length, bytes);

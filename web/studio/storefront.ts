@@ -1,6 +1,7 @@
 // The member's signed requests to the storefront.
 
 import type { StorefrontCommand } from "../generated/studio";
+import type { Details } from "../shared/details";
 import { fetchJson } from "../shared/http";
 import type { Showing } from "../shared/showing";
 import type { Session } from "./session";
@@ -11,6 +12,7 @@ export interface Listing {
   description: string;
   credits: string;
   embed_sites?: string[];
+  details: Details;
   currency: string;
   rental_period_s: number;
   poster_url: string | null;

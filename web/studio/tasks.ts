@@ -67,6 +67,7 @@ const UPLOAD_STAGES = {
   Hashing: "Comparing with the saved film",
   Sending: "Uploading",
   Confirming: "Confirming three copies",
+  AwaitingReturn: "Waiting up to 5 minutes for lost parts that this file cannot restore",
   Archiving: "Waiting for the archive",
 };
 
@@ -120,6 +121,8 @@ async function hashFile(
   while (!(hashed = reader.hashBlock())) {
     await progress.report("Reading the file", reader.getOffset() / file.size);
   }
+  // The next step asks the routers, and the estimate of this one must not outlast it.
+  await progress.report(UPLOAD_STAGES.Preparing, 0);
   return hashed;
 }
 
@@ -161,9 +164,15 @@ async function uploadFilm(
   } else {
     const spool = new Spool(await TemporaryFile.open(titleId), records);
     const packagingVersion = upload.getPackagingVersion();
-    const packaging = packageFilm({ spool, progress, notes, packagingVersion }, file, hashed);
+    const packaging = packageFilm(
+      { spool, progress, notes, packagingVersion },
+      file,
+      hashed,
+      (length) => upload.checkQuota(length),
+    );
     const { tracks, thumbnail } = await packaging.catch(async (cause: unknown) => {
-      const advice = describeStorageFailure(cause);
+      const isOverQuota = (cause as Error).name === "MemberQuotaError";
+      const advice = isOverQuota ? formatError(cause) : describeStorageFailure(cause);
       if (advice === undefined) {
         spool.file.handle.close();
         await discardSteps(records, titleId);

@@ -49,6 +49,12 @@ test("adding a track and saving names keep each other's input", async () => {
   assert.deepEqual(tracks.toSorted(), ["audio", "subtitle:de", "subtitle:fr", "video"]);
 });
 
+test("a language's name is not a language tag", async () => {
+  await chooseSubtitles("English");
+  await clickButton(page, "Add track");
+  await page.getByText("English is not a language tag").waitFor();
+});
+
 test("revoking a link keeps the label of a new screener", async () => {
   await openTab(page, "Screeners");
   await page.getByLabel("Who is it for?").fill("The jury");

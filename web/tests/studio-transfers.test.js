@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { appendFile, copyFile } from "node:fs/promises";
+import { appendFile, copyFile, stat } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -115,6 +115,9 @@ test("a failed upload survives the wrong file, and Dismiss deletes its unencrypt
   const path = await copyFilm("refused.mp4");
   await chooseFile(page, "Choose a file", path);
   await getCard("refused.mp4").getByRole("alert").getByText("not saved").waitFor();
+  // The check precedes the smaller sizes, so it counts only the film's own video.
+  const [, kilobytes] = /needs at least ([\d.]+) kB/.exec(await getCard("refused.mp4").innerText());
+  assert.ok(1000 * kilobytes < (await stat(filmPath)).size, kilobytes);
   await reloadStudio();
   await chooseFile(page, "Resume", filmPath);
   await getCard("refused.mp4").getByText("not the file of the unfinished upload").waitFor();

@@ -89,6 +89,17 @@ test("limits are stored only with the consent", async () => {
   await context.close();
 });
 
+test("a damaged settings value is replaced by its durable copy", async () => {
+  const context = await launchProfile(cluster, "damaged-settings");
+  const page = await startVolunteer(context, cluster.urls.volunteer, { "Disk (GB)": 2 });
+  for (const text of ['{"mode":"runn', '{"mode":"running","diskGb":"x","savedAtMs":9e15}']) {
+    await page.evaluate((text) => localStorage.setItem("blindcast.volunteer.v1", text), text);
+    await page.reload();
+    await page.locator("#quota-bytes").getByText("2.0 GB").waitFor();
+  }
+  await context.close();
+});
+
 /** An initialization script that delays the page's reading of its settings, as a busy disk does. */
 function delaySettings() {
   navigator.locks?.request(
@@ -139,6 +150,7 @@ test("a click in a frame is no consent until a top-level window confirms it", as
   await frame.getByRole("button", { name: "Start volunteering" }).click();
   const popup = await opening;
   await popup.getByText("What it costs you").waitFor();
+  await popup.getByText(`${new URL(url).host} asks you to volunteer`).waitFor();
   assert.deepEqual(site.workers(), []);
   assert.equal(await site.frames()[1].evaluate(() => localStorage.length), 0);
   await popup.getByLabel("Disk (GB)").fill("3");

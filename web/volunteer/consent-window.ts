@@ -9,6 +9,7 @@ import type { Limits } from "./settings";
 
 const WINDOW_NAME = "blindcast-consent";
 const CODE_PARAMETER = "code";
+const SITE_PARAMETER = "site";
 const CODE_DIGIT_COUNT = 6;
 
 let consentWindow: Window | null = null;
@@ -19,12 +20,27 @@ function generateCode(): string {
   return Array.from(values, (value) => value % 10).join("");
 }
 
+/** Firefox may lack `ancestorOrigins`, and a site can withhold the referrer. */
+function findTopOrigin(): string {
+  const origins = Array.from((location as Partial<Location>).ancestorOrigins ?? []);
+  return origins.at(-1) ?? document.referrer;
+}
+
+/** Returns the host of the site whose frame has opened this consent window, if it is known. */
+export function getEmbeddingSite(): string | undefined {
+  const url = new URLSearchParams(location.hash.slice(1)).get(SITE_PARAMETER) ?? "";
+  return URL.canParse(url) ? new URL(url).host : undefined;
+}
+
 /** Returns false if no window opens that can answer. `handleConsent` may never be called. */
 export function requestConsent(limits: Limits, handleConsent: (limits: Limits) => void): boolean {
   const code = generateCode();
   pendingCode = code;
   const query = new URLSearchParams({ [WINDOW_NAME]: JSON.stringify(limits) });
-  const fragment = new URLSearchParams({ [CODE_PARAMETER]: code });
+  const fragment = new URLSearchParams({
+    [CODE_PARAMETER]: code,
+    [SITE_PARAMETER]: findTopOrigin(),
+  });
   consentWindow?.close();
   const url = `./?${query.toString()}#${fragment.toString()}`;
   consentWindow = open(url, "_blank", "popup,width=1000,height=860");

@@ -6,9 +6,12 @@ import { parseDecimal, validateDecimalInput } from "../shared/decimal-input";
 import { getElement, removeScriptError, setText } from "../shared/dom";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { formatError } from "../shared/format";
+import { fetchJson } from "../shared/http";
 import { translate } from "../shared/translate";
+import { renderAllowance, watchAllowance } from "./allowance";
 import {
   getConsentCode,
+  getEmbeddingSite,
   getProposedLimits,
   redeemConsentCode,
   requestConsent,
@@ -56,9 +59,13 @@ function stopSession(): void {
 }
 
 /** The form is hidden until the first call, which would overwrite what was entered before. */
-function fillLimitsForm(limits: Limits): void {
+function fillLimitsForm(
+  limits: Partial<Limits>,
+  names: readonly (keyof Limits)[] = LIMIT_NAMES,
+): void {
   limitsForm.hidden = false;
-  for (const name of LIMIT_NAMES) {
+  renderAllowance(limits.dailyGb);
+  for (const name of names) {
     const input = getElement(name, HTMLInputElement);
     input.value = String(limits[name] ?? "");
     validateDecimalInput(input);
@@ -166,9 +173,12 @@ async function startVolunteering(limits: Limits): Promise<void> {
 function startConsentWindow(proposed: Limits): void {
   fillLimitsForm(proposed);
   renderState(undefined, { ...proposed, mode: "off" });
+  setText("site-origin", getEmbeddingSite() ?? translate("Another site"));
+  getElement("embedding-site", HTMLElement).hidden = false;
   const code = getConsentCode();
   if (code !== undefined) {
     // A code cannot return other limits.
+    getElement("allowance", HTMLFieldSetElement).disabled = true;
     LIMIT_NAMES.forEach((name) => (getElement(name, HTMLInputElement).readOnly = true));
     addHandler(getElement("start", HTMLButtonElement), "click", () => {
       setText("consent-code", code);
@@ -219,6 +229,17 @@ function reportHeightToParent(): void {
   }).observe(document.body);
 }
 
+/** A volunteer keeps this tab open, so the films open in another. */
+async function showStorefrontLink(): Promise<void> {
+  const { storefront_url: url } = await fetchJson<{ storefront_url?: string | null }>(
+    "config.json",
+  );
+  if (url?.startsWith("http")) {
+    const link = getElement("storefront-link", HTMLAnchorElement);
+    Object.assign(link, { href: url, target: "_blank", hidden: false });
+  }
+}
+
 async function startPage(): Promise<void> {
   if (parent !== window) {
     reportHeightToParent();
@@ -228,11 +249,15 @@ async function startPage(): Promise<void> {
       translate("This page needs HTTPS, because browsers give storage only to secure pages."),
     );
   }
+  watchAllowance((allowance) => fillLimitsForm(allowance, ["diskGb", "dailyGb"]));
+  addHandler(limitsForm, "input", () => renderAllowance(readLimitsForm().dailyGb));
   const proposedLimits = getProposedLimits();
   if (proposedLimits !== undefined) {
     startConsentWindow(proposedLimits);
     return;
   }
+  // The page works without the link.
+  showStorefrontLink().catch(() => undefined);
   try {
     await navigator.storage.getDirectory();
     loadSettings();

@@ -23,9 +23,29 @@ export interface Settings extends Limits {
 
 const DEFAULT_SETTINGS: Settings = { mode: "off", diskGb: 5 };
 
+function isSettings(value: unknown): value is Settings {
+  const { mode, diskGb, uploadMbitS, downloadMbitS, dailyGb, savedAtMs } = (value ?? {}) as Record<
+    string,
+    unknown
+  >;
+  return (
+    (mode === "running" || mode === "paused") &&
+    typeof diskGb === "number" &&
+    [uploadMbitS, downloadMbitS, dailyGb, savedAtMs].every(
+      (each) => typeof (each ?? 0) === "number",
+    )
+  );
+}
+
+/** A damaged value counts as absent, so that `recoverSettings` replaces it. Throws without storage. */
 export function loadSettings(): Settings {
   const text = localStorage.getItem(STORAGE_KEY);
-  return text === null ? DEFAULT_SETTINGS : (JSON.parse(text) as Settings);
+  try {
+    const value: unknown = JSON.parse(text ?? "null");
+    return isSettings(value) ? value : DEFAULT_SETTINGS;
+  } catch {
+    return DEFAULT_SETTINGS;
+  }
 }
 
 /** Stores nothing without consent. */

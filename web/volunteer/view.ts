@@ -2,7 +2,7 @@
 
 import { getElement, setText } from "../shared/dom";
 import { formatBytes, formatNumber } from "../shared/format";
-import { translate } from "../shared/translate";
+import { getLanguage, translate } from "../shared/translate";
 import type { SessionState } from "./session";
 import { convertToLimits, type Settings } from "./settings";
 import type { Status } from "./worker";
@@ -69,6 +69,9 @@ const STATE_DESCRIPTIONS = {
 /** The send rate is averaged over this time, because transfers come in bursts. */
 const RATE_INTERVAL_MS = 2000;
 
+/** At 4 Mbit/s. A tab cannot read the bitrate of what it stores. */
+const TYPICAL_BYTES_PER_MINUTE = 30e6;
+
 const IDLE_TITLE = document.title;
 
 let previousSample: { timeMs: number; sentBytes: number } | undefined;
@@ -127,8 +130,30 @@ function renderTitle(label: string, { mode }: Settings): void {
   }
 }
 
+function formatFilmTime(byteCount: number): string {
+  const minuteCount = byteCount / TYPICAL_BYTES_PER_MINUTE;
+  const [unit, value] = minuteCount < 60 ? ["minute", minuteCount] : ["hour", minuteCount / 60];
+  const digits = { maximumFractionDigits: value < 10 ? 1 : 0 };
+  return value.toLocaleString(getLanguage(), {
+    style: "unit",
+    unit,
+    unitDisplay: "long",
+    ...digits,
+  });
+}
+
+function renderContribution(keptBytes: number, sentBytes: number): void {
+  const [kept, sent] = [formatFilmTime(keptBytes), formatFilmTime(sentBytes)];
+  setText("kept-time", translate("This tab keeps {time} of film.", { time: kept }));
+  setText(
+    "delivered-time",
+    translate("It has delivered {time} to viewers and other volunteers.", { time: sent }),
+  );
+}
+
 function renderFigures(status: Status, diskLimitBytes: number): void {
   const { tab_id: tabId, statistics, usage, isInMemory } = status;
+  renderContribution(statistics.stored_bytes - status.unreadable_bytes, usage.sent_bytes);
   setText("tab-id", tabId);
   const { ipv4, has_ipv6: hasIpv6 } = statistics.nat;
   setText(

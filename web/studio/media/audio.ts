@@ -104,8 +104,9 @@ export async function addAudioTrack(
     { ...labels, codec: ENCODED_CODEC, channel_count: channelCount, max_drift: 0 },
     stream,
   );
-  const name = gains ? "its file declares" : scan.channelCount === 6 ? "5.1" : "quadraphonic sound";
-  const downmix = channelCount < scan.channelCount ? ` and mixed down to stereo as ${name}` : "";
+  const layoutName = scan.channelCount === 6 ? "5.1" : "quadraphonic sound";
+  const origin = gains ? "as its file declares" : `from ${layoutName}`;
+  const downmix = channelCount < scan.channelCount ? ` and mixed down to stereo ${origin}` : "";
   notes.push(`${subject}: re-encoded as Opus${downmix}, because ${cause}.`);
   if (layout === "Unlabeled") {
     notes.push(

@@ -141,6 +141,7 @@ export async function packageFilm(
   context: PackagingContext,
   file: File,
   hashed: InputFile,
+  checkQuota: (length: number) => void,
 ): Promise<{ tracks: TrackSet; thumbnail?: Blob }> {
   const { spool, progress, notes, packagingVersion } = context;
   const input = openInput(context, file, hashed, FILM_FORMATS);
@@ -222,6 +223,7 @@ export async function packageFilm(
   });
 
   let tracks;
+  let videoOffset = spool.length;
   try {
     if (end > videoEnd) {
       throw new Error("it ends before the audio");
@@ -232,10 +234,12 @@ export async function packageFilm(
   } catch (error) {
     const cause = describeCopyFailure(error);
     tracks = planner.planEncoding();
+    videoOffset = spool.length;
     const { main } = planner.listTargets(tracks);
     await encoder.addTracks(tracks, [main], "Encoding the video");
     notes.unshift(`Video: re-encoded at ${main.size.join("x")}, because ${cause}.`);
   }
+  checkQuota(spool.length - videoOffset);
   // In an MP4 file, the code 0 is a placeholder, not English.
   const isQuickTime = (await input.getFormat()) === QTFF;
   for (const [index, track] of audioTracks.entries()) {

@@ -29,6 +29,7 @@ import { type FormValues, isChapterScope, ListingDraft } from "../listing-draft"
 import { pollWhileConnected } from "../polling";
 import { type Listing, sendCommand, type Summary } from "../storefront";
 import type { ViewContext } from "./context";
+import { describeDetails, DetailFields } from "./details";
 import { describeSchedule, ScheduleFields } from "./schedule";
 
 const HOUR_S = 3600;
@@ -62,6 +63,7 @@ function describeListing(film: OwnedTitle, listing: Listing | null): FormValues 
     sites: listing?.embed_sites?.join(" ") ?? "",
     currency,
     hours,
+    ...describeDetails(listing),
     ...describeSchedule(listing),
     ...Object.fromEntries(prices),
   };
@@ -121,7 +123,12 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
   const draft = await ListingDraft.open(session.records, film, published, signal);
   const { fields, prices } = createControls(film);
   const schedule = new ScheduleFields(listing);
-  const controls = [...Object.values<Control>({ ...fields, ...schedule.controls }), ...prices];
+  const details = new DetailFields(context, film, listing);
+  const controls = [
+    ...Object.values<Control>({ ...fields, ...schedule.controls }),
+    ...details.controls,
+    ...prices,
+  ];
   const [preview, draftNotices] = [createBlock("poster"), createBlock("stack")];
   const discardDraft = () =>
     draft
@@ -143,6 +150,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         control.value = value;
       }
     }
+    details.render();
     const poster =
       draft.poster ??
       (listing?.poster_url &&
@@ -173,6 +181,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
   );
   releaseField.hidden = [null, film.root].includes(publishedRoot);
   const publish = async () => {
+    details.commitChoices();
     for (const input of [fields.hours, ...prices]) {
       const message = describeDecimalError(input);
       if (message) {
@@ -222,6 +231,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         description: changes.description,
         credits: changes.credits,
         embed_sites: changes.sites,
+        details: details.selectChanges(changes),
         currency: changes.currency,
         rental_period_s: changes.hours
           ? Math.round(parseDecimal(changes.hours) * HOUR_S)
@@ -264,6 +274,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
       createField("Credits", fields.credits),
       createField("Sites that may embed the film", fields.sites),
     ),
+    details.createCard(),
     createCard(
       "Prices",
       createBlock(

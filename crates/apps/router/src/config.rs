@@ -33,7 +33,7 @@ pub struct RouterConfig {
     pub uplink_mbit_s: Option<f64>,
     /// The directory that contains the built `volunteer` and `dashboard` pages.
     pub web_directory: Option<PathBuf>,
-    /// The storefront whose health the dashboard shows.
+    /// The storefront that the volunteer page links, and whose health and titles the dashboard shows.
     pub storefront_url: Option<String>,
     /// PEM file of certificate authorities that are trusted in addition to the system's.
     pub trusted_certificates_file: Option<PathBuf>,

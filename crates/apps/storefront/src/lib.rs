@@ -19,6 +19,7 @@ mod reconciliation;
 mod release;
 mod revision;
 mod server;
+mod site;
 mod state;
 mod statement;
 mod store;

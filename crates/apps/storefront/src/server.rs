@@ -16,6 +16,7 @@ use crate::{
     http::{create_router, serve_connections},
     maintenance::run_maintenance,
     metrics::Metrics,
+    site::SiteOptions,
     state::Storefront,
     store::{Database, DatabaseOptions, InstanceId},
     stripe::Stripe,
@@ -80,12 +81,8 @@ pub struct ServerOptions {
     /// Origin of Stripe's API, or of a mock of it
     #[arg(long, value_name = "URL", default_value = "https://api.stripe.com")]
     stripe_api_url: Url,
-    /// Name in the header and title of every page
-    #[arg(long, value_name = "NAME", env = "BLINDCAST_SITE_NAME", default_value = "Blindcast")]
-    site_name: String,
-    /// Public directory with a style.css that every page loads, and with its images
-    #[arg(long, value_name = "DIR", env = "BLINDCAST_BRANDING_DIR")]
-    branding_dir: Option<PathBuf>,
+    #[command(flatten)]
+    site: SiteOptions,
 }
 
 pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> anyhow::Result<()> {
@@ -101,7 +98,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         );
     }
     let webhook_secret = options.webhook_secret.as_deref().map(str::parse).transpose()?;
-    if let Some(directory) = &options.branding_dir {
+    if let Some(directory) = &options.site.branding_dir {
         ensure!(
             directory.join("style.css").is_file(),
             "--branding-dir {directory:?} has no style.css"
@@ -125,8 +122,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         checkout_url: options.checkout_url,
         webhook_secret,
         stripe,
-        site_name: options.site_name,
-        branding_directory: options.branding_dir,
+        site: options.site,
         status: Default::default(),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     net::IpAddr,
-    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
@@ -17,6 +16,7 @@ use crate::{
     failed_reads::FailedReads,
     release::Releases,
     revision::RevisionId,
+    site::SiteOptions,
     store::{Database, InstanceId},
     stripe::Stripe,
     webhook::WebhookSecret,
@@ -34,8 +34,7 @@ pub(crate) struct Storefront {
     pub(crate) checkout_url: Option<Url>,
     pub(crate) webhook_secret: Option<WebhookSecret>,
     pub(crate) stripe: Option<Stripe>,
-    pub(crate) site_name: String,
-    pub(crate) branding_directory: Option<PathBuf>,
+    pub(crate) site: SiteOptions,
     pub(crate) status: Mutex<Status>,
 }
 

@@ -6,6 +6,7 @@ use blindcast_title::Metadata;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    details::{DetailChanges, Details},
     embedding::parse_sites,
     listing::{DEFAULT_START_PERIOD_S, Listing, Offer, Scope, SubtitleDefault},
     money::Amount,
@@ -100,6 +101,8 @@ pub struct ListingChanges {
     /// The sites that may embed the player, as origins with commas between them, or `*` for all [initially: none]
     #[arg(long, value_name = "ORIGINS")]
     pub embed_sites: Option<String>,
+    #[command(flatten)]
+    pub details: DetailChanges,
 }
 
 /// Expands `chapters` and `subtitles`. A change for one chapter or track overrides them.
@@ -176,6 +179,7 @@ impl ListingChanges {
             subtitle_default: None,
             absent_subtitles: Vec::new(),
             embed_sites: Vec::new(),
+            details: Details::default(),
         });
         let currency = self.currency.as_ref().unwrap_or(&current.currency).to_ascii_uppercase();
         // Subtitles with a price in another currency are not offered until they get a new one.
@@ -223,7 +227,12 @@ impl ListingChanges {
                 prices.entry(scope).or_insert(price);
             }
         }
+        let details = self.details.apply_to_details(current.details)?;
+        if details.trailer_of.is_some() {
+            prices.entry(Scope::Film).or_insert(Some(Amount(0)));
+        }
         let mut listing = Listing {
+            details,
             name: self.name.unwrap_or(current.name),
             filmmaker: self.filmmaker.unwrap_or(current.filmmaker),
             description: self.description.unwrap_or(current.description),

@@ -1,6 +1,7 @@
 //! Listings, prices and the requests that owners send to a storefront. Does no I/O.
 
 mod changes;
+mod details;
 mod embedding;
 mod listing;
 mod money;
@@ -8,6 +9,7 @@ mod request;
 mod schedule;
 
 pub use changes::{ListingChanges, OfferChange};
+pub use details::{DetailChanges, Details};
 pub use listing::{Listing, MAX_POSTER_LENGTH, Offer, OfferId, Scope, detect_poster_type};
 pub use money::{Amount, get_decimal_count};
 pub use request::{

@@ -8,6 +8,7 @@ use blindcast_title::{Metadata, SelectError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    details::Details,
     embedding::check_sites,
     money::{Amount, get_decimal_count},
     schedule::Window,
@@ -162,6 +163,8 @@ pub struct Listing {
     /// The origins that may show the player in a frame, in the syntax of `frame-ancestors`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub embed_sites: Vec<String>,
+    #[serde(default)]
+    pub details: Details,
 }
 
 fn get_default_start_period_s() -> u64 {
@@ -215,6 +218,11 @@ impl Listing {
             self.offers.iter().any(|offer| offer.scope.is_playable())
                 && self.offers.is_sorted_by(|a, b| a.scope < b.scope),
             "expected an offer for the film or a chapter, such as --offer film=3.50".into(),
+        )?;
+        check(
+            self.details.trailer_of.is_none()
+                || self.find_offer(&Scope::Film).is_some_and(|offer| offer.price.is_none()),
+            "a trailer is free: expected a price of 0 for its whole film".into(),
         )?;
         for offer in &self.offers {
             offer.scope.select_grant(metadata).map_err(|error| error.to_string())?;

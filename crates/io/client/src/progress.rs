@@ -48,6 +48,7 @@ impl ProgressDisplay {
             UploadStage::Preparing | UploadStage::Hashing => ("Comparing", BYTES_TEMPLATE),
             UploadStage::Sending => ("Sending", BYTES_TEMPLATE),
             UploadStage::Confirming => ("Confirming", PERCENT_TEMPLATE),
+            UploadStage::AwaitingReturn => ("Waiting for lost packs", PERCENT_TEMPLATE),
             UploadStage::Archiving => ("Archiving", PERCENT_TEMPLATE),
         };
         self.update_bar(label, template, progress.completed_bytes, progress.total_bytes);

@@ -172,7 +172,7 @@ impl Cluster {
             self.urls = Some(PageUrls {
                 volunteer: format!("http://{}/", state.get_router_address(0)),
                 storefront: directory.get_storefront_url(),
-                dashboard: operator.get_dashboard_url(DASHBOARD_TOKEN_DURATION)?,
+                dashboard: operator.get_dashboard_url(DASHBOARD_TOKEN_DURATION).await?,
                 studio: studio::start_studio_server(directory, web_directory, &operator).await?,
             });
         }

@@ -144,7 +144,7 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
                 .add_receipt(receipt))
         }
         Command::Dashboard { operator, expires, revoke: None } => {
-            let url = connect(operator)?.get_dashboard_url(expires)?;
+            let url = connect(operator)?.get_dashboard_url(expires).await?;
             let token = url.rsplit('#').next();
             Ok(Report { json: json!({ "url": url, "token": token }), text: url })
         }

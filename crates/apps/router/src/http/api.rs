@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     ArchiveStatus, RouterStatus, TitleHealth,
-    monitor::{Overview, Span, StorefrontHealth},
+    monitor::{Overview, Span, StorefrontHealth, fetch_title_names},
     operator::{CommandReceipt, MemberEntry, Scope, verify_token},
     server::Server,
     store::{backup::write_backup, files::run_blocking},
@@ -148,9 +148,12 @@ async fn get_overview(
     Query(query): Query<OverviewQuery>,
 ) -> Json<Overview> {
     let url = server.replica.config.storefront_url.as_deref();
-    let storefront = StorefrontHealth::fetch(&server.replica.rpc.client, url).await;
+    let (client, ids) = (&server.replica.rpc.client, server.monitor.list_overview_titles());
+    let (storefront, names) =
+        tokio::join!(StorefrontHealth::fetch(client, url), fetch_title_names(client, url, &ids));
+    let (uptime, names) = (server.started.elapsed(), names.unwrap_or_default());
     let archives = server.replica.archives.list_statuses(&server.replica.store.catalog);
-    Json(server.monitor.get_overview(query.span, server.started.elapsed(), archives, storefront))
+    Json(server.monitor.get_overview(query.span, uptime, archives, storefront, names))
 }
 
 #[derive(serde::Deserialize)]

@@ -119,7 +119,8 @@ async fn get_page_config(State(server): State<Arc<Server>>) -> Json<serde_json::
     if urls.is_empty() {
         urls.clone_from(&server.replica.config.router_urls);
     }
-    Json(serde_json::json!({ "router_urls": urls }))
+    let storefront_url = &server.replica.config.storefront_url;
+    Json(serde_json::json!({ "router_urls": urls, "storefront_url": storefront_url }))
 }
 
 async fn handle_replication(

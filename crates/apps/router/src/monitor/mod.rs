@@ -19,7 +19,7 @@ use blindcast_protocol::RouterId;
 use blindcast_router_core::{HotTitle, RouterStatistics};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::storefront::StorefrontHealth;
+pub(crate) use self::storefront::{StorefrontHealth, fetch_title_names};
 use self::{
     costs::{CostMeter, Costs},
     series::{Counters, Gauges, Point, Series},
@@ -67,6 +67,8 @@ pub(crate) struct Overview {
     archives: Vec<ArchiveStatus>,
     storefront: StorefrontHealth,
     hot_titles: Vec<HotTitle>,
+    /// Those of `titles` and `hot_titles` that the storefront has published, by ID.
+    title_names: BTreeMap<String, String>,
     /// Oldest first.
     points: Vec<Point>,
 }
@@ -118,12 +120,21 @@ impl Monitor {
         self.lock().titles = titles;
     }
 
+    /// Returns the titles that an overview lists.
+    pub(crate) fn list_overview_titles(&self) -> Vec<TitleId> {
+        let state = self.lock();
+        let worst = state.titles.as_deref().into_iter().flatten().take(LISTED_TITLE_COUNT);
+        let hot = list_hot_titles(&state.routers).into_iter().map(|title| title.title_id);
+        worst.map(|title| title.title_id).chain(hot).collect()
+    }
+
     pub(crate) fn get_overview(
         &self,
         span: Span,
         uptime: Duration,
         archives: Vec<ArchiveStatus>,
         storefront: StorefrontHealth,
+        title_names: BTreeMap<String, String>,
     ) -> Overview {
         let state = self.lock();
         let start_s = get_wall_time().to_unix_seconds().saturating_sub(uptime.as_secs());
@@ -139,6 +150,7 @@ impl Monitor {
             archives,
             storefront,
             hot_titles: list_hot_titles(&state.routers),
+            title_names,
             points,
         }
     }

@@ -1,7 +1,8 @@
-//! The storefront's health, for the dashboard.
+//! The storefront's health and the names of its titles, for the dashboard.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
+use blindcast_format::TitleId;
 use reqwest::{Client, StatusCode, Url, header::CONTENT_TYPE};
 use serde::Serialize;
 
@@ -47,4 +48,16 @@ async fn request_health(client: &Client, url: &str) -> anyhow::Result<Storefront
         text if text == "ok" => StorefrontHealth::Healthy,
         text => StorefrontHealth::Faulty(text),
     })
+}
+
+/// Returns the public names of the titles `ids`, by ID. Without an answer the dashboard shows IDs.
+pub(crate) async fn fetch_title_names(
+    client: &Client,
+    url: Option<&str>,
+    ids: &[TitleId],
+) -> Option<BTreeMap<String, String>> {
+    let ids = Vec::from_iter(ids.iter().map(TitleId::to_string)).join(",");
+    let url = Url::parse(url.filter(|_| !ids.is_empty())?).ok()?;
+    let request = client.get(url.join(&format!("/api/names?ids={ids}")).ok()?);
+    request.timeout(REQUEST_TIMEOUT).send().await.ok()?.error_for_status().ok()?.json().await.ok()
 }

@@ -395,10 +395,17 @@ impl OperatorClient {
         Ok(receipt)
     }
 
-    /// Returns the first router's dashboard URL. Its fragment is a token that permits only the
-    /// dashboard and the metrics.
-    pub fn get_dashboard_url(&self, lifetime: Duration) -> anyhow::Result<String> {
-        let url = to_http_url(&self.router_urls[0], "/dashboard/")?;
+    /// Returns the dashboard URL of a router that answers, or else of the first. Its fragment is a
+    /// token that permits only the dashboard and the metrics.
+    pub async fn get_dashboard_url(&self, lifetime: Duration) -> anyhow::Result<String> {
+        let mut router_url = &self.router_urls[0];
+        for url in &self.router_urls {
+            if self.get_status(url).await.is_ok() {
+                router_url = url;
+                break;
+            }
+        }
+        let url = to_http_url(router_url, "/dashboard/")?;
         Ok(format!("{url}#{}", create_token(&self.key, Scope::Monitor, get_wall_time() + lifetime)))
     }
 }

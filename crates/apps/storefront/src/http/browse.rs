@@ -1,5 +1,7 @@
 //! The public catalog.
 
+use std::collections::BTreeMap;
+
 use axum::{
     Json,
     extract::{Path, Query, State},
@@ -30,11 +32,15 @@ use crate::{
 /// Fills the last row of a grid of 2, 3, 4 or 6 columns.
 const PAGE_TITLE_COUNT: usize = 48;
 
+/// Covers the titles of one dashboard.
+const MAX_NAME_COUNT: usize = 128;
+
 #[derive(Serialize)]
 pub(super) struct TitleSummary {
     id: TitleId,
     name: String,
     filmmaker: String,
+    year: Option<u16>,
     pub(super) poster_url: Option<String>,
     /// The lowest price of the film or of a chapter; `None` if one is free.
     lowest_price: Option<String>,
@@ -53,6 +59,7 @@ impl From<&StoredTitle> for TitleSummary {
             id: *id,
             name: listing.name.clone(),
             filmmaker: listing.filmmaker.clone(),
+            year: listing.details.year,
             poster_url: title.has_poster.then(|| format!("/api/titles/{id}/poster?v={changed_at}")),
             showing_starts_at: showing.as_ref().map(|showing| showing.starts_at),
             opens_at: offers
@@ -90,14 +97,29 @@ pub(crate) fn summarize_title(store: &Store, mut title: StoredTitle) -> ApiResul
 pub(super) struct Search {
     query: String,
     offset: u32,
+    year: String,
+    genre: String,
+    country: String,
+    language: String,
+    collection: String,
 }
 
 pub(super) async fn list_titles(
     State(storefront): SharedState,
-    Query(Search { query, offset }): Query<Search>,
+    Query(search): Query<Search>,
 ) -> ApiResult<Json<Value>> {
+    let Search { query, offset, year, genre, country, language, collection } = search;
+    let filters = [
+        ("year", year),
+        ("genre", genre),
+        ("country", country),
+        ("language", language),
+        ("collection", collection),
+    ];
+    let filters = filters.into_iter().filter(|(_, value)| !value.is_empty());
+    let facets = Vec::from_iter(filters.map(|(kind, value)| format!("{kind}:{value}")));
     let search = storefront.database.read_rows(move |store| {
-        let titles = store.search_titles(&query, offset, PAGE_TITLE_COUNT + 1)?;
+        let titles = store.search_titles(&query, &facets, offset, PAGE_TITLE_COUNT + 1)?;
         let next_offset =
             (titles.len() > PAGE_TITLE_COUNT).then(|| offset as usize + PAGE_TITLE_COUNT);
         let page =
@@ -106,6 +128,42 @@ pub(super) async fn list_titles(
         Ok(json!({ "titles": page, "next_offset": next_offset }))
     });
     search.await.map(Json)
+}
+
+/// Returns the values of each filter that select a title.
+pub(super) async fn list_facets(State(storefront): SharedState) -> ApiResult<Json<Value>> {
+    let facets = storefront.database.read_rows(|store| store.list_facets()).await?;
+    let mut values = BTreeMap::<_, Vec<_>>::new();
+    for (kind, value) in facets.iter().filter_map(|facet| facet.split_once(':')) {
+        values.entry(kind).or_default().push(value);
+    }
+    Ok(Json(json!(values)))
+}
+
+#[derive(Deserialize)]
+pub(super) struct NameQuery {
+    ids: String,
+}
+
+/// Returns the names of the published titles among `ids`, without asking the routers.
+pub(super) async fn list_names(
+    State(storefront): SharedState,
+    Query(NameQuery { ids }): Query<NameQuery>,
+) -> ApiResult<Json<BTreeMap<String, String>>> {
+    let ids: Vec<TitleId> =
+        ids.split(',').map(|id| parse_id(id, "title")).collect::<ApiResult<_>>()?;
+    if ids.len() > MAX_NAME_COUNT {
+        let cause = format!("ids has {} entries: expected at most {MAX_NAME_COUNT}", ids.len());
+        return Err(ApiError::Invalid(cause));
+    }
+    let read_names = storefront.database.read_rows(move |store| {
+        let mut names = BTreeMap::new();
+        for id in &ids {
+            names.extend(store.find_public_name(*id)?.map(|name| (id.to_string(), name)));
+        }
+        Ok(names)
+    });
+    read_names.await.map(Json)
 }
 
 /// If the revision on sale is unavailable, only a viewer who can play another one gets the title.
@@ -167,6 +225,8 @@ pub(super) fn describe_title(
         "credits": title.listing.credits,
         "description": title.listing.description,
         "poster_url": poster_url,
+        "details": title.listing.details,
+        "trailer_id": store.find_trailer(id)?,
         "duration_s": metadata.timeline.get_duration_ms() / 1000,
         "chapter_count": metadata.chapters.len(),
         "audio_labels": list_labels(&Track::is_audio),

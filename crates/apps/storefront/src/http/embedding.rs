@@ -1,13 +1,11 @@
 //! The player in other sites' frames, and oEmbed (journal/embedding.md).
 
-use std::{path::PathBuf, sync::Arc};
-
 use axum::{
     Json,
     extract::{Query, Request, State},
     http::{HeaderMap, HeaderValue, StatusCode, Uri, header},
     middleware::Next,
-    response::{Html, IntoResponse, Response},
+    response::{IntoResponse, Response},
 };
 use reqwest::Url;
 use serde::Deserialize;
@@ -16,6 +14,7 @@ use serde_json::json;
 use super::{
     CONTENT_SECURITY_POLICY,
     extract::{SharedState, parse_id},
+    previews::{create_preview_tags, insert_tags},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -36,11 +35,16 @@ fn parse_page_query(uri: &Uri) -> Option<PageQuery> {
     Query::try_from_uri(uri).ok().map(|Query(query)| query)
 }
 
-/// Fails unless the title's owner allows a site to embed it.
-async fn find_embeddable_title(storefront: &Storefront, title_id: &str) -> ApiResult<StoredTitle> {
+async fn find_available_title(storefront: &Storefront, title_id: &str) -> ApiResult<StoredTitle> {
     let title_id = parse_id(title_id, "title")?;
     let title = storefront.database.read_rows(move |store| store.get_title(title_id)).await?;
-    let is_embeddable = !title.listing.embed_sites.is_empty() && title.denial.is_none();
+    title.denial.is_none().then_some(title).ok_or(ApiError::NotFound("title"))
+}
+
+/// Fails unless the title's owner allows a site to embed it.
+async fn find_embeddable_title(storefront: &Storefront, title_id: &str) -> ApiResult<StoredTitle> {
+    let title = find_available_title(storefront, title_id).await?;
+    let is_embeddable = !title.listing.embed_sites.is_empty();
     is_embeddable.then_some(title).ok_or(ApiError::NotFound("embeddable title"))
 }
 
@@ -50,36 +54,43 @@ fn find_base_url(storefront: &Storefront, headers: &HeaderMap) -> Option<Url> {
     storefront.public_url.clone().or_else(parse_host)
 }
 
-fn escape_attribute(text: &str) -> String {
+pub(super) fn escape_attribute(text: &str) -> String {
     text.replace('&', "&amp;").replace('"', "&quot;").replace('<', "&lt;").replace('>', "&gt;")
 }
 
-/// Lets the allowed sites frame `/player/?title=ID&embed`, and announces oEmbed in `/?title=ID`.
+/// Lets the allowed sites frame `/player/?title=ID&embed`, and adds the tags of previews and of
+/// oEmbed to a title's other pages.
 pub(super) async fn adapt_title_pages(
-    State((storefront, web_directory)): State<(Arc<Storefront>, PathBuf)>,
+    State(storefront): SharedState,
     request: Request,
     next: Next,
 ) -> Response {
-    let is_player = request.uri().path() == "/player/";
-    let query = parse_page_query(request.uri()).filter(|query| match is_player {
-        true => query.embed.is_some(),
-        false => request.uri().path() == "/",
-    });
+    let (uri, headers) = (request.uri(), request.headers());
+    let is_player = uri.path() == "/player/";
+    let query = parse_page_query(uri).filter(|_| is_player || uri.path() == "/");
     let Some(query) = query else { return next.run(request).await };
-    let Ok(title) = find_embeddable_title(&storefront, &query.title).await else {
+    if is_player && query.embed.is_some() {
+        return match find_embeddable_title(&storefront, &query.title).await {
+            Ok(title) => allow_sites(next.run(request).await, &title.listing.embed_sites),
+            Err(_) => next.run(request).await,
+        };
+    }
+    // A viewer's browser gets the player compressed, and without waiting for the database.
+    if is_player && headers.get("sec-fetch-dest").is_some_and(|value| value == "document") {
+        return next.run(request).await;
+    }
+    let page_url = (find_base_url(&storefront, headers))
+        .and_then(|url| url.join(uri.path_and_query()?.as_str()).ok());
+    let (Ok(title), Some(page_url)) =
+        (find_available_title(&storefront, &query.title).await, page_url)
+    else {
         return next.run(request).await;
     };
-    if is_player {
-        return allow_sites(next.run(request).await, &title.listing.embed_sites);
+    let mut tags = create_preview_tags(&storefront.site.site_name, &page_url, &title);
+    if !title.listing.embed_sites.is_empty() {
+        tags.extend(create_discovery_link(&page_url, &title));
     }
-    let page = tokio::fs::read_to_string(web_directory.join("index.html")).await;
-    let base_url = find_base_url(&storefront, request.headers());
-    match (page, base_url.and_then(|url| create_discovery_link(&url, &title))) {
-        (Ok(page), Some(link)) => {
-            Html(page.replacen("</head>", &(link + "</head>"), 1)).into_response()
-        }
-        _ => next.run(request).await,
-    }
+    insert_tags(request, next, &tags).await
 }
 
 fn allow_sites(mut response: Response, sites: &[String]) -> Response {
@@ -136,7 +147,7 @@ pub(super) async fn get_oembed(
         "type": "video",
         "title": title.listing.name,
         "author_name": title.listing.filmmaker,
-        "provider_name": storefront.site_name,
+        "provider_name": storefront.site.site_name,
         "width": width,
         "height": height,
         "html": html,

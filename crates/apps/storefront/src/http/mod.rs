@@ -9,6 +9,7 @@ mod listener;
 mod owner;
 mod payment;
 mod player_policy;
+mod previews;
 mod rent;
 mod session;
 mod showing;
@@ -58,6 +59,11 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/healthz", get(health::get_health))
         .route("/config.json", get(get_config).layer(middleware::map_response(allow_any_origin)))
         .route("/api/titles", get(browse::list_titles))
+        .route(
+            "/api/facets",
+            get(browse::list_facets).layer(middleware::map_response(allow_any_origin)),
+        )
+        .route("/api/names", get(browse::list_names))
         .route("/api/titles/{title}", get(browse::get_title))
         .route("/api/titles/{title}/poster", get(browse::get_poster))
         .route("/api/titles/{title}/access", get(rent::get_access))
@@ -83,7 +89,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/webhooks/stripe", post(payment::handle_stripe_event))
         .route("/api/webhooks/payment", post(payment::handle_event))
         .route("/api/owner", owner_route.layer(middleware::map_response(allow_any_origin)));
-    let router = match &storefront.branding_directory {
+    let router = match &storefront.site.branding_dir {
         Some(directory) => router.nest_service("/branding", ServeDir::new(directory)),
         None => router,
     };
@@ -104,7 +110,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
                 player_policy::add_player_policy,
             ))
             .layer(middleware::from_fn_with_state(
-                (storefront.clone(), directory),
+                storefront.clone(),
                 embedding::adapt_title_pages,
             )),
         None => router.fallback(async || {
@@ -177,8 +183,5 @@ async fn get_config(State(storefront): SharedState) -> Json<Value> {
 }
 
 async fn get_branding(State(storefront): SharedState) -> Json<Value> {
-    Json(json!({
-        "site_name": storefront.site_name,
-        "stylesheet_url": storefront.branding_directory.as_ref().map(|_| "/branding/style.css"),
-    }))
+    Json(storefront.site.describe_site(&storefront.client_config.list_router_urls()))
 }

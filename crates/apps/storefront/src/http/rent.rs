@@ -249,6 +249,9 @@ pub(crate) fn describe_viewer_titles(store: &Store, viewer: ViewerId) -> ApiResu
         rentals.iter().map(|(_, rental)| (rental.title_id, rental)).collect::<BTreeMap<_, _>>()
     {
         let (title, mut entry) = (store.get_title(title_id)?, describe_rental(store, rental)?);
+        if title.listing.details.trailer_of.is_some() && rental.source == "free" {
+            continue;
+        }
         let mut others = Vec::from_iter(rentals.iter().map(|(_, other)| other).filter(|other| {
             other.title_id == title_id
                 && other.is_active(store.now_s)

@@ -4,6 +4,7 @@ mod availability;
 mod catalog_cache;
 mod compensation;
 mod database;
+mod discovery;
 mod earnings;
 mod heartbeat;
 mod instances;

@@ -4,9 +4,10 @@ use blindcast_listing::Listing;
 use deunicode::deunicode;
 
 use super::{
+    discovery::CATALOG_CONDITION,
     titles::StoredTitle,
     transaction::Store,
-    values::{Parameters, parse_column},
+    values::{Arguments, Parameters, parse_column},
 };
 use crate::error::ApiResult;
 
@@ -46,22 +47,31 @@ impl Store<'_> {
         self.execute(sql, (id.to_string(), name, filmmaker, all_words, original)).map(drop)
     }
 
-    /// Returns the available titles that match `query`, best first and otherwise newest first.
+    /// Returns the available titles that match `query` and all `facets`, best first and otherwise newest first.
     ///
     /// Whole words of a name rank first, then prefixes in a name, in a filmmaker's and anywhere.
     /// A plain substring ranks last, and serves scripts that have no spaces between words.
     pub(crate) fn search_titles(
         &self,
         query: &str,
+        facets: &[String],
         offset: u32,
         limit: usize,
     ) -> ApiResult<Vec<StoredTitle>> {
+        let filter = " AND id IN (SELECT title_id FROM title_facets WHERE facet = ?)";
+        let condition = CATALOG_CONDITION.to_owned() + &filter.repeat(facets.len());
+        let query_page = |sql: String, mut arguments: Arguments| {
+            arguments.push(&self.now_s)?;
+            facets.iter().try_for_each(|facet| arguments.push(facet))?;
+            arguments.push(&limit)?;
+            arguments.push(&offset)?;
+            self.query_rows(&sql, arguments, |row| self.get_title(parse_column(row, "id")?))
+        };
         if query.trim().is_empty() {
-            let sql = "SELECT id FROM titles WHERE is_listed AND denial IS NULL AND coalesce(closes_at > ?, TRUE)
-                ORDER BY published_at DESC, id LIMIT ? OFFSET ?";
-            return self.query_rows(sql, (self.now_s, limit, offset), |row| {
-                self.get_title(parse_column(row, "id")?)
-            });
+            let sql = format!(
+                "SELECT id FROM titles WHERE {condition} ORDER BY published_at DESC, id LIMIT ? OFFSET ?"
+            );
+            return query_page(sql, Arguments::default());
         }
         let text = normalize_text(query, "");
         let words = text.split(' ').take(MAX_QUERY_WORD_COUNT);
@@ -81,16 +91,11 @@ impl Store<'_> {
                 .map(|(column, suffix)| match_words(column, suffix));
         let sql = format!(
             "SELECT id FROM titles JOIN search_words ON title_id = id
-            WHERE is_listed AND denial IS NULL AND ({anywhere} OR instr(original, ?1) > 0)
-            AND coalesce(closes_at > ?, TRUE)
+            WHERE ({anywhere} OR instr(original, ?1) > 0) AND {condition}
             ORDER BY iif({whole_name}, length(name), NULL) NULLS LAST, ({name}) DESC, ({names}) DESC,
                 ({anywhere}) DESC, published_at DESC, id
             LIMIT ? OFFSET ?"
         );
-        let mut arguments = texts.into_arguments()?;
-        arguments.push(&self.now_s)?;
-        arguments.push(&limit)?;
-        arguments.push(&offset)?;
-        self.query_rows(&sql, arguments, |row| self.get_title(parse_column(row, "id")?))
+        query_page(sql, texts.into_arguments()?)
     }
 }

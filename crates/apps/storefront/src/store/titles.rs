@@ -220,7 +220,9 @@ impl Store<'_> {
             (id.to_string(), revision_id, listing, self.now_s, closes_at),
         )?;
         self.set_denial(id, revision_id, None)?;
-        self.index_title(&self.get_title(id)?)
+        let title = self.get_title(id)?;
+        self.index_details(&title)?;
+        self.index_title(&title)
     }
 
     pub(crate) fn unlist_title(&self, id: TitleId) -> ApiResult<()> {

@@ -16,13 +16,14 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 24] = [
+pub(super) const TABLES: [(&str, &str); 25] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
     ("revisions", "id"),
     ("titles", "id"),
     ("search_words", "title_id"),
+    ("title_facets", "facet, title_id"),
     ("posters", "title_id"),
     ("scaled_posters", "title_id, size"),
     ("former_free_subtitles", "sequence"),

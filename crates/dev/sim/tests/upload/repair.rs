@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_catalog::CatalogView;
-use blindcast_client_core::owner::{LostTracks, SavedUpload, UploadError};
+use blindcast_client_core::owner::{LostTracks, SavedUpload, UploadError, UploadStage};
 use blindcast_format::{Revision, TrackIndex};
 use blindcast_protocol::{
     Message,
@@ -50,6 +50,18 @@ fn revision_that_shares_a_lost_pack_is_relocated() {
     cluster.upload_revision(&corrected).result.unwrap();
     cluster.assert_readable(&saved.revision, &corrected);
     assert_eq!(cluster.world.get_catalog().get_totals().pack_count, pack_count);
+}
+
+#[test]
+fn progress_names_the_wait_for_a_shared_lost_pack() {
+    let (mut cluster, corrected) = (Cluster::start(6), Film::change_segments(&[0]));
+    cluster.save_revisions([&Film::default(), &corrected]);
+    let mut config = cluster.create_upload_config(&corrected);
+    config.is_revision = true;
+    let uploader = cluster.start_configured_upload(&corrected, config);
+    cluster.world.run_for(Duration::from_secs(60));
+    let progress = cluster.world.call(uploader, |uploader, _| uploader.get_progress());
+    assert_eq!(progress.stage, UploadStage::AwaitingReturn);
 }
 
 #[test]

@@ -20,6 +20,8 @@ impl From<StudioError> for JsValue {
         let converted = js_sys::Error::new(&format!("{error:#}"));
         if matches!(error.downcast_ref(), Some(UploadError::BaseChanged)) {
             converted.set_name("BaseChangedError");
+        } else if matches!(error.downcast_ref(), Some(UploadError::QuotaExceeded { .. })) {
+            converted.set_name("MemberQuotaError");
         } else if is_latest_unrestored(&error) {
             converted.set_name("UnrestoredError");
         } else if matches!(error.downcast_ref(), Some(RequestError::Refused(_))) {

@@ -7,8 +7,8 @@ use blindcast_authoring::summary::open_deliverable_title;
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{
-    Action, ListingChanges, OwnerRequest, Publication, Scope, ShowingChange, Window, WindowChange,
-    detect_poster_type, encode_request,
+    Action, DetailChanges, ListingChanges, OwnerRequest, Publication, Scope, ShowingChange, Window,
+    WindowChange, detect_poster_type, encode_request,
 };
 use serde::Deserialize;
 use tsify::{Ts, Tsify};
@@ -48,6 +48,9 @@ pub struct ListingForm {
     credits: Option<String>,
     #[tsify(optional)]
     embed_sites: Option<String>,
+    /// By the names of the options of `publish`.
+    #[tsify(optional, type = "Partial<Record<string, string>>")]
+    details: Option<DetailChanges>,
     #[tsify(optional)]
     currency: Option<String>,
     #[tsify(optional)]
@@ -140,6 +143,7 @@ impl Studio {
             description: form.description,
             credits: form.credits,
             embed_sites: form.embed_sites,
+            details: form.details.unwrap_or_default(),
         };
         let mut delegated = None;
         if let Some(root) = form.released_root {

@@ -158,7 +158,8 @@ impl TrackSet {
 
     #[wasm_bindgen(js_name = isLanguageTag)]
     pub fn is_language_tag(text: &str) -> bool {
-        is_language_tag(text)
+        // A primary subtag of more letters is a name such as "English".
+        is_language_tag(text) && text.split('-').next().is_some_and(|primary| primary.len() <= 3)
     }
 }
 

@@ -56,7 +56,9 @@ pub struct TitleEdit {
 
 #[derive(Serialize, Tsify)]
 pub struct UploadProgressView {
-    #[tsify(type = r#""Preparing" | "Hashing" | "Sending" | "Confirming" | "Archiving""#)]
+    #[tsify(
+        type = r#""Preparing" | "Hashing" | "Sending" | "Confirming" | "AwaitingReturn" | "Archiving""#
+    )]
     stage: String,
     completed_bytes: u64,
     total_bytes: u64,
@@ -163,6 +165,16 @@ impl Upload {
             self.driver.call(|uploader, _| uploader.get_progress());
         Ok(UploadProgressView { stage: format!("{stage:?}"), completed_bytes, total_bytes }
             .into_ts()?)
+    }
+
+    /// Fails if a new film of at least `length` bytes exceeds the quota. A saved one may share its chunks.
+    #[wasm_bindgen(js_name = checkQuota)]
+    pub fn check_quota(&self, length: f64) -> StudioResult {
+        if self.latest.is_some() {
+            return Ok(());
+        }
+        let result = self.driver.call(|uploader, _| uploader.check_quota(length as u64));
+        Ok(result.map_err(|error| self.explain_failure(error.into()))?)
     }
 
     /// A repair needs the rules that packaged the latest revision.

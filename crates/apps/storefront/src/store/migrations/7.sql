@@ -21,6 +21,18 @@ UPDATE titles SET changed_at = published_at;
 -- When the last window of the film and its chapters closes, or NULL if one never does.
 ALTER TABLE titles ADD closes_at INTEGER;
 
+-- The film whose page shows this title as its trailer. A trailer is not in the catalog.
+ALTER TABLE titles ADD trailer_of TEXT;
+CREATE INDEX trailers_by_film ON titles (trailer_of) WHERE trailer_of IS NOT NULL;
+
+-- The filters that select each title, such as `genre:drama`.
+CREATE TABLE title_facets (
+    facet TEXT NOT NULL,
+    title_id TEXT NOT NULL,
+    PRIMARY KEY (facet, title_id)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX facets_by_title ON title_facets (title_id);
+
 -- Counts the stored lists of the payment's refunds, so that no instance stores an older list last.
 ALTER TABLE orders ADD refund_list_version INTEGER NOT NULL DEFAULT 0;
 

@@ -58,8 +58,10 @@ CREATE TABLE titles (
     published_at BIGINT NOT NULL,
     revision_id BIGINT,
     changed_at BIGINT NOT NULL,
-    closes_at BIGINT
+    closes_at BIGINT,
+    trailer_of TEXT COLLATE "C"
 );
+CREATE INDEX trailers_by_film ON titles (trailer_of) WHERE trailer_of IS NOT NULL;
 CREATE INDEX titles_by_date ON titles (published_at DESC, id) WHERE is_listed AND denial IS NULL;
 
 CREATE TABLE search_words (
@@ -69,6 +71,13 @@ CREATE TABLE search_words (
     all_words TEXT NOT NULL,
     original TEXT NOT NULL
 );
+
+CREATE TABLE title_facets (
+    facet TEXT COLLATE "C" NOT NULL,
+    title_id TEXT COLLATE "C" NOT NULL,
+    PRIMARY KEY (facet, title_id)
+);
+CREATE INDEX facets_by_title ON title_facets (title_id);
 
 CREATE TABLE posters (title_id TEXT COLLATE "C" PRIMARY KEY, image BYTEA NOT NULL);
 CREATE TABLE scaled_posters (

@@ -665,7 +665,7 @@ fn catalog_price_excludes_offers_whose_data_is_lost() {
             fixture.record_lost_segments(0, lost_segments);
         }
         let summary = fixture.transact(|store| {
-            crate::http::summarize_title(store, store.search_titles("", 0, 1)?.remove(0))
+            crate::http::summarize_title(store, store.search_titles("", &[], 0, 1)?.remove(0))
         });
         let price = summary["lowest_price"].as_str().unwrap();
         assert!(price.contains(expected), "lowest_price is {price}, expected {expected}");

@@ -95,7 +95,7 @@ fn migrates_an_open_order_and_the_tickets_of_version_1() {
     );
     connection.execute_batch(&rows).unwrap();
     let fixture = Fixture::open_directory(directory);
-    let listing = fixture.transact(|store| store.search_titles("ete", 0, 1)).remove(0).listing;
+    let listing = fixture.transact(|store| store.search_titles("ete", &[], 0, 1)).remove(0).listing;
     assert_eq!(
         listing.offers.iter().map(|offer| offer.price).collect::<Vec<_>>(),
         [Some(Amount(3500)), None]

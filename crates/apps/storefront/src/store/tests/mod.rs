@@ -4,6 +4,7 @@ mod availability;
 mod backups;
 mod conservation;
 mod databases;
+mod discovery;
 mod faults;
 mod outages;
 mod payments;
@@ -34,6 +35,8 @@ use crate::{
 };
 
 const TITLE_ID: TitleId = TitleId([1; 16]);
+/// The byte that the root secret of the title's owner repeats.
+const OWNER: u8 = 4;
 const VIEWER: ViewerId = ViewerId([2; 32]);
 const OTHER_VIEWER: ViewerId = ViewerId([3; 32]);
 const PERIOD_S: u64 = 100;
@@ -65,9 +68,19 @@ fn create_title(
     create_title_with(delegate, cut, &chapter_titles, &["video", subtitle])
 }
 
-/// Each chapter has one segment, and the content that its title names. A track's name gives its kind.
 fn create_title_with(
     delegate: &SigningKey,
+    cut: u8,
+    chapter_titles: &[&str],
+    track_names: &[&str],
+) -> DelegatedTitle {
+    create_owned_title(delegate, (TITLE_ID, OWNER), cut, chapter_titles, track_names)
+}
+
+/// Each chapter has one segment, and the content that its title names. A track's name gives its kind.
+fn create_owned_title(
+    delegate: &SigningKey,
+    (title_id, owner): (TitleId, u8),
     cut: u8,
     chapter_titles: &[&str],
     track_names: &[&str],
@@ -84,20 +97,20 @@ fn create_title_with(
     });
     let chapters = (chapter_titles.iter().zip(0..))
         .map(|(&title, index)| Chapter { title: title.into(), first_segment: SegmentIndex(index) });
-    let (chapter_count, owner) = (chapter_titles.len(), RootSecret::from_bytes([4; 32]));
+    let (chapter_count, owner) = (chapter_titles.len(), RootSecret::from_bytes([owner; 32]));
     let metadata = Metadata {
         name: "Film".into(),
         packaging_version: 1,
         origin: None,
         chapter_sources: chapter_titles
             .iter()
-            .map(|title| owner.compute_fingerprint(TITLE_ID, title.as_bytes()))
+            .map(|title| owner.compute_fingerprint(title_id, title.as_bytes()))
             .collect(),
         timeline: vec![2000; chapter_count].into(),
         chapters: chapters.collect(),
         tracks: tracks.collect(),
     };
-    let title_key = owner.derive_title_key(TITLE_ID, Epoch(0), None);
+    let title_key = owner.derive_title_key(title_id, Epoch(0), None);
     let create_track_header = |track: &Track| {
         let key = title_key.derive_track_key(&track.name).derive_initialization_key();
         TrackHeader {
@@ -106,7 +119,7 @@ fn create_title_with(
         }
     };
     let description = RevisionDescription {
-        title_id: TITLE_ID,
+        title_id,
         parent: None,
         epoch: Epoch(0),
         key_salt: None,

@@ -123,7 +123,7 @@ fn search_ignores_accents_case_apostrophes_and_word_order_and_ranks_names_first(
         fixture.database.transact_at(1 + index as u64, publish).unwrap();
     }
     let search_names = |query: &str| -> Vec<_> {
-        let titles = fixture.transact(|store| store.search_titles(query, 0, 3));
+        let titles = fixture.transact(|store| store.search_titles(query, &[], 0, 3));
         titles.into_iter().map(|title| title.listing.name).collect()
     };
     assert_eq!(search_names("art"), ["Art", "The Art of War", "Artists"]);

@@ -188,8 +188,7 @@ fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Sto
         checkout_url: None,
         webhook_secret: None,
         stripe: Some(stripe.unwrap()),
-        site_name: String::new(),
-        branding_directory: None,
+        site: Default::default(),
         status: Default::default(),
     }
 }

@@ -114,7 +114,11 @@ fn offer_is_sold_only_in_its_window_and_a_pending_payment_outlasts_it() {
     fixture.database.transact_at(30, |store| store.settle_order(&payment)).unwrap();
     assert_eq!(fixture.list_unlocked(30), [true, true, false]);
     let count_titles = |now_s, query| {
-        fixture.database.transact_at(now_s, |store| store.search_titles(query, 0, 9)).unwrap().len()
+        fixture
+            .database
+            .transact_at(now_s, |store| store.search_titles(query, &[], 0, 9))
+            .unwrap()
+            .len()
     };
     assert_eq!(
         [(0, ""), (19, "film"), (20, ""), (20, "film")]
@@ -133,7 +137,7 @@ fn change_of_a_listing_keeps_its_position_in_the_catalog() {
         let publish = |store: &Store| {
             let title = create_title(store.signing_key, 0, ["Act 1", "Act 2"], "subtitle:fr");
             store.publish_title(id, Some(&title), change_offers("film=1"), false)?;
-            Ok(store.search_titles("", 0, 1)?[0].id)
+            Ok(store.search_titles("", &[], 0, 1)?[0].id)
         };
         fixture.database.transact_at(now_s, publish).unwrap()
     };

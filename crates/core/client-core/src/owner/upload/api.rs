@@ -159,7 +159,11 @@ pub enum UploadError {
     Request(#[from] RequestError),
     #[error("no progress for {} s: {cause}", timeout.as_secs())]
     Stalled { timeout: Duration, cause: String },
-    #[error("quota exceeded: the upload needs {required_bytes} bytes and {free_bytes} are free")]
+    #[error(
+        "quota exceeded: the upload needs at least {}, and your quota has {} free",
+        bytesize::ByteSize(*required_bytes).display().si(),
+        bytesize::ByteSize(*free_bytes).display().si()
+    )]
     QuotaExceeded { required_bytes: u64, free_bytes: u64 },
     #[error("the title has reached the limit of {0} revisions")]
     TooManyRevisions(usize),
@@ -227,6 +231,8 @@ pub enum UploadStage {
     Sending,
     /// Collecting fresh receipts for every pack, and committing.
     Confirming,
+    /// Like `Confirming`, while a lost pack that the source cannot rebuild may still return.
+    AwaitingReturn,
     /// Waiting until an archive has every pack and the commit.
     Archiving,
 }

@@ -57,6 +57,8 @@ pub(super) struct Confirmation {
     total_bytes: u64,
     /// The packs whose return is awaited if they are lost.
     pub(super) awaited_packs: BTreeSet<PackSerial>,
+    /// Whether this round has had to wait for one of them.
+    pub(super) is_awaiting_return: bool,
     /// Pending requests that add packs to the lease, which precede the receipts.
     pub(super) leasing_count: usize,
 }
@@ -70,7 +72,14 @@ impl Confirmation {
             RequestQueue { unrequested, ..RequestQueue::default() }
         };
         let queues = lists.into_iter().map(create_queue).collect();
-        Self { kind, queues, total_bytes, awaited_packs: BTreeSet::new(), leasing_count: 0 }
+        Self {
+            kind,
+            queues,
+            total_bytes,
+            awaited_packs: BTreeSet::new(),
+            is_awaiting_return: false,
+            leasing_count: 0,
+        }
     }
 
     /// Returns the index of a queue and its next request, if the window permits one.
@@ -95,6 +104,7 @@ impl Confirmation {
     pub(super) fn get_progress(&self) -> UploadProgress {
         let stage = match self.kind {
             ConfirmationKind::Archive(_) => UploadStage::Archiving,
+            _ if self.is_awaiting_return => UploadStage::AwaitingReturn,
             _ => UploadStage::Confirming,
         };
         let completed_bytes = self.queues.iter().map(|queue| queue.confirmed_bytes).max();

@@ -220,6 +220,17 @@ impl Uploader {
         self.stage.get_progress()
     }
 
+    /// While the uploader waits for a new revision's source, fails if `required_bytes` cannot fit.
+    pub fn check_quota(&self, required_bytes: u64) -> Result<(), UploadError> {
+        let Stage::AwaitingSource(target) = &self.stage else { return Ok(()) };
+        match target.history.0.free_quota_bytes {
+            free_bytes if free_bytes < required_bytes => {
+                Err(UploadError::QuotaExceeded { required_bytes, free_bytes })
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn get_commit_state(&self) -> CommitState {
         self.commit_state
     }

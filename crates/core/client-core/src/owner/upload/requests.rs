@@ -151,6 +151,7 @@ impl Uploader {
             ) => {
                 let is_awaited = confirmation.awaited_packs.contains(&pack.serial);
                 if self.losses.record_absence(now, pack.serial, is_awaited) {
+                    confirmation.is_awaiting_return = true;
                     self.confirm_pack(now, queue_index, pack, holders);
                 } else {
                     confirmation.queues[queue_index].pending_count -= 1;

@@ -1,0 +1,66 @@
+//! Filters and trailers.
+
+use blindcast_listing::DetailChanges;
+
+use super::*;
+
+const OTHER_ID: TitleId = TitleId([5; 16]);
+
+impl Fixture {
+    /// Publishes a title of the owner whose root secret repeats the byte `owner`.
+    pub(super) fn publish_other(
+        &self,
+        id: TitleId,
+        owner: u8,
+        changes: ListingChanges,
+    ) -> ApiResult<()> {
+        self.database.transact_at(0, |store| {
+            let title = create_owned_title(store.signing_key, (id, owner), 0, &["A"], &["video"]);
+            store.publish_title(id, Some(&title), changes.clone(), false)
+        })
+    }
+
+    fn filter_titles(&self, query: &str, facets: &[&str]) -> Vec<TitleId> {
+        let facets = Vec::from_iter(facets.iter().map(|facet| facet.to_string()));
+        let titles = self.transact(|store| store.search_titles(query, &facets, 0, 10));
+        titles.into_iter().map(|title| title.id).collect()
+    }
+}
+
+fn change_details(genres: &str, countries: &str) -> ListingChanges {
+    let (genres, countries) = (Some(genres.into()), Some(countries.into()));
+    let details = DetailChanges { genres, countries, ..Default::default() };
+    ListingChanges { details, ..change_offers("film=1") }
+}
+
+#[test]
+fn filters_combine_with_a_search_and_follow_the_catalog() {
+    let fixture = Fixture::new();
+    fixture.change_listing(change_details("drama,music", "SN")).unwrap();
+    fixture.publish_other(OTHER_ID, 9, change_details("drama", "CL")).unwrap();
+    assert_eq!(fixture.filter_titles("", &["genre:drama"]), [TITLE_ID, OTHER_ID]);
+    assert_eq!(fixture.filter_titles("film", &["genre:drama", "country:CL"]), [OTHER_ID]);
+    assert_eq!(fixture.filter_titles("", &["genre:music", "country:CL"]), []);
+    fixture.change_listing(change_details("comedy", "")).unwrap();
+    fixture.transact(|store| store.unlist_title(OTHER_ID));
+    assert_eq!(fixture.transact(|store| store.list_facets()), ["genre:comedy"]);
+    assert_eq!(fixture.transact(|store| store.find_public_name(OTHER_ID)), None);
+}
+
+#[test]
+fn only_a_films_owner_gives_it_a_trailer() {
+    let fixture = Fixture::new();
+    let name_film = |id: TitleId| ListingChanges {
+        details: DetailChanges { trailer_of: Some(id.to_string()), ..Default::default() },
+        ..Default::default()
+    };
+    for (owner, film_id) in [(9, TITLE_ID), (OWNER, OTHER_ID), (OWNER, TitleId([6; 16]))] {
+        let error = fixture.publish_other(OTHER_ID, owner, name_film(film_id)).unwrap_err();
+        assert!(error.to_string().contains("another film that you have published"), "{error}");
+    }
+    fixture.publish_other(OTHER_ID, OWNER, name_film(TITLE_ID)).unwrap();
+    assert_eq!(fixture.transact(|store| store.find_trailer(TITLE_ID)), Some(OTHER_ID));
+    assert_eq!(fixture.filter_titles("", &[]), [TITLE_ID]);
+    fixture.transact(|store| store.unlist_title(OTHER_ID));
+    assert_eq!(fixture.transact(|store| store.find_trailer(TITLE_ID)), None);
+}
