@@ -23,6 +23,12 @@ export function formatPeriod(seconds: number): string {
 
 /** Returns the length of an offer and what it includes. */
 export function describeOffer(listing: Listing, offer: Offer): string {
+  const credit =
+    offer.credit && translate("Includes {amount} off for your chapters", { amount: offer.credit });
+  return [describeContent(listing, offer), credit].filter(Boolean).join(" · ");
+}
+
+function describeContent(listing: Listing, offer: Offer): string {
   const { scope } = offer;
   if (isFreeSubtitle(offer)) {
     return translate("Free with any rental of the film or of a chapter");

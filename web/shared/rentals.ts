@@ -20,6 +20,8 @@ export interface Offer {
   /** Sent with a purchase, which the storefront refuses if the offer has changed. */
   terms: string;
   checkout_url: string | null;
+  /** What the viewer's paid chapters have taken off `price`. */
+  credit?: string;
   /** Unix seconds, or null for no limit. */
   opens_at: number | null;
   closes_at: number | null;
@@ -87,6 +89,8 @@ export interface Access {
   ended_rentals: Rental[];
   /** The offers whose payment has started and is not confirmed. */
   pending_offers: string[];
+  /** What paid chapters take off the film's price, and the price that remains. */
+  film_credit: { amount: string; price: string | null } | null;
   is_refund_due: boolean;
   /** The message for the `refusal` parameter. */
   refusal: string | null;
@@ -111,6 +115,10 @@ export async function fetchTitleState(
     fetchJson<Listing>(url),
     fetchJson<Access>(`${url}/${resource}${query && `?${query}`}`),
   ]);
+  const film = listing.offers.find(({ scope }) => scope.kind === "film");
+  if (film && access.film_credit) {
+    Object.assign(film, { price: access.film_credit.price, credit: access.film_credit.amount });
+  }
   return { listing, access };
 }
 
@@ -119,10 +127,15 @@ export function watchTitleState(
   getState: () => TitleState | undefined,
   refresh: () => Promise<void>,
 ): void {
+  watchPayment(() => Boolean(getState()?.access.pending_offers.length), refresh);
+}
+
+/** Calls `refresh` when the viewer returns to the page, and repeatedly while a payment is pending. */
+export function watchPayment(isPending: () => boolean, refresh: () => Promise<void>): void {
   addEventListener("focus", () => void refresh());
   addEventListener("pageshow", ({ persisted }) => persisted && void refresh());
   const pollPayment = async () => {
-    if (!document.hidden && getState()?.access.pending_offers.length) {
+    if (!document.hidden && isPending()) {
       await refresh();
     }
     setTimeout(() => void pollPayment(), PAYMENT_POLL_INTERVAL_MS);

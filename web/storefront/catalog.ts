@@ -1,25 +1,16 @@
 // The list of films, with search and the viewer's rentals.
 
 import { setPageName } from "../shared/branding";
-import { createElement, getElement, setText } from "../shared/dom";
+import { getElement, setText } from "../shared/dom";
 import { fetchJson } from "../shared/http";
 import { translateOfferLabel } from "../shared/labels";
 import { describeRentalState, formatDate } from "../shared/rental-text";
 import type { Rental } from "../shared/rentals";
 import { translate } from "../shared/translate";
-import { createPoster, showError, type TitleHeading } from "./common";
+import { createCard, formatByline, showError, type TitleSummary } from "./common";
 import { readSearch, showFilters } from "./filters";
+import { showPasses } from "./passes";
 import { showRecoveryLink } from "./recovery";
-
-interface TitleSummary extends TitleHeading {
-  filmmaker: string;
-  year: number | null;
-  /** Display text, or null if the film or a chapter is free. */
-  lowest_price: string | null;
-  /** Unix seconds. */
-  showing_starts_at: number | null;
-  opens_at: number | null;
-}
 
 interface TitlePage {
   titles: TitleSummary[];
@@ -51,6 +42,7 @@ export async function showCatalog(): Promise<void> {
     restoreTitles(search),
     showFilters(search),
     isComplete ? showRentals() : undefined,
+    isComplete || collection !== null ? showPasses(collection) : undefined,
   ]);
   const emptyState = getElement("no-titles", HTMLElement);
   emptyState.hidden = titleCount > 0;
@@ -116,11 +108,7 @@ async function appendTitles(search: URLSearchParams, offset: number): Promise<nu
   const parameters = new URLSearchParams([...search, ["offset", String(offset)]]);
   const page = await fetchJson<TitlePage>(`api/titles?${parameters.toString()}`);
   const cards = page.titles.map((title) =>
-    createCard(
-      title,
-      [title.filmmaker, title.year].filter(Boolean).join(" · "),
-      describeSale(title),
-    ),
+    createCard(title, formatByline(title), describeSale(title)),
   );
   getElement("titles", HTMLElement).append(...cards);
   if (offset > 0 && offset >= (savedView?.titleCount ?? 0)) {
@@ -135,17 +123,4 @@ async function appendTitles(search: URLSearchParams, offset: number): Promise<nu
       .finally(() => (moreButton.disabled = false));
   };
   return page.next_offset;
-}
-
-function createCard(title: TitleSummary, ...captions: string[]): HTMLElement {
-  const link = createElement(
-    "a",
-    { href: `?title=${title.id}` },
-    createPoster(title, "card"),
-    createElement("h3", { dir: "auto" }, title.name),
-    ...captions.map((caption) =>
-      createElement("p", { className: "muted small", dir: "auto" }, caption),
-    ),
-  );
-  return createElement("li", {}, link);
 }

@@ -9,6 +9,16 @@ export interface TitleHeading {
   poster_url: string | null;
 }
 
+export interface TitleSummary extends TitleHeading {
+  filmmaker: string;
+  year: number | null;
+  /** Display text, or null if the film or a chapter is free. */
+  lowest_price: string | null;
+  /** Unix seconds. */
+  showing_starts_at: number | null;
+  opens_at: number | null;
+}
+
 export function showError(error: unknown): void {
   const notice = getElement("error", HTMLElement);
   notice.textContent = formatError(error);
@@ -27,4 +37,21 @@ export function createPoster(title: TitleHeading, size: "card" | "page"): HTMLEl
   }
   const [initial = ""] = title.name.trim();
   return createElement("div", { className: "poster", ariaHidden: "true" }, initial.toUpperCase());
+}
+
+export function formatByline({ filmmaker, year }: TitleSummary): string {
+  return [filmmaker, year].filter(Boolean).join(" · ");
+}
+
+export function createCard(title: TitleSummary, ...captions: string[]): HTMLElement {
+  const link = createElement(
+    "a",
+    { href: `?title=${title.id}` },
+    createPoster(title, "card"),
+    createElement("h3", { dir: "auto" }, title.name),
+    ...captions.map((caption) =>
+      createElement("p", { className: "muted small", dir: "auto" }, caption),
+    ),
+  );
+  return createElement("li", {}, link);
 }

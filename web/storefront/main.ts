@@ -1,4 +1,5 @@
-// The storefront: the catalog, or with `?title=TITLE_ID` one title's page, or with `?tv` the viewer's TVs.
+// The storefront: the catalog, or with `?title=TITLE_ID` one title's page, with `?pass=ID` a pass's,
+// or with `?tv` the viewer's TVs.
 
 import "../shared/localize-page";
 
@@ -7,6 +8,7 @@ import { getElement, removeScriptError } from "../shared/dom";
 import { showCatalog } from "./catalog";
 import { showError } from "./common";
 import { returnToOpener } from "./opener";
+import { showPass } from "./passes";
 import { offerRestoration } from "./recovery";
 import { showTelevisions } from "./televisions";
 import { TitlePage } from "./title";
@@ -18,6 +20,10 @@ function showView(): Promise<void> {
   const code = parameters.get("tv");
   if (code !== null) {
     return showTelevisions(code);
+  }
+  const passId = parameters.get("pass");
+  if (passId !== null) {
+    return showPass(passId, parameters.get("refusal"));
   }
   return titleId === null
     ? showCatalog()

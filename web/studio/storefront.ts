@@ -63,7 +63,30 @@ export interface Sales {
   earnings: Earnings[];
 }
 
+export interface Pass {
+  id: string;
+  name: string;
+  price: string;
+  starts_at: number;
+  ends_at: number;
+  is_on_sale: boolean;
+  is_proposer: boolean;
+  voucher_count: number;
+  created_voucher_count: number;
+  films: {
+    title_id: string;
+    name: string;
+    filmmaker: string;
+    share: string;
+    has_consent: boolean;
+  }[];
+}
+
 interface Replies {
+  ListPasses: { passes: Pass[] };
+  ProposePass: unknown;
+  SetPassConsent: unknown;
+  CreatePassVouchers: { codes: string[] };
   GetSummary: Summary;
   ListRentals: Sales;
   CreateVouchers: { codes: string[] };

@@ -1,6 +1,7 @@
-// A season in the storefront: discovery, trailers and the way to volunteering. Each test continues from the last.
+// A season in the storefront: discovery, trailers, passes and the way to volunteering. Each test continues from the last.
 
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 
@@ -8,15 +9,23 @@ import { auditPage } from "./support/audit.js";
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
-import { runProgram } from "./support/fixture.js";
-import { restartStorefront } from "./support/storefront.js";
-import { clickButton, fillFields, openOwnerStudio, openTab } from "./support/studio.js";
+import { BINARY, runProgram } from "./support/fixture.js";
+import { openCheckout, restartStorefront } from "./support/storefront.js";
+import { StripeMock } from "./support/stripe.js";
+import {
+  clickButton,
+  fillFields,
+  openOwnerStudio,
+  openTab,
+  saveDownload,
+} from "./support/studio.js";
 import { waitForState } from "./support/volunteer.js";
+import { waitUntil } from "./support/wait.js";
 
 const NAME = 'Harbour "<b>" & $& Co';
 const SIZES = { phone: { width: 360, height: 740 }, desktop: { width: 1280, height: 900 } };
 
-let cluster, context, page, studio;
+let cluster, context, page, studio, stripe;
 const ids = {};
 
 before(async () => {
@@ -161,6 +170,127 @@ test("the end of a film invites to volunteer, and that page leads back", async (
   const backLink = volunteer.getByRole("link", { name: "Back to the films" });
   assert.equal(await backLink.getAttribute("href"), cluster.urls.storefront);
   await volunteer.close();
+});
+
+test("a pass needs each owner's consent, opens its films, and refunds the share of a deleted one", async () => {
+  stripe = await StripeMock.start(cluster);
+  const configPath = join(cluster.directory, "guest.toml");
+  const runAsGuest = async (...options) =>
+    JSON.parse((await runProgram(BINARY, ["--json", "--config", configPath, ...options])).stdout);
+  const config = await readFile(join(cluster.directory, "client.toml"), "utf8");
+  await writeFile(configPath, config.replace(/root_secret = .*/, ""));
+  await cluster.runCommand("member", "add", (await runAsGuest("keygen")).public_key);
+  const path = await generateFilm(cluster.directory, {
+    name: "Ferry",
+    chapterDurationS: 2,
+    videoKbitS: 100,
+  });
+  ids.ferry = (await runAsGuest("upload", path)).title_id;
+  await runAsGuest(
+    "publish",
+    ids.ferry,
+    "--offer=film=5",
+    "--offer=chapters=1.50",
+    "--collections=Winter, 2027",
+  );
+
+  await studio.goto(`${studio.url().split("#")[0]}#films/${ids.harbour}/passes`);
+  const formatDay = (offset) => new Date(Date.now() + offset * 86_400_000).toLocaleDateString("sv");
+  await fillFields(studio, {
+    "Price in EUR": "10",
+    Vouchers: "1",
+    "First day": formatDay(0),
+    "Last day": formatDay(7),
+  });
+  await clickButton(studio, "Propose");
+  await studio.getByText("Not agreed").waitFor();
+  await auditSizes(studio, "studio-pass");
+  const [pass] = (await runAsGuest("pass", "list", ids.ferry)).passes;
+  await page.goto(`${cluster.urls.storefront}?pass=${pass.id}`);
+  await page.locator("#pass").getByText("This is not on offer.").waitFor();
+  await runAsGuest("pass", "agree", ids.ferry, pass.id);
+
+  await page.goto(cluster.urls.storefront);
+  await page.locator("#passes").waitFor();
+  await auditSizes(page, "passes");
+  await page.getByRole("region", { name: "Passes" }).getByRole("link").click();
+  await page.locator("#pass").waitFor();
+  await auditSizes(page, "pass");
+  const [tab] = await Promise.all([
+    context.waitForEvent("page"),
+    page.getByRole("link", { name: "Pay" }).click(),
+  ]);
+  await tab.waitForURL(/pay/);
+  await tab.close();
+  const session = stripe.completeSession();
+  await page.goto(session.success_url);
+  await page.getByRole("button", { name: "I did not pay" }).waitFor();
+  assert.equal(await stripe.sendEvent("checkout.session.completed", session), 204);
+  await page.getByText("You have this pass.").waitFor();
+  await page.getByRole("link", { name: "Ferry" }).click();
+  await page.getByRole("link", { name: "Watch now" }).waitFor();
+
+  const codes = await readFile(
+    await saveDownload(studio, "Create 1 vouchers", join(cluster.directory, "codes")),
+    "utf8",
+  );
+  const guest = await openPage(await launchProfile(cluster, "press"), session.success_url);
+  await guest.getByLabel("Voucher code").fill(codes);
+  await clickButton(guest, "Redeem");
+  await guest.getByText("You have this pass.").waitFor();
+  await guest.context().close();
+
+  await cluster.runCommand("catalog", "delete", ids.dunes);
+  await fetch(`${cluster.urls.storefront}api/titles/${ids.dunes}`);
+  const { share } = pass.films.find((film) => film.title_id === ids.dunes);
+  const runStatement = () =>
+    cluster.runCommand(
+      "statement",
+      new Date().toISOString().slice(0, 7),
+      "--data-dir",
+      cluster.storefront.data_dir,
+    );
+  const rows = await waitUntil("the share is refunded", async () => {
+    const { rows } = await runStatement();
+    return (
+      rows.some((row) => row.refunded !== "0.00") && rows.filter((row) => row.title_id !== "total")
+    );
+  });
+  assert.deepEqual(
+    stripe.refunds.map(({ amount }) => `${amount / 100} EUR`),
+    [share],
+  );
+  assert.deepEqual(
+    Object.fromEntries(rows.map((row) => [row.title_id, `${row.net} EUR`])),
+    Object.fromEntries(
+      pass.films.map((film) => [
+        film.title_id,
+        film.title_id === ids.dunes ? "0.00 EUR" : film.share,
+      ]),
+    ),
+  );
+  await page.reload();
+  await page.getByRole("link", { name: "Watch now" }).waitFor();
+});
+
+test("a paid chapter counts toward the film's price", async () => {
+  await context.clearCookies();
+  await page.reload();
+  for (const [label, amount] of [
+    ["1. One", 150],
+    ["Whole film", 350],
+  ]) {
+    await clickButton(page, `Rent ${label}`);
+    await page
+      .getByRole("dialog")
+      .getByText(`${(amount / 100).toFixed(2)} EUR`, { exact: true })
+      .waitFor();
+    await (await openCheckout(page)).close();
+    const session = stripe.completeSession();
+    assert.equal(session.amount_total, amount);
+    await stripe.sendEvent("checkout.session.completed", session);
+    await page.reload();
+  }
 });
 
 test("the dashboard of a live router names the published films", async () => {

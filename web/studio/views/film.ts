@@ -9,6 +9,7 @@ import { createFilmSales } from "./earnings";
 import { createEditor } from "./editor";
 import { createStatusBadges, createThumbnail } from "./film-status";
 import { createOverview } from "./overview";
+import { createPasses } from "./passes";
 import { createPublisher } from "./publisher";
 import { createScreeners } from "./screeners";
 
@@ -19,6 +20,7 @@ const TABS: [path: string, label: string, CreateTab][] = [
   ["edit", "Edit", createEditor],
   ["screeners", "Screeners", createScreeners],
   ["storefront", "Storefront", createPublisher],
+  ["passes", "Passes", createPasses],
   ["rentals", "Rentals", createFilmSales],
 ];
 

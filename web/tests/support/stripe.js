@@ -101,9 +101,7 @@ export class StripeMock {
         return Object.assign(session, { status: "expired", url: null });
       case "POST /v1/refunds":
         this.requestedIntents.push(form.payment_intent);
-        return this.createRefund(
-          this.sessions.find((other) => other.payment_intent === form.payment_intent),
-        );
+        return this.#requestRefund(form, headers["idempotency-key"]);
       case "GET /v1/refunds":
         return listObjects(this.refunds, form);
       case "GET /v1/events":
@@ -114,6 +112,18 @@ export class StripeMock {
       default:
         throw new Error(`unknown request ${method} ${url}`);
     }
+  }
+
+  #requestRefund(form, key) {
+    const session = this.sessions.find((other) => other.payment_intent === form.payment_intent);
+    const metadata = { blindcast_share: form["metadata[blindcast_share]"] };
+    return (
+      this.refunds.find((refund) => key !== undefined && refund.key === key) ??
+      Object.assign(this.createRefund(session, form.amount && Number(form.amount)), {
+        key,
+        metadata,
+      })
+    );
   }
 
   #createSession(form) {

@@ -47,6 +47,9 @@ pub enum Command {
     Unpublish(commands::TitleOptions),
     /// Create single-use voucher codes for an offer
     Voucher(commands::VoucherOptions),
+    /// Propose, agree to or list passes, which open a collection of several members' films
+    #[command(subcommand)]
+    Pass(owner::passes::PassCommand),
     /// List a title's rentals, or revoke one
     Rentals(commands::RentalOptions),
     /// Print each member's earnings of a month as CSV, on the storefront's machine
@@ -62,6 +65,7 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
         Command::Publish(options) => commands::publish_title(*options, config_path)?,
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,
+        Command::Pass(command) => owner::passes::manage_passes(command, config_path)?,
         Command::Rentals(options) => commands::manage_rentals(options, config_path)?,
         Command::Statement(options) => statement::create_statement(options)?,
     };

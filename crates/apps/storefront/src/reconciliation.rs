@@ -6,7 +6,7 @@ use crate::{
     error::{ApiError, ApiResult},
     payments::record_session,
     state::Storefront,
-    store::Store,
+    store::{Store, get_paid_order_id},
     stripe::{Checkout, OrderEvent, SessionState, Stripe, StripeRefund},
 };
 
@@ -141,13 +141,14 @@ impl Storefront {
         Ok(stripe.fetch_success_time(session_id, earliest_s).await?.or(Some(earliest_s)))
     }
 
-    /// Stores the refunds that Stripe has made for a payment. Returns whether one is pending.
+    /// Stores the refunds that Stripe has made for a payment, and returns them.
     async fn update_refunds(
         &self,
         stripe: &Stripe,
         order_id: String,
         payment_intent: &str,
-    ) -> ApiResult<bool> {
+    ) -> ApiResult<Vec<StripeRefund>> {
+        let order_id = get_paid_order_id(&order_id).to_owned();
         loop {
             let id = order_id.clone();
             let read_version = move |store: &Store| Ok(store.get_order(&id)?.refund_list_version);
@@ -161,8 +162,8 @@ impl Storefront {
                     .then(|| store.record_refund_list(&id, &list))
                     .transpose()
             });
-            if let Some(is_pending) = record_list.await? {
-                return Ok(is_pending);
+            if record_list.await?.is_some() {
+                return Ok(refunds);
             }
         }
     }
@@ -182,16 +183,25 @@ impl Storefront {
     }
 
     async fn send_refund(&self, stripe: &Stripe, order_id: String, intent: &str) -> ApiResult<()> {
-        if self.update_refunds(stripe, order_id.clone(), intent).await? {
+        let refunds = self.update_refunds(stripe, order_id.clone(), intent).await?;
+        if refunds.iter().any(StripeRefund::is_pending) {
             return Ok(());
         }
         let id = order_id.clone();
         // The rental ends first, so that its title's return cannot cancel a requested refund.
         let start_refund = self.database.transact(move |store| {
-            store.is_refund_sendable(&id)?.then(|| store.end_order_rental(&id)).transpose()
+            store
+                .is_refund_sendable(&id)?
+                .then(|| store.end_order_rental(&id).and_then(|()| store.find_share_remainder(&id)))
+                .transpose()
         });
-        if start_refund.await?.is_some() {
-            stripe.refund_payment(intent).await?;
+        if let Some(share) = start_refund.await? {
+            let attempts =
+                refunds.iter().filter(|refund| refund.find_share_id() == Some(&order_id));
+            match share {
+                Some(share) => stripe.refund_share(intent, &share, attempts.count()).await?,
+                None => stripe.refund_payment(intent).await?,
+            }
             self.update_refunds(stripe, order_id, intent).await?;
         }
         Ok(())

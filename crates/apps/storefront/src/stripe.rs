@@ -18,13 +18,19 @@ const API_VERSION: &str = "2025-03-31.basil";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Returns the decimals of Stripe's amounts, which differ from ISO 4217 for ISK, MGA and UGX.
-fn get_decimal_count(currency: &str) -> u32 {
+pub(crate) fn get_decimal_count(currency: &str) -> u32 {
     match &*currency.to_ascii_uppercase() {
         "BIF" | "CLP" | "DJF" | "GNF" | "JPY" | "KMF" | "KRW" | "MGA" | "PYG" | "RWF" | "VND"
         | "VUV" | "XAF" | "XOF" | "XPF" => 0,
         "BHD" | "JOD" | "KWD" | "OMR" | "TND" => 3,
         _ => 2,
     }
+}
+
+fn count_units(Payment { amount, currency, .. }: &Payment) -> ApiResult<u64> {
+    amount.to_minor_units(get_decimal_count(currency)).ok_or_else(|| {
+        ApiError::Provider(format!("it cannot charge {}", amount.format_price(currency)))
+    })
 }
 
 #[derive(Deserialize)]
@@ -68,9 +74,15 @@ pub(crate) struct StripeRefund {
     currency: String,
     /// `pending`, `requires_action`, `succeeded`, `failed` or `canceled`.
     status: Option<String>,
+    #[serde(default)]
+    metadata: Value,
 }
 
 impl StripeRefund {
+    pub(crate) fn find_share_id(&self) -> Option<&str> {
+        self.metadata["blindcast_share"].as_str()
+    }
+
     fn convert_refund(&self) -> Refund {
         let amount = Amount::from_minor_units(self.amount, get_decimal_count(&self.currency));
         Refund { created_at: self.created, amount }
@@ -87,7 +99,12 @@ impl StripeRefund {
             (_, true) => RefundState::Failed,
             _ => RefundState::Succeeded,
         };
-        ListedRefund { id: self.id.clone(), refund: self.convert_refund(), state }
+        ListedRefund {
+            id: self.id.clone(),
+            refund: self.convert_refund(),
+            state,
+            share_id: self.find_share_id().map(Into::into),
+        }
     }
 
     fn has_failed(&self) -> bool {
@@ -117,6 +134,7 @@ fn parse_origin(metadata: &Value) -> Option<(String, OrderTerms)> {
         root: get_text("root")?.into(),
         rental_period_s: get_text("period_s")?.parse().ok()?,
         showing_id: get_text("showing").and_then(|text| text.parse().ok()),
+        pass_id: get_text("pass").map(Into::into),
     };
     Some((get_text("storefront")?.into(), terms))
 }
@@ -247,7 +265,7 @@ impl Stripe {
         Err(ApiError::Provider(message))
     }
 
-    /// The viewer returns to the title's page.
+    /// The viewer returns to the page of the title or of the pass.
     pub(crate) async fn create_session(
         &self,
         payment: &Payment,
@@ -255,11 +273,11 @@ impl Stripe {
         storefront: PublicKey,
         description: &str,
     ) -> ApiResult<Session> {
-        let Payment { order_id, amount, currency } = payment;
-        let unit_count = (amount.to_minor_units(get_decimal_count(currency))).ok_or_else(|| {
-            ApiError::Provider(format!("it cannot charge {}", amount.format_price(currency)))
-        })?;
-        let return_url = format!("{}?title={}", self.public_url, terms.offer.title_id);
+        let (Payment { order_id, currency, .. }, unit_count) = (payment, count_units(payment)?);
+        let return_url = match &terms.pass_id {
+            Some(id) => format!("{}?pass={id}", self.public_url),
+            None => format!("{}?title={}", self.public_url, terms.offer.title_id),
+        };
         let form = [
             ("mode", "payment"),
             ("line_items[0][quantity]", "1"),
@@ -280,7 +298,8 @@ impl Stripe {
         ];
         let showing_id = terms.showing_id.map(|id| id.to_string());
         let showing = showing_id.as_deref().map(|id| ("metadata[blindcast_showing]", id));
-        let form = Vec::from_iter(form.into_iter().chain(showing));
+        let pass = terms.pass_id.as_deref().map(|id| ("metadata[blindcast_pass]", id));
+        let form = Vec::from_iter(form.into_iter().chain(showing).chain(pass));
         self.send_request(self.create_post("checkout/sessions").form(&form)).await
     }
 
@@ -352,6 +371,33 @@ impl Stripe {
     /// Requests a refund of what remains of a payment. Stripe refuses it if nothing remains.
     pub(crate) async fn refund_payment(&self, payment_intent: &str) -> ApiResult<()> {
         let request = self.create_post("refunds").form(&[("payment_intent", payment_intent)]);
+        self.send_refund_request(request, payment_intent).await
+    }
+
+    /// Requests the refund of one `share` of a pass, for which Stripe has listed `refund_count` earlier ones.
+    pub(crate) async fn refund_share(
+        &self,
+        payment_intent: &str,
+        share: &Payment,
+        refund_count: usize,
+    ) -> ApiResult<()> {
+        let unit_count = count_units(share)?.to_string();
+        let form = [
+            ("payment_intent", payment_intent),
+            ("amount", &unit_count),
+            ("metadata[blindcast_share]", &share.order_id),
+        ];
+        // Stripe would accept a second refund of a part, so concurrent requests share a key.
+        let key = format!("{}-{refund_count}-{unit_count}", share.order_id);
+        let request = self.create_post("refunds").header("Idempotency-Key", key).form(&form);
+        self.send_refund_request(request, payment_intent).await
+    }
+
+    async fn send_refund_request(
+        &self,
+        request: RequestBuilder,
+        payment_intent: &str,
+    ) -> ApiResult<()> {
         if self.send_request::<StripeRefund>(request).await?.has_failed() {
             return Err(ApiError::Provider(format!("the refund of {payment_intent} has failed")));
         }

@@ -5,6 +5,7 @@ mod details;
 mod embedding;
 mod listing;
 mod money;
+mod pass;
 mod request;
 mod schedule;
 
@@ -12,6 +13,7 @@ pub use changes::{ListingChanges, OfferChange};
 pub use details::{DetailChanges, Details};
 pub use listing::{Listing, MAX_POSTER_LENGTH, Offer, OfferId, Scope, detect_poster_type};
 pub use money::{Amount, get_decimal_count};
+pub use pass::{PassAction, PassTerms};
 pub use request::{
     Action, MAX_VOUCHER_COUNT, OwnerRequest, Publication, decode_request, encode_request,
 };

@@ -27,7 +27,7 @@ const MAX_RENTAL_PERIOD_S: u64 = 100 * 366 * 24 * 3600;
 pub(crate) const DEFAULT_START_PERIOD_S: u64 = 30 * 24 * 3600;
 
 /// The year 9000, so that a time plus a rental's periods remains a valid date.
-const MAX_TIME_S: u64 = 221_845_392_000;
+pub(crate) const MAX_TIME_S: u64 = 221_845_392_000;
 
 /// What one offer unlocks. The text forms are `film`, `chapter:2` and `subtitle:fr`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use blindcast_format::{PublicKey, Signable, Signed, TitleId};
 use blindcast_keys::DelegatedTitle;
 use serde::{Deserialize, Serialize};
 
-use crate::{changes::ListingChanges, listing::Scope, schedule::ShowingChange};
+use crate::{changes::ListingChanges, listing::Scope, pass::PassAction, schedule::ShowingChange};
 
 const REQUEST_VERSION: u8 = 4;
 
@@ -39,11 +39,12 @@ pub enum Action {
     },
     /// Returns the root on sale, the listing and its version, and the number of active paid rentals.
     GetSummary,
+    Pass(PassAction),
 }
 
 impl Action {
     pub fn is_read_only(&self) -> bool {
-        matches!(self, Self::ListRentals | Self::GetSummary)
+        matches!(self, Self::ListRentals | Self::GetSummary | Self::Pass(PassAction::List))
     }
 }
 

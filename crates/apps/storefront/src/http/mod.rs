@@ -7,6 +7,7 @@ mod fallback;
 mod health;
 mod listener;
 mod owner;
+mod passes;
 mod payment;
 mod player_policy;
 mod previews;
@@ -80,6 +81,8 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/time", get(showing::get_time))
         .route("/api/branding", get(get_branding))
         .route("/api/recovery", get(session::get_recovery_code).post(session::redeem_recovery_code))
+        .route("/api/passes", get(passes::list_passes))
+        .route("/api/passes/{pass}", get(passes::get_pass))
         .route("/api/rentals", get(rent::list_rentals))
         .route("/api/offers/{offer}/claim", post(rent::claim_offer))
         .route(

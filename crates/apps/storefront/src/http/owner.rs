@@ -5,14 +5,15 @@ use std::time::Duration;
 use axum::{Json, body::Bytes, extract::State};
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_listing::{
-    Action, Amount, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, Scope, decode_request,
-    detect_poster_type,
+    Action, Amount, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, PassAction, Publication, Scope,
+    decode_request, detect_poster_type,
 };
 use serde_json::{Value, json};
 
 use super::{
     browse::{TitleSummary, describe_title},
     extract::SharedState,
+    passes::apply_pass_action,
     showing::describe_showing,
 };
 use crate::{
@@ -71,7 +72,9 @@ pub(super) async fn handle_request(
             denial = storefront.refresh_title(title_id, CHECK_VALIDITY).await?.denial;
         }
         (_, None) => return Err(ApiError::NotFound("title")),
-        (Action::ListRentals, Some(current)) => storefront.check_membership(current).await?,
+        (Action::ListRentals | Action::Pass(PassAction::List), Some(current)) => {
+            storefront.check_membership(current).await?
+        }
         (_, Some(current)) => storefront.check_owner(current).await?,
     }
     let revoked_id = match action {
@@ -210,6 +213,7 @@ fn apply_action(
                 "earnings": earnings.collect::<Vec<_>>(),
             })
         }
+        Action::Pass(action) => apply_pass_action(store, title_id, action)?,
         Action::RevokeRental { rental_id } => {
             store.repeat_revocation(title_id, rental_id)?;
             json!({ "revoked": rental_id })

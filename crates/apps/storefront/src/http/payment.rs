@@ -19,7 +19,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    extract::{SharedState, parse_id},
+    extract::SharedState,
+    passes::{Product, check_pass_films},
     session::{
         find_client_address, identify_buyer, identify_viewer, is_from_browser, is_from_other_origin,
     },
@@ -28,7 +29,7 @@ use crate::{
     clock::get_unix_seconds,
     error::{ApiError, ApiResult, Conflict},
     state::Storefront,
-    store::Payment,
+    store::{OrderTerms, Payment, ViewerId},
     stripe::parse_event,
 };
 
@@ -60,14 +61,14 @@ pub(super) async fn start_checkout(
     Extension(peer): Extension<SocketAddr>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let offer: OfferId = parse_id(&offer, "offer")?;
-    let page_url = format!("/?title={}", offer.title_id);
+    let product = Product::from_text(&offer)?;
+    let page_url = product.get_page_url();
     // Another site could otherwise send a viewer to the payment of an offer that it has misdescribed.
     if is_from_other_origin(&headers) {
         return Ok(Redirect::to(&page_url).into_response());
     }
     let address = find_client_address(&storefront, peer, &headers);
-    let conflict = match create_checkout(&storefront, offer, terms, address, &headers).await {
+    let conflict = match create_checkout(&storefront, product, terms, address, &headers).await {
         Ok(redirect) => return Ok(redirect.into_response()),
         Err(error) if !is_from_browser(&headers) => return Err(error),
         Err(ApiError::Conflict(conflict)) => conflict,
@@ -83,7 +84,7 @@ pub(super) async fn start_checkout(
 
 async fn create_checkout(
     storefront: &Arc<Storefront>,
-    offer: OfferId,
+    product: Product,
     terms: Option<String>,
     address: IpAddr,
     headers: &HeaderMap,
@@ -92,6 +93,31 @@ async fn create_checkout(
         return Err(ApiError::NotFound("payment page"));
     }
     let (viewer, jar) = identify_buyer(storefront, headers)?;
+    let (payment, terms, description) = match product {
+        Product::Offer(offer) => {
+            create_offer_order(storefront, viewer, offer, terms, address).await?
+        }
+        Product::Pass(id) => {
+            check_pass_films(storefront, &id).await?;
+            let create_order = storefront.database.transact(move |store| {
+                store.refuse_television(viewer)?;
+                let (payment, terms) = store.start_pass_order(viewer, &id)?;
+                Ok((payment, terms, format!("{} (Pass)", store.get_pass(&id)?.terms.collection)))
+            });
+            create_order.await?
+        }
+    };
+    Ok((jar, Redirect::to(&storefront.create_payment_page(payment, &terms, &description).await?)))
+}
+
+/// Returns the order with its description for the payment page.
+async fn create_offer_order(
+    storefront: &Arc<Storefront>,
+    viewer: ViewerId,
+    offer: OfferId,
+    terms: Option<String>,
+    address: IpAddr,
+) -> ApiResult<(Payment, OrderTerms, String)> {
     storefront.check_title(offer.title_id, Duration::ZERO).await?;
     let state = storefront.clone();
     let create_order = storefront.database.transact(move |store| {
@@ -108,8 +134,7 @@ async fn create_checkout(
         };
         Ok((payment, terms, format!("{} ({label})", title.listing.name)))
     });
-    let (payment, terms, description) = create_order.await?;
-    Ok((jar, Redirect::to(&storefront.create_payment_page(payment, &terms, &description).await?)))
+    create_order.await
 }
 
 /// Ends the wait for a payment that the viewer has abandoned.
@@ -118,17 +143,20 @@ pub(super) async fn cancel_checkout(
     Path(offer): Path<String>,
     jar: CookieJar,
 ) -> ApiResult<Json<Value>> {
-    let offer: OfferId = parse_id(&offer, "offer")?;
-    let (viewer, _) = identify_viewer(&storefront, jar);
-    let title_id = offer.title_id;
+    let (product, (viewer, _)) = (Product::from_text(&offer)?, identify_viewer(&storefront, jar));
     let orders = storefront.database.transact(move |store| {
         store.refuse_television(viewer)?;
-        store.list_pending_orders(viewer, title_id)
+        match &product {
+            Product::Pass(id) => store.list_pending_pass_orders(viewer, id),
+            Product::Offer(offer) => {
+                let mut orders = store.list_pending_orders(viewer, offer.title_id)?;
+                orders.retain(|order| order.offer == *offer);
+                Ok(orders)
+            }
+        }
     });
     for order in orders.await? {
-        if order.offer == offer {
-            storefront.cancel_payment(order).await?;
-        }
+        storefront.cancel_payment(order).await?;
     }
     Ok(Json(json!({})))
 }

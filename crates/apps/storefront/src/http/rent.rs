@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use super::{
     browse::summarize_title,
     extract::{SharedState, parse_id},
+    passes::{Product, check_pass_films},
     session::{identify_buyer, identify_viewer},
     showing::describe_waiting_room,
 };
@@ -45,8 +46,19 @@ pub(super) async fn claim_offer(
     claim: Result<Json<Claim>, JsonRejection>,
 ) -> ViewerResponse {
     let Json(Claim { voucher, terms }) = claim.map_err(ApiError::invalid)?;
-    let offer: OfferId = parse_id(&offer, "offer")?;
-    let (viewer, jar) = identify_buyer(&storefront, &headers)?;
+    let (product, (viewer, jar)) =
+        (Product::from_text(&offer)?, identify_buyer(&storefront, &headers)?);
+    let offer = match product {
+        Product::Offer(offer) => offer,
+        Product::Pass(id) => {
+            let code = voucher.ok_or(ApiError::PaymentRequired)?;
+            check_pass_films(&storefront, &id).await?;
+            let claim = storefront
+                .database
+                .transact(move |store| store.redeem_pass_voucher(viewer, &id, &code));
+            return claim.await.map(|()| (jar, Json(json!({}))));
+        }
+    };
     let max_age = if voucher.is_some() { std::time::Duration::ZERO } else { CHECK_VALIDITY };
     storefront.check_title(offer.title_id, max_age).await?;
     let state = storefront.clone();
@@ -175,6 +187,20 @@ fn describe_rental(store: &Store, rental: &Rental) -> ApiResult<Value> {
     ))
 }
 
+/// Returns what paid chapters take off the film's price, and the price that remains.
+fn describe_credit(store: &Store, viewer: ViewerId, title_id: TitleId) -> ApiResult<Value> {
+    let title = store.get_title(title_id)?;
+    let credit = store.sum_chapter_credit(viewer, &title)?;
+    if credit.0 == 0
+        || !store.get_open_offer(&title, &Scope::Film).is_ok_and(|offer| offer.price.is_some())
+    {
+        return Ok(Value::Null);
+    }
+    let price = store.get_viewer_price(viewer, &title, &Scope::Film)?;
+    let [amount, price] = [Some(credit), price].map(|amount| title.listing.format_price(amount));
+    Ok(json!({ "amount": amount, "price": price }))
+}
+
 fn describe_access(
     store: &Store,
     viewer: ViewerId,
@@ -219,6 +245,7 @@ fn describe_access(
         "versions": versions,
         "ended_rentals": ended.collect::<ApiResult<Vec<_>>>()?,
         "pending_offers": pending.iter().map(|order| order.offer.to_string()).collect::<Vec<_>>(),
+        "film_credit": describe_credit(store, viewer, title_id)?,
         "is_refund_due": store.has_due_refund(viewer, title_id)?,
     }))
 }
@@ -233,7 +260,11 @@ pub(super) async fn list_rentals(State(storefront): SharedState, jar: CookieJar)
 
 pub(crate) fn describe_viewer_titles(store: &Store, viewer: ViewerId) -> ApiResult<Value> {
     let mut rentals = Vec::new();
-    for rental in store.list_viewer_rentals(viewer, None)? {
+    for rental in store
+        .list_viewer_rentals(viewer, None)?
+        .into_iter()
+        .filter(|rental| rental.has_opened(store.now_s))
+    {
         rentals.push((store.is_scope_available(rental.revision_id, &rental.scope)?, rental));
     }
     rentals.sort_by_key(|(is_available, rental)| {

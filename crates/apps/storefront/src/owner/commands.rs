@@ -78,7 +78,11 @@ pub struct RentalOptions {
 }
 
 impl TitleOptions {
-    fn send_action(self, config_path: Option<&Path>, action: Action) -> anyhow::Result<Value> {
+    pub(super) fn send_action(
+        self,
+        config_path: Option<&Path>,
+        action: Action,
+    ) -> anyhow::Result<Value> {
         let client = StorefrontClient::connect(&ClientConfig::load(config_path)?, self.storefront)?;
         client.send_action(self.title_id, action)
     }
@@ -91,7 +95,7 @@ fn read_poster(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(image)
 }
 
-fn list_items<'a>(reply: &'a Value, key: &str) -> impl Iterator<Item = &'a Value> {
+pub(super) fn list_items<'a>(reply: &'a Value, key: &str) -> impl Iterator<Item = &'a Value> {
     reply[key].as_array().into_iter().flatten()
 }
 

@@ -2,4 +2,5 @@
 
 mod client;
 pub(crate) mod commands;
+pub(crate) mod passes;
 mod schedule;

@@ -86,6 +86,21 @@ fn parse_window(text: &str, zone: &TimeZone) -> anyhow::Result<WindowChange> {
     WindowChange::new(scope, window).map_err(anyhow::Error::msg)
 }
 
+/// Parses `START..END`, of which neither may be empty.
+pub(super) fn parse_period(text: &str, zone: &TimeZone) -> anyhow::Result<(u64, u64)> {
+    let (start, end) = text.split_once("..").unwrap_or_default();
+    (parse_limit(start, zone, false)?.zip(parse_limit(end, zone, true)?)).with_context(|| {
+        format!("invalid dates {text:?}: expected two, such as 2027-03-01..2027-03-31")
+    })
+}
+
+/// The default is this computer's.
+pub(super) fn parse_time_zone(name: Option<&str>) -> anyhow::Result<TimeZone> {
+    let Some(name) = name else { return Ok(TimeZone::system()) };
+    TimeZone::get(name)
+        .map_err(|_| anyhow!("unknown --time-zone {name:?}: expected one such as Europe/Paris"))
+}
+
 /// Formats a Unix time for the owner.
 pub(super) fn format_local_time(time_s: u64, zone_name: &str) -> String {
     match (Timestamp::from_second(time_s as i64), TimeZone::get(zone_name)) {
@@ -99,15 +114,11 @@ pub(super) fn format_local_time(time_s: u64, zone_name: &str) -> String {
 impl ScheduleOptions {
     pub(super) fn parse_changes(&self) -> anyhow::Result<(ShowingChange, Vec<WindowChange>)> {
         let has_times = self.showing.is_some() || !self.windows.is_empty();
-        let zone = match &self.time_zone {
-            Some(_) if !has_times => {
-                bail!("--time-zone applies to --showing and --window: pass one of them")
-            }
-            Some(name) => TimeZone::get(name).map_err(|_| {
-                anyhow!("unknown --time-zone {name:?}: expected one such as Europe/Paris")
-            })?,
-            None => TimeZone::system(),
-        };
+        ensure!(
+            has_times || self.time_zone.is_none(),
+            "--time-zone applies to --showing and --window: pass one of them"
+        );
+        let zone = parse_time_zone(self.time_zone.as_deref())?;
         let get_zone_name =
             || zone.iana_name().context("this computer's time zone has no name: pass --time-zone");
         let start = (self.showing.as_deref())

@@ -25,11 +25,9 @@ impl Store<'_> {
     }
 
     fn check_trailer(&self, trailer: &StoredTitle, film_id: TitleId) -> ApiResult<()> {
-        let get_owner = |title: &StoredTitle| {
-            self.get_revision(title.revision_id).map(|revision| revision.issuer.header.get_owner())
-        };
+        let owner = self.get_title_owner(trailer.id)?;
         match self.find_title(film_id)? {
-            Some(film) if film.id != trailer.id && get_owner(&film)? == get_owner(trailer)? => {
+            Some(film) if film.id != trailer.id && self.get_title_owner(film.id)? == owner => {
                 Ok(())
             }
             _ => Err(ApiError::Invalid(format!(

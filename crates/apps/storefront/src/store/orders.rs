@@ -46,6 +46,10 @@ pub(crate) struct Order {
     pub(crate) paid_at: Option<u64>,
     pub(super) refunded_at: Option<u64>,
     pub(crate) refund_list_version: u64,
+    /// Set in the order of a pass and in its shares. See [`super::shares`].
+    pub(super) pass_id: Option<String>,
+    /// The order of which this one is a share.
+    pub(super) parent_id: Option<String>,
 }
 
 /// What Stripe keeps with a payment, so that an order that a restore has lost can be recreated.
@@ -58,6 +62,7 @@ pub(crate) struct OrderTerms {
     pub(crate) rental_period_s: u64,
     /// The showing for which it is a ticket.
     pub(crate) showing_id: Option<u64>,
+    pub(crate) pass_id: Option<String>,
 }
 
 impl Order {
@@ -85,16 +90,18 @@ impl Order {
             paid_at: row.get("paid_at")?,
             refunded_at: row.get("refunded_at")?,
             refund_list_version: row.get("refund_list_version")?,
+            pass_id: row.get("pass_id")?,
+            parent_id: row.get("parent_id")?,
         })
     }
 }
 
-/// Hexadecimal digits that an order's ID shares with its title's.
-const TITLE_PREFIX_LENGTH: usize = 8;
+/// Hexadecimal digits that an order's ID shares with that of its title or pass.
+pub(super) const TITLE_PREFIX_LENGTH: usize = 8;
 
 /// The prefix finds the title of an order that a restore has lost.
-fn generate_order_id(title_id: TitleId) -> String {
-    title_id.to_string()[..TITLE_PREFIX_LENGTH].to_owned()
+pub(super) fn generate_order_id(product_id: impl ToString) -> String {
+    product_id.to_string()[..TITLE_PREFIX_LENGTH].to_owned()
         + &hex::encode(rand::random::<[u8; 12]>())
 }
 
@@ -108,7 +115,7 @@ impl Store<'_> {
         address: IpAddr,
     ) -> ApiResult<(Payment, OrderTerms)> {
         let title = self.get_title(offer.title_id)?;
-        let price = self.get_open_offer(&title, &offer.scope)?.price;
+        let price = self.get_viewer_price(viewer, &title, &offer.scope)?;
         let amount = price.ok_or_else(|| ApiError::invalid("This offer is free."))?;
         if !self.list_covering_rentals(viewer, offer, title.revision_id)?.is_empty() {
             return Err(Conflict::AlreadyRented.into());
@@ -121,6 +128,7 @@ impl Store<'_> {
             root: self.get_revision(title.revision_id)?.issuer.header.get_root().to_string(),
             rental_period_s: title.listing.rental_period_s,
             showing_id: title.showing.map(|showing| showing.id),
+            pass_id: None,
         };
         let payment = Payment {
             order_id: generate_order_id(offer.title_id),
@@ -131,7 +139,7 @@ impl Store<'_> {
         self.insert_order(&terms, title.revision_id, &payment).map(|()| (payment, terms))
     }
 
-    fn insert_order(
+    pub(super) fn insert_order(
         &self,
         terms: &OrderTerms,
         revision_id: RevisionId,
@@ -162,6 +170,9 @@ showing_id,
 
     /// Adds an order that the database lacks. Returns false if it lacks the order's revision too.
     pub(crate) fn recreate_order(&self, terms: &OrderTerms, payment: &Payment) -> ApiResult<bool> {
+        if let Some(pass_id) = &terms.pass_id {
+            return self.insert_pass_order(pass_id, terms, &payment.order_id);
+        }
         let Some(revision_id) = self.find_revision_id(terms.offer.title_id, &terms.root)? else {
             return Ok(false);
         };
@@ -193,6 +204,7 @@ showing_id,
         if self.find_order(order_id)?.is_some() {
             return Ok(());
         }
+        self.revoke_lost_shares(order_id)?;
         let sql = "SELECT id FROM titles WHERE substr(id, 1, CAST(?1 AS INTEGER)) = substr(?2, 1, CAST(?1 AS INTEGER))";
         let title_ids =
             self.query_rows(sql, (TITLE_PREFIX_LENGTH, order_id), |row| parse_column(row, "id"))?;
@@ -218,12 +230,35 @@ showing_id,
         viewer: ViewerId,
         title_id: TitleId,
     ) -> ApiResult<Vec<Order>> {
-        let sql = "SELECT * FROM orders WHERE viewer = ? AND title_id || '' = ?
+        self.query_pending_orders(
+            viewer,
+            "title_id || '' = ? AND pass_id IS NULL",
+            &title_id.to_string(),
+        )
+    }
+
+    pub(crate) fn list_pending_pass_orders(
+        &self,
+        viewer: ViewerId,
+        pass_id: &str,
+    ) -> ApiResult<Vec<Order>> {
+        self.query_pending_orders(viewer, "pass_id = ? AND parent_id IS NULL", pass_id)
+    }
+
+    /// `id` is the parameter of `condition`.
+    fn query_pending_orders(
+        &self,
+        viewer: ViewerId,
+        condition: &str,
+        id: &str,
+    ) -> ApiResult<Vec<Order>> {
+        let sql = format!(
+            "SELECT * FROM orders WHERE viewer = ? AND {condition}
             AND (created_at > ? OR session_id IS NOT NULL)
-            AND paid_at IS NULL AND refunded_at IS NULL AND is_canceled = 0";
+            AND paid_at IS NULL AND refunded_at IS NULL AND is_canceled = 0"
+        );
         let start_s = self.now_s as i64 - PENDING_DURATION_S as i64;
-        let parameters = (self.resolve_viewer(viewer)?.0, title_id.to_string(), start_s);
-        self.query_rows(sql, parameters, Order::from_row)
+        self.query_rows(&sql, (self.resolve_viewer(viewer)?.0, id, start_s), Order::from_row)
     }
 
     /// Returns the orders whose Stripe sessions have no known result.
@@ -234,13 +269,14 @@ showing_id,
     }
 
     pub(crate) fn mark_test_order(&self, order_id: &str) -> ApiResult<()> {
-        self.execute("UPDATE orders SET is_test = TRUE WHERE id = ?", [order_id]).map(drop)
+        self.execute("UPDATE orders SET is_test = TRUE WHERE id = ?1 OR parent_id = ?1", [order_id])
+            .map(drop)
     }
 
     /// Moves a payment to the time at which the provider received it.
     pub(crate) fn set_payment_time(&self, order_id: &str, time_s: u64) -> ApiResult<()> {
         let sql = "UPDATE orders SET paid_at = ?2
-            WHERE (id = ?1 OR intended_order_id = ?1) AND paid_at > ?2";
+            WHERE (id = ?1 OR intended_order_id = ?1 OR parent_id = ?1) AND paid_at > ?2";
         self.execute(sql, (order_id, time_s)).map(drop)
     }
 
@@ -284,15 +320,20 @@ showing_id,
     pub(crate) fn settle_order(&self, payment: &Payment) -> ApiResult<()> {
         let (order_id, order) = (&payment.order_id, self.get_order(&payment.order_id)?);
         let expected = &order.payment;
-        // The viewer can edit the checkout URL, so the amount that was paid must be checked.
+        // The viewer can edit the checkout URL, so the amount that was paid must be checked, and
+        // that it is not only for one share of a pass.
         if payment.amount != expected.amount
+            || order.parent_id.is_some()
             || !payment.currency.eq_ignore_ascii_case(&expected.currency)
         {
             self.record_wrong_payment(payment)?;
-            return self.apply_refund_events(order_id);
+            return self.apply_refund_events(&order);
         }
         if order.paid_at.is_some() {
             return Ok(());
+        }
+        if let Some(pass_id) = &order.pass_id {
+            return self.settle_pass_order(&order, pass_id);
         }
         let pending = self.list_pending_orders(order.viewer, order.offer.title_id)?;
         let is_pending = pending.iter().any(|other| other.payment.order_id == *order_id);
@@ -300,7 +341,7 @@ showing_id,
         let reason = (!is_pending && !self.is_still_offered(&order)?).then_some("unavailable");
         let sql = "UPDATE orders SET paid_at = ?, refund_reason = ? WHERE id = ?";
         self.execute(sql, (self.now_s, reason, order_id))?;
-        self.apply_refund_events(order_id)?;
+        self.apply_refund_events(&order)?;
         let order = self.get_order(order_id)?;
         if reason.is_some() || order.refunded_at.is_some() || order.rental_id.is_some() {
             return self.release_hold(order_id);
@@ -308,10 +349,13 @@ showing_id,
         self.fulfill_order(&order, self.find_order_rental_id(order.offer.title_id, order_id)?)
     }
 
-    fn is_still_offered(&self, Order { offer, payment, .. }: &Order) -> ApiResult<bool> {
+    fn is_still_offered(&self, Order { offer, payment, viewer, .. }: &Order) -> ApiResult<bool> {
         let title = self.get_title(offer.title_id)?;
         let price = self.get_open_offer(&title, &offer.scope).ok().and_then(|offer| offer.price);
-        Ok(price == Some(payment.amount) && title.listing.currency == payment.currency)
+        let is_accepted = price.is_some()
+            && (price == Some(payment.amount)
+                || self.get_viewer_price(*viewer, &title, &offer.scope)? == Some(payment.amount));
+        Ok(is_accepted && title.listing.currency == payment.currency)
     }
 
     /// Returns the seat of a paid order's rental, or the reason for its refund.
@@ -337,30 +381,33 @@ showing_id,
         }
     }
 
+    /// Returns the ID of a paid order's new rental, or the reason for its refund.
+    fn add_order_rental(
+        &self,
+        order: &Order,
+        public_id: RentalId,
+    ) -> ApiResult<Result<u64, &'static str>> {
+        let Order { viewer, ref offer, revision_id, rental_period_s, .. } = *order;
+        if let Some(pass_id) = &order.pass_id {
+            return self.add_share_rental(order, pass_id, public_id);
+        }
+        let seat = match self.admit_order(order)? {
+            Ok(seat) => seat,
+            Err(reason) => return self.release_hold(&order.payment.order_id).map(|()| Err(reason)),
+        };
+        let id =
+            self.add_rental(viewer, offer, revision_id, "payment", rental_period_s, public_id)?;
+        self.sell_seat(seat, id).map(|()| Ok(id))
+    }
+
     /// Adds the rental of a paid order, or makes its payment due for a refund.
     pub(super) fn fulfill_order(&self, order: &Order, public_id: RentalId) -> ApiResult<()> {
-        let Order { viewer, ref offer, revision_id, rental_period_s, .. } = *order;
-        let (rental_id, reason) = match self.admit_order(order)? {
-            Ok(seat) => {
-                let id = self.add_rental(
-                    viewer,
-                    offer,
-                    revision_id,
-                    "payment",
-                    rental_period_s,
-                    public_id,
-                )?;
-                self.sell_seat(seat, id)?;
-                if order.subtitle_sequence != self.get_subtitle_sequence()? {
-                    let sql = "UPDATE rentals SET subtitle_sequence = ? WHERE id = ?";
-                    self.execute(sql, (order.subtitle_sequence, id))?;
-                }
-                (Some(id), None)
-            }
-            Err(reason) => {
-                self.release_hold(&order.payment.order_id).map(|()| (None, Some(reason)))?
-            }
-        };
+        let (offer, result) = (&order.offer, self.add_order_rental(order, public_id)?);
+        let (rental_id, reason) = (result.ok(), result.err());
+        if rental_id.is_some() && order.subtitle_sequence != self.get_subtitle_sequence()? {
+            let sql = "UPDATE rentals SET subtitle_sequence = ? WHERE id = ?";
+            self.execute(sql, (order.subtitle_sequence, rental_id))?;
+        }
         let sql = "UPDATE orders SET rental_id = ?, refund_reason = ? WHERE id = ?";
         self.execute(sql, (rental_id, reason, &order.payment.order_id))?;
         // A restore may have lost both the rental and its revocation.

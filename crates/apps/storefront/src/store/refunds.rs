@@ -5,7 +5,12 @@
 
 use blindcast_listing::Amount;
 
-use super::{availability::LOSS_START_SQL, orders::Order, transaction::Store};
+use super::{
+    availability::LOSS_START_SQL,
+    orders::Order,
+    shares::{PassRefund, get_paid_order_id},
+    transaction::Store,
+};
 use crate::error::ApiResult;
 
 /// Seconds for which a running rental's refund waits for its title's return.
@@ -30,6 +35,8 @@ pub(crate) struct ListedRefund {
     pub(crate) id: String,
     pub(crate) refund: Refund,
     pub(crate) state: RefundState,
+    /// The share of a pass for which the storefront has requested it.
+    pub(crate) share_id: Option<String>,
 }
 
 struct RefundEvent {
@@ -74,14 +81,27 @@ impl Store<'_> {
         amount: Option<Amount>,
         currency: Option<&str>,
     ) -> ApiResult<()> {
-        self.get_order(order_id)?;
+        let order = self.get_order(order_id)?;
         let sql = "INSERT INTO refund_events VALUES (?, ?, upper(?), ?) ON CONFLICT DO NOTHING";
         self.execute(sql, (order_id, amount.map(|amount| amount.0), currency, self.now_s))?;
         self.cancel_order(order_id)?;
-        self.apply_refund_events(order_id)
+        self.apply_refund_events(&order)
     }
 
-    pub(super) fn apply_refund_events(&self, order_id: &str) -> ApiResult<()> {
+    pub(super) fn apply_refund_events(&self, order: &Order) -> ApiResult<()> {
+        if order.pass_id.is_some() {
+            return self.apply_pass_events(get_paid_order_id(&order.payment.order_id));
+        }
+        let matched = self.match_refund_events(&order.payment.order_id)?;
+        matched.map_or(Ok(()), |(order, refunds)| self.set_event_refunds(&order, refunds))
+    }
+
+    /// Records the refunds of the order's wrong payments. Returns the order with its own refunds,
+    /// if it is paid and has an event.
+    pub(super) fn match_refund_events(
+        &self,
+        order_id: &str,
+    ) -> ApiResult<Option<(Order, Vec<Refund>)>> {
         // An event without a currency repeats one with the same amount that names it.
         let sql = "SELECT amount, currency, created_at FROM refund_events AS event
             WHERE order_id = ?1 AND (currency IS NOT NULL OR NOT EXISTS (
@@ -93,28 +113,43 @@ impl Store<'_> {
             Ok(RefundEvent { amount, currency: row.get(1)?, created_at: row.get(2)? })
         })?;
         if events.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let mut payments = self.list_payment_rows(order_id)?;
         payments.retain(|order| order.paid_at.is_some());
-        for (order, refunds) in payments.iter().zip(match_refunds(&payments, &events)) {
-            if order.intended_order_id.is_some() {
-                self.replace_refunds(order, refunds)?;
-                continue;
+        let refunds = match_refunds(&payments, &events);
+        for (order, refunds) in payments.into_iter().zip(refunds) {
+            if order.intended_order_id.is_none() {
+                return Ok(Some((order, refunds)));
             }
-            let title_id = order.offer.title_id;
-            let public_id = self.find_order_rental_id(title_id, order_id)?;
-            let was_revoked = self.is_id_revoked(title_id, public_id)?;
-            // The refund that ended this rental has turned out to be another payment's.
-            if self.replace_refunds(order, refunds)? && order.refund_reason.is_none() {
-                self.replace_order_rental(order)?;
-            } else if !was_revoked && self.is_id_revoked(title_id, public_id)? {
-                self.queue_event_marker(title_id, public_id)?;
-            } else {
-                self.apply_revocation(title_id, public_id)?;
-            }
+            self.replace_refunds(&order, refunds)?;
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Records all refunds of a paid order that its provider's events imply.
+    pub(super) fn set_event_refunds(&self, order: &Order, refunds: Vec<Refund>) -> ApiResult<()> {
+        let title_id = order.offer.title_id;
+        let public_id = self.find_order_rental_id(title_id, &order.payment.order_id)?;
+        let was_revoked = self.is_id_revoked(title_id, public_id)?;
+        // The refund that ended this rental has turned out to be another payment's.
+        if self.replace_refunds(order, refunds)? && order.refund_reason.is_none() {
+            self.replace_order_rental(order)
+        } else if !was_revoked && self.is_id_revoked(title_id, public_id)? {
+            self.queue_event_marker(title_id, public_id)
+        } else {
+            self.apply_revocation(title_id, public_id)
+        }
+    }
+
+    pub(super) fn sum_refunds(&self, order_id: &str) -> ApiResult<Amount> {
+        let sql = "SELECT CAST(coalesce(sum(amount), 0) AS BIGINT) FROM refunds WHERE order_id = ?";
+        self.query_value(sql, [order_id]).map(Amount)
+    }
+
+    pub(super) fn record_failed_refund(&self, order_id: &str, refund: Refund) -> ApiResult<()> {
+        let sql = "INSERT INTO failed_refunds VALUES (?, ?, ?, ?)";
+        self.execute(sql, (order_id, refund.amount.0, refund.created_at, self.now_s)).map(drop)
     }
 
     /// Returns the order's payments of a wrong amount, and then the order itself.
@@ -174,8 +209,7 @@ impl Store<'_> {
             if let Some(index) = unmatched.iter().position(|other| *other == refund) {
                 unmatched.swap_remove(index);
             } else if failed.iter().any(|other| other.amount == refund.amount) {
-                let sql = "INSERT INTO failed_refunds VALUES (?, ?, ?, ?)";
-                self.execute(sql, (&id, refund.amount.0, refund.created_at, self.now_s))?;
+                self.record_failed_refund(&id, refund)?;
             }
         }
         Ok(())
@@ -191,14 +225,19 @@ impl Store<'_> {
         list: &[ListedRefund],
     ) -> ApiResult<bool> {
         let (mut succeeded, mut unsuccessful, mut is_pending) = (Vec::new(), Vec::new(), false);
-        for ListedRefund { id, refund, state } in list {
+        for ListedRefund { id, refund, state, share_id } in list {
             match state {
                 RefundState::Succeeded => {
                     let sql = "UPDATE delayed_refunds SET succeeded_at = coalesce(succeeded_at, ?)
                         WHERE refund_id = ? RETURNING succeeded_at";
                     let time_s = self.query_rows(sql, (self.now_s, id), |row| row.get(0))?.pop();
                     let created_at = time_s.unwrap_or(refund.created_at);
-                    succeeded.push(Refund { created_at, ..*refund });
+                    let refund = Refund { created_at, ..*refund };
+                    succeeded.push(PassRefund {
+                        key: id.clone(),
+                        refund,
+                        share_id: share_id.clone(),
+                    });
                 }
                 // A refund that has succeeded can require an action again.
                 RefundState::Pending => {
@@ -215,6 +254,10 @@ impl Store<'_> {
             "UPDATE orders SET refund_list_version = refund_list_version + 1 WHERE id = ?",
             [order_id],
         )?;
+        if self.list_payment_rows(order_id)?.first().is_some_and(|order| order.pass_id.is_some()) {
+            return self.set_pass_refunds(order_id, succeeded, is_pending).map(|()| is_pending);
+        }
+        let succeeded = Vec::from_iter(succeeded.into_iter().map(|each| each.refund));
         self.reverse_failed_refunds(order_id, &succeeded, &unsuccessful)?;
         self.set_stripe_refunds(order_id, succeeded, is_pending).map(|()| is_pending)
     }
@@ -260,7 +303,9 @@ impl Store<'_> {
     /// awaited, in live or in test mode.
     pub(crate) fn list_automatic_refunds(&self, is_test: bool) -> ApiResult<Vec<(String, String)>> {
         let sql = "SELECT * FROM (
-                SELECT id, payment_intent, is_test, has_unsettled_refunds FROM orders
+                SELECT id, coalesce(payment_intent, (
+                    SELECT payment_intent FROM orders AS parent WHERE parent.id = orders.parent_id
+                )) AS payment_intent, is_test, has_unsettled_refunds FROM orders
                 WHERE refund_reason IS NOT NULL AND refunded_at IS NULL
                 UNION SELECT id, payment_intent, is_test, has_unsettled_refunds FROM orders
                 WHERE has_unsettled_refunds

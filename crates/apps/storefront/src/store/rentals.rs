@@ -26,6 +26,8 @@ pub(crate) struct Rental {
     pub(crate) is_waiting: bool,
     #[serde(skip)]
     pub(crate) showing_id: Option<u64>,
+    /// The pass that includes it. It then plays only from `starts_at`.
+    pub(crate) pass_id: Option<String>,
     pub(crate) is_revoked: bool,
     #[serde(skip)]
     pub(crate) revision_id: RevisionId,
@@ -61,6 +63,7 @@ impl Rental {
             expires_at: row.get("expires_at")?,
             is_waiting: row.get("is_waiting")?,
             showing_id: row.get("showing_id")?,
+            pass_id: row.get("pass_id")?,
             is_revoked: row.get("is_revoked")?,
             revision_id: row.get("revision_id")?,
             public_id: parse_column(row, "public_id")?,
@@ -70,6 +73,10 @@ impl Rental {
 
     pub(crate) fn is_active(&self, now_s: u64) -> bool {
         !self.is_revoked && now_s < self.expires_at
+    }
+
+    pub(crate) fn has_opened(&self, now_s: u64) -> bool {
+        self.pass_id.is_none() || self.starts_at <= now_s
     }
 
     /// Returns the seconds by which a link would now advance the rental. `rentals` include those
@@ -86,7 +93,8 @@ impl Rental {
 }
 
 impl Store<'_> {
-    /// Returns the viewer's rentals of one title or of all, newest first.
+    /// Returns the viewer's rentals of one title or of all, newest first. Those of one title omit
+    /// the passes that have not opened, so that no rule can issue their link.
     pub(crate) fn list_viewer_rentals(
         &self,
         viewer: ViewerId,
@@ -96,7 +104,9 @@ impl Store<'_> {
             ORDER BY id DESC LIMIT ?3";
         let viewer = self.resolve_viewer(viewer)?;
         let parameters = (viewer.0, title_id.map(|id| id.to_string()), MAX_LISTED_RENTAL_COUNT);
-        self.query_rows(sql, parameters, Rental::from_row)
+        let mut rentals = self.query_rows(sql, parameters, Rental::from_row)?;
+        rentals.retain(|rental| title_id.is_none() || rental.has_opened(self.now_s));
+        Ok(rentals)
     }
 
     pub(crate) fn list_title_rentals(&self, title_id: TitleId) -> ApiResult<Vec<Rental>> {
@@ -257,7 +267,7 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         let sql = "UPDATE rentals SET created_at = created_at + ?3, starts_at = starts_at + ?3,
             expires_at = expires_at + ?3, delay_s = delay_s + ?3, extension_s = extension_s + ?3,
-            loss_sequence = ?4 WHERE id > ?1 AND created_at <= ?2 AND showing_id IS NULL";
+            loss_sequence = ?4 WHERE id > ?1 AND created_at <= ?2 AND showing_id IS NULL AND pass_id IS NULL";
         self.execute(sql, (previous_id, end_s, lag_s, self.advance_loss_sequence()?)).map(drop)
     }
 

@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 25] = [
+pub(super) const TABLES: [(&str, &str); 29] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -37,6 +37,10 @@ pub(super) const TABLES: [(&str, &str); 25] = [
     ("failed_refunds", ""),
     ("delayed_refunds", "refund_id"),
     ("refund_events", ""),
+    ("passes", "id"),
+    ("pass_films", "pass_id, position"),
+    ("pass_vouchers", "code_hash"),
+    ("refund_parts", "order_id, refund_key"),
     ("revocations", "title_id, public_id"),
     ("viewer_aliases", "viewer"),
     ("televisions", "code"),

@@ -179,6 +179,7 @@ impl Store<'_> {
                 expires_at: self.now_s,
                 is_waiting: false,
                 showing_id: None,
+                pass_id: None,
                 is_revoked: false,
                 revision_id,
                 public_id: RentalId([0; 16]),

@@ -11,10 +11,16 @@ use super::{
 use crate::error::{ApiError, ApiResult, Conflict};
 
 /// Ignores case and separators, and reads digits that base 32 lacks as the letters they resemble.
-fn hash_voucher_code(code: &str) -> [u8; 32] {
+pub(super) fn hash_voucher_code(code: &str) -> [u8; 32] {
     let code = code.to_uppercase().replace('0', "O").replace('1', "I").replace('8', "B");
     let code: String = code.chars().filter(char::is_ascii_alphanumeric).collect();
     blake3::derive_key("blindcast v1 voucher code", code.as_bytes())
+}
+
+/// Returns a new code of 80 random bits, such as `K7QD-M2XA-PLR4-WZ6T`.
+pub(super) fn generate_voucher_code() -> String {
+    let text = BASE32_NOPAD.encode(&rand::random::<[u8; 10]>());
+    [&text[..4], &text[4..8], &text[8..12], &text[12..]].join("-")
 }
 
 impl Store<'_> {
@@ -28,7 +34,7 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         let title = self.get_title(offer.title_id)?;
         let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
-        match (self.get_open_offer(&title, &offer.scope)?.price, voucher) {
+        match (self.get_viewer_price(viewer, &title, &offer.scope)?, voucher) {
             (None, _) if !offer.scope.is_playable() => Ok(()),
             (None, _) if self.find_active_rental(viewer, offer, revision_id)?.is_some() => Ok(()),
             (None, _) => {
@@ -104,10 +110,8 @@ impl Store<'_> {
         self.query_value(sql, [title_id.to_string()])
     }
 
-    /// Returns a new code of 80 random bits, such as `K7QD-M2XA-PLR4-WZ6T`.
     pub(crate) fn create_voucher(&self, offer: &OfferId) -> ApiResult<String> {
-        let text = BASE32_NOPAD.encode(&rand::random::<[u8; 10]>());
-        let code = [&text[..4], &text[4..8], &text[8..12], &text[12..]].join("-");
+        let code = generate_voucher_code();
         self.execute(
             "INSERT INTO vouchers (code_hash, title_id, scope) VALUES (?, ?, ?)",
             (hash_voucher_code(&code), offer.title_id.to_string(), offer.scope.to_string()),

@@ -7,8 +7,8 @@ use blindcast_authoring::summary::open_deliverable_title;
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{
-    Action, DetailChanges, ListingChanges, OwnerRequest, Publication, Scope, ShowingChange, Window,
-    WindowChange, detect_poster_type, encode_request,
+    Action, DetailChanges, ListingChanges, OwnerRequest, PassAction, PassTerms, Publication, Scope,
+    ShowingChange, Window, WindowChange, detect_poster_type, encode_request,
 };
 use serde::Deserialize;
 use tsify::{Ts, Tsify};
@@ -26,6 +26,23 @@ pub enum StorefrontCommand {
     Unpublish,
     /// For the whole film.
     CreateVouchers {
+        count: u32,
+    },
+    ListPasses,
+    ProposePass {
+        collection: String,
+        price: String,
+        currency: String,
+        starts_at: u32,
+        ends_at: u32,
+        voucher_count: u32,
+    },
+    SetPassConsent {
+        pass_id: String,
+        is_given: bool,
+    },
+    CreatePassVouchers {
+        pass_id: String,
         count: u32,
     },
 }
@@ -99,6 +116,32 @@ impl Studio {
             StorefrontCommand::Unpublish => Action::Unpublish,
             StorefrontCommand::CreateVouchers { count } => {
                 Action::CreateVouchers { scope: Scope::Film, count }
+            }
+            StorefrontCommand::ListPasses => Action::Pass(PassAction::List),
+            StorefrontCommand::ProposePass {
+                collection,
+                price,
+                currency,
+                starts_at,
+                ends_at,
+                voucher_count,
+            } => {
+                let price = price.parse().map_err(anyhow::Error::msg)?;
+                let (starts_at, ends_at) = (starts_at.into(), ends_at.into());
+                Action::Pass(PassAction::Propose(PassTerms {
+                    collection,
+                    price,
+                    currency,
+                    starts_at,
+                    ends_at,
+                    voucher_count,
+                }))
+            }
+            StorefrontCommand::SetPassConsent { pass_id, is_given } => {
+                Action::Pass(PassAction::SetConsent { pass_id, is_given })
+            }
+            StorefrontCommand::CreatePassVouchers { pass_id, count } => {
+                Action::Pass(PassAction::CreateVouchers { pass_id, count })
             }
         };
         let (created_at, nonce) = (get_wall_time().to_unix_seconds(), generate_random_bytes());

@@ -98,3 +98,42 @@ CREATE TABLE televisions (
     connected_at INTEGER
 ) STRICT;
 CREATE INDEX pending_televisions ON televisions (expires_at) WHERE connected_at IS NULL;
+
+-- The terms of a pass never change.
+CREATE TABLE passes (
+    id TEXT PRIMARY KEY,
+    collection TEXT NOT NULL,
+    price INTEGER NOT NULL,
+    currency TEXT NOT NULL,
+    starts_at INTEGER NOT NULL,
+    ends_at INTEGER NOT NULL,
+    voucher_count INTEGER NOT NULL
+) STRICT;
+CREATE INDEX passes_by_end ON passes (ends_at);
+
+-- The film at position 0 is the one with which the pass was proposed.
+CREATE TABLE pass_films (
+    pass_id TEXT NOT NULL,
+    position INTEGER NOT NULL,
+    title_id TEXT NOT NULL,
+    share INTEGER NOT NULL,
+    has_consent INTEGER NOT NULL,
+    PRIMARY KEY (pass_id, position)
+) STRICT;
+CREATE INDEX pass_films_by_title ON pass_films (title_id);
+
+CREATE TABLE pass_vouchers (code_hash BLOB PRIMARY KEY, pass_id TEXT NOT NULL, is_used INTEGER NOT NULL) STRICT;
+CREATE INDEX vouchers_by_pass ON pass_vouchers (pass_id);
+
+-- See `shares.rs`.
+ALTER TABLE rentals ADD pass_id TEXT;
+ALTER TABLE orders ADD pass_id TEXT;
+ALTER TABLE orders ADD parent_id TEXT;
+CREATE INDEX shares_by_order ON orders (parent_id) WHERE parent_id IS NOT NULL;
+CREATE TABLE refund_parts (
+    order_id TEXT NOT NULL REFERENCES orders ON DELETE CASCADE,
+    refund_key TEXT NOT NULL,
+    amount INTEGER NOT NULL,
+    created_at INTEGER NOT NULL,
+    PRIMARY KEY (order_id, refund_key)
+) STRICT;

@@ -155,7 +155,8 @@ CREATE TABLE rentals (
     subtitle_sequence BIGINT NOT NULL DEFAULT 0,
     is_waiting BOOLEAN NOT NULL DEFAULT FALSE,
     start_sequence BIGINT NOT NULL DEFAULT 0,
-    showing_id BIGINT
+    showing_id BIGINT,
+    pass_id TEXT COLLATE "C"
 );
 CREATE INDEX rentals_by_viewer ON rentals (viewer, title_id);
 CREATE INDEX rentals_by_expiry ON rentals (expires_at);
@@ -195,8 +196,11 @@ CREATE TABLE orders (
     has_unsettled_refunds BOOLEAN NOT NULL DEFAULT FALSE,
     subtitle_sequence BIGINT NOT NULL DEFAULT 0,
     refund_list_version BIGINT NOT NULL DEFAULT 0,
-    showing_id BIGINT
+    showing_id BIGINT,
+    pass_id TEXT COLLATE "C",
+    parent_id TEXT COLLATE "C"
 );
+CREATE INDEX shares_by_order ON orders (parent_id) WHERE parent_id IS NOT NULL;
 CREATE INDEX orders_by_viewer ON orders (viewer, title_id);
 CREATE INDEX orders_by_title ON orders (title_id);
 CREATE INDEX orders_by_rental ON orders (rental_id) WHERE rental_id IS NOT NULL;
@@ -232,6 +236,38 @@ CREATE TABLE refund_events (
 );
 CREATE UNIQUE INDEX distinct_refund_events
     ON refund_events (order_id, coalesce(amount, -1), coalesce(currency, ''));
+
+CREATE TABLE passes (
+    id TEXT COLLATE "C" PRIMARY KEY,
+    collection TEXT NOT NULL,
+    price BIGINT NOT NULL,
+    currency TEXT COLLATE "C" NOT NULL,
+    starts_at BIGINT NOT NULL,
+    ends_at BIGINT NOT NULL,
+    voucher_count BIGINT NOT NULL
+);
+CREATE INDEX passes_by_end ON passes (ends_at);
+
+CREATE TABLE pass_films (
+    pass_id TEXT COLLATE "C" NOT NULL,
+    position BIGINT NOT NULL,
+    title_id TEXT COLLATE "C" NOT NULL,
+    share BIGINT NOT NULL,
+    has_consent BOOLEAN NOT NULL,
+    PRIMARY KEY (pass_id, position)
+);
+CREATE INDEX pass_films_by_title ON pass_films (title_id);
+
+CREATE TABLE pass_vouchers (code_hash BYTEA PRIMARY KEY, pass_id TEXT COLLATE "C" NOT NULL, is_used BOOLEAN NOT NULL);
+CREATE INDEX vouchers_by_pass ON pass_vouchers (pass_id);
+
+CREATE TABLE refund_parts (
+    order_id TEXT COLLATE "C" NOT NULL REFERENCES orders ON DELETE CASCADE,
+    refund_key TEXT COLLATE "C" NOT NULL,
+    amount BIGINT NOT NULL,
+    created_at BIGINT NOT NULL,
+    PRIMARY KEY (order_id, refund_key)
+);
 
 CREATE TABLE revocations (
     title_id TEXT COLLATE "C" NOT NULL,

@@ -7,6 +7,7 @@ mod databases;
 mod discovery;
 mod faults;
 mod outages;
+mod passes;
 mod payments;
 mod publishing;
 mod refunds;

@@ -108,7 +108,12 @@ fn only_succeeded_refunds_count_and_no_change_of_state_alters_an_ended_month() {
                     Some(listed) => listed.state = state,
                     None => {
                         let refund = Refund { created_at: now_s, amount: Amount(100) };
-                        list.push(ListedRefund { id: index.to_string(), refund, state });
+                        list.push(ListedRefund {
+                            id: index.to_string(),
+                            refund,
+                            state,
+                            share_id: None,
+                        });
                     }
                 }
                 let record = |store: &Store| store.record_refund_list(&order_id, &list);

@@ -221,7 +221,7 @@ fn restore_keeps_a_refund_due_that_has_failed_after_it_ended_its_rental() {
     fixture.save_backup();
     let record_refund = |fixture: &Fixture, state| {
         let refund = Refund { created_at: 0, amount: payment.amount };
-        let list = [ListedRefund { id: "re_1".into(), refund, state }];
+        let list = [ListedRefund { id: "re_1".into(), refund, state, share_id: None }];
         fixture.transact(|store| store.record_refund_list(&payment.order_id, &list));
     };
     record_refund(&fixture, RefundState::Succeeded);

@@ -1,0 +1,71 @@
+//! Chapters that a viewer has paid for count toward the price of the whole film.
+
+use std::collections::BTreeMap;
+
+use blindcast_listing::{Amount, Scope};
+
+use super::{orders::Order, titles::StoredTitle, transaction::Store, viewers::ViewerId};
+use crate::error::ApiResult;
+
+/// Shorter than the retention of a free rental, whose deletion would make its credit count again.
+const CREDIT_PERIOD_S: u64 = 30 * 24 * 3600;
+
+/// Returns the least that Stripe charges. A smaller remainder is waived, since nobody could pay it.
+fn get_minimum_charge(currency: &str) -> Amount {
+    Amount(match currency {
+        "GBP" => 300,
+        "AED" | "MYR" | "PLN" | "RON" => 2000,
+        "DKK" => 2500,
+        "NOK" | "SEK" => 3000,
+        "HKD" => 4000,
+        "MXN" | "THB" => 10_000,
+        "CZK" => 15_000,
+        "JPY" => 50_000,
+        "HUF" => 175_000,
+        "BHD" | "JOD" | "KWD" | "OMR" => 200,
+        _ => 500,
+    })
+}
+
+impl Store<'_> {
+    /// Returns what the viewer has paid for chapters since last renting the film, each chapter once.
+    pub(crate) fn sum_chapter_credit(
+        &self,
+        viewer: ViewerId,
+        title: &StoredTitle,
+    ) -> ApiResult<Amount> {
+        let rentals = self.list_viewer_rentals(viewer, Some(title.id))?.into_iter();
+        let chapters = (rentals.filter(|rental| !rental.is_revoked))
+            .take_while(|rental| rental.scope != Scope::Film)
+            .filter(|rental| rental.scope.is_playable() && rental.source == "payment")
+            .filter(|rental| rental.created_at + CREDIT_PERIOD_S > self.now_s);
+        let mut amounts = BTreeMap::<_, u64>::new();
+        for rental in chapters {
+            let sql = "SELECT * FROM orders
+                WHERE rental_id = ? AND currency = ? AND refund_reason IS NULL AND NOT is_test";
+            for Order { payment, .. } in
+                self.query_rows(sql, (rental.id, &title.listing.currency), Order::from_row)?
+            {
+                let amount = amounts.entry(rental.scope.clone()).or_default();
+                *amount = (payment.amount.0 - self.sum_refunds(&payment.order_id)?.0).max(*amount);
+            }
+        }
+        Ok(Amount(amounts.into_values().sum()))
+    }
+
+    /// Returns what `viewer` pays for an offer that is on sale, or `None` if it is free.
+    pub(crate) fn get_viewer_price(
+        &self,
+        viewer: ViewerId,
+        title: &StoredTitle,
+        scope: &Scope,
+    ) -> ApiResult<Option<Amount>> {
+        let price = self.get_open_offer(title, scope)?.price;
+        let Some(full_price) = price.filter(|_| *scope == Scope::Film) else { return Ok(price) };
+        Ok(match self.sum_chapter_credit(viewer, title)? {
+            Amount(0) => price,
+            credit => Some(Amount(full_price.0.saturating_sub(credit.0)))
+                .filter(|remainder| *remainder >= get_minimum_charge(&title.listing.currency)),
+        })
+    }
+}

@@ -1,0 +1,60 @@
+//! Passes, which open the films of a collection between two times.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    listing::MAX_TIME_S,
+    money::{Amount, get_decimal_count},
+    request::MAX_VOUCHER_COUNT,
+};
+
+/// The terms to which each owner consents. They never change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassTerms {
+    pub collection: String,
+    pub price: Amount,
+    /// ISO 4217 code.
+    pub currency: String,
+    /// Unix seconds.
+    pub starts_at: u64,
+    pub ends_at: u64,
+    /// How many vouchers the proposer may create.
+    pub voucher_count: u32,
+}
+
+impl PassTerms {
+    pub fn validate(&self, now_s: u64) -> Result<(), String> {
+        let Self { price, currency, starts_at, ends_at, voucher_count, .. } = self;
+        let decimal_count = get_decimal_count(currency)?;
+        if price.to_minor_units(decimal_count).is_none() {
+            let price = price.format_price(currency);
+            return Err(format!("invalid price {price}: {currency} has {decimal_count} decimals"));
+        }
+        if !(now_s.max(*starts_at) + 1..MAX_TIME_S).contains(ends_at) {
+            return Err(
+                "a pass must end after its start, in the future and before the year 9000".into()
+            );
+        }
+        match *voucher_count {
+            ..=MAX_VOUCHER_COUNT => Ok(()),
+            count => Err(format!("{count} vouchers exceed the limit of {MAX_VOUCHER_COUNT}")),
+        }
+    }
+}
+
+/// A request about the passes that include the request's title.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum PassAction {
+    List,
+    /// Covers the films that the collection has now.
+    Propose(PassTerms),
+    /// Applies to all of the signer's films in the pass.
+    SetConsent {
+        pass_id: String,
+        is_given: bool,
+    },
+    CreateVouchers {
+        pass_id: String,
+        count: u32,
+    },
+}

@@ -1,0 +1,154 @@
+// The passes that include a film: their terms, the owners' consents, and a form to propose one.
+
+import type { OwnedTitle } from "../../generated/studio";
+import {
+  DECIMAL_ERROR_TEXT,
+  describeDecimalError,
+  isAmbiguousPrice,
+  parseDecimal,
+} from "../../shared/decimal-input";
+import { createElement } from "../../shared/dom";
+import {
+  type Content,
+  createBadge,
+  createBlock,
+  createButton,
+  createCard,
+  createField,
+  createForm,
+  createSelect,
+  createTable,
+  createText,
+  formatDate,
+  saveFile,
+} from "../controls";
+import { type Listing, type Pass, sendCommand } from "../storefront";
+import type { ViewContext } from "./context";
+
+function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTMLElement {
+  const { session, refreshView } = context;
+  const hasConsent = pass.films.some((each) => each.title_id === film.id && each.has_consent);
+  const toggleConsent = async () => {
+    const command = { kind: "SetPassConsent", pass_id: pass.id, is_given: !hasConsent } as const;
+    await sendCommand(session, film.id, command);
+    await refreshView(
+      hasConsent ? "The sale has ended. Sold passes continue." : "You have agreed.",
+    );
+  };
+  const remainingCount = pass.voucher_count - pass.created_voucher_count;
+  const downloadVouchers = async () => {
+    const command = {
+      kind: "CreatePassVouchers",
+      pass_id: pass.id,
+      count: remainingCount,
+    } as const;
+    const { codes } = await sendCommand(session, film.id, command);
+    saveFile(new Blob([codes.join("\n")]), "vouchers.txt");
+    await refreshView("The codes are in vouchers.txt, and cannot be shown again.");
+  };
+  const href = `${session.storefrontUrl.href}?pass=${pass.id}`;
+  const rows = pass.films.map(({ name, filmmaker, share, has_consent: hasAgreed }) => [
+    createElement("bdi", {}, [name, filmmaker].filter(Boolean).join(" · ")),
+    share,
+    hasAgreed ? createBadge("Agreed", "ok") : createBadge("Not agreed", "warning"),
+  ]);
+  const dates = `from ${formatDate(pass.starts_at)} until ${formatDate(pass.ends_at)}`;
+  return createCard(
+    pass.name,
+    createBlock("row", pass.is_on_sale ? createBadge("On sale", "ok") : createBadge("Not on sale")),
+    createText(
+      `${pass.price} opens these films ${dates}, whatever their own prices and windows. Its proposer may give away ${pass.voucher_count} passes as vouchers.`,
+    ),
+    createTable(["Film", "Share", "Owner"], rows),
+    createBlock(
+      "row",
+      createButton(
+        hasConsent ? "Withdraw" : "Agree",
+        toggleConsent,
+        hasConsent ? "danger" : "primary",
+      ),
+      pass.is_proposer && remainingCount > 0
+        ? createButton(`Create ${remainingCount} vouchers`, downloadVouchers)
+        : "",
+      createElement("a", { className: "button", href, target: "_blank" }, "View in the storefront"),
+    ),
+  );
+}
+
+/** Returns the Unix time of the local midnight that is `dayCount` days after `date` begins. */
+function getMidnight(date: string, dayCount: number): number {
+  const time = new Date(`${date}T00:00`);
+  return time.setDate(time.getDate() + dayCount) / 1000;
+}
+
+function createProposalForm(
+  { session, refreshView }: ViewContext,
+  film: OwnedTitle,
+  listing: Listing,
+): HTMLElement {
+  const { currency } = listing;
+  const collection = createSelect(listing.details.collections.map((name) => [name, name] as const));
+  const price = createElement("input", { inputMode: "decimal", required: true });
+  const createDate = () =>
+    createElement("input", { type: "date", min: "2000-01-01", max: "2100-01-01", required: true });
+  const [firstDay, lastDay] = [createDate(), createDate()];
+  const vouchers = createElement("input", { type: "number", min: "0", max: "100000", value: "0" });
+  const propose = async () => {
+    const priceError = isAmbiguousPrice(price.value, currency)
+      ? DECIMAL_ERROR_TEXT
+      : describeDecimalError(price);
+    if (priceError) {
+      throw new Error(`Price: ${priceError}`);
+    }
+    await sendCommand(session, film.id, {
+      kind: "ProposePass",
+      collection: collection.value,
+      price: String(parseDecimal(price.value)),
+      currency,
+      starts_at: getMidnight(firstDay.value, 0),
+      ends_at: getMidnight(lastDay.value, 1),
+      voucher_count: Number(vouchers.value),
+    });
+    await refreshView(
+      "Proposed. Ask the other owners to agree under Passes on their films' pages.",
+    );
+  };
+  return createCard(
+    "Propose a pass",
+    createForm(
+      "Propose",
+      propose,
+      createBlock(
+        "grid",
+        createField("Collection", collection),
+        createField(`Price in ${currency}`, price),
+        createField("Vouchers", vouchers),
+        createField("First day", firstDay),
+        createField("Last day", lastDay),
+      ),
+      createText(
+        "The pass has the films that the collection has now, and its price is divided equally among them. Days are in this computer's time zone. Nothing can be changed later.",
+        "muted small",
+      ),
+    ),
+  );
+}
+
+export async function createPasses(context: ViewContext, film: OwnedTitle): Promise<Content[]> {
+  const { listing } = await sendCommand(context.session, film.id, { kind: "GetSummary" });
+  const passes = listing
+    ? (await sendCommand(context.session, film.id, { kind: "ListPasses" })).passes
+    : [];
+  return [
+    createText(
+      "A pass opens a collection of several members' films for one payment. It is on sale while every owner agrees, and every film is published, plays and has no premiere ahead.",
+    ),
+    ...passes.map((pass) => createPassCard(context, film, pass)),
+    listing?.details.collections.length
+      ? createProposalForm(context, film, listing)
+      : createText(
+          "To propose one, publish this film in a collection under Storefront.",
+          "empty-state",
+        ),
+  ];
+}
