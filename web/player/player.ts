@@ -27,6 +27,7 @@ import {
 } from "./messages";
 import { type OverlayContent, renderOverlay } from "./overlay";
 import { findChapter, Playback } from "./playback";
+import { createPosition, syncPosition } from "./position-sync";
 import { type ConnectionMode, getConnectionMode, initializePreferences } from "./preferences";
 import { Premiere } from "./premiere";
 import { findPreferredTracks } from "./preferred-languages";
@@ -156,6 +157,11 @@ export class Player {
     const previousMode = reloadState === null ? undefined : (reloadState.mode ?? "relay");
     initializePreferences(() => this.#handleModeChange(), previousMode);
     if (titleId !== null) {
+      syncPosition(titleId, this.#video, () =>
+        this.#isActivated && this.#state?.access.keeps_position && this.#title && this.#playback
+          ? createPosition(this.#title, this.#playback.getTime())
+          : undefined,
+      );
       watchTitleState(
         () => this.#state,
         () => this.#refresh(),
@@ -363,7 +369,9 @@ export class Player {
     };
     const linkedS = parseLinkedTime() ?? Infinity;
     this.#isStartLinked = linkedS < title.duration_s;
-    this.#resumeS = this.#isStartLinked ? linkedS : findResumeTime(title);
+    this.#resumeS = this.#isStartLinked
+      ? linkedS
+      : findResumeTime(title, this.#state?.access.position);
     this.#menus.preferTracks(loadProgress(title) ?? findPreferredTracks(title));
     const startS = reloadState?.positionS ?? this.#premiere.findJoiningTime() ?? this.#resumeS;
     const playback = new Playback(this.#video, title, handleLoadError, startS);

@@ -1,6 +1,7 @@
-// Where the viewer stopped in each film, and with which tracks. It stays in this browser.
+// Where the viewer stopped in each film, and with which tracks.
 
 import type { TitleView } from "../generated/viewer";
+import type { Position } from "../shared/rentals";
 import { readItem, writeItem } from "../shared/storage";
 import { findChapter } from "./playback";
 
@@ -16,6 +17,8 @@ export interface TrackNames {
 
 export interface Progress extends TrackNames {
   positionS: number;
+  /** Unix seconds. Releases before 0.4.0 omit it. */
+  savedAt?: number;
 }
 
 /** What this page saved last. Saving it again would overwrite the progress of another tab. */
@@ -38,13 +41,16 @@ export function saveProgress(title: TitleView, tracks: TrackNames, timeS: number
   const progress = { ...tracks, positionS: Math.max(Math.floor(timeS), chapterStartS) };
   if (JSON.stringify(progress) !== savedText) {
     savedText = JSON.stringify(progress);
-    writeItem(getStorageKey(title), progress);
+    writeItem(getStorageKey(title), { ...progress, savedAt: Date.now() / 1000 });
   }
 }
 
-/** Returns the saved position if it is inside an unlocked part of the film. */
-export function findResumeTime(title: TitleView): number | undefined {
-  const timeS = loadProgress(title)?.positionS ?? 0;
+/** Returns the later of this browser's position and the storefront's, if it is in an unlocked part. */
+export function findResumeTime(title: TitleView, stored?: Position | null): number | undefined {
+  const local = loadProgress(title);
+  const isStoredLater =
+    stored?.duration_s === Math.round(title.duration_s) && stored.saved_at > (local?.savedAt ?? 0);
+  const timeS = isStoredLater ? stored.position_s : (local?.positionS ?? 0);
   const isUnlocked = title.chapters.some(
     (chapter) => chapter.is_unlocked && chapter.start_s <= timeS && timeS < chapter.end_s,
   );

@@ -4,7 +4,7 @@ import { createElement } from "./dom";
 import { fetchJson } from "./http";
 import { translate } from "./translate";
 
-type Branding = { site_name: string } & Record<
+type Branding = { site_name: string; has_receipts: boolean } & Record<
   "stylesheet_url" | "terms_url" | "privacy_url" | "support_url" | "volunteer_url",
   string | null
 >;
@@ -49,6 +49,7 @@ export function applyBranding(): void {
         document.head.append(createElement("link", { rel: "stylesheet", href }));
       }
       showLinks(branding);
+      document.body.classList.toggle("has-receipts", branding.has_receipts);
     },
     () => undefined,
   );

@@ -43,9 +43,9 @@ export async function fetchJson<T>(url: string, options?: RequestInit): Promise<
   })) as T;
 }
 
-export function postJson<T>(url: string, body: object): Promise<T> {
+export function postJson<T>(url: string, body: object, options?: RequestInit): Promise<T> {
   const headers = { "Content-Type": "application/json" };
-  return fetchJson(url, { method: "POST", headers, body: JSON.stringify(body) });
+  return fetchJson(url, { ...options, method: "POST", headers, body: JSON.stringify(body) });
 }
 
 /** Returns the `router_urls` of the configuration file at `url`. */

@@ -3,6 +3,7 @@
 import { createElement } from "./dom";
 import { formatError } from "./format";
 import { translateOfferLabel } from "./labels";
+import { createReceiptForm } from "./receipt-form";
 import { describeOffer, describeTerms } from "./rental-text";
 import {
   cancelCheckout,
@@ -38,9 +39,19 @@ export class OfferDialog {
       { className: "button", onclick },
       translate("Close"),
     );
+    const receiptForm = createReceiptForm();
+    // A viewer who types an address and then pays expects a receipt.
+    receiptForm.onchange = () => receiptForm.checkValidity() && receiptForm.requestSubmit();
     this.#dialog.setAttribute("aria-labelledby", this.#heading.id);
     this.#dialog.append(
-      createElement("div", { className: "stack" }, this.#heading, this.#list, closeButton),
+      createElement(
+        "div",
+        { className: "stack" },
+        this.#heading,
+        this.#list,
+        receiptForm,
+        closeButton,
+      ),
     );
     document.body.append(this.#dialog);
   }

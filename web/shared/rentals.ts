@@ -73,6 +73,13 @@ export interface Rental extends RentalTimes {
   state: "active" | "expired" | "refunded" | "revoked" | "unavailable" | "canceled";
 }
 
+export interface Position {
+  position_s: number;
+  duration_s: number;
+  /** Unix seconds, by the clock of the device that saved it. */
+  saved_at: number;
+}
+
 export interface Access {
   /** One link to everything that the viewer may watch of `revision`. */
   link: string | null;
@@ -91,6 +98,9 @@ export interface Access {
   pending_offers: string[];
   /** What paid chapters take off the film's price, and the price that remains. */
   film_credit: { amount: string; price: string | null } | null;
+  /** A rental has had a receipt, so the storefront keeps where the viewer stopped. */
+  keeps_position: boolean;
+  position: Position | null;
   is_refund_due: boolean;
   /** The message for the `refusal` parameter. */
   refusal: string | null;

@@ -3,6 +3,7 @@
 import { getElement, setText } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { fetchJson, postJson } from "../shared/http";
+import { createReceiptForm } from "../shared/receipt-form";
 import { translate } from "../shared/translate";
 
 const FRAGMENT_PREFIX = "#rentals=";
@@ -14,7 +15,11 @@ export async function showRecoveryLink(): Promise<void> {
   input.onfocus = () => input.select();
   const query = `subject=${encodeURIComponent(translate("My film rentals"))}&body=${encodeURIComponent(input.value)}`;
   getElement("recovery-email", HTMLAnchorElement).href = `mailto:?${query}`;
-  getElement("recovery", HTMLElement).hidden = false;
+  const section = getElement("recovery", HTMLElement);
+  if (section.hidden) {
+    section.append(createReceiptForm());
+    section.hidden = false;
+  }
 }
 
 /** Asks first, because the link's owner also gains this browser's rentals. */

@@ -5,11 +5,15 @@ import { mkdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 
+import { auditPage } from "./support/audit.js";
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
 import { runProgram } from "./support/fixture.js";
+import { startMailServer } from "./support/mail.js";
+import { seekTo, startWatching } from "./support/player.js";
 import { restartStorefront } from "./support/storefront.js";
+import { waitUntil } from "./support/wait.js";
 
 const NAME = 'Harbour <img src=x onerror="document.body.remove()">';
 
@@ -81,6 +85,47 @@ test("the private link opens the rentals on a second device and after cookies ar
       .click();
     await restored.getByRole("link", { name: "Watch now" }).waitFor();
   }
+});
+
+test("a receipt follows a voucher, and its link restores the rental and the position", async () => {
+  const { url, mails } = await startMailServer(cluster);
+  const options = ["--smtp-url", url, "--mail-from=Navalia <films@example.org>"];
+  await restartStorefront(cluster, ...options, "--public-url", cluster.urls.storefront);
+  const laptop = await launchProfile(cluster, "laptop");
+  const buyer = await openPage(laptop, `${cluster.urls.storefront}?title=${titleId}`);
+  await buyer.setViewportSize({ width: 360, height: 740 });
+  await buyer.getByRole("button", { name: "Rent Whole film" }).click();
+  await buyer.getByLabel("Email address for receipts").fill("ana@localhost");
+  await buyer.getByRole("button", { name: "Send me receipts" }).click();
+  await buyer.getByText("This is not an email address.").waitFor();
+  await buyer.getByLabel("Email address for receipts").fill("ana@example.org");
+  await buyer
+    .getByPlaceholder("Voucher code")
+    .fill((await cluster.runCommand("voucher", titleId)).codes[0]);
+  await buyer.getByText("go to ana@example.org").waitFor();
+  await auditPage(buyer, "receipt-dialog");
+  await buyer.keyboard.press("Enter");
+  const mail = await waitUntil("the receipt arrives", () => mails[0]);
+  assert.deepEqual(
+    [mail.recipients, mail.subject],
+    [["ana@example.org"], "Your receipt · Blindcast"],
+  );
+  assert.ok(mail.text.includes(NAME) && mail.text.includes("Voucher"), mail.text);
+
+  const player = await startWatching(laptop, `${cluster.urls.storefront}player/?title=${titleId}`);
+  await seekTo(player, 50);
+  await Promise.all([player.waitForResponse(/position$/), player.keyboard.press("k")]);
+  await laptop.close();
+  const tablet = await openPage(
+    await launchProfile(cluster, "tablet"),
+    /http\S+/.exec(mail.text)[0],
+  );
+  await tablet.getByRole("button", { name: "Open my rentals" }).click();
+  await tablet.getByRole("region", { name: "Your rentals", exact: true }).getByText(NAME).click();
+  await tablet.getByRole("link", { name: "Watch now" }).click();
+  await tablet.getByRole("button", { name: /Resume at 0:5\d/ }).waitFor();
+  await tablet.context().close();
+  assert.equal(mails.length, 1);
 });
 
 test("shows right-to-left text, the filmmaker and the cooperative's branding", async () => {

@@ -10,6 +10,7 @@ mod cluster;
 mod error;
 mod failed_reads;
 mod http;
+mod mail;
 mod maintenance;
 mod metrics;
 mod owner;

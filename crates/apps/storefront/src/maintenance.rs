@@ -28,6 +28,8 @@ const JOB_INTERVAL: Duration = Duration::from_secs(1);
 /// Well below the shortest outage, so that a quick restart is none.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 
+const RECEIPT_INTERVAL: Duration = Duration::from_secs(3);
+
 const REFUND_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs start at multiples of it, so that a month's statement is complete soon after its end.
@@ -299,6 +301,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
         .await),
         repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations(None).await),
         repeat_job("refund", REFUND_INTERVAL, async || send_refunds(&storefront).await),
+        repeat_job("receipt", RECEIPT_INTERVAL, async || storefront.send_receipts().await),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
         repeat_job("expiry", JOB_INTERVAL, async || {
@@ -312,7 +315,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             // Each run adds to the uptime, which concurrent instances must count once.
             let prune_rows =
                 move |store: &Store| match store.acquire_lease("pruning", instance, interval_s)? {
-                    true => store.prune_rows(interval_s),
+                    true => store.prune_rows(interval_s).and_then(|()| store.prune_addresses()),
                     false => Ok(()),
                 };
             database.transact(prune_rows).await

@@ -14,6 +14,7 @@ use reqwest::Url;
 
 use crate::{
     http::{create_router, serve_connections},
+    mail::{MailOptions, Mailer},
     maintenance::run_maintenance,
     metrics::Metrics,
     site::SiteOptions,
@@ -83,6 +84,8 @@ pub struct ServerOptions {
     stripe_api_url: Url,
     #[command(flatten)]
     site: SiteOptions,
+    #[command(flatten)]
+    mail: MailOptions,
 }
 
 pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> anyhow::Result<()> {
@@ -115,6 +118,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         instance: InstanceId::generate(),
         client_config,
         router_session: Default::default(),
+        mailer: Mailer::from_options(options.mail, options.public_url.as_ref())?,
         public_url: options.public_url,
         trusted_proxies: options.trusted_proxies,
         releases: Default::default(),

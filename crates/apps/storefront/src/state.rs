@@ -14,6 +14,7 @@ use reqwest::Url;
 use crate::{
     clock::ClockMonitor,
     failed_reads::FailedReads,
+    mail::Mailer,
     release::Releases,
     revision::RevisionId,
     site::SiteOptions,
@@ -34,6 +35,7 @@ pub(crate) struct Storefront {
     pub(crate) checkout_url: Option<Url>,
     pub(crate) webhook_secret: Option<WebhookSecret>,
     pub(crate) stripe: Option<Stripe>,
+    pub(crate) mailer: Option<Mailer>,
     pub(crate) site: SiteOptions,
     pub(crate) status: Mutex<Status>,
 }
@@ -63,6 +65,7 @@ pub(crate) struct Status {
     pub(crate) unsaved_denials: BTreeMap<(TitleId, RevisionId), Option<String>>,
     pub(crate) failed_reads: FailedReads,
     pub(crate) refund_error: Option<String>,
+    pub(crate) mail_error: Option<String>,
     pub(crate) reconciliation_error: Option<String>,
     pub(crate) clock: ClockMonitor,
 }

@@ -15,6 +15,7 @@ pub(super) async fn get_health(State(storefront): SharedState) -> (StatusCode, S
         storage_error.map(|error| error.to_string()),
         status.router_error.clone(),
         status.refund_error.clone(),
+        status.mail_error.clone(),
         status.reconciliation_error.clone(),
         status
             .clock

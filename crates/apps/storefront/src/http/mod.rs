@@ -11,6 +11,7 @@ mod passes;
 mod payment;
 mod player_policy;
 mod previews;
+mod receipts;
 mod rent;
 mod session;
 mod showing;
@@ -31,6 +32,7 @@ use blindcast_listing::MAX_POSTER_LENGTH;
 use extract::SharedState;
 pub(crate) use listener::serve_connections;
 use serde_json::{Value, json};
+pub(crate) use session::create_viewer;
 use tower_http::{services::ServeDir, timeout::TimeoutLayer};
 #[cfg(test)]
 pub(crate) use {browse::summarize_title, rent::describe_viewer_titles};
@@ -83,6 +85,8 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/recovery", get(session::get_recovery_code).post(session::redeem_recovery_code))
         .route("/api/passes", get(passes::list_passes))
         .route("/api/passes/{pass}", get(passes::get_pass))
+        .route("/api/receipts", post(receipts::set_address))
+        .route("/api/titles/{title}/position", post(receipts::save_position))
         .route("/api/rentals", get(rent::list_rentals))
         .route("/api/offers/{offer}/claim", post(rent::claim_offer))
         .route(
@@ -186,5 +190,7 @@ async fn get_config(State(storefront): SharedState) -> Json<Value> {
 }
 
 async fn get_branding(State(storefront): SharedState) -> Json<Value> {
-    Json(storefront.site.describe_site(&storefront.client_config.list_router_urls()))
+    let mut reply = storefront.site.describe_site(&storefront.client_config.list_router_urls());
+    reply["has_receipts"] = json!(storefront.mailer.is_some());
+    Json(reply)
 }

@@ -225,6 +225,7 @@ fn describe_access(
     let included = store.list_included_subtitles(&current_rentals, current_id)?.into_iter();
     let ended = access.ended_rentals.iter().map(|rental| describe_rental(store, rental));
     let pending = store.list_pending_orders(viewer, title_id)?;
+    let keeps_position = store.keeps_position(viewer, title_id)?;
     let link = access.link.as_ref().map(|(link, _)| link).filter(|_| has_link);
     let claims = link.map(|link| link.ticket.get_unverified_claims());
     let waiting_room = match access.waiting_room.as_ref().filter(|_| has_link) {
@@ -246,6 +247,8 @@ fn describe_access(
         "ended_rentals": ended.collect::<ApiResult<Vec<_>>>()?,
         "pending_offers": pending.iter().map(|order| order.offer.to_string()).collect::<Vec<_>>(),
         "film_credit": describe_credit(store, viewer, title_id)?,
+        "keeps_position": keeps_position,
+        "position": keeps_position.then(|| store.find_position(viewer, title_id)).transpose()?,
         "is_refund_due": store.has_due_refund(viewer, title_id)?,
     }))
 }

@@ -52,7 +52,7 @@ fn hash_token(token: Token) -> ViewerId {
 }
 
 /// Returns a new viewer and its token, for [`TOKEN_HEADER`].
-pub(super) fn create_viewer() -> (ViewerId, String) {
+pub(crate) fn create_viewer() -> (ViewerId, String) {
     let token = rand::random();
     (hash_token(token), hex::encode(token))
 }

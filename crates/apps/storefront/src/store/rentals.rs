@@ -28,6 +28,8 @@ pub(crate) struct Rental {
     pub(crate) showing_id: Option<u64>,
     /// The pass that includes it. It then plays only from `starts_at`.
     pub(crate) pass_id: Option<String>,
+    #[serde(skip)]
+    pub(super) has_receipt: bool,
     pub(crate) is_revoked: bool,
     #[serde(skip)]
     pub(crate) revision_id: RevisionId,
@@ -64,6 +66,7 @@ impl Rental {
             is_waiting: row.get("is_waiting")?,
             showing_id: row.get("showing_id")?,
             pass_id: row.get("pass_id")?,
+            has_receipt: row.get("has_receipt")?,
             is_revoked: row.get("is_revoked")?,
             revision_id: row.get("revision_id")?,
             public_id: parse_column(row, "public_id")?,

@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 29] = [
+pub(super) const TABLES: [(&str, &str); 32] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -41,6 +41,9 @@ pub(super) const TABLES: [(&str, &str); 29] = [
     ("pass_films", "pass_id, position"),
     ("pass_vouchers", "code_hash"),
     ("refund_parts", "order_id, refund_key"),
+    ("receipt_addresses", "viewer"),
+    ("sent_mails", "link_viewer"),
+    ("positions", "viewer, title_id"),
     ("revocations", "title_id, public_id"),
     ("viewer_aliases", "viewer"),
     ("televisions", "code"),

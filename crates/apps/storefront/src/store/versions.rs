@@ -180,6 +180,7 @@ impl Store<'_> {
                 is_waiting: false,
                 showing_id: None,
                 pass_id: None,
+                has_receipt: false,
                 is_revoked: false,
                 revision_id,
                 public_id: RentalId([0; 16]),

@@ -31,6 +31,12 @@ impl Store<'_> {
         for sql in [
             "UPDATE rentals SET viewer = ?2 WHERE viewer = ?1",
             "UPDATE orders SET viewer = ?2 WHERE viewer = ?1",
+            "DELETE FROM positions WHERE viewer = ?1
+                AND title_id IN (SELECT title_id FROM positions WHERE viewer = ?2)",
+            "UPDATE positions SET viewer = ?2 WHERE viewer = ?1",
+            "DELETE FROM receipt_addresses WHERE viewer = ?1
+                AND EXISTS (SELECT 1 FROM receipt_addresses WHERE viewer = ?2)",
+            "UPDATE receipt_addresses SET viewer = ?2 WHERE viewer = ?1",
             "UPDATE viewer_aliases SET target = ?2 WHERE target = ?1",
             "INSERT INTO viewer_aliases VALUES (?1, ?2)",
         ] {

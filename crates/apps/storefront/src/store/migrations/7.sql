@@ -137,3 +137,26 @@ CREATE TABLE refund_parts (
     created_at INTEGER NOT NULL,
     PRIMARY KEY (order_id, refund_key)
 ) STRICT;
+
+ALTER TABLE rentals ADD has_receipt INTEGER NOT NULL DEFAULT 0;
+CREATE TABLE receipt_addresses (
+    viewer BLOB PRIMARY KEY,
+    address TEXT NOT NULL,
+    language TEXT NOT NULL,
+    given_at INTEGER NOT NULL,
+    -- Until then, a receipt is being sent or has failed.
+    retry_at INTEGER NOT NULL
+) STRICT;
+
+-- The attempts of the last day, each with the hash of its link's token.
+CREATE TABLE sent_mails (link_viewer BLOB PRIMARY KEY, address_hash BLOB NOT NULL, sent_at INTEGER NOT NULL) STRICT;
+CREATE INDEX mails_by_address ON sent_mails (address_hash);
+
+CREATE TABLE positions (
+    viewer BLOB NOT NULL,
+    title_id TEXT NOT NULL,
+    position_s INTEGER NOT NULL,
+    duration_s INTEGER NOT NULL,
+    saved_at INTEGER NOT NULL,
+    PRIMARY KEY (viewer, title_id)
+) STRICT;

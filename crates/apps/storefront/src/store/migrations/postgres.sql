@@ -156,7 +156,8 @@ CREATE TABLE rentals (
     is_waiting BOOLEAN NOT NULL DEFAULT FALSE,
     start_sequence BIGINT NOT NULL DEFAULT 0,
     showing_id BIGINT,
-    pass_id TEXT COLLATE "C"
+    pass_id TEXT COLLATE "C",
+    has_receipt BOOLEAN NOT NULL DEFAULT FALSE
 );
 CREATE INDEX rentals_by_viewer ON rentals (viewer, title_id);
 CREATE INDEX rentals_by_expiry ON rentals (expires_at);
@@ -267,6 +268,26 @@ CREATE TABLE refund_parts (
     amount BIGINT NOT NULL,
     created_at BIGINT NOT NULL,
     PRIMARY KEY (order_id, refund_key)
+);
+
+CREATE TABLE receipt_addresses (
+    viewer BYTEA PRIMARY KEY,
+    address TEXT NOT NULL,
+    language TEXT NOT NULL,
+    given_at BIGINT NOT NULL,
+    retry_at BIGINT NOT NULL
+);
+
+CREATE TABLE sent_mails (link_viewer BYTEA PRIMARY KEY, address_hash BYTEA NOT NULL, sent_at BIGINT NOT NULL);
+CREATE INDEX mails_by_address ON sent_mails (address_hash);
+
+CREATE TABLE positions (
+    viewer BYTEA NOT NULL,
+    title_id TEXT COLLATE "C" NOT NULL,
+    position_s BIGINT NOT NULL,
+    duration_s BIGINT NOT NULL,
+    saved_at BIGINT NOT NULL,
+    PRIMARY KEY (viewer, title_id)
 );
 
 CREATE TABLE revocations (

@@ -10,6 +10,7 @@ mod outages;
 mod passes;
 mod payments;
 mod publishing;
+mod receipts;
 mod refunds;
 mod rentals;
 mod revocations;

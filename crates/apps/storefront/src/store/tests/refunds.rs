@@ -193,6 +193,7 @@ fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Sto
         checkout_url: None,
         webhook_secret: None,
         stripe: Some(stripe.unwrap()),
+        mailer: None,
         site: Default::default(),
         status: Default::default(),
     }

@@ -1,0 +1,196 @@
+//! Viewers' email addresses, the receipts that are due to them, and their playback positions.
+
+use std::collections::BTreeSet;
+
+use blindcast_format::TitleId;
+use blindcast_listing::Scope;
+use serde::{Deserialize, Serialize};
+
+use super::{rentals::Rental, shares::get_paid_order_id, transaction::Store, viewers::ViewerId};
+use crate::error::{ApiError, ApiResult};
+
+/// Seconds for which an address is kept. A bank debit can take this long.
+pub(super) const ADDRESS_LIFETIME_S: u64 = 14 * 24 * 3600;
+
+/// Anyone can give an address, so the oldest beyond this count are deleted.
+const MAX_ADDRESS_COUNT: u64 = 100_000;
+
+/// Attempts for each address. Further purchases wait, and then share one receipt.
+pub(super) const MAX_DAILY_MAIL_COUNT: u64 = 10;
+const DAY_S: u64 = 24 * 3600;
+
+/// Seconds after which a receipt is sent again if its delivery was not confirmed.
+pub(super) const RETRY_DELAY_S: u64 = 300;
+
+/// Is true for a row of `rentals` that no receipt has named.
+const UNMAILED_CONDITION: &str = "source != 'free' AND NOT is_revoked AND NOT has_receipt";
+
+/// A payment or a voucher.
+pub(crate) struct Purchase {
+    pub(crate) name: String,
+    pub(crate) created_at: u64,
+    /// The order's ID and its price, or `None` for a voucher.
+    pub(crate) payment: Option<(String, String)>,
+}
+
+pub(crate) struct Receipt {
+    pub(crate) viewer: ViewerId,
+    pub(crate) address: String,
+    pub(crate) language: String,
+    pub(crate) purchases: Vec<Purchase>,
+    pub(crate) rental_ids: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    position_s: u32,
+    /// Tells the film's cuts apart.
+    duration_s: u32,
+    /// By the clock of the viewer's device.
+    saved_at: u32,
+}
+
+impl Store<'_> {
+    pub(crate) fn set_receipt_address(
+        &self,
+        viewer: ViewerId,
+        address: &str,
+        language: &str,
+    ) -> ApiResult<()> {
+        self.refuse_television(viewer)?;
+        let sql = "INSERT INTO receipt_addresses VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (viewer)
+            DO UPDATE SET address = ?2, language = ?3, given_at = ?4";
+        self.execute(sql, (self.resolve_viewer(viewer)?.0, address, language, self.now_s)).map(drop)
+    }
+
+    /// Returns viewers with an address and a purchase that no receipt has named.
+    pub(crate) fn list_receipt_viewers(&self, limit: usize) -> ApiResult<Vec<ViewerId>> {
+        let sql = format!(
+            "SELECT viewer FROM receipt_addresses WHERE retry_at <= ? AND (SELECT 1 FROM rentals
+                WHERE rentals.viewer = receipt_addresses.viewer AND {UNMAILED_CONDITION} LIMIT 1) = 1 LIMIT ?"
+        );
+        self.query_rows(&sql, (self.now_s, limit), |row| row.get(0).map(ViewerId))
+    }
+
+    fn hash_address(&self, address: &str) -> [u8; 32] {
+        // Most providers deliver `name+anything` to `name`.
+        let (name, domain) = address.rsplit_once('@').unwrap_or_default();
+        let mailbox = format!("{}@{domain}", name.split('+').next().unwrap_or(name)).to_lowercase();
+        *self.compute_mac("blindcast v1 receipt address", mailbox.as_bytes()).as_bytes()
+    }
+
+    fn describe_purchase(&self, rental: &Rental) -> ApiResult<Purchase> {
+        let name = match &rental.pass_id {
+            Some(id) => self.get_pass(id)?.terms.collection,
+            None => {
+                let name = self.get_title(rental.title_id)?.listing.name;
+                let label =
+                    rental.scope.create_label(&self.get_revision(rental.revision_id)?.metadata);
+                if rental.scope == Scope::Film { name } else { format!("{name} ({label})") }
+            }
+        };
+        let sql = "SELECT id FROM orders WHERE rental_id = ?";
+        let order_id = self.query_rows(sql, [rental.id], |row| row.get::<String>(0))?.pop();
+        let order = order_id.map(|id| self.get_order(get_paid_order_id(&id))).transpose()?;
+        let payment = order
+            .map(|order| order.payment)
+            .map(|payment| (payment.order_id, payment.amount.format_price(&payment.currency)));
+        Ok(Purchase { name, created_at: rental.created_at, payment })
+    }
+
+    /// Returns the viewer's due receipt, unless another instance is sending it or its address has
+    /// had too many. The token of `link_viewer` then names the viewer.
+    pub(crate) fn start_receipt(
+        &self,
+        viewer: ViewerId,
+        link_viewer: ViewerId,
+    ) -> ApiResult<Option<Receipt>> {
+        let sql =
+            "UPDATE receipt_addresses SET retry_at = ?2 + ?3 WHERE viewer = ?1 AND retry_at <= ?2
+            RETURNING address, language";
+        let mut rows: Vec<(String, String)> =
+            self.query_rows(sql, (viewer.0, self.now_s, RETRY_DELAY_S), |row| {
+                Ok((row.get(0)?, row.get(1)?))
+            })?;
+        let Some((address, language)) = rows.pop() else { return Ok(None) };
+        let sql = "SELECT count(*) FROM sent_mails WHERE address_hash = ? AND sent_at + ? > ?";
+        let mail_count: u64 =
+            self.query_value(sql, (self.hash_address(&address), DAY_S, self.now_s))?;
+        let sql =
+            format!("SELECT * FROM rentals WHERE viewer = ? AND {UNMAILED_CONDITION} ORDER BY id");
+        let mut rentals = self.query_rows(&sql, [viewer.0], Rental::from_row)?;
+        if mail_count >= MAX_DAILY_MAIL_COUNT || rentals.is_empty() {
+            return Ok(None);
+        }
+        let rental_ids = rentals.iter().map(|rental| rental.id).collect();
+        let mut pass_ids = BTreeSet::new();
+        rentals.retain(|rental| rental.pass_id.clone().is_none_or(|id| pass_ids.insert(id)));
+        let purchases = rentals
+            .iter()
+            .map(|rental| self.describe_purchase(rental))
+            .collect::<ApiResult<_>>()?;
+        self.execute("INSERT INTO viewer_aliases VALUES (?, ?)", (link_viewer.0, viewer.0))?;
+        let sql = "INSERT INTO sent_mails VALUES (?, ?, ?)";
+        self.execute(sql, (link_viewer.0, self.hash_address(&address), self.now_s))?;
+        Ok(Some(Receipt { viewer, address, language, purchases, rental_ids }))
+    }
+
+    /// Records that the mail server has accepted `receipt`.
+    pub(crate) fn finish_receipt(&self, receipt: &Receipt) -> ApiResult<()> {
+        for id in &receipt.rental_ids {
+            self.execute("UPDATE rentals SET has_receipt = TRUE WHERE id = ?", [id])?;
+        }
+        let viewer = self.resolve_viewer(receipt.viewer)?;
+        self.execute("UPDATE receipt_addresses SET retry_at = 0 WHERE viewer = ?", [viewer.0])
+            .map(drop)
+    }
+
+    pub(crate) fn prune_addresses(&self) -> ApiResult<()> {
+        self.execute("DELETE FROM sent_mails WHERE sent_at + ? <= ?", (DAY_S, self.now_s))?;
+        let sql = "DELETE FROM receipt_addresses WHERE given_at + ? <= ?
+            OR given_at <= (SELECT given_at FROM receipt_addresses ORDER BY given_at DESC LIMIT 1 OFFSET ?)";
+        self.execute(sql, (ADDRESS_LIFETIME_S, self.now_s, MAX_ADDRESS_COUNT)).map(drop)
+    }
+
+    /// Only a viewer who has had a receipt has asked for rentals that follow them between devices.
+    pub(crate) fn keeps_position(&self, viewer: ViewerId, title_id: TitleId) -> ApiResult<bool> {
+        Ok(self
+            .list_viewer_rentals(viewer, Some(title_id))?
+            .iter()
+            .any(|rental| rental.has_receipt))
+    }
+
+    pub(crate) fn find_position(
+        &self,
+        viewer: ViewerId,
+        title_id: TitleId,
+    ) -> ApiResult<Option<Position>> {
+        let sql = "SELECT position_s, duration_s, saved_at FROM positions WHERE viewer = ? AND title_id = ?";
+        let mut rows =
+            self.query_rows(sql, (self.resolve_viewer(viewer)?.0, title_id.to_string()), |row| {
+                Ok(Position {
+                    position_s: row.get(0)?,
+                    duration_s: row.get(1)?,
+                    saved_at: row.get(2)?,
+                })
+            })?;
+        Ok(rows.pop())
+    }
+
+    pub(crate) fn save_position(
+        &self,
+        viewer: ViewerId,
+        title_id: TitleId,
+        position: Position,
+    ) -> ApiResult<()> {
+        if !self.keeps_position(viewer, title_id)? {
+            return Err(ApiError::NotFound("rental with a receipt"));
+        }
+        let Position { position_s, duration_s, saved_at } = position;
+        let sql = "INSERT INTO positions VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT (viewer, title_id)
+            DO UPDATE SET position_s = ?3, duration_s = ?4, saved_at = ?5";
+        let viewer = self.resolve_viewer(viewer)?;
+        self.execute(sql, (viewer.0, title_id.to_string(), position_s, duration_s, saved_at))
+            .map(drop)
+    }
+}

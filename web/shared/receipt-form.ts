@@ -1,0 +1,33 @@
+// The form in which a viewer gives an email address. It appears only if the storefront sends mail.
+
+import { createElement } from "./dom";
+import { formatError } from "./format";
+import { postJson } from "./http";
+import { getLanguage, translate } from "./translate";
+
+export function createReceiptForm(): HTMLFormElement {
+  const input = createElement("input", { type: "email", autocomplete: "email", required: true });
+  const status = createElement("p", { className: "notice small", role: "status" });
+  const label = createElement(
+    "label",
+    { className: "field" },
+    translate("Email address for receipts (optional)"),
+    input,
+  );
+  const button = createElement("button", { className: "button" }, translate("Send me receipts"));
+  const form = createElement("form", { className: "receipt-form" }, label, button, status);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const address = input.value;
+    postJson("/api/receipts", { address, language: getLanguage() }).then(
+      () => {
+        status.textContent = translate(
+          "Receipts for your payments and vouchers go to {address} for 14 days. Their link opens your rentals on any device, where you stopped.",
+          { address },
+        );
+      },
+      (error: unknown) => (status.textContent = formatError(error)),
+    );
+  };
+  return form;
+}
