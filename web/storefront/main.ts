@@ -14,14 +14,13 @@ import { showTelevisions } from "./televisions";
 import { TitlePage } from "./title";
 
 const parameters = new URLSearchParams(location.search);
-const titleId = parameters.get("title");
+const [titleId, passId] = [parameters.get("title"), parameters.get("pass")];
 
 function showView(): Promise<void> {
   const code = parameters.get("tv");
   if (code !== null) {
     return showTelevisions(code);
   }
-  const passId = parameters.get("pass");
   if (passId !== null) {
     return showPass(passId, parameters.get("refusal"));
   }
@@ -31,6 +30,10 @@ function showView(): Promise<void> {
 }
 
 removeScriptError();
+// Its form would repeat the fields of the offers' dialog.
+if (passId === null) {
+  getElement("pass", HTMLElement).remove();
+}
 applyBranding();
 offerRestoration();
 if (parameters.has("embed")) {

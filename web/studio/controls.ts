@@ -50,8 +50,10 @@ export function createTable(headings: string[], rows: Content[][]): HTMLElement 
     createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   const body = createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells)));
   const head = createElement("thead", {}, createRow("th", headings));
-  return createBlock(
-    "table-scroll",
+  // The keyboard can scroll a table that is wider than the page.
+  return createElement(
+    "div",
+    { className: "table-scroll", tabIndex: 0 },
     createElement("table", { className: "data-table" }, head, body),
   );
 }

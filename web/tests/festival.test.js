@@ -166,6 +166,8 @@ test("the end of a film invites to volunteer, and that page leads back", async (
   assert.equal(await volunteer.getByLabel("Traffic a day (GB)").inputValue(), "9");
   await volunteer.locator("#quota-bytes").getByText("2.0 GB").waitFor();
   await volunteer.getByText(/This tab keeps [\d.]+ minutes of film/).waitFor();
+  // Its speed test has sent megabytes, but no film.
+  await volunteer.getByText("It has delivered 0 minutes").waitFor();
   await auditSizes(volunteer, "volunteer");
   const backLink = volunteer.getByRole("link", { name: "Back to the films" });
   assert.equal(await backLink.getAttribute("href"), cluster.urls.storefront);
@@ -231,7 +233,7 @@ test("a pass needs each owner's consent, opens its films, and refunds the share 
   await page.getByRole("link", { name: "Watch now" }).waitFor();
 
   const codes = await readFile(
-    await saveDownload(studio, "Create 1 vouchers", join(cluster.directory, "codes")),
+    await saveDownload(studio, "Create the vouchers (1)", join(cluster.directory, "codes")),
     "utf8",
   );
   const guest = await openPage(await launchProfile(cluster, "press"), session.success_url);

@@ -112,6 +112,8 @@ test("an original that exceeds the quota leaves its film saved", async () => {
 
 test("a failed upload survives the wrong file, and Dismiss deletes its unencrypted copy", async () => {
   await setQuota("1kB");
+  // Studio copies the video of a film whose chapters start at keyframes.
+  filmPath = await generateFilm(cluster.directory, { chapterDurationS: 2 });
   const path = await copyFilm("refused.mp4");
   await chooseFile(page, "Choose a file", path);
   await getCard("refused.mp4").getByRole("alert").getByText("not saved").waitFor();

@@ -153,7 +153,7 @@ function renderContribution(keptBytes: number, sentBytes: number): void {
 
 function renderFigures(status: Status, diskLimitBytes: number): void {
   const { tab_id: tabId, statistics, usage, isInMemory } = status;
-  renderContribution(statistics.stored_bytes - status.unreadable_bytes, usage.sent_bytes);
+  renderContribution(statistics.stored_bytes - status.unreadable_bytes, usage.delivered_bytes);
   setText("tab-id", tabId);
   const { ipv4, has_ipv6: hasIpv6 } = statistics.nat;
   setText(

@@ -132,6 +132,10 @@ export class DetailFields {
     this.#lists.forEach((list) => list.render());
   }
 
+  isTrailer(): boolean {
+    return this.#trailerOf.value !== "";
+  }
+
   commitChoices(): void {
     this.#lists.forEach((list) => list.commitChoice());
   }
@@ -159,7 +163,7 @@ export class DetailFields {
       createField(
         "Trailer of",
         this.#trailerOf,
-        "A trailer has the price 0, and appears on its film's page instead of in the catalog. Publish the film first.",
+        "A trailer is free, and appears on its film's page instead of in the catalog. Publish the film first.",
       ),
     );
   }

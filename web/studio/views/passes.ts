@@ -57,7 +57,7 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
     pass.name,
     createBlock("row", pass.is_on_sale ? createBadge("On sale", "ok") : createBadge("Not on sale")),
     createText(
-      `${pass.price} opens these films ${dates}, whatever their own prices and windows. Its proposer may give away ${pass.voucher_count} passes as vouchers.`,
+      `${pass.price} opens these films ${dates}, whatever their own prices and windows. Vouchers that its proposer may give away: ${pass.voucher_count}.`,
     ),
     createTable(["Film", "Share", "Owner"], rows),
     createBlock(
@@ -68,7 +68,7 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
         hasConsent ? "danger" : "primary",
       ),
       pass.is_proposer && remainingCount > 0
-        ? createButton(`Create ${remainingCount} vouchers`, downloadVouchers)
+        ? createButton(`Create the vouchers (${remainingCount})`, downloadVouchers)
         : "",
       createElement("a", { className: "button", href, target: "_blank" }, "View in the storefront"),
     ),

@@ -197,7 +197,10 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
     if (ambiguous) {
       throw new Error(`${getLabel(ambiguous)}: ${DECIMAL_ERROR_TEXT}`);
     }
-    if (prices.every(({ name, value }) => value === "" || name.startsWith("subtitle:"))) {
+    const hasNoPrice = prices.every(
+      ({ name, value }) => value === "" || name.startsWith("subtitle:"),
+    );
+    if (hasNoPrice && !details.isTrailer()) {
       throw new Error("set a price for the whole film or for a chapter; 0 makes it free");
     }
     const [values, poster, removeDraft] = [draft.getValues(), draft.poster, draft.prepareRemoval()];

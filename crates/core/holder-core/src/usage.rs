@@ -21,6 +21,8 @@ pub struct Usage {
     pub reconstructed_pack_count: u64,
     period: Period,
     previous_period: Period,
+    /// The part of `sent_bytes` that is packs. It is last, where the files of 0.3.0 have zeros.
+    pub delivered_bytes: u64,
 }
 
 /// It follows the wall clock, because it also passes while the tab is closed or suspended.

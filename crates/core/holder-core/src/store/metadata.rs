@@ -20,7 +20,7 @@ pub const USAGE_NAME: &str = "usage";
 /// Holds the proofs that routers placed the packs. A store without it has the same packs.
 pub const PROOFS_NAME: &str = "proofs";
 
-/// Holds the eight integers of a [`Usage`] at their longest.
+/// Holds the nine integers of a [`Usage`], each of which takes at most 8 bytes.
 const USAGE_LENGTH: usize = 80;
 
 const USAGE_TAG: Tag = *b"BCUSAG";
@@ -46,7 +46,7 @@ pub fn decode_cluster(bytes: &[u8]) -> Result<ClusterId, FormatError> {
 
 pub fn encode_usage(usage: &Usage) -> Vec<u8> {
     let mut value = [0; USAGE_LENGTH];
-    postcard::to_slice(usage, &mut value).expect("USAGE_LENGTH holds any value");
+    postcard::to_slice(usage, &mut value).expect("USAGE_LENGTH holds nine values below 2^56");
     encode_value(&USAGE_TAG, &value)
 }
 

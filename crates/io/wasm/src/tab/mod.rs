@@ -44,6 +44,7 @@ export interface TabStatistics {
 
 /** The fields of `blindcast_holder_core::Usage` that pages use. */
 export interface Usage {
+    delivered_bytes: number;
     copied_pack_count: number;
     reconstructed_pack_count: number;
     sent_bytes: number;
