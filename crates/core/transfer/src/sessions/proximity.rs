@@ -33,7 +33,7 @@ const RACED_ROUTER_COUNT: usize = 7;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Covers the challenge of a router on another continent.
-const FAILOVER_RACE_TIMEOUT: Duration = Duration::from_secs(1);
+const RACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Overloaded routers also look silent, so a peer races them about once per outage.
 const MIN_FAILOVER_RACE_INTERVAL: Duration = Duration::from_secs(30);
@@ -106,6 +106,9 @@ impl Sessions {
             *close_at = (*close_at).min(Some(now + CHALLENGE_RTT_COUNT * MAX_GATEWAY_RTT_EXCESS));
         } else if session_count + greeted_count < SESSION_COUNT {
             self.attempts.push(timing_connections.remove(index));
+            if session_count + greeted_count + 1 == SESSION_COUNT {
+                *close_at = Some(now);
+            }
         }
     }
 
@@ -183,7 +186,7 @@ impl Sessions {
             urls.shuffle(&mut self.rng);
             urls.truncate(RACED_ROUTER_COUNT);
             self.proximity.is_racing = true;
-            self.open_timing_connections(now, urls, NEAR_CHALLENGE_DELAY, outbox);
+            self.open_timing_connections(now, urls, RACE_TIMEOUT, outbox);
         }
     }
 
@@ -206,7 +209,7 @@ impl Sessions {
         self.proximity.next_failover_race_at = now + MIN_FAILOVER_RACE_INTERVAL;
         let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
         let urls = ready.map(|candidate| candidate.url.clone()).collect();
-        self.open_timing_connections(now, urls, FAILOVER_RACE_TIMEOUT, outbox);
+        self.open_timing_connections(now, urls, RACE_TIMEOUT, outbox);
     }
 
     fn open_timing_connections(
