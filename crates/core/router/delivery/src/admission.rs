@@ -119,6 +119,12 @@ impl Delivery {
                 if context.network.get_peer_connection(peer.id).is_some() => {}
             (None, _) => return Err(RefusalReason::Missing),
         }
+        if read.origin != ReadOrigin::Upstream
+            && matches!(read.priority, Priority::Prefill | Priority::Playback)
+            && self.relay.budget.try_protect_playback(context.now, read)
+        {
+            read.priority = Priority::Seek;
+        }
         self.reserve_egress(context, read);
         Ok(())
     }

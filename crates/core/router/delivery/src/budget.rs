@@ -48,6 +48,9 @@ const MAX_PRICED_PLAYBACK_BACKLOG: Duration = Duration::from_millis(400);
 /// them, and would delay all others (journal/crowd-caches.md).
 const MAX_CROWD_BACKLOG: Duration = Duration::from_millis(60);
 
+/// The playback of cold packs may take this fraction of an overloaded uplink ahead of other playback.
+const PROTECTED_SHARE_DIVISOR: u64 = 3;
+
 /// Weight of one seek in their mean length.
 const SEEK_LENGTH_WEIGHT: f64 = 1.0 / 32.0;
 
@@ -94,6 +97,8 @@ pub(crate) struct EgressBudget {
     pub(crate) uplink: Uplink,
     /// The part of `uplink` for seeks and fills.
     pub(crate) seek_uplink: Uplink,
+    /// The playback that `try_protect_playback` has admitted, on its share of the uplink.
+    protected_uplink: Uplink,
     /// `uplink` and `seek_uplink` of other routers.
     pub(crate) remote_uplinks: FxHashMap<RouterId, [Uplink; 2]>,
     /// The end of the backlog in the latest report.
@@ -113,6 +118,7 @@ impl EgressBudget {
             relay_share,
             uplink,
             seek_uplink: uplink,
+            protected_uplink: Uplink { bytes_per_s: bytes_per_s.div_ceil(PROTECTED_SHARE_DIVISOR), ..uplink },
             remote_uplinks: FxHashMap::default(),
             reported_until: Timestamp::default(),
             located_bytes: 0.0,
@@ -150,6 +156,19 @@ impl EgressBudget {
         if read.priority <= Priority::Seek {
             self.seek_uplink.reserve_bytes(now, byte_count);
         }
+    }
+
+    /// Returns whether the playback `read` of a cold pack precedes other playback. Overdue readers take turns, so the
+    /// hundreds that a premiere has would otherwise stall the viewers of all other titles too.
+    pub(crate) fn try_protect_playback(&mut self, now: Timestamp, read: &Read) -> bool {
+        let is_protected = self.uplink.get_backlog(now) > MAX_PUSH_BACKLOG
+            && self.seek_uplink.get_backlog(now) <= MAX_IDLE_BACKLOG
+            && self.protected_uplink.get_backlog(now) <= MAX_IDLE_BACKLOG
+            && read.deadline.is_some_and(|deadline| deadline <= BACKLOG_HORIZON);
+        if is_protected {
+            self.protected_uplink.reserve_bytes(now, read.get_block_count() * BLOCK_LENGTH);
+        }
+        is_protected
     }
 
     /// Control messages precede all blocks, so they delay the end of the backlog. On an idle uplink that
