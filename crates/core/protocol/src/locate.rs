@@ -192,6 +192,15 @@ pub struct Push {
     pub expected_duration: Duration,
 }
 
+/// A block that the cache `peer` sends as its channel opens, a round trip before a request could reach it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChannelPush {
+    pub peer: PeerId,
+    pub request: RequestId,
+    pub serial: PackSerial,
+    pub blocks: BlockRange,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadMode {
     /// The viewer is waiting.
@@ -310,6 +319,7 @@ pub struct Located {
     pub complete_lanes: [bool; LANE_COUNT],
     pub forwarded_offers: Vec<(OfferId, PeerAddress)>,
     pub pushes: Vec<Push>,
+    pub channel_pushes: Vec<ChannelPush>,
     /// HTTPS servers for the blocks of hot packs, the best first.
     pub range_offers: Vec<RangeOffer>,
     /// A read may relay the bytes that its data channels would deliver later than this.

@@ -6,7 +6,7 @@ use blindcast_format::PeerId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{PeerAddress, nat::NatProfile};
+use crate::{PeerAddress, nat::NatProfile, transfer::Read};
 
 /// Converts the `kbit_s` rates of wire messages to bytes per second.
 pub const BYTES_PER_KBIT: u64 = 125;
@@ -47,6 +47,8 @@ pub enum SignalBody {
     Answer(SessionDescription),
     /// The addressee is offline, accepts no direct connection, or is at its connection limit.
     Reject,
+    /// From a router to its own peer: an `Offer` whose channel starts with this read of the offerer.
+    OfferWithRead(SessionDescription, Box<Read>),
 }
 
 /// A peer that may have a pack.

@@ -6,7 +6,10 @@
 use std::{cmp::Reverse, time::Duration};
 
 use blindcast_protocol::{
-    Outbox, Timestamp, locate::LANE_COUNT, signal::Source, transfer::ReadOrigin,
+    Outbox, Timestamp,
+    locate::{ChannelPush, LANE_COUNT},
+    signal::Source,
+    transfer::ReadOrigin,
 };
 
 use crate::{
@@ -34,6 +37,8 @@ pub struct SourceSet {
     pub lanes: Vec<Option<Source>>,
     /// The lanes whose caches hold all blocks of the fetch, and so serve any unit.
     pub complete_lanes: [bool; LANE_COUNT],
+    /// Blocks of the fetch that lanes send unasked.
+    pub channel_pushes: Vec<ChannelPush>,
     /// Whether routers cache the pack, and serve what the lanes do not.
     pub is_hot: bool,
     /// Whether every block must come from a holder. It excludes `lanes` and `is_hot`, and seeks ignore it.

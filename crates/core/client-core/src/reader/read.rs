@@ -184,6 +184,7 @@ impl ActiveRead {
                 complete_lanes,
                 is_hot,
                 bypasses_caches,
+                channel_pushes: Vec::new(),
             }
         };
         if !self.parts.is_empty() {
@@ -204,6 +205,10 @@ impl ActiveRead {
                         push.pack == pack && push.units.iter().all(|unit| blocks.contains(*unit))
                     };
                     let pushes = located.pushes.extract_if(.., is_in_span).collect();
+                    let mut channel_pushes = located.channel_pushes.clone();
+                    channel_pushes
+                        .retain(|push| push.serial == pack.serial && blocks.contains(push.blocks));
+                    let sources = SourceSet { channel_pushes, ..sources };
                     let deadline = self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE);
                     let (chunks, layout) = (&located.chunks, self.options.layout);
                     endpoint.start_seek(

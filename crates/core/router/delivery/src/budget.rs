@@ -118,7 +118,10 @@ impl EgressBudget {
             relay_share,
             uplink,
             seek_uplink: uplink,
-            protected_uplink: Uplink { bytes_per_s: bytes_per_s.div_ceil(PROTECTED_SHARE_DIVISOR), ..uplink },
+            protected_uplink: Uplink {
+                bytes_per_s: bytes_per_s.div_ceil(PROTECTED_SHARE_DIVISOR),
+                ..uplink
+            },
             remote_uplinks: FxHashMap::default(),
             reported_until: Timestamp::default(),
             located_bytes: 0.0,

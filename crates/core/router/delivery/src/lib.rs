@@ -6,6 +6,7 @@ mod announce;
 mod archive_budget;
 mod audience;
 mod budget;
+mod channel_pushes;
 mod chunk_trees;
 mod context;
 mod crowds;
@@ -38,6 +39,7 @@ use blindcast_format::{PeerId, TitleId};
 use blindcast_protocol::{
     ConnectionId, Message, Timestamp,
     locate::{LocateMessage, ReadMode},
+    signal::{SignalBody, SignalMessage},
 };
 use blindcast_router_membership::{RouterConfig, Sender};
 use blindcast_transfer::ReadAuthorizer;
@@ -157,6 +159,7 @@ impl Delivery {
         message: Message,
     ) {
         match (message, sender) {
+            (Message::Signal(SignalMessage { body: SignalBody::OfferWithRead(..), .. }), _) => {}
             (Message::Signal(signal), _) => {
                 self.forward_signal(context, connection, sender, signal)
             }

@@ -17,8 +17,14 @@ use blindcast_router_membership::Sender;
 use blindcast_transfer::Forecast;
 
 use crate::{
-    Delivery, budget::MAX_PUSH_BACKLOG, chunk_trees::list_tree_requests, context::Context,
-    holder_paths::is_mesh_cheap, peer_forecast::MAX_HOLDER_CHANNEL_COUNT, push::PUSH_DEADLINE,
+    Delivery,
+    budget::MAX_PUSH_BACKLOG,
+    channel_pushes::{create_first_read, plan_channel_pushes},
+    chunk_trees::list_tree_requests,
+    context::Context,
+    holder_paths::is_mesh_cheap,
+    peer_forecast::MAX_HOLDER_CHANNEL_COUNT,
+    push::{PUSH_DEADLINE, allocate_push_request},
 };
 
 /// A new channel delivers this much in three round trips, so a further one would gain little.
@@ -76,6 +82,10 @@ impl Delivery {
         }
         located.forwarded_offers =
             locate.offers.iter().map(|offer| offer.id).zip(targets.iter().copied()).collect();
+        located.channel_pushes =
+            plan_channel_pushes(&locate, &located, allocate_push_request(context));
+        let first_reads =
+            Vec::from_iter(targets.iter().map(|to| create_first_read(&located, to.id)));
         context.network.send_control(connection, LocateMessage::Located(Box::new(located)));
         self.chunk_trees.send_trees(context, &mut self.relay.proxy, connection, &tree_requests);
         for order in orders {
@@ -83,12 +93,15 @@ impl Delivery {
         }
         let from =
             PeerAddress { id: peer, gateway: context.network.get_router_id(), standby: None };
-        for (offer, to) in locate.offers.into_iter().zip(targets) {
+        for ((offer, to), first_read) in locate.offers.into_iter().zip(targets).zip(first_reads) {
             let signal = SignalMessage {
                 from,
                 to,
                 offer: offer.id,
-                body: SignalBody::Offer(offer.description),
+                body: match first_read {
+                    Some(read) => SignalBody::OfferWithRead(offer.description, read),
+                    None => SignalBody::Offer(offer.description),
+                },
             };
             self.forward_signal(context, connection, Sender::Peer(peer), signal);
         }
@@ -197,6 +210,7 @@ impl Delivery {
             complete_lanes: Default::default(),
             forwarded_offers: Vec::new(),
             pushes: Vec::new(),
+            channel_pushes: Vec::new(),
             range_offers: Vec::new(),
             seek_deadline: seek_deadline.max(buffer / 2),
             load: self.get_load(context.now),

@@ -374,7 +374,7 @@ impl Delivery {
 }
 
 /// Both of a viewer's routers may order pushes on one session, so the ID includes the router's.
-fn allocate_push_request(context: &mut Context) -> RequestId {
+pub(crate) fn allocate_push_request(context: &mut Context) -> RequestId {
     let router = u64::from(context.network.get_router_id().0);
     RequestId(context.network.allocate_request().0 ^ (router << 46))
 }

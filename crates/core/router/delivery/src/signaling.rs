@@ -17,7 +17,7 @@ impl Delivery {
         mut signal: SignalMessage,
     ) {
         if self.input_delay > MAX_SIGNAL_DELAY
-            || matches!(&signal.body, SignalBody::Offer(description) | SignalBody::Answer(description)
+            || matches!(&signal.body, SignalBody::Offer(description) | SignalBody::OfferWithRead(description, _) | SignalBody::Answer(description)
                 if description.0.len() > SessionDescription::MAX_LENGTH)
         {
             return;
@@ -39,7 +39,7 @@ impl Delivery {
                 self.statistics.signal_count += 1;
                 context.network.send_control(next_hop, signal);
             }
-            (None, SignalBody::Offer(_)) => {
+            (None, SignalBody::Offer(_) | SignalBody::OfferWithRead(..)) => {
                 let rejection = SignalMessage {
                     from: signal.to,
                     to: signal.from,

@@ -9,6 +9,7 @@ use blindcast_protocol::{
     signal::{
         MAX_SIGNAL_DELAY, OfferId, PreparedOffer, SessionDescription, SignalBody, SignalMessage,
     },
+    transfer::Read,
 };
 
 use super::offer_routes::{OfferRoutes, Route};
@@ -64,6 +65,8 @@ enum Kind {
         peer: PeerAddress,
         offer: OfferId,
         reply_connection: ConnectionId,
+        /// See `SignalBody::OfferWithRead`.
+        first_read: Option<Box<Read>>,
     },
 }
 
@@ -135,6 +138,14 @@ impl Channels {
         match self.channels.get(&connection)?.kind {
             Kind::Outgoing { answered_at, .. } => answered_at,
             Kind::Prepared { .. } | Kind::Incoming { .. } => None,
+        }
+    }
+
+    /// Returns the read that came with the offer of an incoming channel, once.
+    pub(crate) fn take_first_read(&mut self, connection: ConnectionId) -> Option<Box<Read>> {
+        match &mut self.channels.get_mut(&connection)?.kind {
+            Kind::Incoming { first_read, .. } => first_read.take(),
+            Kind::Prepared { .. } | Kind::Outgoing { .. } => None,
         }
     }
 
@@ -334,7 +345,7 @@ impl Channels {
                     send_offer(sessions, route, *peer, connection, description, outbox);
                 }
             }
-            Kind::Incoming { peer, offer, reply_connection } => {
+            Kind::Incoming { peer, offer, reply_connection, .. } => {
                 let body = SignalBody::Answer(description.clone());
                 send_signal(sessions, Some(*reply_connection), *peer, *offer, body, outbox);
             }
@@ -366,14 +377,18 @@ impl Channels {
         outbox: &mut Outbox,
     ) -> Option<ConnectionId> {
         let SignalMessage { from, offer, body, .. } = signal;
+        let first_read = match &body {
+            SignalBody::OfferWithRead(_, read) => Some(read.clone()),
+            _ => None,
+        };
         let answer = match body {
-            SignalBody::Offer(description) => {
+            SignalBody::Offer(description) | SignalBody::OfferWithRead(description, _) => {
                 if !(is_accepting
                     && self.accept_offer(
                         now,
                         session_connection,
                         from,
-                        PreparedOffer { id: offer, description },
+                        (PreparedOffer { id: offer, description }, first_read),
                         sessions,
                         outbox,
                     ))
@@ -431,13 +446,14 @@ impl Channels {
         now: Timestamp,
         session_connection: ConnectionId,
         from: PeerAddress,
-        offer: PreparedOffer,
+        (offer, first_read): (PreparedOffer, Option<Box<Read>>),
         sessions: &Sessions,
         outbox: &mut Outbox,
     ) -> bool {
         let mut incoming_count = 0;
         for (&connection, channel) in &mut self.channels {
-            let Kind::Incoming { peer, offer: known_offer, reply_connection } = &mut channel.kind
+            let Kind::Incoming { peer, offer: known_offer, reply_connection, .. } =
+                &mut channel.kind
             else {
                 continue;
             };
@@ -453,8 +469,12 @@ impl Channels {
         }
         let connection = outbox.allocate_connection();
         outbox.push(Output::AcceptOffer { connection, offer: offer.description });
-        let kind =
-            Kind::Incoming { peer: from, offer: offer.id, reply_connection: session_connection };
+        let kind = Kind::Incoming {
+            peer: from,
+            offer: offer.id,
+            reply_connection: session_connection,
+            first_read,
+        };
         self.channels.insert(
             connection,
             Channel { kind, description: None, is_open: false, active_at: now },

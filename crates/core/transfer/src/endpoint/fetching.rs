@@ -250,10 +250,13 @@ impl Endpoint {
         self.warm_up.record_fetch(standby.filter(|_| !sources.is_hot && !self.is_downlink_slow()));
         let pack = spec.pack;
         // A new channel needs three round trips for a whole unit, so a cold seek reads single blocks.
-        if spec.priority == Priority::Seek && !sources.is_hot {
+        if spec.priority == Priority::Seek {
             let split_unit = |unit: &BlockRange| {
-                let is_pushed = pushes.iter().any(|(_, push)| push.units.contains(unit));
-                unit.split_aligned(if is_pushed { UNIT_BLOCK_COUNT } else { 1 })
+                let is_split = match sources.is_hot {
+                    true => sources.channel_pushes.iter().any(|push| unit.contains(push.blocks)),
+                    false => pushes.iter().all(|(_, push)| !push.units.contains(unit)),
+                };
+                unit.split_aligned(if is_split { 1 } else { UNIT_BLOCK_COUNT })
             };
             spec.units = spec.units.iter().flat_map(split_unit).collect();
         }
@@ -264,6 +267,13 @@ impl Endpoint {
         paths.extend(self.build_range_paths(now, &spec));
         let priority = spec.priority;
         let fetch = self.fetcher.create_job(now, spec, pushes);
+        for push in &sources.channel_pushes {
+            let is_sender =
+                |path: &Path| path.peer == Some(push.peer) && path.expected_open_at.is_some();
+            if let Some(path) = paths.iter().find(|path| is_sender(path)) {
+                self.fetcher.add_pushing_channel(now, fetch, path.clone(), push);
+            }
+        }
         self.fetcher.add_paths(now, fetch, paths, &mut self.outbox);
         self.fetches.insert(
             fetch,

@@ -660,6 +660,9 @@ impl Node for Endpoint {
                 if self.dialer.handle_opened(now, connection, &mut self.outbox) {
                     self.fetcher.handle_connection_opened(now, connection, &mut self.outbox);
                 }
+                if let Some(read) = self.dialer.channels.take_first_read(connection) {
+                    self.handle_read(now, connection, *read);
+                }
             }
             Input::Received { connection, message } => {
                 self.handle_message(now, connection, message)

@@ -9,7 +9,7 @@ use blindcast_format::{BlockRange, PackRef, PeerId, Slice};
 use blindcast_protocol::{
     ConnectionId, Outbox, Priority, Timestamp,
     capability::SignedCapability,
-    locate::Push,
+    locate::{ChannelPush, Push},
     transfer::{
         MAX_READ_BLOCK_COUNT, Read, ReadOrigin, RefusalReason, SourceFault, TransferMessage,
     },
@@ -186,11 +186,30 @@ impl Job {
         self.paths.push(state);
     }
 
+    /// Returns the index of `path`.
+    pub(super) fn add_pushing_channel(
+        &mut self,
+        now: Timestamp,
+        path: Path,
+        push: &ChannelPush,
+    ) -> usize {
+        self.trace_step(now, format_args!("path {} is {path:?} with {push:?}", self.paths.len()));
+        let start_delay = (path.expected_open_at.unwrap_or(now) - now).saturating_sub(path.rtt / 2);
+        let mut state = PathState::new(now, Path { start_delay, ..path }, push.request, None);
+        let unit_index =
+            self.units.list_unrequested().find(|index| self.units[*index].blocks == push.blocks);
+        if let Some(unit_index) = unit_index {
+            state.record_request(now, &mut self.units, unit_index, false);
+        }
+        self.paths.push(state);
+        self.paths.len() - 1
+    }
+
     pub(super) fn open_connection(&mut self, now: Timestamp, connection: ConnectionId) {
         self.trace_step(now, format_args!("{connection:?} opened"));
         self.report.first_channel_delay.get_or_insert(now - self.started_at);
         for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
-            state.path.expected_open_at = None;
+            state.record_opening(now);
         }
     }
 
@@ -435,6 +454,11 @@ impl Job {
         let downlink = self.update_window(now, window.as_deref_mut());
         let interleaved_bytes = if window.is_some() { self.count_interleaved_bytes() } else { 0.0 };
         for state in &mut self.paths {
+            // The handshake may have failed, so other paths take the block that it was to push.
+            if state.path.expected_open_at.is_some_and(|open_at| open_at + 2 * state.path.rtt < now)
+            {
+                state.clear_queue(&mut self.units);
+            }
             state.interleaved_bytes = state.interleaved_bytes.max(interleaved_bytes);
             state.check_probe_timeout(now, now - self.progress_at, downlink, config.tolerance);
         }

@@ -19,7 +19,7 @@ use blindcast_format::{BLOCK_LENGTH, BlockRange, PeerId};
 use blindcast_protocol::{
     ConnectionId, Outbox, Priority, RequestId, Timestamp,
     capability::SignedCapability,
-    locate::Push,
+    locate::{ChannelPush, Push},
     transfer::{ReadOrigin, TransferMessage},
 };
 use rustc_hash::FxHashMap;
@@ -99,6 +99,19 @@ impl Fetcher {
         }
         self.jobs.insert(fetch, job);
         fetch
+    }
+
+    /// Adds `path`, whose channel is opening and starts with `push`. Call it before [`Self::add_paths`].
+    pub(crate) fn add_pushing_channel(
+        &mut self,
+        now: Timestamp,
+        fetch: FetchId,
+        path: Path,
+        push: &ChannelPush,
+    ) {
+        let (Some(job), connection) = (self.jobs.get_mut(&fetch), path.connection) else { return };
+        let path_index = job.add_pushing_channel(now, path, push);
+        self.pushes.insert((connection, push.request), (fetch, path_index));
     }
 
     /// Adds those of `paths` that the fetch has not used yet.

@@ -244,6 +244,16 @@ impl PathState {
         }
     }
 
+    /// A push arrives as if it had been requested a round trip earlier.
+    pub(super) fn record_opening(&mut self, now: Timestamp) {
+        if self.path.expected_open_at.take().is_some() {
+            self.path.start_delay = Duration::ZERO;
+            let sent_at = Timestamp(now.0.saturating_sub(self.path.rtt.as_micros() as u64));
+            self.queue.iter_mut().for_each(|request| request.sent_at = sent_at);
+            self.record_progress(now);
+        }
+    }
+
     /// Returns what is left of `Path::start_delay`.
     fn get_start_delay(&self, now: Timestamp) -> Duration {
         self.first_request_at.unwrap_or(now) + self.path.start_delay - now
