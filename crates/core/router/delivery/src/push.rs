@@ -268,9 +268,10 @@ impl Delivery {
     ) -> Vec<PushSender> {
         let budget = &self.relay.budget;
         let get_holders = |is_cached| if is_cached { &[][..] } else { &sources.holders };
-        // The viewer of a hot pack has near caches, so its push also yields to the playback that fills them.
+        // A viewer with lanes has near caches, so its push also yields to the playback that fills them.
+        let has_lanes = sources.is_hot && !locate.lanes.is_empty();
         let select_queues =
-            |[total, seeks]: [Uplink; 2]| [total, if sources.is_hot { total } else { seeks }];
+            |[total, seeks]: [Uplink; 2]| [total, if has_lanes { total } else { seeks }];
         let own =
             (context.network.get_router_id(), select_queues([budget.uplink, budget.seek_uplink]));
         let own = PushSender::new(context, own, viewer, get_holders(is_cached || sources.is_hot));
