@@ -18,6 +18,11 @@ const PROBE_DURATION: Duration = Duration::from_secs(2);
 /// Time that a driver may need before it sends the requests.
 const MIN_SILENCE_DURATION: Duration = Duration::from_millis(100);
 
+/// A session starts four round trips after the first answer. The router may have failed if it takes these and
+/// `SESSION_MARGIN`.
+const SESSION_RTT_COUNT: u32 = 4;
+const SESSION_MARGIN: Duration = Duration::from_millis(60);
+
 #[derive(Debug)]
 pub(super) struct RouterProbe {
     connection: ConnectionId,
@@ -27,6 +32,8 @@ pub(super) struct RouterProbe {
     is_answered: bool,
     /// When the lack of an answer shows that UDP is blocked.
     silence_deadline: Option<Timestamp>,
+    /// When a viewer without a session probes the routers that it has not tried.
+    repeat_at: Option<Timestamp>,
 }
 
 impl RouterProbe {
@@ -35,7 +42,7 @@ impl RouterProbe {
     }
 
     pub(super) fn get_timeout(&self) -> Timestamp {
-        self.silence_deadline.unwrap_or(self.started_at + PROBE_DURATION)
+        self.silence_deadline.or(self.repeat_at).unwrap_or(self.started_at + PROBE_DURATION)
     }
 
     /// A challenge takes three round trips, so the answer of the STUN server at `stun_address` is overdue.
@@ -56,25 +63,43 @@ impl Endpoint {
         {
             return;
         }
-        let urls = self.sessions.sample_urls(MAX_PROBED_ROUTER_COUNT).into_iter();
-        let routers = Vec::from_iter(urls.filter_map(|url| Some((get_stun_address(&url)?, url))));
-        let connection = self.outbox.allocate_connection();
+        let urls = self.sessions.sample_urls(MAX_PROBED_ROUTER_COUNT);
+        self.send_probe(now, urls, false);
+    }
+
+    /// `is_answered` is true if an earlier probe was.
+    fn send_probe(&mut self, now: Timestamp, urls: Vec<String>, is_answered: bool) {
+        let routers = urls.into_iter().filter_map(|url| Some((get_stun_address(&url)?, url)));
+        let (routers, connection) = (Vec::from_iter(routers), self.outbox.allocate_connection());
         let addresses = routers.iter().map(|(address, _)| address.clone()).collect();
         self.outbox.push(Output::ProbeStunServers { connection, addresses });
-        let (started_at, is_answered, silence_deadline) = (now, false, None);
-        self.probe =
-            Some(RouterProbe { connection, started_at, routers, is_answered, silence_deadline });
+        let (started_at, silence_deadline, repeat_at) = (now, None, None);
+        let probe = RouterProbe {
+            connection,
+            started_at,
+            routers,
+            is_answered,
+            silence_deadline,
+            repeat_at,
+        };
+        if let Some(previous) = self.probe.replace(probe) {
+            self.outbox.push(Output::Close { connection: previous.connection });
+        }
     }
 
     pub(super) fn handle_probed(&mut self, now: Timestamp, first_address: Option<String>) {
         let Some(probe) = &mut self.probe else { return };
-        (probe.is_answered, probe.silence_deadline) = (true, None);
+        let is_repeated = std::mem::replace(&mut probe.is_answered, true);
+        let repeat_at = now + SESSION_RTT_COUNT * (now - probe.started_at) + SESSION_MARGIN;
+        probe.silence_deadline = None;
+        probe.repeat_at =
+            Some(repeat_at).filter(|at| !is_repeated && *at < probe.started_at + PROBE_DURATION);
         self.dialer.reachability.handle_stun_answer();
         let first =
             probe.routers.iter().position(|(address, _)| Some(address) == first_address.as_ref());
         if let Some(index) = first {
             probe.routers.swap(0, index);
-            self.sessions.prefer_router(now, &probe.routers[0].1, &mut self.outbox);
+            self.sessions.prefer_router(now, &probe.routers[0].1, is_repeated, &mut self.outbox);
         }
         if self.sessions.list().is_empty() {
             let addresses = probe.routers.iter().map(|(address, _)| address.clone());
@@ -86,6 +111,16 @@ impl Endpoint {
         let Some(probe) = &mut self.probe else { return };
         if probe.silence_deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.dialer.reachability.handle_stun_silence(now);
+        }
+        // A further connection at random would probably reach a distant router.
+        if probe.repeat_at.take_if(|repeat_at| *repeat_at <= now).is_some()
+            && self.sessions.list().is_empty()
+        {
+            let urls = probe.routers.iter().map(|(_, url)| url.clone());
+            let urls = Vec::from_iter(urls.filter(|url| self.sessions.is_untried(now, url)));
+            if !urls.is_empty() {
+                self.send_probe(now, urls, true);
+            }
         }
         if let Some(probe) = self.probe.take_if(|probe| probe.started_at + PROBE_DURATION <= now) {
             self.outbox.push(Output::Close { connection: probe.connection });

@@ -70,14 +70,24 @@ impl Sessions {
         urls
     }
 
-    /// Connects to the router at `url`, which is the nearest that runs, unless another has answered already.
-    pub(crate) fn prefer_router(&mut self, now: Timestamp, url: &str, outbox: &mut Outbox) {
+    pub(crate) fn is_untried(&self, now: Timestamp, url: &str) -> bool {
+        self.list_unused_candidates()
+            .any(|candidate| candidate.url == url && candidate.retry_at <= now)
+    }
+
+    /// Connects to the router at `url`, which is the nearest that runs, unless there is a session. Another router's
+    /// challenge also suffices, until the session `is_overdue`.
+    pub(crate) fn prefer_router(
+        &mut self,
+        now: Timestamp,
+        url: &str,
+        is_overdue: bool,
+        outbox: &mut Outbox,
+    ) {
         self.proximity.nearest_url = Some(url.to_owned());
         if self.sessions.is_empty()
-            && self.get_first_greeted().is_none()
-            && self
-                .list_unused_candidates()
-                .any(|candidate| candidate.url == url && candidate.retry_at <= now)
+            && (is_overdue || self.get_first_greeted().is_none())
+            && self.is_untried(now, url)
         {
             self.open_connection(now, url.to_owned(), None, outbox);
         }
