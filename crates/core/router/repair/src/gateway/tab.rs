@@ -111,7 +111,14 @@ impl LocalTab {
             counter: registration.counter,
             domain,
             uplink_kbit_s: 0,
-            rtt_ms: previous.map_or(0, |previous| previous.rtt_ms),
+            rtt_ms: match previous {
+                // Its former gateway may be on another continent.
+                Some(previous) if previous.address.gateway != scope.network.get_router_id() => {
+                    let rtt = scope.network.get_session_rtt(session.connection);
+                    rtt.as_millis().try_into().unwrap_or(u16::MAX)
+                }
+                _ => previous.map_or(0, |previous| previous.rtt_ms),
+            },
             send_limit: 0,
             receive_limit: 0,
             is_direct: true,
