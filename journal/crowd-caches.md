@@ -39,6 +39,25 @@ Cells are p50/p99 in ms.
 - **The cost:** fewer of a crowd's starts are pushed. In `crowd.toml` (three seeds) its median time to playable rose from about 250 ms to 300 to 390, while the p99 of the whole segment fell from
   about 990 to 860. Each cache also downloads the scene once, which adds a quarter to the bytes of its seeks.
 
+## Later steps
+
+The same third, each row on top of the previous one. Stalls are of the cold load, in seconds of about 1,800 played until 22 s.
+
+| Change | New viewers: p50, p99, over 1.5 s | Cold stalls |
+| --- | --- | --- |
+| None | 741, 1,533, 92 | 69 |
+| Cold playback precedes hot playback on an overloaded uplink | 741, 1,525, 94 | 11 |
+| A crowd's pushes end at 20 ms instead of 60; not adopted | 744, 1,531, 106 | 11 |
+| A new cache sends a block as its channel opens | 736, 1,683, 204 | |
+| A moved tab's round trip is measured again, and [a new viewer probes again](region-failover.md#new-viewers-during-the-failure) | 701, 1,434, 54 | |
+
+- **Protecting cold playback** moved its stalls to the premiere's viewers without UDP, whose own rose from 180 to 286 s. The routers' uplinks are full either way. A first version took any read from holders for
+  a cold one, so the premiere's starved reads used up the protected share.
+- **The block at the opening** saved 70 ms in the failed region, where a round trip to a cache is about 90 ms. The read travels with the offer, so the router sends no further message. A whole unit would delay the
+  channel's first echo by a round trip. Padding would need no router, but costs a slow link 9% of the segment for nothing.
+- **The worse p99 in that row was another bug**, which the first full run also had. A tab that moved to another gateway kept its former round trip. The failed region's tabs then looked like the nearest idle ones to routers 200 ms away,
+  and became every new cache there for over a second.
+
 ## Not built
 
 - **Caches near the viewer.** After the fault, the failed region's viewers get tabs of the router's region for about 3 s, which adds 30 ms to each of nine round trips. A router cannot tell a distant viewer

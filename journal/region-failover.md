@@ -44,3 +44,15 @@ neighboring region's routers dropped requests at their timeout of 6 s, while the
 
 The targets of 1,500 and 1,150 ms are not met. A viewer that spills over pays about 15 times the added round trip, so spilling bounds the overload and cannot meet 1,500 ms: the nearest
 region has to carry its neighbor's viewers. The delay follows only the core thread, and not the uplink. Connected viewers do not move.
+
+## New viewers during the failure
+
+Later, at full size and with idle core threads, 54 of 24,000 new viewers still took over 2 s ([crowd-caches.md](crowd-caches.md) has the method). Nearly all had ended on a router over 100 ms away:
+
+| Viewers | Cause | Change |
+| --- | --- | --- |
+| 39 that were connecting when the routers paused | The router that had answered STUN fell silent, and further attempts were random | Without a session after four more round trips and 60 ms, a viewer probes the untried routers |
+| 15 without UDP | Their race of connections closed after 195 ms, just before the neighboring region answered | It lasts until two routers have answered, or 1 s |
+
+The longer race exposed a bug: a hedge could pick a router that was in the race, and the second hello ended the first session in the middle of its push.
+A distant router that answers first still gets the seek. Waiting for the near one would help only on fast links, and was not built.

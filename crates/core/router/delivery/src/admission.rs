@@ -119,13 +119,14 @@ impl Delivery {
                 if context.network.get_peer_connection(peer.id).is_some() => {}
             (None, _) => return Err(RefusalReason::Missing),
         }
+        self.reserve_egress(context, read);
         if read.origin != ReadOrigin::Upstream
+            && !self.demand.is_hot(context.now, read.pack.serial)
             && matches!(read.priority, Priority::Prefill | Priority::Playback)
             && self.relay.budget.try_protect_playback(context.now, read)
         {
             read.priority = Priority::Seek;
         }
-        self.reserve_egress(context, read);
         Ok(())
     }
 

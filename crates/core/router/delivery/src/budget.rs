@@ -165,8 +165,8 @@ impl EgressBudget {
     /// hundreds that a premiere has would otherwise stall the viewers of all other titles too.
     pub(crate) fn try_protect_playback(&mut self, now: Timestamp, read: &Read) -> bool {
         let is_protected = self.uplink.get_backlog(now) > MAX_PUSH_BACKLOG
-            && self.seek_uplink.get_backlog(now) <= MAX_IDLE_BACKLOG
-            && self.protected_uplink.get_backlog(now) <= MAX_IDLE_BACKLOG
+            && self.seek_uplink.get_backlog(now) <= MAX_PUSH_BACKLOG
+            && self.protected_uplink.get_backlog(now) <= STALL_BACKLOG
             && read.deadline.is_some_and(|deadline| deadline <= BACKLOG_HORIZON);
         if is_protected {
             self.protected_uplink.reserve_bytes(now, read.get_block_count() * BLOCK_LENGTH);

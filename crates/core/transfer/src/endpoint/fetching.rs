@@ -263,7 +263,9 @@ impl Endpoint {
         let verified_bytes = slices.iter().map(|slice| slice.get_payload().len() as u64).sum();
         let missing_bytes: u64 =
             spec.units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum();
-        let mut paths = self.build_paths(now, &sources, deadline, false);
+        // Routers that reach no other may be unable to fill any cache, so the holders are needed too.
+        let needs_holders = sources.is_hot && !self.is_tab && self.sessions.are_all_isolated();
+        let mut paths = self.build_paths(now, &sources, deadline, needs_holders);
         paths.extend(self.build_range_paths(now, &spec));
         let priority = spec.priority;
         let fetch = self.fetcher.create_job(now, spec, pushes);

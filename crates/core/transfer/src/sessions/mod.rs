@@ -178,6 +178,10 @@ impl Sessions {
         }
     }
 
+    pub(crate) fn are_all_isolated(&self) -> bool {
+        !self.sessions.is_empty() && self.sessions.iter().all(Session::is_isolated)
+    }
+
     pub(crate) fn are_all_pinged(&self) -> bool {
         !self.sessions.is_empty() && self.sessions.iter().all(Session::is_pinged)
     }
@@ -534,10 +538,13 @@ impl Sessions {
     fn list_unused_candidates(&self) -> impl Iterator<Item = &Candidate> {
         // With no healthy session, no report of a dead router is trustworthy.
         let is_view_trusted = self.sessions.iter().any(Session::is_healthy);
+        // A second hello to one router would end the session of the first.
+        let racing = self.proximity.timing_connections.iter().filter(|_| self.proximity.is_racing);
+        let attempts = self.attempts.iter().chain(racing);
         self.candidates.iter().filter(move |candidate| {
             (candidate.is_live || !is_view_trusted)
                 && !self.sessions.iter().any(|session| session.url == candidate.url)
-                && !self.attempts.iter().any(|attempt| attempt.url == candidate.url)
+                && !attempts.clone().any(|attempt| attempt.url == candidate.url)
         })
     }
 

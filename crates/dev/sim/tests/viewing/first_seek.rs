@@ -15,7 +15,7 @@ use blindcast_testkit::{
     network::{Internet, Nat},
 };
 
-use crate::fixture::{Cluster, TARGET};
+use crate::fixture::{Cluster, TARGET, TIMEOUT};
 
 const RTT_MS: f64 = 40.0;
 
@@ -77,13 +77,49 @@ fn first_request_without_udp_asks_for_no_lanes() {
     assert_eq!(request.locate.lanes, []);
 }
 
-#[test]
-fn finding_the_only_near_router_that_runs_costs_one_round_trip() {
+/// Returns four regions of three routers. The first two are 30 ms apart, and the others over 100 ms from the second.
+pub(crate) fn configure_regions() -> WorldConfig {
     let scenario =
         Scenario::parse(include_str!("../../../../../scenarios/premiere-30k.toml"), &[]).unwrap();
-    let config =
-        WorldConfig { internet: Internet::new(&scenario).into(), ..WorldConfig::new(1, 12) };
-    let mut cluster = Cluster::start_world(config, &[]);
+    WorldConfig { internet: Internet::new(&scenario).into(), ..WorldConfig::new(1, 12) }
+}
+
+/// Returns the gateways of ten new viewers of the second region, whose routers pause `delay` after each one starts.
+fn list_gateways_after_failure(link: AccessLink, delay: Duration) -> Vec<u16> {
+    let mut cluster = Cluster::start_world(configure_regions(), &[]);
+    let find_gateway = |_| {
+        let start = cluster.world.get_time();
+        for &router in &cluster.world.list_routers()[3..6] {
+            cluster.world.schedule_control(start + delay, router, Control::Pause);
+            cluster.world.schedule_control(start + Duration::from_secs(2), router, Control::Resume);
+        }
+        let reader = cluster.start_reader(AccessLink { region: 1, ..link }, false);
+        let gateway = cluster.world.run_until(TIMEOUT, |world| {
+            world.call(reader, |reader, _| reader.get_endpoint().get_address())
+        });
+        cluster.world.run_for(Duration::from_secs(10));
+        gateway.unwrap().gateway.0
+    };
+    (0..10).map(find_gateway).collect()
+}
+
+#[test]
+fn viewer_without_udp_finds_the_neighbor_of_its_failed_region() {
+    let link = AccessLink { is_relay_only: true, ..AccessLink::new(100.0, RTT_MS) };
+    let gateways = list_gateways_after_failure(link, Duration::ZERO);
+    assert!(gateways.iter().all(|router| *router < 3), "{gateways:?}");
+}
+
+#[test]
+fn viewer_whose_region_fails_after_its_stun_answer_finds_the_neighbor() {
+    let gateways =
+        list_gateways_after_failure(AccessLink::new(100.0, 20.0), Duration::from_millis(30));
+    assert!(gateways.iter().all(|router| *router < 3), "{gateways:?}");
+}
+
+#[test]
+fn finding_the_only_near_router_that_runs_costs_one_round_trip() {
+    let mut cluster = Cluster::start_world(configure_regions(), &[]);
     for router in cluster.world.list_routers().split_off(10) {
         cluster.world.control(router, Control::Pause);
     }

@@ -1,7 +1,12 @@
 //! Premieres that exceed the routers' uplinks, in virtual time.
 
-use blindcast_sim::{Options, simulate};
+use std::{sync::mpsc, time::Duration};
+
+use blindcast_protocol::{Message, locate::LocateMessage, transfer::TransferMessage};
+use blindcast_sim::{AccessLink, Options, WorldConfig, simulate};
 use blindcast_testkit::{Report, Scenario, evaluator::MAX_STALL_RATIO};
+
+use crate::fixture::Cluster;
 
 const SWARM: &str = include_str!("../../../../../scenarios/swarm.toml");
 
@@ -37,6 +42,57 @@ fn crowd_waits_for_no_single_lane_and_leaves_the_uplink_to_cold_seeks() {
     let [cold, crowd] = [0, 1].map(|load| &report.loads[load].seek.as_ref().unwrap().figures);
     assert!(crowd.p99_ms < 920.0, "{report}");
     assert!(cold.playable_p50_ms < 160.0, "{report}");
+}
+
+/// If all playback takes turns, the other titles stall for 63%.
+#[test]
+fn premiere_without_udp_that_overloads_the_router_spares_other_titles() {
+    let overrides = [
+        "duration_s=20",
+        "routers.uplink_mbit_s=100",
+        "tabs.count=40",
+        "links.0.share=0.1",
+        "links.1.share=0.1",
+        "links.2.share=0.8",
+        "loads.0={kind='seek',start_s=8,duration_s=4,viewer_count=4,seeks_per_s=1,zipf_exponent=9.0,play_s=8}",
+        "loads.1.viewer_count=50",
+        "loads.1.play_s=15",
+    ];
+    let scenario =
+        Scenario::parse(include_str!("../crowd.toml"), &overrides.map(String::from)).unwrap();
+    let report = simulate(&scenario, Options::default()).unwrap();
+    assert!(report.loads[1].stall_ratio > 0.5, "the premiere is no overload: {report}");
+    assert!(report.loads[0].stall_ratio < 0.1, "{report}");
+}
+
+#[test]
+fn new_caches_send_a_block_without_a_request() {
+    let config =
+        WorldConfig { router_link: AccessLink::for_router(10.0, 0.0), ..WorldConfig::new(1, 1) };
+    let mut cluster = Cluster::start_with_tab_links(config, &[], 20, AccessLink::new(40.0, 20.0));
+    let readers = [(); 3].map(|()| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
+    cluster.world.run_for(Duration::from_millis(400));
+    let (mut pushes, (sender, deliveries)) = (Vec::new(), mpsc::channel());
+    let is_read =
+        |message: &Message| matches!(message, Message::Transfer(TransferMessage::Read(_)));
+    cluster.world.intercept_sent(readers[2].host, move |_, message| !is_read(message));
+    cluster.world.intercept_received(readers[2].host, move |_, message| {
+        match message {
+            Message::Locate(LocateMessage::Located(located)) => {
+                pushes.extend(located.channel_pushes.clone())
+            }
+            Message::Transfer(TransferMessage::Data { request, slice }) => {
+                pushes.retain(|push| (push.request, push.blocks) != (*request, slice.blocks));
+                sender.send(pushes.len()).ok();
+            }
+            _ => {}
+        }
+        true
+    });
+    readers.into_iter().for_each(|reader| cluster.start_seek(reader));
+    cluster.world.run_for(Duration::from_secs(3));
+    let missing_counts = Vec::from_iter(deliveries.try_iter());
+    assert!(missing_counts[0] > 0 && missing_counts.ends_with(&[0]), "{missing_counts:?}");
 }
 
 #[test]
