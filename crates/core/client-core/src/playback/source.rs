@@ -32,6 +32,8 @@ pub trait ChunkSource {
     fn get_downlink_bit_s(&self) -> Option<f64>;
     /// Returns the time for which the gateway has lately said that urgent bytes wait.
     fn get_router_delay(&self, now: Timestamp) -> Duration;
+    /// See [`Reader::is_router_busy`].
+    fn is_router_busy(&self) -> bool;
     /// Returns the round-trip time to the nearest router.
     fn get_rtt(&self) -> Duration;
     /// Returns the bytes that the link carries for a read beyond its chunks.
@@ -70,6 +72,10 @@ impl ChunkSource for Reader {
         let gateway = endpoint.list_request_routers().first().copied();
         let load = gateway.and_then(|router| endpoint.get_router_load(now, router));
         load.map_or(Duration::ZERO, |load| load.request_delay.saturating_add(load.backlog))
+    }
+
+    fn is_router_busy(&self) -> bool {
+        Reader::is_router_busy(self)
     }
 
     fn get_rtt(&self) -> Duration {

@@ -345,6 +345,10 @@ impl<W: ChunkWriter> Stream<W> {
             load.valid_from = self.get_valid_from(self.request.start);
             self.loads.push_back(load);
         }
+        // An idle page may not use peers, and its viewer may never play.
+        if self.state == PlayerState::Idle && source.is_router_busy() {
+            return;
+        }
         let mut loads = std::mem::take(&mut self.loads);
         for load in &mut loads {
             if matches!(load.state, LoadState::Waiting { until } if until <= now) {

@@ -96,6 +96,7 @@ struct Source {
     /// The rate of a read that need not be faster for its deadline.
     channel_bit_s: f64,
     router_delay: Duration,
+    is_router_busy: bool,
     is_relayed: bool,
     bit_s: f64,
     available_bits: f64,
@@ -134,6 +135,10 @@ impl ChunkSource for Source {
 
     fn get_router_delay(&self, _: Timestamp) -> Duration {
         self.router_delay
+    }
+
+    fn is_router_busy(&self) -> bool {
+        self.is_router_busy
     }
 
     fn get_rtt(&self) -> Duration {
@@ -306,6 +311,7 @@ impl Player {
                 latency: STEP,
                 channel_bit_s: f64::INFINITY,
                 router_delay: Duration::ZERO,
+                is_router_busy: false,
                 is_relayed: false,
                 bit_s,
                 available_bits: 0.0,
@@ -385,6 +391,18 @@ impl Player {
     fn list_segment_tracks(&self) -> Vec<u16> {
         self.buffer.iter().filter(|(_, sample)| sample.is_sync).map(|(track, _)| *track).collect()
     }
+}
+
+#[test]
+fn idle_player_reads_nothing_from_busy_routers() {
+    let mut player = Player::new(4e6, Epoch(0)).with_fixed_quality();
+    (player.state, player.source.is_router_busy) = (PlayerState::Idle, true);
+    player.seek_to(0, false);
+    player.advance_time(1000);
+    assert!(player.source.requests.is_empty());
+    player.state = PlayerState::Playing;
+    player.advance_time(1000);
+    assert_eq!(player.source.requests[0].1, ReadMode::Seek);
 }
 
 #[test]

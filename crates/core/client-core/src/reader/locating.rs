@@ -72,6 +72,7 @@ impl Reader {
             active.offers = self.endpoint.lend_offers(now);
         }
         active.report.locate_count += 1;
+        active.was_relay_only = !self.endpoint.is_direct();
         let slack = match active.options.mode {
             ReadMode::Seek => Duration::ZERO,
             _ => active.started_at + active.options.deadline.unwrap_or(PLAYBACK_DEADLINE) / 2 - now,

@@ -4,6 +4,7 @@
 mod error;
 mod later_segments;
 mod locating;
+mod peers;
 mod preloaded;
 mod premiere;
 mod progress;
@@ -122,6 +123,9 @@ pub struct Reader {
     reads: BTreeMap<ReadId, ActiveRead>,
     preloaded: BTreeMap<(MerkleRoot, ChunkPosition), VerifiedChunk>,
     last_request: u64,
+    /// The `is_caching` of an `allow_peers_if_busy` that has not taken effect.
+    deferred_caching: Option<bool>,
+    is_router_busy: bool,
     /// The time of the latest input or timeout, which are frequent during a seek.
     last_active_at: Timestamp,
     events: VecDeque<ReaderEvent>,
@@ -138,6 +142,8 @@ impl Reader {
             reads: BTreeMap::new(),
             preloaded: BTreeMap::new(),
             last_request: 0,
+            deferred_caching: None,
+            is_router_busy: false,
             last_active_at: now,
             events: VecDeque::new(),
         }
@@ -150,13 +156,6 @@ impl Reader {
     /// See [`Endpoint::get_downlink_bytes_per_s`].
     pub fn get_downlink_bytes_per_s(&self) -> Option<f64> {
         self.endpoint.get_downlink_bytes_per_s()
-    }
-
-    /// Lets a reader that started as relay-only open data channels, and sets whether it shares.
-    pub fn allow_peers(&mut self, now: Timestamp, is_caching: bool) {
-        self.endpoint.allow_peers(now, is_caching);
-        self.offer_sharing();
-        self.process_endpoint_events(now);
     }
 
     /// Opens the ticket's revision. For an open revision it replaces the ticket, and reads go on.
@@ -257,7 +256,8 @@ impl Reader {
                     self.resend_lost_locates(now);
                     self.offer_sharing();
                 }
-                EndpointEvent::HeaderReceived { request, header } => {
+                EndpointEvent::HeaderReceived { request, header, load } => {
+                    self.record_uplink_price(now, &load);
                     self.handle_early_header(now, request, *header)
                 }
                 EndpointEvent::ReachabilityChanged { .. } => self.offer_sharing(),
@@ -297,6 +297,7 @@ impl Reader {
         match message {
             LocateMessage::Opened { request, header, load } => {
                 self.endpoint.record_router_load(now, router, *load);
+                self.record_uplink_price(now, &load);
                 self.handle_opened(now, router, request, Ok(header.map(|header| *header)))
             }
             LocateMessage::OpenRefused { request, denial } => {
@@ -309,6 +310,8 @@ impl Reader {
                     let cancel = TransferMessage::Cancel { request: push.request };
                     self.endpoint.send_to_router(push.router, Priority::Control, cancel);
                 }
+                self.record_uplink_price(now, &located.load);
+                self.request_missing_lanes(now, ReadId(located.request.0));
             }
             LocateMessage::ChunkTree(tree) => self.handle_chunk_tree(now, &tree),
             LocateMessage::LocateRefused { request, denial } => {

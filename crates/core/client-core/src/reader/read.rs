@@ -86,6 +86,8 @@ pub(crate) struct ActiveRead {
     /// The routers that hold an unanswered request, and its send time.
     pub(crate) asked_routers: Vec<(RouterId, Timestamp)>,
     pub(crate) distrusted_router: Option<RouterId>,
+    /// The latest request could not ask for lanes.
+    pub(crate) was_relay_only: bool,
     pub(crate) offers: Vec<PreparedOffer>,
     pub(crate) parts: Vec<Part>,
     chunks: Vec<Option<VerifiedChunk>>,
@@ -122,6 +124,7 @@ impl ActiveRead {
             renew_at: None,
             asked_routers: Vec::new(),
             distrusted_router: None,
+            was_relay_only: false,
             offers: Vec::new(),
             parts: Vec::new(),
             last_error: None,
@@ -189,7 +192,9 @@ impl ActiveRead {
         };
         if !self.parts.is_empty() {
             self.parts.iter().for_each(|part| {
-                endpoint.add_sources(now, part.fetch, get_sources(&part.span.pack).holders)
+                let sources = get_sources(&part.span.pack);
+                endpoint.set_first_lanes(part.fetch, &sources);
+                endpoint.add_sources(now, part.fetch, sources.holders)
             });
             return Ok(());
         }

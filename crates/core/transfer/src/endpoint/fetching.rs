@@ -168,6 +168,14 @@ impl Endpoint {
         self.process_changes(now);
     }
 
+    /// Gives the lanes of `sources` to a fetch that has none. [`Self::add_sources`] then connects them.
+    pub fn set_first_lanes(&mut self, fetch: FetchId, sources: &SourceSet) {
+        let Some(ActiveFetch { sources: known, .. }) = self.fetches.get_mut(&fetch) else { return };
+        if known.is_hot && known.lanes.iter().all(Option::is_none) {
+            (known.lanes, known.complete_lanes) = (sources.lanes.clone(), sources.complete_lanes);
+        }
+    }
+
     pub fn add_sources(&mut self, now: Timestamp, fetch: FetchId, sources: Vec<Source>) {
         let Some(active) = self.fetches.get_mut(&fetch) else { return };
         active

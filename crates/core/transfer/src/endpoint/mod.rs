@@ -108,6 +108,7 @@ pub enum EndpointEvent {
     HeaderReceived {
         request: RequestId,
         header: Box<SignedHeader>,
+        load: Box<RouterLoad>,
     },
     SessionRefused {
         reason: String,
@@ -544,10 +545,10 @@ impl Endpoint {
                 self.events.push_back(EndpointEvent::Message { router, message })
             }
             (
-                Message::Locate(LocateMessage::Opened { request, header: Some(header), .. }),
+                Message::Locate(LocateMessage::Opened { request, header: Some(header), load }),
                 None,
             ) if self.sessions.is_attempt(connection) => {
-                self.events.push_back(EndpointEvent::HeaderReceived { request, header })
+                self.events.push_back(EndpointEvent::HeaderReceived { request, header, load })
             }
             (_, None) => {}
         }

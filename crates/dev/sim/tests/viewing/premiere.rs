@@ -95,6 +95,39 @@ fn new_caches_send_a_block_without_a_request() {
     assert!(missing_counts[0] > 0 && missing_counts.ends_with(&[0]), "{missing_counts:?}");
 }
 
+/// If peers wait for the first frame, the p99 is over 2 s.
+#[test]
+fn crowd_that_starts_relayed_uses_peers_as_soon_as_the_router_is_busy() {
+    let settings = ["loads.1.starts_relayed=true".to_owned()];
+    let scenario = Scenario::parse(include_str!("../crowd.toml"), &settings).unwrap();
+    let report = simulate(&scenario, Options::default()).unwrap();
+    assert!(report.loads[1].seek.as_ref().unwrap().figures.p99_ms < 1300.0, "{report}");
+}
+
+#[test]
+fn running_seeks_move_to_lanes_when_peers_are_allowed() {
+    let measure_max_latency = |are_peers_allowed: bool| {
+        let router_link = AccessLink::for_router(10.0, 0.0);
+        let config = WorldConfig { router_link, ..WorldConfig::new(1, 2) };
+        let overrides = ["catalog.video_mbit_s=1.8", "catalog.video_size_cv=0"].map(String::from);
+        let mut cluster = Cluster::start_world(config, &overrides);
+        let link = AccessLink::new(100.0, 20.0);
+        let readers = Vec::from_iter((0..24).map(|_| cluster.start_reader(link, true)));
+        cluster.world.run_for(Duration::from_secs(1));
+        for &reader in &readers {
+            cluster.start_seek(reader);
+            cluster.world.run_for(Duration::from_millis(10));
+        }
+        for &reader in readers.iter().filter(|_| are_peers_allowed) {
+            cluster.world.call(reader, |reader, now| reader.allow_peers(now, false));
+        }
+        readers.into_iter().map(|reader| cluster.finish_seek(reader).unwrap()).max().unwrap()
+    };
+    let [relayed, direct] = [false, true].map(measure_max_latency);
+    println!("{direct:?} with peers, and {relayed:?} without");
+    assert!(direct < relayed.mul_f64(0.7), "{direct:?} with peers, and {relayed:?} without");
+}
+
 #[test]
 fn full_caches_take_further_viewers_when_no_tab_is_idle() {
     assert_no_collapse(&run_premiere(&[

@@ -86,7 +86,7 @@ impl LoadPlanner<'_> {
                 MIN_OPEN_DURATION_S + (max_s - MIN_OPEN_DURATION_S) * open_rng.random::<f64>()
             });
             let viewer = self.add_viewer(load.title_index, load.play_s, load.buffer_s, seeks);
-            viewer.is_sharing = is_sharing;
+            (viewer.is_sharing, viewer.starts_relayed) = (is_sharing, load.starts_relayed);
             viewer.open_duration =
                 load.cold_start.then_some(0.0).or(open_s).map(Duration::from_secs_f64);
         }
@@ -106,6 +106,7 @@ impl LoadPlanner<'_> {
             load: self.load,
             link,
             is_sharing: false,
+            starts_relayed: false,
             seed: self.rng.random(),
             title,
             play_duration: Duration::from_secs_f64(play_s),

@@ -153,6 +153,8 @@ pub struct ViewerPlan {
     pub load: usize,
     pub link: usize,
     pub is_sharing: bool,
+    /// See `PremiereLoad::starts_relayed`.
+    pub starts_relayed: bool,
     pub seed: [u8; 32],
     /// The catalog title that the viewer has open.
     pub title: usize,

@@ -141,6 +141,10 @@ impl ChunkSource for RecordingSource<'_> {
         self.client.reader.get_router_delay(now)
     }
 
+    fn is_router_busy(&self) -> bool {
+        self.client.reader.is_router_busy()
+    }
+
     fn get_rtt(&self) -> Duration {
         self.client.reader.get_rtt()
     }

@@ -18,11 +18,24 @@ const REOPEN_DELAY: Duration = Duration::from_secs(1);
 /// Time after the last read in which the viewer still counts the bytes that arrive.
 const LINGER_DURATION: Duration = Duration::from_secs(1);
 
+/// `PEER_DELAY_MS` of the player's page.
+const PEER_DELAY: Duration = Duration::from_millis(500);
+
+/// How far a viewer that [starts relayed](ViewerPlan::starts_relayed) has come.
+#[derive(Clone, Copy, PartialEq)]
+enum PeerAccess {
+    Denied,
+    /// Only if the routers are busy, until this time or the end of the seek.
+    Deferred(Timestamp),
+    Allowed,
+}
+
 /// Seeks are open loop: one starts on time even if an earlier one has not ended.
 pub struct Viewer {
     client: Client,
     plan: ViewerPlan,
     rng: StdRng,
+    peer_access: PeerAccess,
     reopen_at: Option<Timestamp>,
     /// Start of the measured period.
     start: Option<Timestamp>,
@@ -43,7 +56,8 @@ impl Viewer {
         now: Timestamp,
     ) -> Self {
         let config = EndpointConfig {
-            is_caching: plan.is_sharing,
+            is_caching: plan.is_sharing && !plan.starts_relayed,
+            is_relay_only: plan.starts_relayed,
             ..configure_client(router_urls, &plan.seed)
         };
         let mut reader = Reader::new(config, now);
@@ -57,6 +71,7 @@ impl Viewer {
                 events: VecDeque::new(),
             },
             rng: StdRng::from_seed(plan.seed),
+            peer_access: if plan.starts_relayed { PeerAccess::Denied } else { PeerAccess::Allowed },
             plan,
             reopen_at: None,
             start: None,
@@ -88,6 +103,9 @@ impl Viewer {
 
     fn start_seek(&mut self, now: Timestamp, seek: (Timestamp, SegmentIndex)) {
         self.next_seek_index += 1;
+        if self.peer_access == PeerAccess::Denied {
+            self.client.reader.allow_peers_if_busy(now, self.plan.is_sharing);
+        }
         let reused = self.players.pop_if(|player| !player.is_seeking());
         self.players.iter_mut().for_each(|player| player.is_superseded = true);
         let mut player = reused.unwrap_or_else(|| Player::new(&self.plan, &self.client));
@@ -110,6 +128,24 @@ impl Viewer {
         });
     }
 
+    /// Runs the page's timer, which starts when the title is open. Returns whether the access changed.
+    fn try_extend_peer_access(&mut self, now: Timestamp) -> bool {
+        let (reader, is_sharing) = (&mut self.client.reader, self.plan.is_sharing);
+        self.peer_access = match self.peer_access {
+            PeerAccess::Denied if self.client.is_title_open && self.next_seek_index > 0 => {
+                PeerAccess::Deferred(now + PEER_DELAY)
+            }
+            PeerAccess::Deferred(end)
+                if end <= now || !self.players.iter().any(Player::is_seeking) =>
+            {
+                reader.allow_peers(now, is_sharing);
+                PeerAccess::Allowed
+            }
+            _ => return false,
+        };
+        true
+    }
+
     /// Handles the reader's events and starts the reads that are due.
     fn advance(&mut self, now: Timestamp) {
         let is_due = |player: &&mut Player| player.poll_timeout().is_some_and(|time| time <= now);
@@ -120,7 +156,7 @@ impl Viewer {
                 self.start_seek(now, seek);
             } else if let Some(player) = self.players.iter_mut().find(is_due) {
                 player.handle_timeout(now, &mut self.client);
-            } else {
+            } else if !self.try_extend_peer_access(now) {
                 return self.finish_if_idle(now);
             }
         }
@@ -173,7 +209,11 @@ impl Node for Viewer {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         let next_seek = self.get_next_seek().map(|(time, _)| time);
-        [self.client.reader.poll_timeout(), self.reopen_at, self.finish_at, next_seek]
+        let peer_time = match self.peer_access {
+            PeerAccess::Deferred(end) => Some(end),
+            PeerAccess::Denied | PeerAccess::Allowed => None,
+        };
+        [self.client.reader.poll_timeout(), self.reopen_at, self.finish_at, next_seek, peer_time]
             .into_iter()
             .chain(self.players.iter().map(Player::poll_timeout))
             .flatten()

@@ -82,6 +82,11 @@ impl Viewer {
         self.client.driver.call(|reader, now| reader.allow_peers(now, is_sharing));
     }
 
+    #[wasm_bindgen(js_name = allowPeersIfBusy)]
+    pub fn allow_peers_if_busy(&self, is_sharing: bool) {
+        self.client.driver.call(|reader, now| reader.allow_peers_if_busy(now, is_sharing));
+    }
+
     /// Opens `link`. Its ticket and keys replace those of an earlier link to the same revision.
     pub async fn open(&self, link: String) -> Result<Ts<TitleView>, JsValue> {
         let link: Link = link.parse().map_err(ErrorView::from_invalid_link)?;
