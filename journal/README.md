@@ -139,6 +139,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Filters, trailers and invitations to volunteer](discovery.md)
 - [Passes, and credit for chapters](passes.md)
 - [Receipts](receipts.md)
+- [Audience reports](audience.md)
 - [Connecting a TV](televisions.md)
 - [Embedding the player](embedding.md)
 - [Free subtitles](free-subtitles.md)

@@ -11,6 +11,7 @@ import { OfferDialog } from "../shared/offer-dialog";
 import { claimOffer, fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
 import { translate } from "../shared/translate";
 import { scheduleUpgrade } from "../shared/upgrade";
+import { reportProgress } from "./audience";
 import { attachControls } from "./controls";
 import { EmbeddedOffers, findFreeFilm, IS_EMBEDDED } from "./embedding";
 import { renderEndCard } from "./end-card";
@@ -387,6 +388,9 @@ export class Player {
       return;
     }
     this.#title = title;
+    if (this.#playback === undefined) {
+      this.#startReports(title).catch(() => undefined);
+    }
     this.#playback ??= this.#createPlayback(title);
     this.#menus.setTitle(title);
     this.#playback.setTitle(title);
@@ -394,6 +398,17 @@ export class Player {
     this.#renderHeading();
     getElement("controls", HTMLFieldSetElement).disabled = false;
     getElement("chapter-section", HTMLElement).hidden = false;
+  }
+
+  /** Playback does not depend on the reports. */
+  async #startReports(title: TitleView): Promise<void> {
+    if (titleId !== null) {
+      return reportProgress(this.#video, title);
+    }
+    const ticket = await (await this.#session?.viewer)?.findScreenerTicket(this.#link ?? "");
+    if (ticket !== undefined) {
+      reportProgress(this.#video, title, ticket);
+    }
   }
 
   #closeSession(): void {
@@ -513,12 +528,17 @@ export class Player {
 
   #describeStart(): OverlayContent {
     const run = () => this.#togglePlay();
+    const detail =
+      titleId === null
+        ? translate("The sender of this link sees how much of the film you watch.")
+        : "";
     if (this.#resumeS === undefined) {
-      return { kind: "start", action: { label: translate("Start watching"), run } };
+      return { kind: "start", detail, action: { label: translate("Start watching"), run } };
     }
     const time = formatTime(this.#resumeS);
     return {
       kind: "start",
+      detail,
       action: {
         label: this.#isStartLinked
           ? translate("Start at {time}", { time })

@@ -82,7 +82,18 @@ export interface Pass {
   }[];
 }
 
+export interface Audience {
+  /** That of a screener, or null for the rentals. */
+  ticket_id: string | null;
+  play_count: number;
+  completion_count: number;
+  part_counts: number[];
+  /** By the date in UTC. */
+  daily_play_counts: Partial<Record<string, number>>;
+}
+
 interface Replies {
+  ListAudiences: { audiences: Audience[] };
   ListPasses: { passes: Pass[] };
   ProposePass: unknown;
   SetPassConsent: unknown;

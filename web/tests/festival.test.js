@@ -1,4 +1,4 @@
-// A season in the storefront: discovery, trailers, passes and the way to volunteering. Each test continues from the last.
+// A season in the storefront: discovery, trailers, passes, reports and the way to volunteering. Each test continues from the last.
 
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
@@ -10,6 +10,7 @@ import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
 import { BINARY, runProgram } from "./support/fixture.js";
+import { waitForPlayback } from "./support/player.js";
 import { openCheckout, restartStorefront } from "./support/storefront.js";
 import { StripeMock } from "./support/stripe.js";
 import {
@@ -172,6 +173,48 @@ test("the end of a film invites to volunteer, and that page leads back", async (
   const backLink = volunteer.getByRole("link", { name: "Back to the films" });
   assert.equal(await backLink.getAttribute("href"), cluster.urls.storefront);
   await volunteer.close();
+});
+
+test("Studio and the command line report what renters and a screener's viewer have watched", async () => {
+  // The previous test has played the rented film to its end.
+  await page.goto("about:blank");
+  const readAudiences = (id) =>
+    waitUntil("the report arrives", async () => {
+      const { audiences } = await cluster.runCommand("audience", id);
+      return (
+        audiences.length > 0 &&
+        audiences.map((each) => [each.name, each.play_count, each.completion_count])
+      );
+    });
+  assert.deepEqual(await readAudiences(ids.dunes), [["Rentals", 1, 1]]);
+  const path = await generateFilm(cluster.directory, {
+    name: "Rough cut",
+    chapterDurationS: 4,
+    videoKbitS: 100,
+  });
+  const { title_id: id } = await cluster.runCommand("upload", path);
+  const { link } = await cluster.runCommand("grant", id, "--label==Jury");
+  await page.goto(cluster.getPlayerUrl(link));
+  await page.getByText("The sender of this link sees").waitFor();
+  await auditSizes(page, "screener");
+  await clickButton(page, "Start watching");
+  await waitForPlayback(page, 1);
+  await page.goto("about:blank");
+  assert.deepEqual(await readAudiences(id), [["=Jury", 1, 0]]);
+  const body = JSON.stringify({ is_start: true, is_completion: true, parts: 0 });
+  const request = { method: "POST", headers: { "content-type": "application/json" }, body };
+  assert.equal(
+    (await fetch(`${cluster.urls.storefront}api/titles/${ids.dunes}/progress`, request)).status,
+    404,
+  );
+
+  await studio.goto(`${studio.url().split("#")[0]}#films/${id}/audience`);
+  const chart = studio.getByRole("region", { name: "=Jury" }).getByRole("img").first();
+  assert.match(await chart.getAttribute("aria-label"), /^0 to 5%: 1,.* 95 to 100%: 0$/);
+  await chart.scrollIntoViewIfNeeded();
+  await auditSizes(studio, "audience");
+  const csvPath = await saveDownload(studio, "Export CSV", join(cluster.directory, "audience.csv"));
+  assert.match(await readFile(csvPath, "utf8"), /^\ufeff"audience","plays".*\n"'=Jury",1,0,1,/);
 });
 
 test("a pass needs each owner's consent, opens its films, and refunds the share of a deleted one", async () => {

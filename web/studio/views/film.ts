@@ -4,6 +4,7 @@ import type { OwnedTitle } from "../../generated/studio";
 import { createElement } from "../../shared/dom";
 import { formatBytes } from "../../shared/format";
 import { type Content, createBlock, createText, describeError, formatDate } from "../controls";
+import { createAudiences } from "./audience";
 import type { ViewContext } from "./context";
 import { createFilmSales } from "./earnings";
 import { createEditor } from "./editor";
@@ -22,6 +23,7 @@ const TABS: [path: string, label: string, CreateTab][] = [
   ["storefront", "Storefront", createPublisher],
   ["passes", "Passes", createPasses],
   ["rentals", "Rentals", createFilmSales],
+  ["audience", "Audience", createAudiences],
 ];
 
 export async function createFilmPage(

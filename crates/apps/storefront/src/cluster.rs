@@ -9,7 +9,9 @@ use std::{
 use blindcast_client_core::reader::{
     Denial, EndpointConfig, ReadError, ReadOptions, Reader, ReaderEvent,
 };
-use blindcast_format::{RentalId, SegmentIndex, SigningKey, TitleId, TrackIndex};
+use blindcast_format::{
+    RentalId, SegmentIndex, SigningKey, Ticket, TitleId, TrackIndex, VerifiedHeader,
+};
 use blindcast_keys::TrackSelection;
 use blindcast_listing::Scope;
 use blindcast_native::{Handle, get_time};
@@ -292,6 +294,14 @@ impl Storefront {
 
     async fn open_revision(&self, revision: &Revision) -> ApiResult<Result<OpenReader, String>> {
         let ticket = revision.issue_probe_ticket(select_probed_track(revision).as_slice())?;
+        Ok(self.open_ticket(ticket).await?.map(|(reader, _)| reader))
+    }
+
+    /// Returns the ticket's revision, or the routers' reason if they refuse it.
+    pub(crate) async fn open_ticket(
+        &self,
+        ticket: Ticket,
+    ) -> ApiResult<Result<(OpenReader, VerifiedHeader), String>> {
         let identity = SigningKey::from_seed(&rand::random());
         let router_urls = self.client_config.list_router_urls();
         let config = EndpointConfig::new(router_urls, identity, Role::Client, rand::random());
@@ -302,7 +312,7 @@ impl Storefront {
         let (handle, mut events) =
             blindcast_native::spawn(reader, driver_config).map_err(ApiError::internal)?;
         match events.recv().await {
-            Some(ReaderEvent::TitleOpened { .. }) => Ok(Ok((handle, events))),
+            Some(ReaderEvent::TitleOpened { header }) => Ok(Ok(((handle, events), header))),
             Some(ReaderEvent::OpenFailed { error, .. }) => match &error {
                 ReadError::Denied(denial) => convert_denial(denial),
                 _ => None,

@@ -53,6 +53,8 @@ pub enum Command {
     Pass(owner::passes::PassCommand),
     /// List a title's rentals, or revoke one
     Rentals(commands::RentalOptions),
+    /// Print the plays, completions and drop-off of a title's rentals and screeners as CSV
+    Audience(commands::TitleOptions),
     /// Print each member's earnings of a month as CSV, on the storefront's machine
     Statement(statement::StatementOptions),
 }
@@ -67,6 +69,7 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,
         Command::Pass(command) => owner::passes::manage_passes(command, config_path)?,
+        Command::Audience(title) => owner::audience::report_audience(title, config_path)?,
         Command::Rentals(options) => commands::manage_rentals(options, config_path)?,
         Command::Statement(options) => statement::create_statement(options)?,
     };

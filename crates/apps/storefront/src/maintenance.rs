@@ -30,6 +30,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 
 const RECEIPT_INTERVAL: Duration = Duration::from_secs(3);
 
+const AUDIENCE_INTERVAL: Duration = Duration::from_secs(5);
+
 const REFUND_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs start at multiples of it, so that a month's statement is complete soon after its end.
@@ -302,6 +304,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
         repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations(None).await),
         repeat_job("refund", REFUND_INTERVAL, async || send_refunds(&storefront).await),
         repeat_job("receipt", RECEIPT_INTERVAL, async || storefront.send_receipts().await),
+        repeat_job("audience", AUDIENCE_INTERVAL, async || storefront.save_audience_counts().await),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
         repeat_job("expiry", JOB_INTERVAL, async || {

@@ -18,7 +18,7 @@ use crate::{
     release::Releases,
     revision::RevisionId,
     site::SiteOptions,
-    store::{Database, InstanceId},
+    store::{AudienceCounts, Database, InstanceId},
     stripe::Stripe,
     webhook::WebhookSecret,
 };
@@ -64,6 +64,10 @@ pub(crate) struct Status {
     /// Answers that the database lacks, because it refused them or they may be outdated.
     pub(crate) unsaved_denials: BTreeMap<(TitleId, RevisionId), Option<String>>,
     pub(crate) failed_reads: FailedReads,
+    /// Reports that the database lacks.
+    pub(crate) audience_counts: AudienceCounts,
+    /// When the routers were last asked about the screener of an unknown title.
+    pub(crate) screener_opened_at: Option<Instant>,
     pub(crate) refund_error: Option<String>,
     pub(crate) mail_error: Option<String>,
     pub(crate) reconciliation_error: Option<String>,

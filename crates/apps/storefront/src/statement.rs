@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindcast_format::PublicKey;
+use blindcast_listing::{create_csv_writer, escape_formula, finish_csv};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -101,25 +102,15 @@ pub(crate) fn list_rows(
     Ok(rows)
 }
 
-/// Adds an apostrophe to text that a spreadsheet would run as a formula.
-fn escape_formula(text: &mut String) {
-    if text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) {
-        text.insert(0, '\'');
-    }
-}
-
 pub(crate) fn format_csv(rows: Vec<StatementRow>) -> anyhow::Result<String> {
-    // Without a byte order mark, Excel reads UTF-8 in the system's legacy encoding.
-    let mut writer = (csv::WriterBuilder::new().has_headers(false))
-        .quote_style(csv::QuoteStyle::NonNumeric)
-        .from_writer(Vec::from("\u{feff}"));
+    let mut writer = create_csv_writer();
     writer.write_record(COLUMNS)?;
     for mut row in rows {
         escape_formula(&mut row.name);
         escape_formula(&mut row.filmmaker);
         writer.serialize(row)?;
     }
-    Ok(String::from_utf8(writer.into_inner()?)?.trim_end().to_owned())
+    Ok(finish_csv(writer)?)
 }
 
 pub(crate) fn describe_due_refund(order: Order) -> Value {

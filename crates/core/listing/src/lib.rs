@@ -1,5 +1,6 @@
 //! Listings, prices and the requests that owners send to a storefront. Does no I/O.
 
+mod audience;
 mod changes;
 mod details;
 mod embedding;
@@ -8,7 +9,9 @@ mod money;
 mod pass;
 mod request;
 mod schedule;
+mod spreadsheet;
 
+pub use audience::{Audience, PART_COUNT, format_audience_csv};
 pub use changes::{ListingChanges, OfferChange};
 pub use details::{DetailChanges, Details};
 pub use listing::{Listing, MAX_POSTER_LENGTH, Offer, OfferId, Scope, detect_poster_type};
@@ -18,3 +21,4 @@ pub use request::{
     Action, MAX_VOUCHER_COUNT, OwnerRequest, Publication, decode_request, encode_request,
 };
 pub use schedule::{MAX_SEAT_COUNT, ShowingChange, Window, WindowChange};
+pub use spreadsheet::{create_csv_writer, escape_formula, finish_csv};

@@ -40,11 +40,19 @@ pub enum Action {
     /// Returns the root on sale, the listing and its version, and the number of active paid rentals.
     GetSummary,
     Pass(PassAction),
+    /// Also for a title that is not published.
+    ListAudiences,
 }
 
 impl Action {
     pub fn is_read_only(&self) -> bool {
-        matches!(self, Self::ListRentals | Self::GetSummary | Self::Pass(PassAction::List))
+        matches!(
+            self,
+            Self::ListRentals
+                | Self::ListAudiences
+                | Self::GetSummary
+                | Self::Pass(PassAction::List)
+        )
     }
 }
 

@@ -1,6 +1,9 @@
 //! The `grant`, `screeners` and `revoke` commands.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::ensure;
 use blindcast_authoring::{
@@ -127,6 +130,16 @@ pub(crate) fn list_screeners(config: &ClientConfig, title: TitleId) -> anyhow::R
     }
     let text = if rows.is_empty() { "No screeners.".into() } else { rows.join("\n") };
     Ok(Report { json: json!({ "screeners": items }), text })
+}
+
+/// Returns the labels of a title's screeners by ticket ID.
+pub fn fetch_screener_labels(
+    config: &ClientConfig,
+    title: TitleId,
+) -> anyhow::Result<BTreeMap<String, String>> {
+    let response = execute_request(config, Request::ListTicketNotes { title })?;
+    let screeners = extract_screeners(config.get_owner()?, title, response)?.into_iter();
+    Ok(screeners.map(|(note, screener)| (note.ticket.to_string(), screener.label)).collect())
 }
 
 pub(crate) fn revoke_access(

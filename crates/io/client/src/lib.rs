@@ -24,6 +24,7 @@ use std::path::Path;
 use blindcast_format::TitleId;
 
 pub use crate::{
+    access::fetch_screener_labels,
     config::ClientConfig,
     deletion::RentalCounter,
     keygen::generate_root_secret,

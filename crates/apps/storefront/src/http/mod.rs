@@ -1,5 +1,6 @@
 //! Routes and the headers of every response.
 
+mod audience;
 mod browse;
 mod embedding;
 mod extract;
@@ -87,6 +88,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/passes/{pass}", get(passes::get_pass))
         .route("/api/receipts", post(receipts::set_address))
         .route("/api/titles/{title}/position", post(receipts::save_position))
+        .route("/api/titles/{title}/progress", post(audience::report_progress))
         .route("/api/rentals", get(rent::list_rentals))
         .route("/api/offers/{offer}/claim", post(rent::claim_offer))
         .route(

@@ -46,7 +46,7 @@ pub(super) async fn handle_request(
             return Err(ApiError::Forbidden("the request is for another storefront".into()));
         }
         let current = store.find_current_revision(title_id)?;
-        if current.as_ref().is_some_and(|current| current.issuer.header.get_owner() != signer) {
+        if store.find_audience_owner(title_id)?.is_some_and(|owner| owner != signer) {
             return Err(ApiError::Forbidden("the title belongs to another owner".into()));
         }
         Ok(current)
@@ -68,6 +68,7 @@ pub(super) async fn handle_request(
             }
         }
         (Action::GetSummary, None) => {}
+        (Action::ListAudiences, _) => storefront.save_audience_counts().await?,
         (Action::GetSummary, Some(_)) => {
             denial = storefront.refresh_title(title_id, CHECK_VALIDITY).await?.denial;
         }
@@ -213,6 +214,7 @@ fn apply_action(
                 "earnings": earnings.collect::<Vec<_>>(),
             })
         }
+        Action::ListAudiences => json!({ "audiences": store.list_audiences(title_id)? }),
         Action::Pass(action) => apply_pass_action(store, title_id, action)?,
         Action::RevokeRental { rental_id } => {
             store.repeat_revocation(title_id, rental_id)?;

@@ -34,7 +34,7 @@ pub(crate) struct Report {
 
 #[derive(Clone, clap::Args)]
 pub struct TitleOptions {
-    title_id: TitleId,
+    pub(super) title_id: TitleId,
     /// URL of the storefront [default: storefront_url in the client configuration]
     #[arg(long, value_name = "URL", env = URL_VARIABLE)]
     storefront: Option<Url>,

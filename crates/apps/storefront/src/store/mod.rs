@@ -1,5 +1,6 @@
 //! The database, in SQLite or PostgreSQL. Each request is one transaction, which is on disk before it is answered.
 
+mod audience;
 mod availability;
 mod catalog_cache;
 mod compensation;
@@ -39,6 +40,7 @@ mod viewers;
 mod vouchers;
 mod write_queue;
 
+pub(crate) use audience::{AudienceCounts, Progress};
 pub(crate) use availability::{DATA_LOSS_REASON, TitleDenial};
 pub(crate) use database::{Database, DatabaseOptions};
 pub(crate) use earnings::{Earnings, Totals};

@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 32] = [
+pub(super) const TABLES: [(&str, &str); 34] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -44,6 +44,8 @@ pub(super) const TABLES: [(&str, &str); 32] = [
     ("receipt_addresses", "viewer"),
     ("sent_mails", "link_viewer"),
     ("positions", "viewer, title_id"),
+    ("screened_titles", "id"),
+    ("audience_counts", "title_id, ticket_id, counter"),
     ("revocations", "title_id, public_id"),
     ("viewer_aliases", "viewer"),
     ("televisions", "code"),

@@ -1,14 +1,15 @@
 //! Signed requests to the storefront, which the page sends.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::anyhow;
 use blindcast_authoring::summary::open_deliverable_title;
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{
-    Action, DetailChanges, ListingChanges, OwnerRequest, PassAction, PassTerms, Publication, Scope,
-    ShowingChange, Window, WindowChange, detect_poster_type, encode_request,
+    Action, Audience, DetailChanges, ListingChanges, OwnerRequest, PassAction, PassTerms,
+    Publication, Scope, ShowingChange, Window, WindowChange, detect_poster_type, encode_request,
+    format_audience_csv,
 };
 use serde::Deserialize;
 use tsify::{Ts, Tsify};
@@ -28,6 +29,7 @@ pub enum StorefrontCommand {
     CreateVouchers {
         count: u32,
     },
+    ListAudiences,
     ListPasses,
     ProposePass {
         collection: String,
@@ -97,8 +99,25 @@ enum ShowingForm {
     Cancel,
 }
 
+#[derive(Deserialize, Tsify)]
+pub struct AudienceExport {
+    /// As the storefront has returned them.
+    #[tsify(type = "object[]")]
+    audiences: Vec<Audience>,
+    /// The screeners' labels by ticket ID.
+    #[tsify(type = "Record<string, string>")]
+    labels: BTreeMap<String, String>,
+}
+
 #[wasm_bindgen]
 impl Studio {
+    #[wasm_bindgen(js_name = formatAudienceCsv)]
+    pub fn format_audience_csv(&self, report: Ts<AudienceExport>) -> StudioResult<Vec<u8>> {
+        let AudienceExport { audiences, labels } = report.to_rust()?;
+        // As a string, the text would lose its byte order mark.
+        Ok(format_audience_csv(&audiences, &labels)?.into())
+    }
+
     #[wasm_bindgen(js_name = signStorefrontRequest)]
     pub async fn sign_storefront_request(
         &self,
@@ -117,6 +136,7 @@ impl Studio {
             StorefrontCommand::CreateVouchers { count } => {
                 Action::CreateVouchers { scope: Scope::Film, count }
             }
+            StorefrontCommand::ListAudiences => Action::ListAudiences,
             StorefrontCommand::ListPasses => Action::Pass(PassAction::List),
             StorefrontCommand::ProposePass {
                 collection,

@@ -3,6 +3,7 @@
 mod client;
 mod errors;
 mod premiere;
+mod screener;
 mod views;
 
 use std::{cell::RefCell, time::Duration};

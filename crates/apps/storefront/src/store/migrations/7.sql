@@ -160,3 +160,15 @@ CREATE TABLE positions (
     saved_at INTEGER NOT NULL,
     PRIMARY KEY (viewer, title_id)
 ) STRICT;
+
+-- The owners of titles that have a screener's report and were not published then.
+CREATE TABLE screened_titles (id TEXT PRIMARY KEY, owner TEXT NOT NULL) STRICT;
+
+-- See `audience.rs`.
+CREATE TABLE audience_counts (
+    title_id TEXT NOT NULL,
+    ticket_id TEXT NOT NULL,
+    counter INTEGER NOT NULL,
+    total INTEGER NOT NULL,
+    PRIMARY KEY (title_id, ticket_id, counter)
+) STRICT, WITHOUT ROWID;

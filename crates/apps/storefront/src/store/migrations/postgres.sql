@@ -290,6 +290,16 @@ CREATE TABLE positions (
     PRIMARY KEY (viewer, title_id)
 );
 
+CREATE TABLE screened_titles (id TEXT COLLATE "C" PRIMARY KEY, owner TEXT NOT NULL);
+
+CREATE TABLE audience_counts (
+    title_id TEXT COLLATE "C" NOT NULL,
+    ticket_id TEXT COLLATE "C" NOT NULL,
+    counter BIGINT NOT NULL,
+    total BIGINT NOT NULL,
+    PRIMARY KEY (title_id, ticket_id, counter)
+);
+
 CREATE TABLE revocations (
     title_id TEXT COLLATE "C" NOT NULL,
     public_id TEXT COLLATE "C" NOT NULL,

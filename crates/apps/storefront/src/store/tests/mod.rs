@@ -1,5 +1,6 @@
 //! Rental rules in virtual time.
 
+mod audience;
 mod availability;
 mod backups;
 mod conservation;
