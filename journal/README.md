@@ -140,6 +140,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Passes, and credit for chapters](passes.md)
 - [Receipts](receipts.md)
 - [Audience reports](audience.md)
+- [Territories and devices](territories-and-devices.md)
 - [Connecting a TV](televisions.md)
 - [Embedding the player](embedding.md)
 - [Free subtitles](free-subtitles.md)

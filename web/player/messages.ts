@@ -77,6 +77,9 @@ export function describeMissingAccess(
         : translate("Your rental has ended");
     return { kind: "message", heading, detail: `${describeRentalState(ended)}.`, action };
   }
+  if (state.listing.is_blocked) {
+    return { kind: "message", heading: translate("This is not offered in your country.") };
+  }
   const { showing, upcoming_offers: upcomingOffers } = state.listing;
   if (showing?.is_sold_out) {
     return { kind: "message", heading: translate("The premiere is sold out") };

@@ -10,6 +10,8 @@ export interface Details {
   collections: string[];
   /** The film of which this title is the trailer. */
   trailer_of: string | null;
+  territories: string[];
+  devices: number | null;
 }
 
 export type FilterKind = "collection" | "genre" | "country" | "language" | "year";

@@ -36,6 +36,8 @@ export interface Listing {
   poster_url: string | null;
   details: Details;
   trailer_id: string | null;
+  /** It has no offers, because it is not sold in the viewer's country. */
+  is_blocked: boolean;
   duration_s: number;
   chapter_count: number;
   audio_labels: string[];
@@ -101,6 +103,8 @@ export interface Access {
   /** A rental has had a receipt, so the storefront keeps where the viewer stopped. */
   keeps_position: boolean;
   position: Position | null;
+  /** The viewer has more devices than may play at once. */
+  needs_device_lease: boolean;
   is_refund_due: boolean;
   /** The message for the `refusal` parameter. */
   refusal: string | null;

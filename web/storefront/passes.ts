@@ -24,6 +24,7 @@ interface PassSummary {
 interface Pass extends PassSummary {
   titles: TitleSummary[];
   is_pending: boolean;
+  is_blocked: boolean;
   is_refund_due: boolean;
   checkout_url: string | null;
   refusal: string | null;
@@ -65,7 +66,8 @@ function renderPass(pass: Pass): void {
     "pass-pending": pass.is_pending,
     "pass-refund": pass.is_refund_due,
     "pass-closed": isOpen && !pass.is_on_sale,
-    "pass-offer": isOpen && pass.is_on_sale,
+    "pass-blocked": isOpen && pass.is_on_sale && pass.is_blocked,
+    "pass-offer": isOpen && pass.is_on_sale && !pass.is_blocked,
     pass: true,
   };
   for (const [id, isShown] of Object.entries(conditions)) {

@@ -197,6 +197,7 @@ function renderSummary(listing: Listing): void {
     ...listLabels(translate("Subtitles"), listing.subtitle_labels),
   ];
   setText("title-languages", languages.join(" · "));
+  getElement("terms", HTMLElement).hidden = listing.is_blocked;
   setText(
     "terms",
     listing.offers.length + listing.upcoming_offers.length > 0
@@ -238,7 +239,9 @@ function renderRentals({ listing, access }: TitleState): void {
       addNotice("ok", text, ...version.rentals.map(createRentalLine), link);
     }
   }
-  if (access.refusal !== null) {
+  if (listing.is_blocked) {
+    addNotice("warning", translate("This is not offered in your country."));
+  } else if (access.refusal !== null) {
     addNotice("danger", translate(access.refusal));
   }
   if (access.pending_offers.length > 0) {

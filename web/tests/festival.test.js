@@ -1,4 +1,4 @@
-// A season in the storefront: discovery, trailers, passes, reports and the way to volunteering. Each test continues from the last.
+// A season in the storefront: discovery, trailers, passes, reports, rights and the way to volunteering. Each test continues from the last.
 
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
@@ -8,6 +8,7 @@ import { after, afterEach, before, test } from "node:test";
 import { auditPage } from "./support/audit.js";
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
+import { writeCountryDatabase } from "./support/countries.js";
 import { generateFilm } from "./support/film.js";
 import { BINARY, runProgram } from "./support/fixture.js";
 import { waitForPlayback } from "./support/player.js";
@@ -72,7 +73,7 @@ test("viewers filter by what owners enter on the command line and in Studio", as
   await fillFields(studio, { Year: "2019", Collections: "Winter, 2027", "Whole film": "0" });
   for (const label of ["Comedy", "Drama"]) {
     await studio.getByRole("combobox", { name: "Genres" }).selectOption({ label });
-    await clickButton(studio, "Add the genre");
+    await clickButton(studio, "Add to genres");
   }
   await clickButton(studio, "Remove Comedy");
   await studio.getByRole("combobox", { name: "Countries" }).selectOption({ label: "Chile" });
@@ -336,6 +337,57 @@ test("a paid chapter counts toward the film's price", async () => {
     await stripe.sendEvent("checkout.session.completed", session);
     await page.reload();
   }
+});
+
+test("a film is sold only in its territories, and plays on as many devices as its owner allows", async () => {
+  const limitRights = () => cluster.runCommand("publish", ids.harbour, "--territories=be");
+  await assert.rejects(limitRights(), /--country-database/);
+  const path = join(cluster.directory, "countries.mmdb");
+  await writeCountryDatabase(path, ["FR", "SN"]);
+  await restartStorefront(cluster, "--country-database", path);
+  await limitRights();
+  const titleUrl = `${cluster.urls.storefront}?title=${ids.harbour}`;
+  await page.goto(titleUrl);
+  await page.getByText("This is not offered in your country.").waitFor();
+  assert.equal(await page.getByRole("button", { name: /^Rent/ }).count(), 0);
+  await auditSizes(page, "blocked");
+
+  await studio.goto(`${studio.url().split("#")[0]}#films/${ids.harbour}/storefront`);
+  await studio.getByRole("combobox", { name: "Sold only in" }).selectOption({ label: "France" });
+  await fillFields(studio, { "Devices at once": "1" });
+  await auditSizes(studio, "rights");
+  await clickButton(studio, "Publish changes");
+  await studio.getByText("Viewers can rent it now").waitFor();
+  const [voucher] = (await cluster.runCommand("voucher", ids.harbour)).codes;
+  const headers = { "content-type": "application/json", "x-forwarded-for": "198.51.100.7" };
+  const request = { method: "POST", headers, body: JSON.stringify({ voucher }) };
+  const refusal = await fetch(
+    `${cluster.urls.storefront}api/offers/${ids.harbour}:film/claim`,
+    request,
+  );
+  assert.match((await refusal.json()).error, /not offered in your country/);
+  await page.reload();
+  await clickButton(page, "Rent Whole film");
+  await page.getByPlaceholder("Voucher code").fill(voucher);
+  await page.keyboard.press("Enter");
+  await page.getByLabel("Link to your rentals").waitFor();
+
+  const phone = await openPage(
+    await launchProfile(cluster, "phone"),
+    await page.getByLabel("Link to your rentals").inputValue(),
+  );
+  await Promise.all([
+    phone.waitForResponse(/api\/recovery/),
+    clickButton(phone, "Open my rentals"),
+  ]);
+  await phone.locator("#rented").waitFor();
+  await page.getByRole("link", { name: "Watch now" }).click();
+  await page.getByRole("button", { name: "Start watching" }).waitFor();
+  await phone.goto(page.url());
+  await phone.getByText("playing on too many other devices").waitFor();
+  await page.goto("about:blank");
+  await phone.getByRole("button", { name: "Start watching" }).waitFor();
+  await phone.context().close();
 });
 
 test("the dashboard of a live router names the published films", async () => {

@@ -1,4 +1,4 @@
-// The fields by which viewers find a film, and the film that a trailer belongs to.
+// The fields by which viewers find a film, the film that a trailer belongs to, and where it may play.
 
 import type { OwnedTitle } from "../../generated/studio";
 import {
@@ -9,7 +9,14 @@ import {
 } from "../../shared/details";
 import { createElement } from "../../shared/dom";
 import { fetchJson } from "../../shared/http";
-import { createBlock, createButton, createCard, createField, createSelect } from "../controls";
+import {
+  createBlock,
+  createButton,
+  createCard,
+  createField,
+  createSelect,
+  createText,
+} from "../controls";
 import type { FormValues } from "../listing-draft";
 import type { Listing } from "../storefront";
 import type { ViewContext } from "./context";
@@ -28,6 +35,8 @@ export function describeDetails(listing: Listing | null): FormValues {
     languages: details?.languages.join(",") ?? "",
     collections: details?.collections.join("; ") ?? "",
     trailer_of: details?.trailer_of ?? "",
+    territories: details?.territories.join(",") ?? "",
+    devices: String(details?.devices ?? ""),
   };
 }
 
@@ -58,7 +67,7 @@ class ListField {
     // Arrow keys change a closed menu at each step, so a choice needs a confirmation.
     const addValue = () => this.#setValues([...this.#getValues(), this.#menu.value]);
     const button = createButton("Add", addValue);
-    button.ariaLabel = `Add the ${kind}`;
+    button.ariaLabel = `Add to ${name}`;
     const chooser = createBlock("list-chooser", createField(label, this.#menu), button);
     this.element = createBlock("stack", chooser, this.#buttons);
   }
@@ -100,6 +109,17 @@ export class DetailFields {
     new ListField("countries", "Countries", "country", listCodes("region")),
     new ListField("languages", "Spoken languages", "language", listCodes("language")),
   ];
+  readonly #territories = new ListField(
+    "territories",
+    "Sold only in",
+    "country",
+    listCodes("region"),
+  );
+  readonly #devices = createElement("input", {
+    name: "devices",
+    inputMode: "numeric",
+    placeholder: "3",
+  });
   readonly #year = createElement("input", { name: "year", inputMode: "numeric" });
   readonly #collections = createElement("input", { name: "collections", dir: "auto" });
   readonly #collectionNames = createElement("datalist", { id: "collection-names" });
@@ -117,8 +137,8 @@ export class DetailFields {
       ]),
       "trailer_of",
     );
-    const inputs = this.#lists.map(({ input }) => input);
-    this.controls = [this.#year, this.#collections, this.#trailerOf, ...inputs];
+    const inputs = [...this.#lists, this.#territories].map(({ input }) => input);
+    this.controls = [this.#year, this.#collections, this.#trailerOf, this.#devices, ...inputs];
     this.#collections.setAttribute("list", this.#collectionNames.id);
     // The field works without suggestions.
     fetchJson<{ collection?: string[] }>(`${session.storefrontUrl.href}api/facets`).then(
@@ -129,7 +149,7 @@ export class DetailFields {
   }
 
   render(): void {
-    this.#lists.forEach((list) => list.render());
+    [...this.#lists, this.#territories].forEach((list) => list.render());
   }
 
   isTrailer(): boolean {
@@ -137,13 +157,24 @@ export class DetailFields {
   }
 
   commitChoices(): void {
-    this.#lists.forEach((list) => list.commitChoice());
+    [...this.#lists, this.#territories].forEach((list) => list.commitChoice());
   }
 
   /** Returns those of the form's `changes` that belong to these fields. */
   selectChanges(changes: FormValues): Partial<FormValues> {
     const names = this.controls.map(({ name }) => name);
     return Object.fromEntries(Object.entries(changes).filter(([name]) => names.includes(name)));
+  }
+
+  createRightsCard(): HTMLElement {
+    return createCard(
+      "Rights",
+      createBlock("grid", this.#territories.element, createField("Devices at once", this.#devices)),
+      createText(
+        "Without a country it is sold everywhere. A rental keeps playing when its viewer travels.",
+        "muted small",
+      ),
+    );
   }
 
   createCard(): HTMLElement {

@@ -294,6 +294,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
         ...prices.map((input) => createBlock("", createText(input.ariaLabel ?? "", "grow"), input)),
       ),
     ),
+    details.createRightsCard(),
     schedule.createCard(),
   );
   const side = createCard(

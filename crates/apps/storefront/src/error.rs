@@ -37,6 +37,12 @@ pub(crate) enum Conflict {
     NotOnSale,
     #[error("The premiere is sold out, so you were not charged.")]
     SoldOut,
+    #[error("This is not offered in your country.")]
+    OtherCountry,
+    #[error(
+        "Your rental is playing on too many other devices. Close it on one of them, and try again."
+    )]
+    TooManyDevices,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

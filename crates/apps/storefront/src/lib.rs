@@ -25,6 +25,7 @@ mod state;
 mod statement;
 mod store;
 mod stripe;
+mod territories;
 mod webhook;
 
 use std::path::Path;

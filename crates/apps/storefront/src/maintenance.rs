@@ -318,7 +318,10 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             // Each run adds to the uptime, which concurrent instances must count once.
             let prune_rows =
                 move |store: &Store| match store.acquire_lease("pruning", instance, interval_s)? {
-                    true => store.prune_rows(interval_s).and_then(|()| store.prune_addresses()),
+                    true => store
+                        .prune_rows(interval_s)
+                        .and_then(|()| store.prune_addresses())
+                        .and_then(|()| store.prune_device_leases()),
                     false => Ok(()),
                 };
             database.transact(prune_rows).await

@@ -21,6 +21,7 @@ use crate::{
     state::Storefront,
     store::{Database, DatabaseOptions, InstanceId},
     stripe::Stripe,
+    territories::CountryDatabase,
 };
 
 /// More threads for HTTP would only wait for the database.
@@ -82,6 +83,9 @@ pub struct ServerOptions {
     /// Origin of Stripe's API, or of a mock of it
     #[arg(long, value_name = "URL", default_value = "https://api.stripe.com")]
     stripe_api_url: Url,
+    /// Country or city database in MaxMind's format, with which owners can limit offers to countries
+    #[arg(long, value_name = "FILE", env = "BLINDCAST_COUNTRY_DATABASE")]
+    country_database: Option<PathBuf>,
     #[command(flatten)]
     site: SiteOptions,
     #[command(flatten)]
@@ -126,6 +130,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         checkout_url: options.checkout_url,
         webhook_secret,
         stripe,
+        countries: options.country_database.as_deref().map(CountryDatabase::open).transpose()?,
         site: options.site,
         status: Default::default(),
     });

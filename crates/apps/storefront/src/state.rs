@@ -20,6 +20,7 @@ use crate::{
     site::SiteOptions,
     store::{AudienceCounts, Database, InstanceId},
     stripe::Stripe,
+    territories::CountryDatabase,
     webhook::WebhookSecret,
 };
 
@@ -36,6 +37,7 @@ pub(crate) struct Storefront {
     pub(crate) webhook_secret: Option<WebhookSecret>,
     pub(crate) stripe: Option<Stripe>,
     pub(crate) mailer: Option<Mailer>,
+    pub(crate) countries: Option<CountryDatabase>,
     pub(crate) site: SiteOptions,
     pub(crate) status: Mutex<Status>,
 }

@@ -1,4 +1,4 @@
-//! What viewers filter a catalog by, and the film that a trailer belongs to.
+//! What viewers filter a catalog by, the film that a trailer belongs to, and where a film may play.
 
 use blindcast_format::TitleId;
 use iso_currency::Country;
@@ -32,6 +32,11 @@ const YEARS: std::ops::RangeInclusive<u16> = 1870..=2200;
 /// Values in each list of one title.
 const MAX_VALUE_COUNT: usize = 20;
 
+/// More than there are countries.
+const MAX_TERRITORY_COUNT: usize = 256;
+
+const DEFAULT_DEVICE_LIMIT: u16 = 3;
+
 /// Characters.
 const MAX_COLLECTION_NAME_LENGTH: usize = 100;
 
@@ -50,9 +55,17 @@ pub struct Details {
     pub collections: Vec<String>,
     /// A trailer is free, and appears on this film's page instead of in the catalog.
     pub trailer_of: Option<TitleId>,
+    /// The countries in which its offers are sold. Empty for all.
+    pub territories: Vec<String>,
+    /// How many play a rental at once. `None` for the default.
+    pub devices: Option<u16>,
 }
 
 impl Details {
+    pub fn get_device_limit(&self) -> u64 {
+        self.devices.unwrap_or(DEFAULT_DEVICE_LIMIT).into()
+    }
+
     /// Returns the filters that select the title, such as `genre:drama`.
     pub fn list_facets(&self) -> Vec<String> {
         let years = Vec::from_iter(self.year.map(|year| year.to_string()));
@@ -92,12 +105,23 @@ pub struct DetailChanges {
     /// Make this title the free trailer of your published film TITLE_ID
     #[arg(long, value_name = "TITLE_ID")]
     pub trailer_of: Option<String>,
+    /// The only countries in which it is sold, as two-letter codes such as FR,BE [initially: none, for all]
+    #[arg(long, value_name = "CODES")]
+    pub territories: Option<String>,
+    /// On how many devices a rental plays at once [initially: 3]
+    #[arg(long, value_name = "COUNT")]
+    pub devices: Option<String>,
 }
 
 fn parse_year(text: &str) -> Result<u16, String> {
     (text.parse().ok().filter(|year| YEARS.contains(year))).ok_or_else(|| {
         format!("invalid year {text:?}: expected {} to {}", YEARS.start(), YEARS.end())
     })
+}
+
+fn parse_device_count(text: &str) -> Result<u16, String> {
+    (text.parse().ok().filter(|count| *count > 0))
+        .ok_or_else(|| format!("invalid number of devices {text:?}: expected 1 to {}", u16::MAX))
 }
 
 fn parse_genre(text: &str) -> Result<String, String> {
@@ -150,6 +174,7 @@ fn replace_list(
     current: Vec<String>,
     text: Option<&str>,
     separators: &[char],
+    max_count: usize,
     parse_value: fn(&str) -> Result<String, String>,
 ) -> Result<Vec<String>, String> {
     let Some(text) = text else { return Ok(current) };
@@ -159,10 +184,8 @@ fn replace_list(
         if !values.contains(&value) {
             values.push(value);
         }
-        if values.len() > MAX_VALUE_COUNT {
-            return Err(format!(
-                "{item:?} exceeds the limit of {MAX_VALUE_COUNT} values in a list"
-            ));
+        if values.len() > max_count {
+            return Err(format!("{item:?} exceeds the limit of {max_count} values in a list"));
         }
     }
     Ok(values)
@@ -170,9 +193,18 @@ fn replace_list(
 
 impl DetailChanges {
     pub fn apply_to_details(&self, current: Details) -> Result<Details, String> {
-        let Details { year, genres, countries, languages, collections, trailer_of } = current;
+        let Details {
+            year,
+            genres,
+            countries,
+            languages,
+            collections,
+            trailer_of,
+            territories,
+            devices,
+        } = current;
         let replace_codes = |current, text: &Option<String>, parse_value| {
-            replace_list(current, text.as_deref(), &[',', ';'], parse_value)
+            replace_list(current, text.as_deref(), &[',', ';'], MAX_VALUE_COUNT, parse_value)
         };
         let names = self.collections.as_deref();
         Ok(Details {
@@ -180,7 +212,21 @@ impl DetailChanges {
             genres: replace_codes(genres, &self.genres, parse_genre)?,
             countries: replace_codes(countries, &self.countries, parse_country)?,
             languages: replace_codes(languages, &self.languages, parse_language)?,
-            collections: replace_list(collections, names, &[';'], parse_collection)?,
+            collections: replace_list(
+                collections,
+                names,
+                &[';'],
+                MAX_VALUE_COUNT,
+                parse_collection,
+            )?,
+            territories: replace_list(
+                territories,
+                self.territories.as_deref(),
+                &[',', ';'],
+                MAX_TERRITORY_COUNT,
+                parse_country,
+            )?,
+            devices: replace_value(devices, self.devices.as_deref(), parse_device_count)?,
             trailer_of: replace_value(trailer_of, self.trailer_of.as_deref(), parse_title_id)?,
         })
     }
@@ -198,7 +244,7 @@ mod tests {
             countries: Some("sn;FR".into()),
             languages: Some("wol,FR,yue".into()),
             collections: Some("Dakar,  1973; Restored".into()),
-            trailer_of: None,
+            ..Default::default()
         };
         let details = changes.apply_to_details(Details::default()).unwrap();
         let expected = "year:1973|genre:drama|genre:science-fiction|country:SN|country:FR|\
@@ -222,6 +268,8 @@ mod tests {
             DetailChanges { countries: text(), ..Default::default() },
             DetailChanges { languages: text(), ..Default::default() },
             DetailChanges { trailer_of: text(), ..Default::default() },
+            DetailChanges { territories: text(), ..Default::default() },
+            DetailChanges { devices: text(), ..Default::default() },
         ] {
             assert!(changes.apply_to_details(Details::default()).unwrap_err().contains("English"));
         }

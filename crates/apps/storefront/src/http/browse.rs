@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use super::{
     extract::{SharedState, parse_id},
-    session::identify_viewer,
+    session::{ClientAddress, identify_viewer},
     showing::describe_showing,
 };
 use crate::{
@@ -170,6 +170,7 @@ pub(super) async fn list_names(
 pub(super) async fn get_title(
     State(storefront): SharedState,
     Path(title_id): Path<String>,
+    ClientAddress(address): ClientAddress,
     jar: CookieJar,
 ) -> ApiResult<Json<Value>> {
     let title_id = parse_id(&title_id, "title")?;
@@ -183,7 +184,11 @@ pub(super) async fn get_title(
             issue_available_access(store, viewer, title.id, Default::default(), &denials)?;
             title.is_listed = false;
         }
-        describe_title(&storefront, store, &title)
+        let is_blocked = title.is_listed && storefront.is_blocked(&title.listing, address);
+        title.is_listed &= !is_blocked;
+        let mut reply = describe_title(&storefront, store, &title)?;
+        reply["is_blocked"] = json!(is_blocked);
+        Ok(reply)
     });
     read_title.await.map(Json)
 }

@@ -2,6 +2,7 @@
 
 mod audience;
 mod browse;
+mod devices;
 mod embedding;
 mod extract;
 mod fallback;
@@ -27,7 +28,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
-    routing::{delete, get, post},
+    routing::{delete, get, post, put},
 };
 use blindcast_listing::MAX_POSTER_LENGTH;
 use extract::SharedState;
@@ -89,6 +90,10 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/receipts", post(receipts::set_address))
         .route("/api/titles/{title}/position", post(receipts::save_position))
         .route("/api/titles/{title}/progress", post(audience::report_progress))
+        .route(
+            "/api/titles/{title}/device",
+            put(devices::renew_lease).delete(devices::release_lease),
+        )
         .route("/api/rentals", get(rent::list_rentals))
         .route("/api/offers/{offer}/claim", post(rent::claim_offer))
         .route(

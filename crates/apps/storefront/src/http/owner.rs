@@ -165,6 +165,11 @@ fn apply_action(
             store.change_showing(title_id, showing)?;
             poster.map(|image| store.set_poster(title_id, &image)).transpose()?;
             let title = store.get_title(title_id)?;
+            if storefront.countries.is_none() && !title.listing.details.territories.is_empty() {
+                return Err(ApiError::invalid(
+                    "this storefront cannot tell a viewer's country: remove the territories, or ask its operator for --country-database",
+                ));
+            }
             let mut reply = describe_title(storefront, store, &title)?;
             let revision = store.get_revision(title.revision_id)?;
             let scopes = Scope::list_subtitles(&revision.metadata);

@@ -1,6 +1,6 @@
 //! Passes, for viewers and for their films' owners.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use axum::{
     Json,
@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use super::{
     browse::summarize_title,
     extract::{SharedState, parse_id},
-    session::identify_viewer,
+    session::{ClientAddress, identify_viewer},
 };
 use crate::{
     cluster::CHECK_VALIDITY,
@@ -53,10 +53,20 @@ impl Product {
     }
 }
 
-/// Asks the routers about each film, so that the pass is not sold without one.
-pub(super) async fn check_pass_films(storefront: &Arc<Storefront>, pass_id: &str) -> ApiResult<()> {
-    let id = pass_id.to_owned();
-    let films = storefront.database.read_rows(move |store| store.list_pass_films(&id)).await?;
+/// Checks each film's territories and asks the routers about it, so that the pass is not sold without one.
+pub(super) async fn check_pass_films(
+    storefront: &Arc<Storefront>,
+    pass_id: &str,
+    address: IpAddr,
+) -> ApiResult<()> {
+    let (id, state) = (pass_id.to_owned(), storefront.clone());
+    let films = storefront
+        .database
+        .read_rows(move |store| {
+            state.check_pass_territories(store, &id, address)?;
+            store.list_pass_films(&id)
+        })
+        .await?;
     let checks = films.iter().map(|film| storefront.check_title(film.title_id, CHECK_VALIDITY));
     try_join_all(checks).await.map(drop)
 }
@@ -102,11 +112,13 @@ pub(super) async fn get_pass(
     State(storefront): SharedState,
     Path(id): Path<String>,
     Query(PassQuery { refusal }): Query<PassQuery>,
+    ClientAddress(address): ClientAddress,
     jar: CookieJar,
 ) -> ApiResult<(CookieJar, Json<Value>)> {
     let (id, (viewer, jar)) = (parse_pass_id(&id)?, identify_viewer(&storefront, jar));
     let checkout_url =
         storefront.accepts_payments().then(|| format!("/api/offers/pass:{id}/checkout"));
+    let state = storefront.clone();
     let read_pass = storefront.database.read_rows(move |store| {
         let mut reply = describe_pass(&store.get_pass(&id)?);
         let summarize_film =
@@ -119,6 +131,7 @@ pub(super) async fn get_pass(
         reply["is_held"] = json!(store.is_pass_held(viewer, &id)?);
         reply["is_pending"] = json!(!store.list_pending_pass_orders(viewer, &id)?.is_empty());
         reply["is_refund_due"] = json!(store.has_due_pass_refund(viewer, &id)?);
+        reply["is_blocked"] = json!(state.check_pass_territories(store, &id, address).is_err());
         reply["checkout_url"] = json!(checkout_url);
         reply["refusal"] = json!(refusal.map(|conflict| conflict.to_string()));
         Ok(reply)

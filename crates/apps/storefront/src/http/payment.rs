@@ -1,13 +1,9 @@
 //! Checkout, and the payment provider's webhook.
 
-use std::{
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
-    Extension, Json,
+    Json,
     body::Bytes,
     extract::{Path, Query, State},
     http::{HeaderMap, StatusCode},
@@ -22,7 +18,7 @@ use super::{
     extract::SharedState,
     passes::{Product, check_pass_films},
     session::{
-        find_client_address, identify_buyer, identify_viewer, is_from_browser, is_from_other_origin,
+        ClientAddress, identify_buyer, identify_viewer, is_from_browser, is_from_other_origin,
     },
 };
 use crate::{
@@ -58,7 +54,7 @@ pub(super) async fn start_checkout(
     State(storefront): SharedState,
     Path(offer): Path<String>,
     Query(CheckoutQuery { terms }): Query<CheckoutQuery>,
-    Extension(peer): Extension<SocketAddr>,
+    ClientAddress(address): ClientAddress,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
     let product = Product::from_text(&offer)?;
@@ -67,7 +63,6 @@ pub(super) async fn start_checkout(
     if is_from_other_origin(&headers) {
         return Ok(Redirect::to(&page_url).into_response());
     }
-    let address = find_client_address(&storefront, peer, &headers);
     let conflict = match create_checkout(&storefront, product, terms, address, &headers).await {
         Ok(redirect) => return Ok(redirect.into_response()),
         Err(error) if !is_from_browser(&headers) => return Err(error),
@@ -98,7 +93,7 @@ async fn create_checkout(
             create_offer_order(storefront, viewer, offer, terms, address).await?
         }
         Product::Pass(id) => {
-            check_pass_films(storefront, &id).await?;
+            check_pass_films(storefront, &id, address).await?;
             let create_order = storefront.database.transact(move |store| {
                 store.refuse_television(viewer)?;
                 let (payment, terms) = store.start_pass_order(viewer, &id)?;
@@ -123,6 +118,7 @@ async fn create_offer_order(
     let create_order = storefront.database.transact(move |store| {
         store.refuse_television(viewer)?;
         let title = state.get_available_title(store, offer.title_id)?;
+        state.check_territory(&title.listing, address)?;
         title.check_terms(&offer.scope, terms.as_deref())?;
         let revision = store.get_revision(title.revision_id)?;
         let label = offer.scope.create_label(&revision.metadata);

@@ -17,7 +17,7 @@ use super::{
     browse::summarize_title,
     extract::{SharedState, parse_id},
     passes::{Product, check_pass_films},
-    session::{identify_buyer, identify_viewer},
+    session::{ClientAddress, identify_buyer, identify_viewer},
     showing::describe_waiting_room,
 };
 use crate::{
@@ -42,6 +42,7 @@ pub(super) struct Claim {
 pub(super) async fn claim_offer(
     State(storefront): SharedState,
     Path(offer): Path<String>,
+    ClientAddress(address): ClientAddress,
     headers: HeaderMap,
     claim: Result<Json<Claim>, JsonRejection>,
 ) -> ViewerResponse {
@@ -52,7 +53,7 @@ pub(super) async fn claim_offer(
         Product::Offer(offer) => offer,
         Product::Pass(id) => {
             let code = voucher.ok_or(ApiError::PaymentRequired)?;
-            check_pass_films(&storefront, &id).await?;
+            check_pass_films(&storefront, &id, address).await?;
             let claim = storefront
                 .database
                 .transact(move |store| store.redeem_pass_voucher(viewer, &id, &code));
@@ -63,9 +64,9 @@ pub(super) async fn claim_offer(
     storefront.check_title(offer.title_id, max_age).await?;
     let state = storefront.clone();
     let claim = storefront.database.transact(move |store| {
-        state
-            .get_available_title(store, offer.title_id)?
-            .check_terms(&offer.scope, terms.as_deref())?;
+        let title = state.get_available_title(store, offer.title_id)?;
+        state.check_territory(&title.listing, address)?;
+        title.check_terms(&offer.scope, terms.as_deref())?;
         store.claim_offer(viewer, &offer, voucher.as_deref())
     });
     claim.await.map(|()| (jar, Json(json!({}))))
@@ -119,10 +120,23 @@ async fn read_access(
         move |store: &Store| {
             let access = issue(store, viewer, title_id, options, &unsaved_denials)?;
             let is_waiting = !access.waits_s.is_empty();
-            Ok((describe_access(store, viewer, title_id, access, has_link)?, is_waiting))
+            let mut body = describe_access(store, viewer, title_id, access, has_link)?;
+            body["needs_device_lease"] =
+                json!(has_link && store.needs_device_lease(viewer, title_id)?);
+            Ok((body, is_waiting))
         }
     };
     let (mut body, is_waiting) = storefront.database.read_rows(describe(false)).await?;
+    if body["needs_device_lease"] == true {
+        match storefront
+            .database
+            .transact(move |store| store.acquire_device_lease(viewer, title_id))
+            .await
+        {
+            Err(ApiError::Storage(_)) => {}
+            result => result?,
+        }
+    }
     if has_link && is_waiting {
         match storefront.database.transact(describe(true)).await {
             // On a full disk viewers still play, and a later link starts their rentals.

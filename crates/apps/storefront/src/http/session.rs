@@ -1,11 +1,14 @@
 //! Anonymous viewers. A random token in a cookie is a viewer's whole identity.
 
-use std::net::{IpAddr, SocketAddr};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
 use axum::{
     Json,
-    extract::{Request, State, rejection::JsonRejection},
-    http::{HeaderMap, HeaderValue, header},
+    extract::{FromRequestParts, Request, State, rejection::JsonRejection},
+    http::{HeaderMap, HeaderValue, header, request::Parts},
     middleware::Next,
     response::Response,
 };
@@ -71,18 +74,27 @@ pub(super) fn identify_viewer(storefront: &Storefront, jar: CookieJar) -> (Viewe
     (hash_token(token), jar.add(cookie))
 }
 
-/// Returns the address of `peer`, or the one that it reports if it is a trusted proxy.
-pub(super) fn find_client_address(
-    storefront: &Storefront,
-    peer: SocketAddr,
-    headers: &HeaderMap,
-) -> IpAddr {
-    let peer = peer.ip().to_canonical();
-    // A client can send the header too, so only the last entry is the proxy's.
-    let header = headers.get_all("x-forwarded-for").iter().next_back();
-    let reported =
-        header.and_then(|value| value.to_str().ok()?.rsplit(',').next()?.trim().parse().ok());
-    reported.filter(|_| storefront.trusted_proxies.contains(&peer)).unwrap_or(peer)
+/// The address of the connection's peer, or the one that it reports if it is a trusted proxy.
+pub(super) struct ClientAddress(pub(super) IpAddr);
+
+impl FromRequestParts<Arc<Storefront>> for ClientAddress {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        storefront: &Arc<Storefront>,
+    ) -> ApiResult<Self> {
+        let peer = parts
+            .extensions
+            .get::<SocketAddr>()
+            .ok_or_else(|| ApiError::internal("the request has no peer"))?;
+        let (peer, headers) = (peer.ip().to_canonical(), &parts.headers);
+        // A client can send the header too, so only the last entry is the proxy's.
+        let header = headers.get_all("x-forwarded-for").iter().next_back();
+        let reported =
+            header.and_then(|value| value.to_str().ok()?.rsplit(',').next()?.trim().parse().ok());
+        Ok(Self(reported.filter(|_| storefront.trusted_proxies.contains(&peer)).unwrap_or(peer)))
+    }
 }
 
 /// Returns whether a browser sent the request. Other clients get their cookie with any response.

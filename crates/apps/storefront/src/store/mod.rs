@@ -6,6 +6,7 @@ mod catalog_cache;
 mod compensation;
 mod credit;
 mod database;
+mod devices;
 mod discovery;
 mod earnings;
 mod heartbeat;

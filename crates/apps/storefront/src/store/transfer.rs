@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 34] = [
+pub(super) const TABLES: [(&str, &str); 35] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -46,6 +46,7 @@ pub(super) const TABLES: [(&str, &str); 34] = [
     ("positions", "viewer, title_id"),
     ("screened_titles", "id"),
     ("audience_counts", "title_id, ticket_id, counter"),
+    ("device_leases", "device, title_id"),
     ("revocations", "title_id, public_id"),
     ("viewer_aliases", "viewer"),
     ("televisions", "code"),

@@ -172,3 +172,11 @@ CREATE TABLE audience_counts (
     total INTEGER NOT NULL,
     PRIMARY KEY (title_id, ticket_id, counter)
 ) STRICT, WITHOUT ROWID;
+
+-- `device` is the hash of a token, before its alias is resolved.
+CREATE TABLE device_leases (
+    device BLOB NOT NULL,
+    title_id TEXT NOT NULL,
+    renewed_at INTEGER NOT NULL,
+    PRIMARY KEY (device, title_id)
+) STRICT;

@@ -300,6 +300,13 @@ CREATE TABLE audience_counts (
     PRIMARY KEY (title_id, ticket_id, counter)
 );
 
+CREATE TABLE device_leases (
+    device BYTEA NOT NULL,
+    title_id TEXT COLLATE "C" NOT NULL,
+    renewed_at BIGINT NOT NULL,
+    PRIMARY KEY (device, title_id)
+);
+
 CREATE TABLE revocations (
     title_id TEXT COLLATE "C" NOT NULL,
     public_id TEXT COLLATE "C" NOT NULL,

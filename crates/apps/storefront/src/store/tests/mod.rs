@@ -5,6 +5,7 @@ mod availability;
 mod backups;
 mod conservation;
 mod databases;
+mod devices;
 mod discovery;
 mod faults;
 mod outages;

@@ -194,6 +194,7 @@ fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Sto
         webhook_secret: None,
         stripe: Some(stripe.unwrap()),
         mailer: None,
+        countries: None,
         site: Default::default(),
         status: Default::default(),
     }
