@@ -409,7 +409,8 @@ export class Player {
   /** Playback does not depend on the reports. */
   async #startReports(title: TitleView): Promise<void> {
     if (titleId !== null) {
-      return reportProgress(this.#video, title);
+      reportProgress(this.#video, title);
+      return;
     }
     const ticket = await (await this.#session?.viewer)?.findScreenerTicket(this.#link ?? "");
     if (ticket !== undefined) {
