@@ -184,21 +184,25 @@ export class Player {
   }
 
   #togglePlay(): void {
-    this.#playback?.setPlaying(!this.#playback.isPlayRequested());
     this.#activate();
+    this.#playback?.setPlaying(!this.#playback.isPlayRequested());
+    this.#render();
   }
 
   #seek(timeS: number): void {
     this.#premiere.leave();
-    this.#playback?.seek(timeS);
     this.#activate();
+    this.#playback?.seek(timeS);
+    this.#render();
   }
 
   #activate(): void {
     if (!this.#isActivated && this.#playback !== undefined) {
       this.#isActivated = true;
       removeLinkedTime();
-      // Creating peer connections occupies the main thread, so the first frame goes first.
+      // Creating peer connections occupies the main thread, so the first frame goes first, unless
+      // the routers are too busy to deliver it.
+      this.#session?.prepareMode(getConnectionMode());
       const firstFrame = new Promise((resolve) => {
         if (HAS_FRAME_CALLBACKS) {
           this.#video.requestVideoFrameCallback(resolve);

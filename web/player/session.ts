@@ -24,7 +24,11 @@ function measureModuleBitS(): number | undefined {
 export class Session {
   readonly viewer: Promise<Remote<Viewer>>;
   readonly #worker: NodeWorker<ViewerWorker>;
+  /** A call to it precedes the caller's later calls, which one through `viewer` does not. */
+  #startedViewer?: Remote<Viewer>;
   #mode: ConnectionMode = "relay";
+  /** The viewer contacts peers only if the routers are busy. */
+  #isDeferred = false;
   /** Fails the pending `open`, because calls to a worker that is gone never settle. */
   #rejectOpen?: (error: Error) => void;
 
@@ -38,8 +42,9 @@ export class Session {
     };
     this.#worker = wrapNodeWorker(launched.worker, handleWorkerCrash);
     const { api, connections } = this.#worker;
-    this.viewer = launched.module.then((module) =>
-      api.startViewer(connections, module, measureModuleBitS()),
+    this.viewer = launched.module.then(
+      async (module) =>
+        (this.#startedViewer = await api.startViewer(connections, module, measureModuleBitS())),
     );
   }
 
@@ -48,12 +53,20 @@ export class Session {
     if (!HAS_WEBRTC) {
       return true;
     }
-    if (this.#mode === "relay" && mode !== "relay") {
-      this.#mode = mode;
+    if (this.#isDeferred ? this.#mode === mode : this.#mode === "relay" && mode !== "relay") {
+      [this.#mode, this.#isDeferred] = [mode, false];
       // `open` reports a viewer that failed to start.
       this.viewer.then((viewer) => viewer.allowPeers(mode === "sharing")).catch(() => undefined);
     }
     return this.#mode === mode;
+  }
+
+  /** Leaves relay mode, but until the next `setMode` uses peers only if the routers are busy. */
+  prepareMode(mode: ConnectionMode): void {
+    if (HAS_WEBRTC && this.#mode === "relay" && mode !== "relay") {
+      [this.#mode, this.#isDeferred] = [mode, true];
+      void this.#startedViewer?.allowPeersIfBusy(mode === "sharing");
+    }
   }
 
   open(link: string): Promise<TitleView> {
