@@ -168,6 +168,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Four scenarios before and after the fixes](scenarios-after-fixes.md)
 - [The population on real machines](real-machines.md)
 - [Where the time goes on real machines](where-the-time-goes-on-real-machines.md)
+- [305 Chromiums on real machines](browsers-on-real-machines.md)
 - [Figures before the speed work](baseline-premiere.md)
 - [The baseline of seeks and repair](baseline-seek-and-repair.md)
 - [`internet.toml` on real processes, after the speed work](internet-after-speed-work.md)
