@@ -28,6 +28,10 @@ const TAKEOVER_DELAY: Duration = Duration::from_millis(300);
 /// A router whose requests wait longer is overloaded, so a viewer that has lanes leaves their late units to the others.
 const MAX_ROUTER_REQUEST_DELAY: Duration = Duration::from_millis(50);
 
+/// A tab's fill that is due later waits for its parent. One late handshake would otherwise move all of it to a router,
+/// where it waits behind all other playback.
+const MAX_URGENT_FILL_DELAY: Duration = Duration::from_secs(2);
+
 /// Where the blocks of one fetch come from.
 #[derive(Clone, Debug, Default)]
 pub struct SourceSet {
@@ -87,10 +91,14 @@ impl PathBuilder<'_> {
             });
             paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, affinity));
         }
-        let spares_routers = self.is_viewer
-            && !lanes.is_empty()
+        let spares_routers = !lanes.is_empty()
             && !is_starved
-            && self.sessions.get_request_delay(self.now) > MAX_ROUTER_REQUEST_DELAY;
+            && match self.is_viewer {
+                true => self.sessions.get_request_delay(self.now) > MAX_ROUTER_REQUEST_DELAY,
+                false => {
+                    deadline.is_some_and(|deadline| deadline - self.now > MAX_URGENT_FILL_DELAY)
+                }
+            };
         if sources.is_hot && !spares_routers {
             // A viewer uses both routers at once, to shorten slow start. A cache prefers its gateway.
             let delay =
