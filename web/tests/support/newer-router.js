@@ -4,11 +4,13 @@ import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 
-/** Makes the next `config.json` of `context` name only the mock, which ends with the test `t`. */
+/** Makes `config.json` of `context` name only the mock until a page connects to it. It ends with the test `t`. */
 export async function routeToNewerRouter(t, context) {
   const router = createServer().listen(0, "127.0.0.1");
   t.after(() => router.close());
+  let hasConnection = false;
   router.on("upgrade", (request, socket) => {
+    hasConnection = true;
     const key = `${request.headers["sec-websocket-key"]}258EAFA5-E914-47DA-95CA-C5AB0DC85B11`;
     const accept = createHash("sha1").update(key).digest("base64");
     socket.on("error", () => {}).resume();
@@ -19,5 +21,7 @@ export async function routeToNewerRouter(t, context) {
   });
   await once(router, "listening");
   const json = { router_urls: [`ws://127.0.0.1:${router.address().port}`] };
-  await context.route("**/config.json", (route) => route.fulfill({ json }), { times: 1 });
+  await context.route("**/config.json", (route) =>
+    hasConnection ? route.fallback() : route.fulfill({ json }),
+  );
 }
