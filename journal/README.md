@@ -106,6 +106,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [One predicted duration for slow tabs](copy-duration.md)
 - [Repair storms](repair-storms.md)
 - [Repair under six times the churn](repair-overload.md)
+- [Where the uplinks go in a mass closure](repair-backlog.md)
 - [Concurrent copies per tab](copy-slots.md)
 - [Sharing a reconstruction among tabs](distributed-reconstruction.md)
 - [Damaged replicas](damaged-replicas.md)

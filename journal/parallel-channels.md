@@ -11,6 +11,10 @@ Every 1.5 s a copy with more than 6 s left doubles its channels to each source, 
 A receiver cannot tell a lossy path from a busy source: more channels gain a larger share in both cases. The source can, so its echo reply says
 whether it has spare capacity. The same reply keeps a copy from moving to a relay while its source is only busy with more urgent reads.
 
+Last replicas were at first exempt, because third replicas keep their sources busy. Under a backlog that wasted 7% of the bytes on repeated requests
+([repair-backlog.md](repair-backlog.md)). The reply now also says whether traffic above third replicas takes under 60% of the uplink. Each step waits for a new reply,
+because one from the channel's start predates the other copies, and needs a downlink without a queue.
+
 **What failed.** A client's download on a 0.5 Mbit/s link opened parallel channels too, each of them then delivered nothing for 25 s, and the
 download failed. A client now measures its downlink's queue first.
 

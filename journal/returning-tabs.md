@@ -26,7 +26,7 @@ That ratio is the share of the online tabs that arrived with a valid proof, so l
 
 ## Results
 
-All simulated. With returns alone, fans without an archive send 3.38 GB per hour over 3 hours, against 4.70 over 6 in 0.3.0 ([all results](replica-value.md#results)).
+All simulated. [replica-value.md](replica-value.md#results) has the current figures. These are from the first build.
 
 | Half-size `returning-fans.toml`, no archive, 90 minutes | GB per tab and hour | Losses of a last replica | Unreachable seeks | Chunks lost |
 | --- | --- | --- | --- | --- |

@@ -29,6 +29,8 @@ have arrived (`preemption.rs`). Each second in which repair runs earns one secon
 halves repair's rate at most. In one run of the script on a loaded machine, none of 16 seeks was late: 735 to 1,528 ms.
 
 **Cost.** A pause closes the connections of repair, and each read that resumes is a further request. Playback and PUTs still share the link with repair as equals.
-The bucket with 1 MB/s per connection that undid the first attempt was not run again.
+With the bucket of 1 MB/s per connection that undid the first attempt, every pack was on a tab after 19 s beside three viewers, and none of 74 seeks failed (one run).
 
-**Test.** `repair_yields_to_slow_seeks_but_keeps_half_of_the_time`.
+**Tests.** `repair_yields_to_slow_seeks_but_keeps_half_of_the_time`, and on real processes `bucket-repair-starves-seeks.py` and `slow-bucket-connections-delay-refill.py` in
+`tests/known-bugs/history`. The first script was deleted with the fix, and is back unchanged. In three runs on four reserved cores its slowest seek took 0.9, 1.0 and 1.8 s.
+In one run at low priority with a load of 80 on 32 cores it failed, with one seek of 2.3 s.

@@ -49,6 +49,8 @@ measured on the larger scenarios. An archive prevents the loss.
 directory, loses 456 of 10,404 packs (4.4%). The gap from there to the system's 9% is not a limit, and was left, because closing it would
 still lose films. Packaged routers [require an archive](../required-archive.md) instead.
 
+[repair-backlog.md](../repair-backlog.md) later found wasted bytes that this analysis missed, and lowered the loss to 7.1%.
+
 ## A small cluster has such closures by chance
 
 `returning-fans.toml` with 30 tabs, 12 titles, exponential sessions of 300 s, no returns and no archive loses chunks under 0.3.0's repair. In seed 2

@@ -1,10 +1,15 @@
-# An upload that barely does not fit is refused late (open)
+# An upload that barely does not fit is refused late (partly fixed)
 
 **Found by** the control run of the script of [another bug](wiped-archive-blocks-uploads.md).
 
 **Symptom.** Uploads filled four tabs beside one directory archive. Usually the eighth was refused after 5 s. In 3 of 8 runs the seventh
 was, after 41 to 63 s. The error named the lack of space.
 
-**Cause.** Not traced.
+**Causes.** A pack's first holder in the secret order keeps its last replica, so two of four tabs can fill with those by chance. The headroom assumes an even spread, and admits the upload.
+Its confirmation then waits 25 s for evictions. The uploader gives up only on a second such error, and its repeated request waited for 25 s again.
 
-**Test.** `tests/known-bugs/storage/space-refusal-is-late.py`, which fails in about 1 of 5 runs.
+**Fix.** A repeated confirmation continues the first one's wait. Simulated refusals took 52 to 58 s before, and take under 42 s now. On real processes, 3 of 10 runs had such a refusal, after 41 to 43 s instead of 61.
+
+**Remaining.** A refusal at once needs each tab's count of kept replicas, as does [the low headroom on unequal tabs](headroom-is-low-on-unequal-tabs.md).
+
+**Tests.** `admitted_upload_that_does_not_fit_waits_for_evictions_only_once` (simulated), and `tests/known-bugs/storage/space-refusal-is-late.py`, which failed in 2 of 7 runs before.

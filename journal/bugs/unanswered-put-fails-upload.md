@@ -20,4 +20,5 @@ On 1 Mbit/s that is the former timeout. After a timeout the rate is forgotten, s
 
 **Cost.** If the link falls to under a sixteenth at once, a PUT can be lost after about 30 s. An archive that has finished no long PUT since its start or its last timeout still waits the longest time.
 
-**Test.** `unanswered_write_ends_soon_after_a_fast_one_and_its_repetition_may_be_slow`.
+**Test.** `unanswered_write_ends_soon_after_a_fast_one_and_its_repetition_may_be_slow`, and on real processes
+`tests/known-bugs/history/unanswered-put-fails-upload.py`, which was deleted with the fix and is back unchanged. Its upload was again saved after 32 s.
