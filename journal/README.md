@@ -168,6 +168,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Figures of wire version 1](first-release-figures.md)
 - [Four scenarios before and after the fixes](scenarios-after-fixes.md)
 - [The population on real machines](real-machines.md)
+- [Where the time goes in the simulated premiere](where-the-time-goes.md)
 - [Where the time goes on real machines](where-the-time-goes-on-real-machines.md)
 - [305 Chromiums on real machines](browsers-on-real-machines.md)
 - [Figures before the speed work](baseline-premiere.md)
