@@ -43,6 +43,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [One cost for requests, hedges and failover](fetch-cost-model.md)
 - [The length of a push, and archives in seeks](push-cost-model.md)
 - [Measuring the downlink with padding](downlink-probe.md)
+- [Seeks on slow and lossy links: load, hedges and BBR](downlink-load.md)
 - [Measuring paths](path-estimator.md)
 - [Limiting a viewer's bytes in flight](downlink-limit.md)
 - [Playback on a 1.5 Mbit/s downlink](slow-downlink.md)

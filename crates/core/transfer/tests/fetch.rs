@@ -244,3 +244,22 @@ fn proxy_cancels_blocks_upstream_when_no_reader_waits_for_them() {
     }
     assert_eq!((proxy.get_waiter_count(), proxy.get_fill_count()), (0, 0));
 }
+
+#[test]
+fn cache_gets_the_first_request_for_its_units_however_slow_it_seems() {
+    let affinity = Some(Affinity { period: 1, residues: 0..1, exclusive_until: NOW });
+    let cache = Path { origin: ReadOrigin::Upstream, affinity, ..create_channel(1) };
+    let role = PathRole::Reserve { until: NOW + Duration::from_millis(100) };
+    let router = Path { role, bytes_per_s: u64::MAX, ..create_router_path(ReadOrigin::Upstream) };
+    let requests = drain_requests(&mut start_fetch(Priority::Seek, vec![cache, router]).2);
+    assert_eq!(Vec::from_iter(requests.iter().map(|request| request.0)), [ConnectionId(1)]);
+}
+
+#[test]
+fn idle_session_of_a_fast_holder_gets_only_what_its_initial_window_needs() {
+    let create_session =
+        |peer| Path { is_persistent: true, bytes_per_s: 10_000_000, ..create_channel(peer) };
+    let paths = vec![create_session(1), create_session(2)];
+    let requests = drain_requests(&mut start_fetch(Priority::Seek, paths).2).into_iter();
+    assert_eq!(Vec::from_iter(requests.map(|(_, read)| read.unwrap().slices.len())), [2, 2]);
+}

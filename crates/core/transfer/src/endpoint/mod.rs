@@ -387,11 +387,6 @@ impl Endpoint {
         self.outbox.push(output);
     }
 
-    /// Returns whether every router has an unanswered ping.
-    pub fn are_all_routers_pinged(&self) -> bool {
-        self.sessions.are_all_pinged()
-    }
-
     /// Replaces the routers that do not answer a ping soon.
     pub fn check_routers(&mut self, now: Timestamp) {
         self.sessions.expedite_replacement(now);

@@ -47,7 +47,7 @@ impl Endpoint {
 
     /// Returns whether a request for repair would now wait for a limit on the download rate.
     pub fn is_repair_rate_limited(&self, now: Timestamp) -> bool {
-        self.fetcher.is_repair_rate_limited(now)
+        self.fetcher.pacer.get_repair_ready_time() > now
     }
 
     pub(super) fn record_transfer(&mut self, now: Timestamp) {
@@ -56,13 +56,13 @@ impl Endpoint {
 
     pub(super) fn send_due_echo(&mut self, now: Timestamp) {
         // Requests to a slow source fill the window too, and only echoes let it grow for the others.
-        if self.fetcher.has_relayed_requests() {
+        if self.fetcher.pacer.has_relayed_requests() {
             self.record_transfer(now);
         }
         if let Some(connection) = self.access_link.handle_timeout(now) {
             self.outbox.send_control(connection, TransferMessage::Echo { sent_at: now });
         }
-        self.fetcher.set_request_limits(self.access_link.get_request_limits());
+        self.fetcher.pacer.set_limits(self.access_link.get_request_limits());
     }
 
     pub(super) fn measure_new_sessions(&mut self, now: Timestamp) {
@@ -134,13 +134,13 @@ impl Endpoint {
         Counters {
             sent_bytes: self.sent_wire_bytes,
             received_bytes: self.totals.received_bytes,
-            window_occupancy: self.fetcher.get_window_occupancy(now),
-            is_relay_window_full: self.fetcher.is_relay_window_full(),
+            window_occupancy: self.fetcher.pacer.get_occupancy(now),
+            is_relay_window_full: self.fetcher.pacer.is_relay_window_full(),
         }
     }
 
     fn apply_rates(&mut self) {
-        self.fetcher.set_request_limits(self.access_link.get_request_limits());
+        self.fetcher.pacer.set_limits(self.access_link.get_request_limits());
         let rate = self.access_link.get_egress_rate();
         if self.egress_rate.replace(rate) != Some(rate) {
             self.outbox.push(Output::SetEgressRate(rate));

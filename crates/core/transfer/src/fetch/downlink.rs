@@ -19,7 +19,7 @@ const SLOW_BYTES_PER_S: Range<f64> = 50_000.0..1e6;
 const SUSTAINED_RATIO: f64 = 0.8;
 
 /// Bytes that senders' sockets and the link's queue hold. They may arrive at once, or after a cancellation.
-const BUFFERED_BYTES: f64 = 128e3;
+pub(super) const BUFFERED_BYTES: f64 = 128e3;
 
 /// Time of transfer over which a mean and a maximum of the rate are taken.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
@@ -54,12 +54,12 @@ impl DownlinkLoad {
 pub(crate) struct Downlink {
     /// The request time and the length of the latest slices, the newest first.
     deliveries: VecDeque<(Timestamp, u32)>,
-    delivered_at: Timestamp,
+    pub(super) delivered_at: Timestamp,
     /// The highest bytes per second in the current period and in the previous one.
     max_rates: [f64; 2],
     period_duration: Duration,
     period_bytes: f64,
-    /// The highest rate of padding or of `BUFFERED_BYTES`. It decays over about 30 periods.
+    /// The highest rate of padding or of `BUFFERED_BYTES`. It decays with each period.
     peak_rate: f64,
     /// The mean rate of a slow link, which stays near `peak_rate`. That of slow sources falls below it.
     capacity: Option<f64>,
@@ -101,8 +101,8 @@ impl Downlink {
         let rtt_count =
             f64::from(byte_count) / self.max_rates[0] / rtt.max(CLOCK_RESOLUTION).as_secs_f64();
         self.peak_rate = self.max_rates[0];
-        // A flight of slow start arrives within two round trips, even with one retransmission.
-        self.capacity = (rtt_count > 2.0).then_some(self.max_rates[0]);
+        // A flight of slow start arrives within three round trips, even with retransmissions.
+        self.capacity = (rtt_count > 3.0).then_some(self.max_rates[0]);
         rtt_count
     }
 
@@ -150,7 +150,7 @@ impl Downlink {
         let mean = self.period_bytes / (self.period_duration + CLOCK_RESOLUTION).as_secs_f64();
         if self.period_bytes >= BUFFERED_BYTES {
             self.peak_rate = self.peak_rate.max(mean);
-            self.capacity.take_if(|rate| mean > 2.0 * *rate);
+            self.capacity.take_if(|rate| mean > SLOW_BYTES_PER_S.end.min(2.0 * *rate));
         }
         if self.period_duration >= RATE_PERIOD {
             let is_slow = self.peak_rate.max(mean) < SLOW_BYTES_PER_S.end.min(2.0 * mean);
@@ -159,7 +159,9 @@ impl Downlink {
                 Some(rate) => Some(rate + (mean - rate) / if mean > rate { 2.0 } else { 8.0 }),
                 None => is_slow.then_some(mean),
             };
-            (self.max_rates, self.peak_rate) = ([0.0, self.max_rates[0]], 0.97 * self.peak_rate);
+            // Sources are rarely too slow for the smallest rendition, so such a mean outdates the peak sooner.
+            self.peak_rate *= (mean / (2.0 * INITIAL_BYTES_PER_S)).clamp(0.25, 0.97);
+            self.max_rates = [0.0, self.max_rates[0]];
             (self.period_duration, self.period_bytes) = (Duration::ZERO, 0.0);
         }
     }
@@ -225,6 +227,18 @@ mod tests {
         assert!(steady.is_slow());
         deliver_burst(&mut steady, 3000, 20, 4);
         assert!(!steady.is_slow());
+    }
+
+    #[test]
+    fn fast_link_soon_counts_as_slow_only_if_its_rate_falls_very_low() {
+        let states = [400, 50].map(|gap_ms| {
+            let mut link = Downlink::default();
+            deliver_burst(&mut link, 0, 100, 32);
+            (1..=8000 / gap_ms)
+                .for_each(|index| deliver_burst(&mut link, gap_ms * index, gap_ms, 1));
+            link.is_slow()
+        });
+        assert_eq!(states, [true, false]);
     }
 
     #[test]

@@ -1,9 +1,6 @@
 //! The state of one fetch: its units, its paths and their failures.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{BlockRange, PackRef, PeerId, Slice};
 use blindcast_protocol::{
@@ -54,6 +51,7 @@ pub(super) struct Job {
     has_reported_expiry: bool,
     pub(super) tick_at: Timestamp,
     report: FetchReport,
+    pub(super) events: Vec<FetchEvent>,
 }
 
 impl Job {
@@ -79,6 +77,7 @@ impl Job {
             has_reported_expiry: false,
             tick_at: now,
             report: FetchReport::default(),
+            events: Vec::new(),
         }
     }
 
@@ -208,23 +207,19 @@ impl Job {
     pub(super) fn open_connection(&mut self, now: Timestamp, connection: ConnectionId) {
         self.trace_step(now, format_args!("{connection:?} opened"));
         self.report.first_channel_delay.get_or_insert(now - self.started_at);
-        for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
+        for state in list_paths(&mut self.paths, connection) {
             state.record_opening(now);
         }
     }
 
     pub(super) fn record_rtt(&mut self, connection: ConnectionId, rtt: Duration) {
-        for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
+        for state in list_paths(&mut self.paths, connection) {
             state.estimator.record_rtt(rtt, state.path.bytes_per_s);
         }
     }
 
     pub(super) fn record_busy_server(&mut self, now: Timestamp, connection: ConnectionId) {
-        for state in self
-            .paths
-            .iter_mut()
-            .filter(|state| state.path.connection == connection && !self.is_interactive)
-        {
+        for state in list_paths(&mut self.paths, connection).filter(|_| !self.is_interactive) {
             state.busy_at = now;
         }
     }
@@ -237,23 +232,18 @@ impl Job {
     }
 
     pub(super) fn close_connection(&mut self, connection: ConnectionId) {
-        for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
+        for state in list_paths(&mut self.paths, connection) {
             state.is_failed = true;
             state.clear_queue(&mut self.units);
         }
     }
 
-    pub(super) fn remove_peer(
-        &mut self,
-        peer: PeerId,
-        outbox: &mut Outbox,
-        events: &mut VecDeque<FetchEvent>,
-    ) {
+    pub(super) fn remove_peer(&mut self, peer: PeerId, outbox: &mut Outbox) {
         for path_index in 0..self.paths.len() {
             let PathState { path, is_failed, .. } = &self.paths[path_index];
             let is_relay = matches!(path.origin, ReadOrigin::Relay(address) if address.id == peer);
             if !is_failed && (is_relay || path.peer == Some(peer)) {
-                self.fail_path(path_index, None, outbox, events);
+                self.fail_path(path_index, None, outbox);
                 self.paths[path_index].is_removed = true;
             }
         }
@@ -264,9 +254,8 @@ impl Job {
         now: Timestamp,
         path_index: usize,
         slice: Slice,
-        window: Option<&mut Downlink>,
+        link: Option<&mut Downlink>,
         outbox: &mut Outbox,
-        events: &mut VecDeque<FetchEvent>,
     ) {
         let blocks = slice.blocks;
         let queued = self.paths[path_index].queue.iter().map(|request| request.unit_index);
@@ -280,7 +269,7 @@ impl Job {
             // A router verifies what it relays, so its path names no peer that would be at fault.
             let blocks = self.units[unit_index].blocks;
             let fault = Some(SourceFault::Corrupt { blocks });
-            return self.fail_path(path_index, fault, outbox, events);
+            return self.fail_path(path_index, fault, outbox);
         };
         self.trace_step(now, format_args!("path {path_index} delivered unit {unit_index}"));
         let state = &mut self.paths[path_index];
@@ -297,13 +286,13 @@ impl Job {
         let is_new = self.units.record_blocks(unit_index, blocks);
         if is_new {
             self.progress_at = now;
-            events.push_back(FetchEvent::Slice { fetch: self.id, slice });
+            self.events.push(FetchEvent::Slice { fetch: self.id, slice });
         }
         let sent_at = state.record_delivery(now, &mut self.units, unit_index, byte_count);
-        if let Some((window, sent_at)) = window.zip(sent_at) {
+        if let Some((link, sent_at)) = link.zip(sent_at) {
             let is_pushed = state.is_pushed && sent_at == self.started_at;
             let rtts = self.paths.iter().map(|state| state.path.rtt).filter(|_| !is_pushed);
-            window.record_delivery(now, sent_at, rtts.min().unwrap_or_default(), byte_count as u32);
+            link.record_delivery(now, sent_at, rtts.min().unwrap_or_default(), byte_count as u32);
         }
         if is_new {
             self.cancel_complete_unit(unit_index, outbox);
@@ -341,14 +330,13 @@ impl Job {
         path_index: usize,
         reason: RefusalReason,
         outbox: &mut Outbox,
-        events: &mut VecDeque<FetchEvent>,
     ) {
         self.trace_step(now, format_args!("path {path_index} refused: {reason:?}"));
         if reason == RefusalReason::Expired
             && self.is_seek()
             && !std::mem::replace(&mut self.has_reported_expiry, true)
         {
-            events.push_back(FetchEvent::CapabilityExpired { fetch: self.id });
+            self.events.push(FetchEvent::CapabilityExpired { fetch: self.id });
         }
         let state = &mut self.paths[path_index];
         state.busy_count += u32::from(reason == RefusalReason::Busy);
@@ -366,32 +354,21 @@ impl Job {
             };
         }
         if reason == RefusalReason::Missing && role != PathRole::Direct && self.is_interactive {
-            events.push_back(FetchEvent::UpstreamMissing { fetch: self.id });
+            self.events.push(FetchEvent::UpstreamMissing { fetch: self.id });
         }
         let is_missing = reason == RefusalReason::Missing && origin == ReadOrigin::Store;
         let fault = is_missing.then_some(SourceFault::Missing);
-        self.fail_path(path_index, fault, outbox, events);
+        self.fail_path(path_index, fault, outbox);
     }
 
-    fn fail_path(
-        &mut self,
-        path_index: usize,
-        fault: Option<SourceFault>,
-        outbox: &mut Outbox,
-        events: &mut VecDeque<FetchEvent>,
-    ) {
+    fn fail_path(&mut self, path_index: usize, fault: Option<SourceFault>, outbox: &mut Outbox) {
         self.cancel_path(path_index, outbox);
         let state = &mut self.paths[path_index];
         state.is_failed = true;
         state.clear_queue(&mut self.units);
-        if let (Some(peer), Some(fault)) = (state.path.peer, fault) {
-            events.push_back(FetchEvent::SourceFailed {
-                fetch: self.id,
-                peer,
-                pack: self.pack,
-                fault,
-            });
-        }
+        let (fetch, pack) = (self.id, self.pack);
+        let create_event = |(peer, fault)| FetchEvent::SourceFailed { fetch, peer, pack, fault };
+        self.events.extend(state.path.peer.zip(fault).map(create_event));
     }
 
     fn cancel_path(&self, path_index: usize, outbox: &mut Outbox) {
@@ -406,7 +383,7 @@ impl Job {
         (0..self.paths.len()).for_each(|path_index| self.cancel_path(path_index, outbox));
     }
 
-    pub(super) fn report_completion(&self, now: Timestamp, events: &mut VecDeque<FetchEvent>) {
+    pub(super) fn report_completion(&mut self, now: Timestamp) {
         // Caches that are silent together wait for their fills, and replacing them would add fills.
         let caches = self.paths.iter().filter(|state| state.path.affinity.is_some());
         let silent_count = caches.clone().filter(|state| state.delivered_bytes == 0).count();
@@ -422,16 +399,11 @@ impl Job {
                 && state.is_timed_out
                 && now - state.progress_at >= max_silence
             {
-                let fault = SourceFault::Stalled;
-                events.push_back(FetchEvent::SourceFailed {
-                    fetch: self.id,
-                    peer,
-                    pack: self.pack,
-                    fault,
-                });
+                let (fetch, pack, fault) = (self.id, self.pack, SourceFault::Stalled);
+                self.events.push(FetchEvent::SourceFailed { fetch, peer, pack, fault });
             }
         }
-        events.push_back(FetchEvent::Completed { fetch: self.id, report: self.report });
+        self.events.push(FetchEvent::Completed { fetch: self.id, report: self.report });
     }
 
     /// Fails stalled paths, sends the next requests and moves `tick_at` past `now`. `has_turn` is
@@ -439,32 +411,32 @@ impl Job {
     pub(super) fn advance(
         &mut self,
         now: Timestamp,
-        window: Option<&mut Downlink>,
+        link: Option<&mut Downlink>,
         pacer: &mut RequestPacer,
         has_turn: bool,
         outbox: &mut Outbox,
-        events: &mut VecDeque<FetchEvent>,
     ) {
         let config = self.get_config();
         if self.tick_at <= now {
             self.tick_at = now + config.tolerance;
-            self.fail_stalled_paths(now, outbox, events);
+            self.fail_stalled_paths(now, outbox);
         }
-        let mut window = window.filter(|_| self.is_interactive);
-        let downlink = self.update_window(now, window.as_deref_mut());
-        let interleaved_bytes = if window.is_some() { self.count_interleaved_bytes() } else { 0.0 };
+        let mut link = link.filter(|_| self.is_interactive);
+        let downlink = self.update_load(now, link.as_deref_mut());
+        let interleaved_bytes = if link.is_some() { self.count_interleaved_bytes() } else { 0.0 };
+        let busy_at = link.as_ref().map_or(now, |link| link.delivered_at.max(self.started_at));
         for state in &mut self.paths {
             // The handshake may have failed, so other paths take the block that it was to push.
             if state.path.expected_open_at.is_some_and(|open_at| open_at + 2 * state.path.rtt < now)
             {
                 state.clear_queue(&mut self.units);
             }
-            state.interleaved_bytes = state.interleaved_bytes.max(interleaved_bytes);
-            state.check_probe_timeout(now, now - self.progress_at, downlink, config.tolerance);
+            state.update_downlink_wait(downlink, interleaved_bytes, busy_at);
+            state.check_probe_timeout(now, now - self.progress_at, config.tolerance);
         }
         let requests = self.choose_requests(now, downlink, pacer, has_turn);
         self.send_requests(now, requests, outbox);
-        self.update_window(now, window);
+        self.update_load(now, link);
 
         let has_path = self.has_path();
         let is_idle = now - self.progress_at.max(self.starved_at) >= config.starvation_interval
@@ -473,7 +445,7 @@ impl Job {
             self.starved_at = now;
             let waiting = self.paths.iter().filter(|state| !state.queue.is_empty());
             let held_until = waiting.map(|state| state.held_until).min().unwrap_or_default();
-            events.push_back(FetchEvent::Starved {
+            self.events.push(FetchEvent::Starved {
                 fetch: self.id,
                 idle_duration: now - self.progress_at.max(held_until),
             });
@@ -483,40 +455,32 @@ impl Job {
             && now >= self.get_late_time()
             && !std::mem::replace(&mut self.is_late, true)
         {
-            events.push_back(FetchEvent::Late { fetch: self.id });
+            self.events.push(FetchEvent::Late { fetch: self.id });
         }
     }
 
-    fn fail_stalled_paths(
-        &mut self,
-        now: Timestamp,
-        outbox: &mut Outbox,
-        events: &mut VecDeque<FetchEvent>,
-    ) {
+    fn fail_stalled_paths(&mut self, now: Timestamp, outbox: &mut Outbox) {
         for path_index in 0..self.paths.len() {
             let state = &self.paths[path_index];
             let silence = now - state.progress_at.max(state.busy_at).max(state.held_until);
             if !state.queue.is_empty() && silence >= self.get_config().stall_timeout {
-                self.fail_path(path_index, Some(SourceFault::Stalled), outbox, events);
+                self.fail_path(path_index, Some(SourceFault::Stalled), outbox);
             }
         }
     }
 
-    fn count_queued_bytes(&self) -> u64 {
-        self.paths.iter().map(|state| state.queued_bytes).sum()
-    }
-
     pub(super) fn update_outstanding(&mut self, pacer: &mut RequestPacer) {
-        let current = OutstandingBytes::new(self.get_request_class(), self.count_queued_bytes());
+        let queued_bytes = self.paths.iter().map(|state| state.queued_bytes).sum();
+        let current = OutstandingBytes::new(self.get_request_class(), queued_bytes);
         pacer.replace_outstanding(&mut self.repair_bytes, current);
     }
 
-    fn update_window(&mut self, now: Timestamp, window: Option<&mut Downlink>) -> DownlinkLoad {
-        window.map_or(DownlinkLoad::UNLIMITED, |window| {
+    fn update_load(&mut self, now: Timestamp, link: Option<&mut Downlink>) -> DownlinkLoad {
+        link.map_or(DownlinkLoad::UNLIMITED, |link| {
             let load = self.paths.iter().map(|state| state.predict_load(now, 0.0)).sum();
             let live = self.paths.iter().filter(|state| state.is_live());
-            window.record_outstanding(now, live.map(|state| state.queued_bytes).sum());
-            window.replace_load(&mut self.load, load)
+            link.record_outstanding(now, live.map(|state| state.queued_bytes).sum());
+            link.replace_load(&mut self.load, load)
         })
     }
 
@@ -629,13 +593,13 @@ impl Job {
             let is_optional = origin == ReadOrigin::UpstreamIfIdle;
             for &PlannedRequest { path_index, unit_index, .. } in batch {
                 self.trace_step(now, format_args!("path {path_index} requested unit {unit_index}"));
-                self.paths[path_index].record_request(
-                    now,
-                    &mut self.units,
-                    unit_index,
-                    is_optional,
-                );
+                let state = &mut self.paths[path_index];
+                state.record_request(now, &mut self.units, unit_index, is_optional);
             }
         }
     }
+}
+
+fn list_paths(paths: &mut [PathState], id: ConnectionId) -> impl Iterator<Item = &mut PathState> {
+    paths.iter_mut().filter(move |state| state.path.connection == id)
 }

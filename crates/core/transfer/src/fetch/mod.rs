@@ -55,7 +55,7 @@ pub struct Fetcher {
     events: VecDeque<FetchEvent>,
     /// `None` in routers and tabs, whose concurrent fetches are unrelated.
     pub(crate) downlink: Option<Downlink>,
-    pacer: RequestPacer,
+    pub(crate) pacer: RequestPacer,
     /// The fetches that wait for the pacer: by priority, then in the order of arrival.
     paced: BTreeSet<(Priority, Timestamp, FetchId)>,
     /// The fetch and the path index of each request that a router started.
@@ -158,7 +158,7 @@ impl Fetcher {
     /// Removes the direct and relayed paths to `peer`, from the fetch's next plan.
     pub fn remove_peer(&mut self, fetch: FetchId, peer: PeerId, outbox: &mut Outbox) {
         if let Some(job) = self.jobs.get_mut(&fetch) {
-            job.remove_peer(peer, outbox, &mut self.events);
+            job.remove_peer(peer, outbox);
         }
     }
 
@@ -172,27 +172,6 @@ impl Fetcher {
         if let Some(job) = self.jobs.get_mut(&fetch) {
             job.remove_blocks(blocks, outbox);
         }
-    }
-
-    pub(crate) fn set_request_limits(&mut self, limits: RequestLimits) {
-        self.pacer.set_limits(limits);
-    }
-
-    /// Returns the integral of repair's outstanding bytes over time, in byte-seconds.
-    pub(crate) fn get_window_occupancy(&self, now: Timestamp) -> f64 {
-        self.pacer.get_occupancy(now)
-    }
-
-    pub(crate) fn is_repair_rate_limited(&self, now: Timestamp) -> bool {
-        self.pacer.get_repair_ready_time() > now
-    }
-
-    pub(crate) fn has_relayed_requests(&self) -> bool {
-        self.pacer.has_relayed_requests()
-    }
-
-    pub(crate) fn is_relay_window_full(&self) -> bool {
-        self.pacer.get_relay_room() == 0
     }
 
     pub(crate) fn record_rtt(&mut self, connection: ConnectionId, rtt: Duration) {
@@ -284,11 +263,10 @@ impl Fetcher {
         }
         match reply {
             TransferMessage::Data { slice, .. } => {
-                let window = self.downlink.as_mut();
-                job.handle_slice(now, path_index, slice, window, outbox, &mut self.events);
+                job.handle_slice(now, path_index, slice, self.downlink.as_mut(), outbox);
             }
             TransferMessage::Refuse { reason, .. } => {
-                job.handle_refusal(now, path_index, reason, outbox, &mut self.events);
+                job.handle_refusal(now, path_index, reason, outbox);
             }
             _ => {}
         }
@@ -321,7 +299,7 @@ impl Fetcher {
     /// A fetch that waits for the relay window does not delay the direct ones behind it.
     fn find_first_paced(&self) -> Option<(Priority, Timestamp, FetchId)> {
         self.paced.iter().copied().find(|(_, _, fetch)| {
-            !self.is_relay_window_full()
+            !self.pacer.is_relay_window_full()
                 || self.jobs[fetch].get_request_class() != RequestClass::RelayedRepair
         })
     }
@@ -359,7 +337,8 @@ impl Fetcher {
         self.pacer.update_occupancy(now);
         let job = self.jobs.get_mut(&fetch).expect("timers and callers name only active fetches");
         if job.is_complete() {
-            job.report_completion(now, &mut self.events);
+            job.report_completion(now);
+            self.events.extend(job.events.drain(..));
             return self.cancel(fetch, outbox);
         }
         // The room that this fetch has freed goes to the fetch whose turn it is.
@@ -369,8 +348,8 @@ impl Fetcher {
         let has_turn = first_paced
             .is_none_or(|(priority, _, first)| first == fetch || job.priority < priority);
         let (previous_tick_at, previous_entry) = (job.tick_at, job.get_pacer_entry());
-        let window = self.downlink.as_mut();
-        job.advance(now, window, &mut self.pacer, has_turn, outbox, &mut self.events);
+        job.advance(now, self.downlink.as_mut(), &mut self.pacer, has_turn, outbox);
+        self.events.extend(job.events.drain(..));
         if job.get_pacer_entry() != previous_entry {
             previous_entry.map(|entry| self.paced.remove(&entry));
             self.paced.extend(job.get_pacer_entry());

@@ -65,7 +65,7 @@ impl OutstandingBytes {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct RequestPacer {
+pub(crate) struct RequestPacer {
     total: TokenBucket,
     repair: TokenBucket,
     window_bytes: Option<u64>,
@@ -76,7 +76,7 @@ pub(super) struct RequestPacer {
 }
 
 impl RequestPacer {
-    pub(super) fn set_limits(&mut self, limits: RequestLimits) {
+    pub(crate) fn set_limits(&mut self, limits: RequestLimits) {
         if self.total.bytes_per_s != limits.total_bytes_per_s {
             self.total =
                 TokenBucket { bytes_per_s: limits.total_bytes_per_s, ..TokenBucket::default() };
@@ -86,7 +86,8 @@ impl RequestPacer {
         self.relay_window_bytes = limits.relay_window_bytes;
     }
 
-    pub(super) fn get_occupancy(&self, now: Timestamp) -> f64 {
+    /// Returns the integral of repair's outstanding bytes over time, in byte-seconds.
+    pub(crate) fn get_occupancy(&self, now: Timestamp) -> f64 {
         self.occupancy.0 + self.outstanding.total as f64 * (now - self.occupancy.1).as_secs_f64()
     }
 
@@ -114,7 +115,7 @@ impl RequestPacer {
     }
 
     /// Returns the time from which the rates allow a request for repair.
-    pub(super) fn get_repair_ready_time(&self) -> Timestamp {
+    pub(crate) fn get_repair_ready_time(&self) -> Timestamp {
         self.total.busy_until.max(self.repair.busy_until)
     }
 
@@ -124,16 +125,18 @@ impl RequestPacer {
         match class {
             RequestClass::Viewer => u64::MAX,
             RequestClass::DirectRepair => room,
-            RequestClass::RelayedRepair => room.min(self.get_relay_room()),
+            RequestClass::RelayedRepair => {
+                room.min(compute_room(self.relay_window_bytes, self.outstanding.relayed))
+            }
         }
     }
 
-    pub(super) fn has_relayed_requests(&self) -> bool {
+    pub(crate) fn has_relayed_requests(&self) -> bool {
         self.outstanding.relayed > 0
     }
 
-    pub(super) fn get_relay_room(&self) -> u64 {
-        compute_room(self.relay_window_bytes, self.outstanding.relayed)
+    pub(crate) fn is_relay_window_full(&self) -> bool {
+        compute_room(self.relay_window_bytes, self.outstanding.relayed) == 0
     }
 
     /// Returns the most blocks of one relayed request. The request that fills the window may exceed it.

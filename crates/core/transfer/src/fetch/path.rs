@@ -77,6 +77,11 @@ impl Path {
         self.role == PathRole::Direct && !self.is_persistent
     }
 
+    /// Returns whether a router or a cache chooses the source.
+    pub(super) fn is_server(&self) -> bool {
+        matches!(self.origin, ReadOrigin::Holders | ReadOrigin::Upstream)
+    }
+
     /// Returns whether the likely cause of this path's silence also delays `other`. Routers and caches
     /// may wait for any holder. A relay to one holder more often has a silent router.
     pub(super) fn shares_source(&self, other: &Self) -> bool {
@@ -84,10 +89,7 @@ impl Path {
             || match (self.origin, other.origin) {
                 (ReadOrigin::Store, ReadOrigin::Store) => self.peer == other.peer,
                 (ReadOrigin::Store, ReadOrigin::Relay(address)) => self.peer == Some(address.id),
-                (ReadOrigin::Holders | ReadOrigin::Upstream, origin) => {
-                    matches!(origin, ReadOrigin::Holders | ReadOrigin::Upstream)
-                }
-                _ => false,
+                _ => self.is_server() && other.is_server(),
             }
     }
 }
@@ -136,7 +138,7 @@ pub(super) struct PathState {
     /// When the first unit of `queue` is expected.
     expected_at: Timestamp,
     /// The most bytes, since `progress_at`, that may have shared the downlink with the next unit.
-    pub(super) interleaved_bytes: f64,
+    interleaved_bytes: f64,
     /// The time that those bytes take on the downlink.
     downlink_wait: Duration,
     /// When the server last said that its uplink is full, which a relay would not change.
@@ -218,13 +220,10 @@ impl PathState {
 
     /// Returns the requested bytes that keep the sender busy, even if its rate grows by `gain`.
     pub(super) fn get_pipeline_bytes(&self, gain: f64) -> f64 {
-        let is_unmeasured = self.path.is_persistent && self.delivered_bytes == 0;
-        let speedup = if is_unmeasured {
-            self.path.bytes_per_s as f64 / self.estimator.get_bytes_per_s()
-        } else {
-            1.0
-        };
-        speedup.max(1.0) * self.estimator.get_pipeline_bytes(gain)
+        // A holder's session restarts from its initial window after a pause.
+        let is_warm = self.path.is_persistent && self.path.is_server() && self.delivered_bytes == 0;
+        let speedup = self.path.bytes_per_s as f64 / self.estimator.get_bytes_per_s();
+        self.estimator.get_pipeline_bytes(gain) * if is_warm { speedup.max(1.0) } else { 1.0 }
     }
 
     pub(super) fn record_request(
@@ -357,6 +356,19 @@ impl PathState {
         }
     }
 
+    /// `byte_count` bytes may be sharing `link`, which has completed no slice since `busy_at`. Once it
+    /// could have carried them, it no longer explains a pause.
+    pub(super) fn update_downlink_wait(
+        &mut self,
+        link: DownlinkLoad,
+        byte_count: f64,
+        busy_at: Timestamp,
+    ) {
+        self.interleaved_bytes = self.interleaved_bytes.max(byte_count);
+        let max_wait = busy_at + link.get_transfer_duration(byte_count) - self.expected_at;
+        self.downlink_wait = link.get_transfer_duration(self.interleaved_bytes).min(max_wait);
+    }
+
     /// Applies the probe timeout: the next unit is late by its expected time or by the two round
     /// trips of a retransmission, by its wait at the downlink, and by `tolerance`.
     ///
@@ -366,10 +378,8 @@ impl PathState {
         &mut self,
         now: Timestamp,
         fetch_silence: Duration,
-        downlink: DownlinkLoad,
         tolerance: Duration,
     ) {
-        self.downlink_wait = downlink.get_transfer_duration(self.interleaved_bytes);
         let late_at = self.expected_at + self.downlink_wait + tolerance;
         if !self.queue.is_empty() && self.held_until.max(late_at) < now {
             let rtt = Duration::from_secs_f64(self.estimator.rtt_s);

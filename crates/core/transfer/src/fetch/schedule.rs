@@ -15,7 +15,7 @@ use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
 
 use super::{
     config::FetchConfig,
-    downlink::DownlinkLoad,
+    downlink::{BUFFERED_BYTES, DownlinkLoad},
     estimator::Forecast,
     path::{PathRole, PathState},
     units::{Unit, Units},
@@ -23,12 +23,6 @@ use super::{
 
 /// `Busy` replies after which a path gets only units that have no other path.
 const MAX_BUSY_COUNT: u32 = 2;
-
-/// The most that a server is assumed to have passed to its socket.
-const MAX_COMMITTED_BYTES: f64 = 256.0 * 1024.0;
-
-/// Bytes that a retransmission holds back on a slow link, which meanwhile only seems idle.
-const MAX_HELD_BYTES: f64 = 80e3;
 
 /// Share of its own time that a priced request must save, and at least `FetchConfig::tolerance`.
 const MARGIN_RATIO: f64 = 0.2;
@@ -191,9 +185,8 @@ impl<'a> Planner<'a> {
         let mut candidates = Vec::with_capacity(paths.len());
         candidates.extend(paths.iter().enumerate().filter(is_usable).map(create_candidate));
         // Routers order reads by deadline, so a viewer without peers shows them all of its demand.
-        let has_only_routers = candidates.iter().all(|Candidate { state, .. }| {
-            state.path.role != PathRole::Direct
-                && matches!(state.path.origin, ReadOrigin::Holders | ReadOrigin::Upstream)
+        let has_only_routers = (candidates.iter()).all(|Candidate { state, .. }| {
+            state.path.role != PathRole::Direct && state.path.is_server()
         });
         if candidates.len() == 1 || has_only_routers {
             for candidate in &mut candidates {
@@ -238,7 +231,7 @@ impl<'a> Planner<'a> {
                         unit_index: request.unit_index,
                         state,
                         arrival_s,
-                        is_committed: byte_count <= MAX_COMMITTED_BYTES,
+                        is_committed: byte_count <= BUFFERED_BYTES,
                     });
                 }
             }
@@ -328,8 +321,11 @@ impl<'a> Planner<'a> {
             arrival_s = arrival_s.max(self.predict_downlink_s(byte_count, wait_s, requests));
         }
         let is_foreign = state.path.affinity.is_some() && !is_owner;
-        let is_unfit =
-            state.busy_count >= MAX_BUSY_COUNT || (is_foreign && !self.may_take_over(state, unit));
+        // Only a request shows whether a cache is slow, and the servers of hot packs are often busy.
+        let is_early = requests.is_empty() && reserved_s > f64::MIN_POSITIVE;
+        let is_unfit = state.busy_count >= MAX_BUSY_COUNT
+            || (is_foreign && !self.may_take_over(state, unit))
+            || (is_early && self.has_affinity && self.has_ready_cache(unit));
         let floor_s = if is_unfit {
             LAST_RESORT_S
         } else if reserved_s > self.min_reserved_s || (is_hedge && reserved_s < LAST_RESORT_S) {
@@ -341,6 +337,15 @@ impl<'a> Planner<'a> {
         };
         let margin_s = config.tolerance.as_secs_f64().max(MARGIN_RATIO * arrival_s);
         Some((floor_s.max(arrival_s + margin_s), arrival_s))
+    }
+
+    /// A router that pushes has already weighed the caches' handshakes against its uplink.
+    fn has_ready_cache(&self, unit: &Unit) -> bool {
+        let has_push = self.input.paths.iter().any(|state| state.is_pushed);
+        self.candidates.iter().any(|owner @ Candidate { state, .. }| {
+            let is_ready = state.is_live() && (has_push || state.path.expected_open_at.is_none());
+            is_ready && state.path.is_channel() && owner.is_owner(unit)
+        })
     }
 
     /// The readers of a hot pack are late together, so a server gets only a few of their hedges.
@@ -356,7 +361,8 @@ impl<'a> Planner<'a> {
         let PlanInput { now, downlink, late_at, .. } = self.input;
         let spare_s = byte_count / (downlink.bytes_per_s - downlink.used_bytes_per_s).max(0.0);
         if downlink.is_slow {
-            if self.input.idle_bytes < MAX_HELD_BYTES { f64::INFINITY } else { spare_s }
+            // A retransmission holds back a connection's slices, although the link stays busy.
+            if self.input.idle_bytes < BUFFERED_BYTES { f64::INFINITY } else { spare_s }
         } else if requests.iter().all(|request| !request.is_committed) {
             // The copy cancels those requests, so it adds no bytes.
             0.0

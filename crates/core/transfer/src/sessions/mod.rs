@@ -182,10 +182,6 @@ impl Sessions {
         !self.sessions.is_empty() && self.sessions.iter().all(Session::is_isolated)
     }
 
-    pub(crate) fn are_all_pinged(&self) -> bool {
-        !self.sessions.is_empty() && self.sessions.iter().all(Session::is_pinged)
-    }
-
     /// Pings both routers, because they may have failed together. Waiting viewers call it repeatedly, so a large or
     /// busy router that has just answered is spared.
     pub(crate) fn check_routers(&mut self, now: Timestamp, outbox: &mut Outbox) {

@@ -1,0 +1,67 @@
+# Seeks on slow and lossy links
+
+Figures are simulated unless they name the kernel or Chromium. Times are ms, and percentiles are means over the seeds. Seeds 1 and 2 were used for every choice.
+
+## Problem
+
+`slow-links.toml` had a p99 of 2,170 and 2% late seeks. With seeks that interrupt playback (`viewer_count = 60`, "scrubbing") 7% were late, and new viewers (`cold_start`) stalled for 5.6%.
+On 1.5 Mbit/s a seek has 180 to 260 KB in whole blocks, so two round trips and the link need 1,120 to 1,560. Traces of the slowest seeks showed four causes.
+
+| Cause | Evidence |
+| --- | --- |
+| Both routers pushed the whole seek | Request and reply take 60 ms on this link, so the hedge of `Locate` fired in every seek. The standby sent 64 KB or more before its cancellation |
+| The push ran at half of the link's rate | BBR kept the share that it had measured beside the previous playback's other connections: 105 to 120 of 187 KB/s, and 190 of 1,000 on 8 Mbit/s |
+| Copies duplicated the push's first units | All units of a late push had the same wait, so the first was copied first. Seeks of 146 KB received 295 |
+| A browser never knew that its link was slow | Only padding showed that, and a page reads before its first flight |
+
+## Design
+
+- **The hedge of a `Locate`** waits for 12 KB of the downlink, and for the bytes that are on their way. On a slow link it asks for no push.
+- **A router restarts BBR** on an empty socket whose bandwidth is below 80% of its peak, by selecting Reno and then BBR. It paces the socket at 1.125 times that peak.
+- **Slices show a slow link**: the mean rate of a busy second is below 8 Mbit/s, and no 128 KB have lately arrived at twice that mean.
+- **Load replaces the queue of bytes.** Each path counts with the rate at which it is about to deliver, so a stuck path holds nothing back. A copy gets only the rate that is left, the last
+  unit first. On a slow link it also waits until the fetch lags the link by 128 KB, because a retransmission holds back slices while the link stays busy.
+
+Kernel TCP through `tun_link`: 200 KB on a session that has just shared the link with two others. Alone it takes 1,137 on the first two links.
+
+| Link, queue | As it is | Restarted | Restarted and paced |
+| --- | --- | --- | --- |
+| 1.5 Mbit/s, 50 ms | 1,901, 2,928, 2,288, 1,252, 2,406 | 1,136, 1,139, 1,153 | 1,139, 1,136 |
+| 1.5 Mbit/s, 200 ms | 1,167, 1,163, 1,229 | 1,137, 1,136, 1,136 | |
+| 8 Mbit/s, 50 ms | 347, 500, 261, 332, 264 | 259, 267, 248 | 256, 248 |
+
+## Steps
+
+Each row adds to the one above. Cells are p99; seeks over 2 s, of 1,323; stalls.
+
+| Step | `slow-links.toml` | Scrubbing |
+| --- | --- | --- |
+| Before | 2,172; 29; 0.97% | 2,589; 97; 1.8% |
+| Load, and slowness from slices | 2,111; 25; 1.4% | 2,750; 105; 1.9% |
+| The hedge of `Locate`, with a steadier mean | 1,750; 2; 0.36% | 2,107; 22; 0.55% |
+| The restart of BBR | 1,641; 1; 0.38% | 2,188; 34; 0.94% |
+| The hedge waits for canceled bytes, and the model has the driver's low-water mark | | 1,817; 2; 0.34% |
+| Copies wait for a lag, and restarted sockets are paced | 1,603; 0; 0.25% | 1,792; 3; 0.19% |
+| That without the low-water mark in the model | 1,632; 0; 0.19% | 1,997; 11; 0.38% |
+
+Without padding, as in a browser, scrubbing had 2,652 and 67 late seeks if slices could not show a slow link, and 1,845 and 2 if they could.
+
+Four further changes concern other links. `lossy.toml` has 40 tabs for 60 s, and round trips of 200 ms.
+
+| Change, by itself | Effect |
+| --- | --- |
+| Padding shows a slow link only after three round trips, not two | `mobile.toml`: p99 1,970 to about 1,720, late seeks 17 to 3 or fewer. One lost packet had marked a phone as slow, which got one sender and a short push |
+| A router's first read of a holder fits the session's initial window, not its uplink | `lossy.toml`: late seeks 19 to 8 of 275. None on the rows with an archive |
+| The downlink explains a pause only until it could have carried the pending units | `lossy.toml`: 20 to 15 of 394. None on `internet.toml` |
+| A cache gets the first request for its own units, where busy routers got and refused it | `internet.toml`, new viewers: p99 1,196 to between 1,031 and 1,102, of only 250 seeks |
+
+## What failed
+
+- **No offers in the `Locate` of a slow link.** It saved 35 ms before the reply and nothing at the end, and servers sent a fifth more.
+- **Bounding every request's arrival by the downlink**, so that routers never seem faster on a full link. No gain.
+- **Counting canceled slices in the mean.** They have no request time, so means reached 1.6 times the link's rate.
+- **Judging steadiness by the maxima of the last two seconds.** Lossy links and slow holders then looked like slow links: stalls at 2% loss rose from 34 to 55%. Hence the peak that decays.
+- **A restart without pacing.** In the model its burst sometimes collapsed the estimate to 28 KB/s. The kernel did not show that.
+- **Pricing a push by the fourth power of the completion time.** `internet.toml`'s cold p99 fell from 732 to 681, but new viewers' rose by 36, stalls doubled and one seek was late.
+  Half the price gave 719, and capping the channels' forecast by the viewer's best rate 736.
+- **Reading holders through other routers from the start**, and **forecasting channels with 70% of the relayed round trip**: within the noise on `lossy.toml`.
