@@ -585,6 +585,7 @@ impl Endpoint {
         self.update_probe(now);
         self.sessions.set_queue_delay(now, self.access_link.get_session_queue_delay());
         while let Some(connection) = self.sessions.poll_closed_connection() {
+            self.fetcher.pacer.handle_session_closed(now);
             self.remove_connection(now, connection);
         }
         let address = self.get_address();

@@ -8,6 +8,8 @@ use std::time::Duration;
 use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::Timestamp;
 
+use crate::store_reads::MAX_SEEK_DURATION;
+
 /// Units that fit in the relay window, unless they are single blocks.
 const MIN_WINDOW_UNIT_COUNT: u64 = 4;
 
@@ -84,6 +86,14 @@ impl RequestPacer {
         self.repair.bytes_per_s = limits.repair_bytes_per_s;
         self.window_bytes = limits.repair_window_bytes;
         self.relay_window_bytes = limits.relay_window_bytes;
+    }
+
+    /// Pauses relayed copies for the limit of a seek. They would delay the reads and acknowledgements of
+    /// the seeks that have waited for the failover (journal/bugs/copying-relay-holder-fails-over-late.md).
+    pub(crate) fn handle_session_closed(&mut self, now: Timestamp) {
+        if self.has_relayed_requests() {
+            self.repair.busy_until = self.repair.busy_until.max(now + MAX_SEEK_DURATION);
+        }
     }
 
     /// Returns the integral of repair's outstanding bytes over time, in byte-seconds.

@@ -12,6 +12,7 @@ use blindcast_protocol::{
     transfer::{Read, RefusalReason, TransferMessage},
 };
 
+pub(crate) use self::recent_reads::MAX_SEEK_DURATION;
 use self::{
     recent_reads::RecentReads,
     reply_order::{ReplyKey, ReplyOrder},

@@ -10,7 +10,7 @@ use blindcast_format::{BLOCK_LENGTH, BlockRange, PackSerial};
 use blindcast_protocol::Timestamp;
 
 /// Time after which a seek is complete or late. A read is remembered, and a duplicate yields, this long.
-const MAX_SEEK_DURATION: Duration = Duration::from_secs(2);
+pub(crate) const MAX_SEEK_DURATION: Duration = Duration::from_secs(2);
 
 /// Bounds the work per read. A holder that serves more slices in that time has a fast uplink.
 const MAX_READ_COUNT: usize = 256;

@@ -418,3 +418,32 @@ fn relay_only_tab_leaves_silent_routers_as_soon_during_a_copy() {
         assert!((100..700).contains(&delay_ms), "delay_ms {delay_ms}, is_copying {is_copying}");
     }
 }
+
+#[test]
+fn relay_only_tab_resumes_its_copies_only_after_the_seeks_that_waited_for_its_failover() {
+    let (mut cluster, holders) = start_long_pack_cluster(3);
+    let link = AccessLink { downlink_bytes_per_s: 125_000.0, ..get_relayed_link() };
+    let tab = cluster.world.start_tabs(1, link, QUOTA_BYTES)[0];
+    let (sender, receiver) = mpsc::channel();
+    cluster.world.intercept_sent(tab, move |now, message| {
+        match message {
+            Message::Session(SessionMessage::Hello(hello)) => {
+                sender.send((now, Some(hello.get_unverified().router))).unwrap()
+            }
+            Message::Transfer(TransferMessage::Read(_)) => sender.send((now, None)).unwrap(),
+            _ => {}
+        }
+        true
+    });
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders[..2]);
+    cluster.world.run_for(seconds(10));
+    for router in Vec::from_iter(receiver.try_iter().filter_map(|(_, router)| router)) {
+        cluster.world.control(cluster.routers[usize::from(router.0)], Control::Pause);
+    }
+    cluster.world.run_for(seconds(20));
+    let mut messages = receiver.try_iter();
+    let (hello_at, _) = messages.find(|(_, router)| router.is_some()).unwrap();
+    let (read_at, _) = messages.find(|(_, router)| router.is_none()).unwrap();
+    assert!(read_at - hello_at >= seconds(2), "{:?}", read_at - hello_at);
+}
