@@ -166,10 +166,14 @@ impl EgressBudget {
     pub(crate) fn try_protect_playback(&mut self, now: Timestamp, read: &Read) -> bool {
         let is_protected = self.uplink.get_backlog(now) > MAX_PUSH_BACKLOG
             && self.seek_uplink.get_backlog(now) <= MAX_PUSH_BACKLOG
-            && self.protected_uplink.get_backlog(now) <= STALL_BACKLOG
+            && self.protected_uplink.get_backlog(now) <= MAX_BACKLOG
             && read.deadline.is_some_and(|deadline| deadline <= BACKLOG_HORIZON);
         if is_protected {
-            self.protected_uplink.reserve_bytes(now, read.get_block_count() * BLOCK_LENGTH);
+            // `reserve_bytes` would stop counting at that limit.
+            let (share, byte_count) =
+                (&mut self.protected_uplink, read.get_block_count() * BLOCK_LENGTH);
+            share.busy_until =
+                share.busy_until.max(now) + share.get_send_duration(byte_count.into());
         }
         is_protected
     }
