@@ -65,3 +65,29 @@ Four further changes concern other links. `lossy.toml` has 40 tabs for 60 s, and
 - **Pricing a push by the fourth power of the completion time.** `internet.toml`'s cold p99 fell from 732 to 681, but new viewers' rose by 36, stalls doubled and one seek was late.
   Half the price gave 719, and capping the channels' forecast by the viewer's best rate 736.
 - **Reading holders through other routers from the start**, and **forecasting channels with 70% of the relayed round trip**: within the noise on `lossy.toml`.
+
+## Where the slowest 1% spend their time
+
+Seeds 4101 to 4103, which no choice used. The commit also has others' changes, such as audio next to the smallest rendition and caches that send a block as their channel opens.
+Steps are medians of the slowest 1%. The ideal is the p99 of `cargo run --example roofline`, for the smallest rendition where there are several.
+
+| Load | p99 by seed | Target | Ideal | Open + locate + first slice + rest | Who, and why |
+| --- | --- | --- | --- | --- | --- |
+| `slow-links.toml` | 1,633 / 1,616 / 1,580 | 1,700 | 1,269 | 0 + 113 + 230 + 1,343 | All on 1.5 Mbit/s with a dense segment. The ideal has no rounding to blocks, which adds about 150 |
+| `mobile.toml` with renditions | 832 / 721 / 774 | 1,000 | 868 with cold sessions | 0 + 300 + 71 + 384 | 71% at 200 ms. A lost packet delays the reply |
+| `internet.toml`, cold | **697 / 713 / 739** | 700 | 468 | 0 + 53 + 51 + 650 | 67% on 50 Mbit/s, 64% behind a busy router, which pushes half |
+| The same, connected | 473 / **645 / 621** | 550 | 344 | 0 + 53 + 68 + 516 | 78% on 50 Mbit/s. One lane loses its last packets, and routers refuse the copy |
+| The same, new viewers | 888 / **963 / 1,219** | 900 | 491 | 133 + 50 + 145 + 647 | All behind a busy router, often just after another has paused |
+| `lossy.toml` at 200 ms | 2,441 / 2,226 / 2,362 | 2,000 | 1,511 without loss | 0 + 202 + 420 + 1,466 | [The holders' six sessions](bugs/late-seeks-on-lossy-paths.md) |
+
+`slow-links.toml` had no late seek, 0.11% stalls, a `quality_ratio` of 0.91 and a servers' share of 0.38. A variant that no choice used has links of 2, 3 and 12 Mbit/s, queues of 50 and 500 ms,
+up to 1% loss, and scrubbing. Its p99 fell from 2,189 to 1,574, its late seeks from 37 to 2 of 1,804, and its stalls from 1.2 to 0.3%.
+
+## What stands in the way
+
+- **`internet.toml` lacks router egress.** Its three running routers send 93% of the time during the premiere. A slow seek's push ends after 250 ms, its channels deliver from 500 ms on, and its
+  link is then full until the end. Pricing moved time between the loads and removed none. Only earlier channels would: a holder could send a first block as its channel opens, as caches now do.
+- **New viewers on 1.5 Mbit/s** need a second of slices before the link counts as slow.
+- **BBR's detection of policers** may hold a busy session at half of the link's rate for 3 s, as one trace in Chromium suggests. Only idle sessions are restarted.
+- **The code is not smaller.** Without tests, `fetch` went from 2,541 lines and 32 constants to 2,587 and 30. About 50 of those lines are the caches' first blocks. The baseline had 2,526 and 27.
+  One of `Endpoint`'s methods went, and one came.

@@ -54,3 +54,17 @@ not at all, left 67 and 72 instead of 59 of 3,344. Neither was adopted.
 cancellation. A unit test in `recent_reads.rs` covers the deadlines. No small simulation isolated their effect, which the twelve downtimes show: 11 late
 seeks against 18, with a known uplink and an earlier form of the change.
 `seeks_to_a_restarted_slow_archive_meet_their_deadline` is expected to fail.
+
+**The main cause is the missing estimate of the uplink.** A restarted holder has no pacing until it is measured, so TCP shares its uplink among all connections, whatever their
+priorities, and the measurement then suspends the seeks. Downtimes of 16.2 to 23.2 s, with 1,544 seeks:
+
+| Variant | Late | Slowest, ms |
+| --- | --- | --- |
+| As it is | 22 | A failure |
+| At most two outstanding requests per unit, and one per router | 21 | A failure |
+| The archive starts with its true uplink, and is not measured | 0 | 1,519 |
+| Routers remember its uplink, tell it at its registration, and measure it 4 s later | 4 | 3,835, behind a wiped router |
+| That with the memory in directory snapshots, on a later commit | 5 | 2,631 |
+
+The last two were not adopted. In `uplink_estimate.rs` an archive's estimate never exceeded 0.30 to 0.36 of its uplink before its restart, for a reason that was not traced. The restarted
+archive was then paced at that rate, where a new measurement finds 0.96. Trace that first. The holder should then store its own estimate in `TabConfig::uplink_kbit_s`, which no program sets.
