@@ -22,7 +22,6 @@ mod upload;
 use std::path::Path;
 
 use blindcast_format::TitleId;
-pub use blindcast_packaging::language::is_language_tag;
 
 pub use crate::{
     access::fetch_screener_labels,
@@ -35,7 +34,7 @@ pub use crate::{
     runner::{RunnerConfig, run_upload},
     spool::FileSpool,
     state::DeviceState,
-    upload::{SubtitleDownloader, upload_film},
+    upload::SubtitleDownloader,
 };
 
 #[derive(clap::Subcommand)]
