@@ -143,6 +143,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Receipts](receipts.md)
 - [Audience reports](audience.md)
 - [Territories and devices](territories-and-devices.md)
+- [Importing a catalog, which is not released](importing.md)
 - [Connecting a TV](televisions.md)
 - [Embedding the player](embedding.md)
 - [Free subtitles](free-subtitles.md)
