@@ -35,6 +35,44 @@ Simulated, `slow-links.toml` with 60 viewers, one change at a time. The first tw
 
 The last two were not adopted: they delay full quality on 4 and 8 Mbit/s, and the last one loads the routers.
 
+Read-ahead now also pauses while the pointer is on the chapter bar and 4 s are buffered. Its gain was not measured: the thumbnail benchmark hovers 1.5 s after a seek, when less is buffered.
+
+## Where the time goes now
+
+One run of 33 to 43 seeks per link, on a 32-core machine that 17 such comparisons kept three quarters busy. Times are ms from the slider's event. Each cell has the median, the slowest seek,
+and in parentheses the bound for a median target. A column's slowest values are of one seek.
+
+| Mbit/s, round trip, loss | 200, 30 | 50, 45 | 20, 60, 0.3% | 20, 120, 2% | 4, 60 | 1.5, 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| The request leaves the worker | 2, 3 | 2, 4 | 2, 1 | 2, 2 | 2, 2 | 2, 1 |
+| Located | 34, 41 (30) | 52, 64 (45) | 71, 69 (60) | 131, 329 (120) | 88, 408 (60) | 108, 124 (60) |
+| First 16 KB | 83, 120 (62) | 99, 118 (78) | 130, 130 (97) | 232, 340 (157) | 182, 550 (124) | 331, 234 (182) |
+| Audio appended | 90, 160 | 116, 222 | 162, 219 | 319, 890 | 354, 739 | 485, 483 |
+| Last append before the frame | 106, 186 (70) | 144, 294 (94) | 201, 390 (136) | 386, 899 (196) | 523, 945 (322) | 1,134, 2,138 (708) |
+| Decoded and sent to the compositor | 127, 206 (85) | 166, 306 (100) | 216, 410 (141) | 398, 929 (201) | 534, 962 (327) | 1,138, 2,141 (713) |
+| **The frame's callback** | **137, 216 (93)** | **171, 312 (108)** | **223, 422 (149)** | **404, 940 (209)** | **542, 972 (335)** | **1,154, 2,153 (721)** |
+| Median over bound | 1.5 | 1.6 | 1.5 | 1.9 | 1.6 | 1.6 |
+| In all, verifying and decrypting in wasm | 6, 25 | 6, 20 | 6, 10 | 7, 11 | 6, 4 | 6, 11 |
+| The slowest seek's target in its segment, s | 1.82 | 1.88 | 1.89 | 1.99 | 0.49 | 1.99 |
+
+The last append took 0.5 to 0.7 ms from the worker to the page, and 0.2 to 0.4 ms in Media Source. Emptying the buffers ends before the reply. So the page and the worker compute for under 10 ms, the
+decoder adds 4 to 22, and the rest is the network.
+
+The bound is a round trip to a router and one of 30 ms to the holders, and then 110 KB at 95% of the downlink or of three holders' 30 Mbit/s: the audio, and the video to the middle of a segment. The
+decoder needs 5 ms after the last byte and 25 after the first, and the display half of a refresh. It has no loss.
+
+Before these changes, 8 to 12 seeks per link on the busier machine had medians of 205, 244, 301, 429, 707 and 2,023 ms, and 2,513 at 1.5 Mbit/s with a queue of 200 ms, which is now 1,144. The
+machines differ, so the first four gains are overstated: there, 200 Mbit/s varied between 174 and 210 with and without the changes. The slow links also gained from [the scheduler](downlink-load.md).
+On that machine it, with the first six changes, left 1,615 at 1.5 Mbit/s. Closing channels and the read overhead left 1,342, and the TLS records with the scheduler's later limit on copies 1,227.
+
+## What stands in the way
+
+- **Half of a CDN's time at 200 Mbit/s is 112 ms,** a fifth above the bound. The holders' hop costs 30 ms. Slices of 32 KB are stored and forwarded twice, which costs about 20, and the frames arrive too close together for decoding to overlap them.
+- **At 1.5 Mbit/s a first frame waits for about 170 KB, not 110.** Chunks are read in blocks of 16 KB, verified in blocks with other boundaries, and sent in slices of two. Finer slices would be a change of the formats.
+- **The slowest seeks have targets in a segment's last frames,** which Chromium decodes only with the next segment's first. That takes about 300 KB, or 1.9 to 2.2 s at 1.5 Mbit/s. Targets in the last 0.3 s
+  also play a second small segment, which sets the p90 of full quality, and they stall on slow links.
+- **BBR can stay at half of a slow link for seconds.** One traced seek of 2.5 s ran at a constant 80 KB/s with the link otherwise idle. It looks like BBR's policer mode, and a busy socket is never restarted.
+
 ## Not built
 
 - **The ticket in the preconnected sockets.** It would save a page one round trip, about 5% of its start, and no seek anything. TypeScript would have to cut the ticket out of a link that also has the keys.
