@@ -72,6 +72,11 @@ On that machine it, with the first six changes, left 1,615 at 1.5 Mbit/s. Closin
 - **The slowest seeks have targets in a segment's last frames,** which Chromium decodes only with the next segment's first. That takes about 300 KB, or 1.9 to 2.2 s at 1.5 Mbit/s. Targets in the last 0.3 s
   also play a second small segment, which sets the p90 of full quality, and they stall on slow links.
 - **BBR can stay at half of a slow link for seconds.** One traced seek of 2.5 s ran at a constant 80 KB/s with the link otherwise idle. It looks like BBR's policer mode, and a busy socket is never restarted.
+- **Near holders duplicate a push** (`near-holders-duplicate-a-push`). On loopback at a load average of 100, eight hovers received 0 to 83 KB over channels beside a push of 500 KB, and four on another page 250 to 350.
+  The test of hovering had failed that way before these changes. The likely cause, which was not traced: a pushed path is forecast from its first late slice on, and a copy of a unit beyond the first 256 KB counts
+  as free, although a near router has sent everything before a cancellation arrives. Holding copies back for the push's announced duration is the first thing to simulate.
+- **Seeks without renditions were not compared with the previous code.** Their ratios to the CDN were 1.06, 0.79 and 0.76, against 0.93, 0.69 and 0.73 on an idle machine. The busy machine may explain that, and so may
+  the corrected round trip, with which one router pushes where two did.
 
 ## Not built
 
