@@ -218,7 +218,7 @@ pub(crate) fn issue_access(
         .map(|(id, expiry_s)| LinkProof::create(store, viewer, title_id, id, expiry_s));
     let (mut link, mut waiting_room) = (link.transpose()?, None);
     if let Some(showing) =
-        store.find_showing(title_id)?.filter(|showing| store.now_s < showing.starts_at)
+        store.find_showing(title_id)?.filter(|showing| !showing.has_started(store.now_s))
     {
         started_waits_s.clear();
         waiting_room = link.take().map(|(link, revision_id)| {

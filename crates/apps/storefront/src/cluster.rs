@@ -547,7 +547,7 @@ impl Storefront {
     ) -> ApiResult<StoredTitle> {
         match self.apply_unsaved_denial(store.get_title(title_id)?) {
             StoredTitle { denial: Some(denial), .. } => Err(ApiError::Withdrawn(denial)),
-            title => Ok(title),
+            title => store.check_seat_recovery(&title).map(|()| title),
         }
     }
 

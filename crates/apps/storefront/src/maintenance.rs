@@ -10,7 +10,7 @@ use blindcast_format::TitleId;
 use futures_util::{StreamExt, future::join_all, stream};
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -261,11 +261,33 @@ async fn announce_showings(
     result
 }
 
-/// Reconciles with Stripe at the start and then periodically. Never returns.
+/// Asks the routers about the showings that wait for their answer after a restore.
+async fn confirm_showings(storefront: &Storefront) -> ApiResult<()> {
+    let showings = storefront.database.read_rows(|store| store.list_current_showings()).await?;
+    let unconfirmed = showings.iter().filter(|showing| showing.is_unconfirmed);
+    check_titles(storefront, Vec::from_iter(unconfirmed.map(|showing| showing.title_id))).await
+}
+
+async fn is_recovering_payments(storefront: &Storefront) -> bool {
+    storefront.stripe.as_ref().is_some_and(|stripe| !stripe.is_test)
+        && storefront.database.read_rows(|store| store.is_recovering_payments()).await == Ok(true)
+}
+
+/// PostgreSQL can fail over to an older copy while the instances run.
+async fn wait_for_restore(storefront: &Storefront) {
+    loop {
+        sleep(JOB_INTERVAL).await;
+        if is_recovering_payments(storefront).await {
+            return;
+        }
+    }
+}
+
+/// Reconciles with Stripe at the start, after a restore and periodically. Never returns.
 async fn repeat_reconciliation(storefront: &Storefront) {
     let mut first_failure = None;
     loop {
-        let start_s = get_unix_seconds();
+        let (start_s, is_recovery) = (get_unix_seconds(), is_recovering_payments(storefront).await);
         let error = run_with_lease(storefront, "reconciliation", storefront.reconcile_payments())
             .await
             .err();
@@ -275,11 +297,18 @@ async fn repeat_reconciliation(storefront: &Storefront) {
         first_failure = error.as_ref().map(|_| first_failure.unwrap_or_else(Instant::now));
         let next_s = (start_s + 1).next_multiple_of(RECONCILIATION_INTERVAL_S);
         let delay_s = next_s.saturating_sub(get_unix_seconds()).min(RECONCILIATION_INTERVAL_S);
-        let interval = if error.is_some() { REFUND_INTERVAL } else { Duration::from_secs(delay_s) };
+        let has_failed = error.is_some();
         storefront.lock_status().reconciliation_error = error
             .filter(|_| first_failure.is_some_and(|time| time.elapsed() >= RECONCILIATION_TIMEOUT))
             .map(|error| format!("The orders are not reconciled with Stripe. {error}"));
-        sleep(interval).await;
+        match (has_failed, is_recovery) {
+            (true, _) => sleep(REFUND_INTERVAL).await,
+            // The next run applies the payments whose events were refused during this one.
+            (false, true) => sleep(JOB_INTERVAL).await,
+            (false, false) => {
+                _ = timeout(Duration::from_secs(delay_s), wait_for_restore(storefront)).await;
+            }
+        }
     }
 }
 
@@ -294,6 +323,10 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             &mut announced
         )
         .await),
+        repeat_job("confirmation", JOB_INTERVAL, async || confirm_showings(&storefront).await),
+        repeat_job("release", JOB_INTERVAL, async || {
+            storefront.releases.discard_obsolete_entries(database).await
+        }),
         scale_posters(&storefront),
         repeat_job("clock", JOB_INTERVAL, async || monitor_clock(&storefront, start).await),
         repeat_job("heartbeat", HEARTBEAT_INTERVAL, async || record_heartbeat(

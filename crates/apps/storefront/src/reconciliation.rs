@@ -34,7 +34,10 @@ impl Storefront {
         event: OrderEvent,
     ) -> ApiResult<()> {
         match event {
-            OrderEvent::Checkout(checkout) => self.apply_checkout(stripe, *checkout).await,
+            OrderEvent::Checkout(checkout) => {
+                self.check_seat_recovery(&checkout).await?;
+                self.apply_checkout(stripe, *checkout).await
+            }
             OrderEvent::Refunds { payment_intent, order_id } => {
                 let intent = payment_intent.clone();
                 let find_order = self.database.transact(move |store| match &order_id {
@@ -53,6 +56,17 @@ impl Storefront {
                 }
             }
         }
+    }
+
+    /// Refuses the event of a ticket that could take the seat of a lost one. The reconciliation that
+    /// follows the recovery applies its session.
+    async fn check_seat_recovery(&self, checkout: &Checkout) -> ApiResult<()> {
+        let ticket = checkout.origin.as_ref().filter(|(_, terms)| terms.showing_id.is_some());
+        let Some(title_id) = ticket.map(|(_, terms)| terms.offer.title_id) else { return Ok(()) };
+        let check = self.database.read_rows(move |store| {
+            store.find_title(title_id)?.map_or(Ok(()), |title| store.check_seat_recovery(&title))
+        });
+        check.await
     }
 
     /// Brings an order to the state of its session, and recreates it if a restore has lost it.

@@ -3,7 +3,7 @@
 //! All waiting viewers ask within a second, so they share one read of the database.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::Duration,
 };
@@ -26,6 +26,12 @@ const MAX_WAIT_MS: u64 = 1000;
 pub(crate) struct ReleaseId {
     pub(crate) showing_id: u64,
     pub(crate) key_name: u64,
+}
+
+impl From<&Showing> for ReleaseId {
+    fn from(showing: &Showing) -> Self {
+        Self { showing_id: showing.id, key_name: showing.release_key.derive_name() }
+    }
 }
 
 pub(crate) enum Release {
@@ -70,6 +76,18 @@ impl Releases {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Discards what has been read of each showing that is no longer current. A final showing can
+    /// still be canceled, and no request reads it again.
+    pub(crate) async fn discard_obsolete_entries(&self, database: &Database) -> ApiResult<()> {
+        if self.lock_entries().is_empty() {
+            return Ok(());
+        }
+        let showings = database.read_rows(|store| store.list_current_showings()).await?;
+        let ids = BTreeSet::from_iter(showings.iter().map(ReleaseId::from));
+        self.lock_entries().retain(|id, _| ids.contains(id));
+        Ok(())
+    }
+
     pub(crate) async fn get_release(
         &self,
         database: &Database,
@@ -91,6 +109,7 @@ impl Releases {
             let reading = entry.read_showing(database, id).await?;
             let now_ms = reading.get_time_ms();
             match (reading.showing.starts_at * 1000).saturating_sub(now_ms) {
+                _ if reading.showing.is_unconfirmed => return Ok(Release::Pending { now_ms }),
                 0 if reading.showing.is_final(reading.now_ms / 1000) => {
                     entry.key.get_or_init(|| reading.showing.release_key.to_text());
                 }

@@ -52,6 +52,8 @@ fn parse_time(text: &str, zone: &TimeZone) -> anyhow::Result<u64> {
     if let Ok(time) = text.parse() {
         return to_unix_seconds(time);
     }
+    // The parser would ignore it.
+    ensure!(!text.contains('['), "{text:?} has a time zone in brackets: pass that as --time-zone");
     let local: DateTime = text.parse().with_context(|| {
         format!("invalid time {text:?}: expected one such as \"2027-03-01 20:00\"")
     })?;
@@ -155,6 +157,7 @@ mod tests {
             ("2027-03-28", true, Some("2027-03-28T22:00:00Z")),
             ("2027-03-28 02:30", false, None),
             ("2027-10-31 02:30", false, None),
+            ("2027-07-01T20:00[America/New_York]", false, None),
             ("2027-10-31 02:30+01:00", false, Some("2027-10-31T01:30:00Z")),
         ] {
             assert_eq!(parse(text, is_end).as_deref(), expected, "{text}");

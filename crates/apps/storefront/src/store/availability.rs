@@ -73,6 +73,7 @@ impl Store<'_> {
     }
 
     /// Records the routers' answer about `revision_id`. `question_s` is the time of the question.
+    /// Must follow the merge of that answer's revocations.
     pub(crate) fn record_check(
         &self,
         id: TitleId,
@@ -84,6 +85,12 @@ impl Store<'_> {
         let denial = denial.filter(|_| scopes.is_none());
         if denial.is_none() {
             self.set_lost_scopes(id, revision_id, scopes.unwrap_or(&BTreeSet::new()))?;
+        }
+        // A title with a final denial has no markers to wait for, and must stay publishable.
+        if denial.is_none_or(|denial| denial.is_final)
+            && revision_id == self.get_title(id)?.revision_id
+        {
+            self.confirm_showings(id)?;
         }
         let reason = denial.map(|denial| &*denial.reason);
         if self.get_denial(revision_id)?.as_deref() != reason {

@@ -286,14 +286,16 @@ impl Store<'_> {
 
     /// Returns whether Stripe is to return the order's payment now.
     ///
-    /// A running rental is usable again if its title returns, so its refund waits for that.
+    /// A running rental is usable again if its title returns, so its refund waits for that. One that
+    /// has not started waits for the length of its period, as if it had started with the loss.
     pub(crate) fn is_refund_sendable(&self, order_id: &str) -> ApiResult<bool> {
         let sql = format!(
             "SELECT count(*) > 0 FROM orders JOIN revisions ON revisions.id = orders.revision_id
             LEFT JOIN rentals ON rentals.id = rental_id
             WHERE orders.id = ?1 AND refund_reason IS NOT NULL AND refunded_at IS NULL
             AND (rental_id IS NULL OR is_revoked OR expires_at <= ?2
-                OR is_denial_final OR max(({LOSS_START_SQL}), rentals.created_at) + ?3 <= ?2)"
+                OR is_denial_final OR max(({LOSS_START_SQL}), rentals.created_at)
+                    + iif(is_waiting AND expires_at - starts_at < ?3, expires_at - starts_at, ?3) <= ?2)"
         );
         let parameters = (order_id, self.now_s, MAX_REFUND_DELAY_S);
         self.query_value(&sql, parameters)

@@ -12,6 +12,10 @@ use crate::{
 pub(crate) const CREATE_BACKUP_TIME_SQL: &str =
     "CREATE TABLE IF NOT EXISTS backup_time (time_s INTEGER NOT NULL)";
 
+/// Seconds after a restore for which seats wait for Stripe's records. A reconciliation that keeps
+/// failing must not stop their sale for good.
+pub(super) const MAX_RECOVERY_DURATION_S: u64 = 15 * 60;
+
 /// Unix times between which the storefront's changes were lost.
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub(crate) struct LostInterval {
@@ -60,6 +64,7 @@ impl Store<'_> {
             None if is_repeated || self.is_behind_file(file)? => self.get_latest_change_time()?,
             None => return Ok(()),
         };
+        self.mark_unconfirmed_showings(self.get_latest_change_time()?)?;
         let common_s = self.restore_compensations(file, start_s, is_live)?;
         self.recover_moves()?;
         if is_repeated && backup_at.is_none() {
@@ -88,6 +93,17 @@ impl Store<'_> {
         self.query_rows("SELECT start_at, end_at FROM lost_intervals ORDER BY id", (), |row| {
             Ok(LostInterval { start_at: row.get(0)?, end_at: row.get(1)? })
         })
+    }
+
+    /// Returns whether Stripe may have payments that a recent restore has lost.
+    pub(crate) fn is_recovering_payments(&self) -> ApiResult<bool> {
+        let sql = "SELECT max(end_at) FROM lost_intervals";
+        match self.query_value::<Option<u64>>(sql, ())? {
+            Some(end_s) if self.now_s < end_s + MAX_RECOVERY_DURATION_S => {
+                Ok(self.find_reconciliation_time()?.is_some_and(|time_s| time_s <= end_s))
+            }
+            _ => Ok(false),
+        }
     }
 
     /// Returns whether a restore has lost changes of a later calendar month than that of `time_s`.

@@ -87,6 +87,12 @@ impl Store<'_> {
         showing.map_or(Ok(None), |showing| self.find_seat(showing, order_id))
     }
 
+    /// Refuses a new buyer while a seat that seems free may be that of a lost ticket.
+    pub(crate) fn check_seat_recovery(&self, title: &StoredTitle) -> ApiResult<()> {
+        let has_limit = title.showing.as_ref().is_some_and(|showing| showing.seat_count.is_some());
+        if has_limit && self.is_recovering_payments()? { Err(ApiError::Busy) } else { Ok(()) }
+    }
+
     pub(crate) fn is_sold_out(&self, showing: &Showing) -> ApiResult<bool> {
         match self.find_seat(showing, None) {
             Err(ApiError::Conflict(Conflict::SoldOut)) => Ok(true),

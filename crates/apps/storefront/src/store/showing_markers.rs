@@ -38,6 +38,21 @@ impl Store<'_> {
         marker.map_or(Ok(()), |marker| self.queue_revocation(showing.title_id, marker))
     }
 
+    /// Marks the showings that can have been moved or canceled after `time_s`.
+    pub(super) fn mark_unconfirmed_showings(&self, time_s: u64) -> ApiResult<()> {
+        let sql = "UPDATE showings SET is_unconfirmed = TRUE
+            WHERE NOT is_canceled AND starts_at + duration_s > ?";
+        self.execute(sql, [time_s]).map(drop)
+    }
+
+    /// Must follow a current answer of the routers. Writes nothing unless a showing is unconfirmed.
+    pub(super) fn confirm_showings(&self, title_id: TitleId) -> ApiResult<()> {
+        let sql = "UPDATE showings SET is_unconfirmed = FALSE WHERE id = ?";
+        let showings = self.list_showings(title_id)?;
+        (showings.iter().filter(|showing| showing.is_unconfirmed))
+            .try_for_each(|showing| self.execute(sql, [showing.id]).map(drop))
+    }
+
     /// Repeats the latest change among `ids` that each showing lacks. That includes showings which
     /// seem to have ended, because their film would otherwise be on sale.
     pub(super) fn apply_showing_markers(

@@ -33,6 +33,9 @@ pub(crate) struct Showing {
     pub(crate) seat_count: Option<u32>,
     pub(crate) release_key: ReleaseKey,
     pub(crate) move_count: u64,
+    /// A restore may have lost its move or cancellation, so it neither starts nor ends until the
+    /// routers have answered.
+    pub(crate) is_unconfirmed: bool,
 }
 
 impl Showing {
@@ -46,11 +49,16 @@ impl Showing {
             seat_count: row.get("seat_count")?,
             release_key: ReleaseKey::from_bytes(row.get("release_key")?),
             move_count: row.get("move_count")?,
+            is_unconfirmed: row.get("is_unconfirmed")?,
         })
     }
 
+    pub(crate) fn has_started(&self, now_s: u64) -> bool {
+        !self.is_unconfirmed && self.starts_at <= now_s
+    }
+
     pub(crate) fn is_final(&self, now_s: u64) -> bool {
-        now_s + FINAL_PERIOD_S >= self.starts_at
+        self.has_started(now_s + FINAL_PERIOD_S)
     }
 }
 
@@ -67,7 +75,16 @@ impl Store<'_> {
     /// Returns the title's showing that is ahead or running.
     pub(crate) fn find_showing(&self, title_id: TitleId) -> ApiResult<Option<Showing>> {
         let mut showings = self.list_showings(title_id)?.into_iter();
-        Ok(showings.rfind(|showing| showing.starts_at + showing.duration_s > self.now_s))
+        Ok(showings.rfind(|showing| {
+            showing.is_unconfirmed || showing.starts_at + showing.duration_s > self.now_s
+        }))
+    }
+
+    /// Returns the result of `find_showing` for all titles.
+    pub(crate) fn list_current_showings(&self) -> ApiResult<Vec<Showing>> {
+        let sql = "SELECT * FROM showings
+            WHERE NOT is_canceled AND (is_unconfirmed OR starts_at + duration_s > ?)";
+        self.query_rows(sql, [self.now_s], Showing::from_row)
     }
 
     /// Returns the title's showings that are not canceled, earliest first.
@@ -222,10 +239,13 @@ impl Store<'_> {
                 "the showing is starting or running, so its revision cannot change",
             ));
         }
-        self.execute(
-            "UPDATE showings SET duration_s = ? WHERE id = ?",
-            (self.get_duration_s(id)?, showing.id),
-        )?;
+        let duration_s = self.get_duration_s(id)?;
+        self.execute("UPDATE showings SET duration_s = ? WHERE id = ?", (duration_s, showing.id))?;
+        // A ticket lasts at least as long as the film.
+        let sql = "UPDATE rentals SET expires_at = starts_at + ?1,
+                extension_s = extension_s + starts_at + ?1 - expires_at
+            WHERE title_id = ?2 AND showing_id = ?3 AND NOT is_revoked AND expires_at < starts_at + ?1";
+        self.execute(sql, (duration_s, title_id.to_string(), showing.id))?;
         self.move_showing(&showing, showing.starts_at).map(|()| Some(showing))
     }
 

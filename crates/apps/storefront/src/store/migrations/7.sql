@@ -64,6 +64,8 @@ CREATE TABLE showings (
     release_key BLOB NOT NULL,
     -- Counts its moves, for calendars.
     move_count INTEGER NOT NULL DEFAULT 0,
+    -- A restore may have lost its move or cancellation, and the routers have not answered since.
+    is_unconfirmed INTEGER NOT NULL DEFAULT 0,
     is_canceled INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 CREATE INDEX showings_by_title ON showings (title_id, starts_at);

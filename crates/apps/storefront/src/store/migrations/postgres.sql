@@ -110,6 +110,7 @@ CREATE TABLE showings (
     seat_count BIGINT,
     release_key BYTEA NOT NULL,
     move_count BIGINT NOT NULL DEFAULT 0,
+    is_unconfirmed BOOLEAN NOT NULL DEFAULT FALSE,
     is_canceled BOOLEAN NOT NULL DEFAULT FALSE
 );
 CREATE INDEX showings_by_title ON showings (title_id, starts_at);

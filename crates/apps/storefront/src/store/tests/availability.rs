@@ -98,6 +98,21 @@ fn revocation_waits_for_a_suspended_delegation_and_belongs_to_its_rental() {
 }
 
 #[test]
+fn refund_of_an_unstarted_rental_waits_for_the_length_of_its_period() {
+    let fixture = Fixture::new();
+    let start_within = Some(Duration::from_secs(MAX_REFUND_DELAY_S));
+    fixture.change_listing(ListingChanges { start_within, ..Default::default() }).unwrap();
+    let payment = fixture.pay_offer("film");
+    fixture.record_check(500, None);
+    fixture.record_check(501, Some(false));
+    let is_sendable = |now_s| {
+        let read = |store: &Store| store.is_refund_sendable(&payment.order_id);
+        fixture.database.transact_at(now_s, read).unwrap()
+    };
+    assert_eq!([499 + PERIOD_S, 500 + PERIOD_S].map(is_sendable), [false, true]);
+}
+
+#[test]
 fn refund_delay_starts_no_earlier_than_the_rental() {
     let (fixture, now_s) = (Fixture::new(), 2 * MAX_REFUND_DELAY_S);
     let payment = fixture.create_order("film").unwrap();

@@ -7,10 +7,15 @@ use blindcast_listing::ShowingChange;
 
 use super::{
     super::{
+        restoration::MAX_RECOVERY_DURATION_S,
         seats::{HOLD_DURATION_S, MAX_HOLD_COUNT_PER_ADDRESS},
         showings::FINAL_PERIOD_S,
     },
     *,
+};
+use crate::{
+    clock::get_unix_seconds,
+    release::{Release, ReleaseId, Releases},
 };
 
 const START_S: u64 = 10_000;
@@ -59,7 +64,18 @@ impl Fixture {
         let fixture = self.restore_backup();
         let merge = |store: &Store| store.merge_revocations(TITLE_ID, &router_ids);
         fixture.database.transact_at(now_s, merge).unwrap();
+        fixture.record_check(now_s, None);
         fixture
+    }
+
+    /// Returns whether `releases` publish the key `id` by the real clock, after their periodic job.
+    fn has_release_key(&self, releases: &Releases, id: ReleaseId) -> ApiResult<bool> {
+        let request = async {
+            releases.discard_obsolete_entries(&self.database).await?;
+            releases.get_release(&self.database, id).await
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(request).map(|release| matches!(release, Release::Published(_)))
     }
 
     fn count_tickets(&self) -> u64 {
@@ -221,6 +237,8 @@ fn move_replaces_the_key_and_moves_the_tickets_even_across_a_restore() {
                 [None, Some(start_s + PERIOD_S)]
             );
             fixture = fixture.restore_backup();
+            // The routers lack the marker, so only the heartbeat file has the move.
+            fixture.record_check(30, None);
         }
         let late_move = fixture
             .change_showing(start_s - FINAL_PERIOD_S, create_schedule(Some(3 * START_S), None));
@@ -311,4 +329,84 @@ fn ticket_of_a_showing_that_a_restore_has_lost_is_refunded() {
         store.recreate_order(&terms, &payment).and_then(|_| store.settle_order(&payment))
     });
     assert_eq!((fixture.list_unlocked(1), fixture.list_refund_reasons().len()), ([false; 3], 1));
+}
+
+#[test]
+fn restored_showing_gives_no_key_until_the_routers_have_answered() {
+    for is_moved in [false, true] {
+        let fixture = Fixture::create_with_showing(None);
+        fixture.pay_offer("film");
+        fixture.save_backup();
+        let (id, releases) = (ReleaseId::from(&fixture.get_showing()), Releases::default());
+        if is_moved {
+            fixture.change_showing(10, create_schedule(Some(2 * START_S), None)).unwrap();
+        }
+        let router_ids = BTreeSet::from_iter(fixture.list_pending_ids());
+        let fixture = fixture.restore_backup();
+        // The backup's showing runs at the first time, and has ended at the second.
+        let list_links = || [START_S, START_S + 50].map(|now_s| fixture.list_unlocked(now_s)[0]);
+        assert_eq!(list_links(), [false; 2]);
+        assert_eq!(fixture.has_release_key(&Releases::default(), id), Ok(false));
+        // A router without a leader may lack the marker.
+        fixture.transact(|store| store.add_revocations(TITLE_ID, &BTreeSet::new()));
+        assert_eq!(list_links(), [false; 2]);
+        fixture.transact(|store| store.merge_revocations(TITLE_ID, &router_ids));
+        fixture.record_check(20, None);
+        assert_eq!(list_links(), [!is_moved; 2]);
+        let expected = if is_moved { Err(ApiError::NotFound("showing")) } else { Ok(true) };
+        assert_eq!(fixture.has_release_key(&releases, id), expected);
+    }
+}
+
+#[test]
+fn restored_showing_of_a_deleted_title_ends() {
+    let fixture = Fixture::create_with_showing(None);
+    fixture.save_backup();
+    let fixture = fixture.restore_backup();
+    fixture.record_check(2 * START_S, Some(true));
+    let showing = fixture.database.transact_at(2 * START_S, |store| store.find_showing(TITLE_ID));
+    assert!(showing.unwrap().is_none());
+}
+
+#[test]
+fn cancellation_in_the_final_period_withdraws_the_key() {
+    let (fixture, now_s) = (Fixture::new(), get_unix_seconds());
+    fixture.change_showing(now_s, create_schedule(Some(now_s + FINAL_PERIOD_S), None)).unwrap();
+    let (id, releases) = (ReleaseId::from(&fixture.get_showing()), Releases::default());
+    assert!(fixture.has_release_key(&releases, id).is_ok());
+    fixture.change_showing(now_s, ShowingChange::Cancel).unwrap();
+    assert_eq!(fixture.has_release_key(&releases, id), Err(ApiError::NotFound("showing")));
+}
+
+#[test]
+fn ticket_lasts_as_long_as_a_longer_cut() {
+    let fixture = Fixture::create_with_showing(None);
+    let rental_period = Some(Duration::from_secs(1));
+    fixture.change_listing(ListingChanges { rental_period, ..Default::default() }).unwrap();
+    fixture.pay_offer("film");
+    fixture.transact(|store| {
+        let title = create_title_with(store.signing_key, 1, &["A", "B", "C"], &["video"]);
+        store.publish_title(TITLE_ID, Some(&title), change_offers("chapters=none"), false)
+    });
+    assert_eq!(fixture.list_expiries(), [START_S + 6]);
+}
+
+#[test]
+fn seats_wait_for_the_reconciliation_that_recovers_lost_tickets() {
+    for (seat_count, has_stripe) in [(Some(1), true), (Some(1), false), (None, true)] {
+        let fixture = Fixture::create_with_showing(seat_count);
+        fixture.transact(|store| store.set_reconciliation_time(has_stripe.then_some(0)));
+        fixture.save_backup();
+        let fixture = fixture.restore_backup();
+        let end_s = fixture.transact(|store| store.list_lost_intervals())[0].end_at;
+        let check_at = |now_s| {
+            let check = |store: &Store| store.check_seat_recovery(&store.get_title(TITLE_ID)?);
+            fixture.database.transact_at(now_s, check)
+        };
+        let expected =
+            if seat_count.is_some() && has_stripe { Err(ApiError::Busy) } else { Ok(()) };
+        assert_eq!([end_s, end_s + MAX_RECOVERY_DURATION_S].map(check_at), [expected, Ok(())]);
+        fixture.transact(|store| store.set_reconciliation_time(Some(end_s + 1)));
+        assert_eq!(check_at(end_s + 1), Ok(()));
+    }
 }
