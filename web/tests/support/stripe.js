@@ -56,13 +56,16 @@ export class StripeMock {
   }
 
   restartStorefront(cluster) {
-    return restartStorefront(
-      cluster,
+    return restartStorefront(cluster, ...this.listStorefrontOptions());
+  }
+
+  listStorefrontOptions() {
+    return [
       `--stripe-api-url=${this.url}`,
       `--stripe-key=${API_KEY}`,
       `--stripe-webhook-secret=${WEBHOOK_SECRET}`,
       `--public-url=${this.storefrontUrl}`,
-    );
+    ];
   }
 
   #handleRequest({ method, url, headers }, form) {
