@@ -24,7 +24,7 @@ source's. All 100 remaining volunteers had classified their NAT correctly. 71 of
 
 **The browsers took two to three times as long.** Three causes showed, and these runs cannot separate them:
 
-- The machines were 75 to 85% busy, with 4.5 cores for 14 viewers or 20 volunteers, and a timer was up to 65 ms late at p90.
+- The machines were 75 to 85% busy, with about 4.5 cores for 14 viewers or 20 volunteers, and a timer was up to 65 ms late at p90.
 - A new page needs 0.5 to 0.6 s until its title is open, against 128 ms. The runners load no page, start no worker and compile no module.
 - **No new viewer received a byte of its first segment from a peer**, however long it waited.
 
@@ -49,6 +49,9 @@ viewers need twice the router's uplink:
 Without the last step the first request still asked for a push of the whole segment, which kept the uplink busy for 97% of the seeks instead of 5%.
 A person clicks later than the model does, so a page that has not been started now reads nothing while the routers are busy. It then shows no
 picture behind its button. Allowing peers at every click was rejected without a measurement: [their creation delays the first frame](media-source.md).
+
+The page's start still costs time where segments are small. In a simulated third of `population-internet.toml`, new viewers take 634 / 1,140 ms with the key, and
+496 / 844 without. The 305 Chromiums were not run again, so the page's use of these calls in a crowd is not measured. No model was changed for the first two causes.
 
 ## What went wrong in the procedure
 
