@@ -4,7 +4,7 @@
 
 No test had more than 30 browsers, and the premiere's figures rest on the runners' tabs and viewers. `npm run benchmark:audience` ran
 `browser-audience.toml` with the real pages and a real film: 120 volunteers on 6 machines, 200 viewers on 14, and three routers of 40 Mbit/s.
-Each browser had its own emulated link and NAT. `bench` ran the same scenario on the same machines, which are virtual, have 8 cores and differ
+Each browser had its own emulated link and NAT. `bench` ran the same scenario on the same machines, which are virtual, have 8 cores (the routers 4) and differ
 in speed. One viewers' machine was too slow to be ready, so 185 viewers took part.
 
 ## The comparison
@@ -20,7 +20,7 @@ p50 / p90 / p99 in ms. For a new Chromium, the first figure begins with the navi
 | Chromium, power cuts | 1,099 / 1,584 / 1,924 | 1,350 / 2,452 / 3,532; 800 / 1,432 / 1,981 | 39%, 100% | 3% | 13 |
 
 No seek failed and no page had an error. Afterwards both films were downloaded from the remaining volunteers, and their video equaled the
-source's. All 100 remaining volunteers had classified their NAT correctly. 71 of 184 sharing viewers served others, 12% of all bytes.
+source's. All 100 remaining volunteers had classified their NAT correctly. In both runs together, 71 of 184 sharing viewers served others, 12% of all bytes.
 
 **The browsers took two to three times as long.** Three causes showed, and these runs cannot separate them:
 
