@@ -57,6 +57,8 @@ The same third, each row on top of the previous one. Stalls are of the cold load
   channel's first echo by a round trip. Padding would need no router, but costs a slow link 9% of the segment for nothing.
 - **The worse p99 in that row was another bug**, which the first full run also had. A tab that moved to another gateway kept its former round trip. The failed region's tabs then looked like the nearest idle ones to routers 200 ms away,
   and became every new cache there for over a second.
+- **Copies went to the routers.** One late handshake with a parent moved a whole copy to a router, where it waited for seconds behind other playback. A tab's fill that is due after 2 s now waits for its parent. That ended
+  those waits, but the p99 changed only from 1,585 to 1,566 ms, and it has no test of its own.
 
 ## Not built
 
