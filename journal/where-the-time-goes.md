@@ -94,7 +94,7 @@ The pacer's limit is 95%. The simulator models no time on disk for routers.
 - **New viewers: round trips.** Of the slowest 1%, 97% are mobile and 79% are in the failed region. None waited for a core thread. Their median of 1,588 ms is 1.3 times the 1,250 of their path, and 2.4 times the roofline at the p99.
 - **Connected viewers: the fault.** Of the slowest 1%, 95% are in the failed region, and 58% asked a second router. A tenth of them waited over 1.3 s for a reply, probably those whose standby was in that region too.
 - **Stalls: the routers' uplinks.** Viewers without UDP stall for 22 to 25% without edges or renditions, hardly less than before. They need two thirds of all remaining uplink, and 55% of them are behind a third of it.
-  In a third of the scenario, that region's had 90% or more of those stalls, so the spill to other regions' range endpoints is also too weak.
+  In a third of the scenario, the viewers of those two regions had over 80% of those stalls, so the spill to other regions' range endpoints is also too weak.
 
 ## What to try next
 
