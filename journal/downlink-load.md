@@ -83,11 +83,24 @@ Steps are medians of the slowest 1%. The ideal is the p99 of `cargo run --exampl
 `slow-links.toml` had no late seek, 0.11% stalls, a `quality_ratio` of 0.91 and a servers' share of 0.38. A variant that no choice used has links of 2, 3 and 12 Mbit/s, queues of 50 and 500 ms,
 up to 1% loss, and scrubbing. Its p99 fell from 2,189 to 1,574, its late seeks from 37 to 2 of 1,804, and its stalls from 1.2 to 0.3%.
 
+Seeds 4101 and 4102 gave a cold p99 of 580 for `internet.toml` with an archive (target 600), 1,004 for `world.toml` with one (1,100), and 1,624 for `mobile.toml` without renditions. Scrubbing and new
+viewers on slow links both had 1,732. None of these had a late seek.
+
+On real processes, `slow-links.toml` with 24 tabs and 36 viewers ran on four cores. Every run warned of CPU saturation, and in seed 302 both versions ran at once. Cells are before, and after.
+
+| Seed, seeks | Slowest | Over 2 s | Stalls | Servers' share |
+| --- | --- | --- | --- | --- |
+| 302, 90 | 5,327, 3,965 | 6, 1 | 8.0, 2.3% | 1.05, 0.83 |
+| 303, 83 | 4,005, 1,506 | 6, 0 | 8.2, 1.03% | 0.85, 0.54 |
+
 ## What stands in the way
 
 - **`internet.toml` lacks router egress.** Its three running routers send 93% of the time during the premiere. A slow seek's push ends after 250 ms, its channels deliver from 500 ms on, and its
   link is then full until the end. Pricing moved time between the loads and removed none. Only earlier channels would: a holder could send a first block as its channel opens, as caches now do.
 - **New viewers on 1.5 Mbit/s** need a second of slices before the link counts as slow.
+- **A link that falls from 100 to 0.7 Mbit/s** needs about six periods to count as slow. In Chromium, the worse of two direct runs then played 38.6 s of 40 once and 31.7 s once, against 30.7 before the peak's
+  faster decay, and 39.9 in relay-only mode. Counting the link as slow after its first period below 1.2 Mbit/s gave 33.6 and 35.2 s, so
+  the delay is not the whole cause. The stalls were not traced. Duplicates of the first second may explain them, because channels cannot take them back.
 - **BBR's detection of policers** may hold a busy session at half of the link's rate for 3 s, as one trace in Chromium suggests. Only idle sessions are restarted.
 - **The code is not smaller.** Without tests, `fetch` went from 2,541 lines and 32 constants to 2,587 and 30. About 50 of those lines are the caches' first blocks. The baseline had 2,526 and 27.
   One of `Endpoint`'s methods went, and one came.

@@ -28,3 +28,9 @@ silent. It is at most 1 s, so a shorter one would not suffice alone. The script 
 
 **Later change.** The margin now counts only what is left of the queue since the latest slice, which removes up to 0.9 s (`drained_queue_does_not_postpone_a_failover`).
 The trials on real processes were not repeated, so the bug stays open.
+
+**The rest was not the failover.** On real processes at 1 Mbit/s, the tab had its new session after 0.9 to 1.1 s, but first seeks took 2.7 to 6.3 s in 7 of 8 trials. Its copies resumed at once with their full
+window, and delayed the reads and acknowledgements of the waiting seeks. Relayed copies now pause for 2 s when a session ends. First seeks then took 1.76 to 1.90 s in four trials. With two clusters on the same four
+cores they took 1.23 to 2.20 s in eight, at 1 and 3 Mbit/s, and one was late. `relay_only_tab_resumes_its_copies_only_after_the_seeks_that_waited_for_its_failover` covers the pause.
+
+Pinging earlier by the measured queue, and keeping the round trip while slices arrive, replaced working sessions at 700 kbit/s in simulation, and was not adopted.
