@@ -58,7 +58,7 @@ impl RequestQueue {
                 let key = (connection, locate.request);
                 self.remove_entry(key);
                 let arrived_at = Timestamp(now.0.saturating_sub(delay.as_micros() as u64));
-                let due_at = arrived_at + locate.slack.min(LOCATE_TIMEOUT / 2);
+                let due_at = arrived_at + locate.slack.min(LOCATE_TIMEOUT);
                 self.total_size += locate.estimate_size();
                 self.order.insert((due_at, key));
                 self.entries.insert(key, Entry { arrived_at, due_at, locate });

@@ -387,6 +387,7 @@ impl<W: ChunkWriter> Stream<W> {
             let [start, end] = [skipped, timing.offset + DECODER_LEAD]
                 .map(|time| time.div_duration_f64(timing.duration));
             load.apply_layout(&self.title, start..end, &mut options);
+            options.is_continuation = load.segment != self.find_segment(self.request.start);
         }
         tracing::debug!(now = now.0, segment = load.segment.0, variant = load.variant.video_bit_s, ?timing, deadline = ?options.deadline, "started a read");
         start_read(now, source, &self.title, load, options);

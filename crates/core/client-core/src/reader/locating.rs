@@ -26,6 +26,10 @@ const EXCHANGE_BYTES: f64 = 12e3;
 /// Least interval between retries, the hedge margin of other reads, and the slack of a hedge.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Time by which a busy router lets new seeks precede any other request. An overload empties every buffer, so
+/// playback that was due at once would delay them by the whole queue.
+const SEEK_PRECEDENCE: Duration = Duration::from_secs(2);
+
 impl Reader {
     /// Sends the read's next request, alternating between the routers.
     pub(crate) fn send_locate(&mut self, now: Timestamp, read: ReadId) {
@@ -55,6 +59,7 @@ impl Reader {
             let retry_at = (now + wait / 2).min(active.fails_at);
             return active.locate_at = active.locate_at.max(Some(retry_at));
         };
+        let is_urgent = active.options.mode == ReadMode::Seek && !active.options.is_continuation;
         if let Some(rtt) =
             self.endpoint.get_gateway_rtt().filter(|_| active.report.locate_count == 0)
         {
@@ -64,7 +69,12 @@ impl Reader {
                 RETRY_INTERVAL
             };
             let load = self.endpoint.get_router_load(now, router).unwrap_or_default();
-            let queue_delay = load.request_delay.min(RETRY_INTERVAL);
+            // A request that yields to seeks is expected to wait, and its hedge would only lengthen a second queue.
+            let queue_delay = if is_urgent {
+                load.request_delay.min(RETRY_INTERVAL)
+            } else {
+                2 * load.request_delay
+            };
             let link_delay = self.endpoint.predict_link_delay(now, EXCHANGE_BYTES);
             active.locate_at = Some(now + rtt.mul_f64(1.25) + margin + queue_delay + link_delay);
         }
@@ -77,6 +87,7 @@ impl Reader {
             ReadMode::Seek => Duration::ZERO,
             _ => active.started_at + active.options.deadline.unwrap_or(PLAYBACK_DEADLINE) / 2 - now,
         };
+        let slack = if is_urgent { slack } else { slack + SEEK_PRECEDENCE };
         let hedge_slack = RETRY_INTERVAL * active.asked_routers.len() as u32;
         // If the first router is only late, two pushes would share a slow downlink.
         let is_pushed = active.parts.is_empty()

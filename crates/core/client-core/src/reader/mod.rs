@@ -52,11 +52,20 @@ pub struct ReadOptions {
     pub layout: Option<SeekLayout>,
     /// For playback or a download: the read completes only if holders, not caches, deliver every block.
     pub bypasses_caches: bool,
+    /// For a seek: it only continues playback whose buffer is empty, so it yields to other seeks at a busy router.
+    pub is_continuation: bool,
 }
 
 impl ReadOptions {
     pub fn new(mode: ReadMode) -> Self {
-        Self { mode, deadline: None, urgent_percent: 0, layout: None, bypasses_caches: false }
+        Self {
+            mode,
+            deadline: None,
+            urgent_percent: 0,
+            layout: None,
+            bypasses_caches: false,
+            is_continuation: false,
+        }
     }
 
     fn get_layout(&self, chunk_index: usize) -> Option<SeekLayout> {
@@ -184,6 +193,11 @@ impl Reader {
         let read = ReadId(self.allocate_request().0);
         if options.mode != ReadMode::Prepare && self.complete_preloaded_read(read, root, chunks) {
             return read;
+        }
+        if let Some(title) =
+            self.titles.get_mut(&root).filter(|_| options.mode != ReadMode::Prepare)
+        {
+            title.read_at = Some(now);
         }
         self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), options));
         if !self.try_start_located_read(now, read) {
