@@ -11,8 +11,8 @@ core thread, which is more than everything else that a new viewer costs.
 | --- | --- |
 | The player reads eight segments at once | Not built. It would choose one rendition and one deadline for 16 s, and a seek would discard more |
 | Every playback reply has eight segments | Not built. A router finds hot packs from their requests, and a viewer with an old reply would keep reading overloaded holders. Cold playback costs a router 5% at Navalia's peak |
-| Replies that cross into the next pack | Not adopted yet; see below. Navalia's packs last about 30 s, so a reply has six segments on average |
-| **The router adds up to seven segments of the same packs, for an audience of about 30 or more** | Chosen. The player and the reader's interface do not change |
+| Replies that end with their packs | The first version. Navalia's packs last about 30 s, so a reply had six segments on average |
+| **The router adds up to seven segments, for an audience of about 30 or more** | Chosen. The player and the reader's interface do not change |
 
 ## What had to follow
 
@@ -32,3 +32,23 @@ and playback requests are 40% of an overloaded router's time. A version that cro
 renditions (simulated, one run each), it cut playback requests from over 21,000 to 9,214, but raised the peak use from 80 to 92% and new viewers' p99 from 689
 to 996 ms. In a ninth with twice the audience and a failed region, it cut stalls from 28 to 9%, and late cold seeks from 25 s on from 44 to 2 of 92. One seed of
 `pack_without_a_replica_gets_the_space_of_an_evicted_third_one` also failed with it, for a reason that was not found.
+
+## Across packs
+
+The second attempt was merged. Each later pack has its holders in the reply, and counts as hot. A ninth of `premiere-30k.toml`, seed 102, with costs about
+0.8 of c77ad00b's and one run each:
+
+| Audience | Version | Playback requests | p99 in ms: cold, connected, new | Stalled |
+| --- | --- | --- | --- | --- |
+| As in the file | One pack | | 1,769, 1,214, 1,983 | 6.1% of cold playback |
+| | Across packs | | 1,765, 1,293, 2,159 | 4.7% |
+| With renditions | One pack | | 886, 831, 892 | 0.1% |
+| | Across packs | | 868, 873, 896 | 0.1% |
+| Twice that | One pack | 117,746 | 3,365, 3,386, 3,939 | 18% |
+| | Across packs | 50,984 | 3,977, 3,790, 4,292 | 16% |
+
+It saves the busiest router 15 to 20% of its control messages, and by itself no latency: [the overload has another cause](ordered-overload.md#twice-the-audience).
+
+Seed 32315 failed again, and this time I looked. At the end one pack has a single replica, one has three, and 8.6% of the quota is free, in a cluster that holds
+2.2 replicas of its catalog. That is a state of [repair](../docs/known-issues.md), which the timing only selects: the same program passed with `cpu_factor` 0 and with one of 0.9 and 1.1. The seed passes
+after unrelated changes, also with eight other factors. Why no eviction made room was not found.
