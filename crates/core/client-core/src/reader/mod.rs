@@ -194,11 +194,6 @@ impl Reader {
         if options.mode != ReadMode::Prepare && self.complete_preloaded_read(read, root, chunks) {
             return read;
         }
-        if let Some(title) =
-            self.titles.get_mut(&root).filter(|_| options.mode != ReadMode::Prepare)
-        {
-            title.read_at = Some(now);
-        }
         self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), options));
         if !self.try_start_located_read(now, read) {
             self.send_locate(now, read);

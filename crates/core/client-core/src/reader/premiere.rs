@@ -44,13 +44,6 @@ impl Reader {
             else {
                 continue;
             };
-            // A standby sees no request, so it also notifies a viewer that plays. Its reads renew its lanes.
-            let is_playing = title.read_at.is_some_and(|read_at| now - read_at < RENEWAL_INTERVAL)
-                && title.lanes.iter().any(Option::is_some);
-            if is_playing || self.reads.values().any(|read| read.root == root) {
-                premiere.warm_at = now + CONNECT_DURATION;
-                continue;
-            }
             premiere.warm_at = now + RENEWAL_INTERVAL;
             match premiere.stage {
                 LaneStage::Unrequested => {

@@ -31,8 +31,6 @@ pub(crate) struct Title {
     routers: Vec<RouterId>,
     pending: Option<PendingOpen>,
     pub(crate) premiere: Option<Premiere>,
-    /// The start of the latest read that transfers blocks.
-    pub(crate) read_at: Option<Timestamp>,
     pub(crate) lanes: Vec<Option<Source>>,
     pub(crate) later_segments: Option<Box<LaterSegments>>,
 }
@@ -110,7 +108,6 @@ impl Reader {
                 routers: Vec::new(),
                 pending: Some(pending),
                 premiere: None,
-                read_at: None,
                 lanes,
                 later_segments: None,
             },

@@ -6,7 +6,7 @@ use std::{
 };
 
 use blindcast_client_core::reader::{ReadMode, ReadOptions, Reader};
-use blindcast_protocol::{Message, locate::LocateMessage, session::SessionMessage};
+use blindcast_protocol::{Message, locate::LocateMessage};
 use blindcast_sim::{AccessLink, NodeHandle};
 
 use crate::fixture::{Cluster, TARGET};
@@ -99,31 +99,4 @@ fn playback_with_an_empty_buffer_yields_to_the_seeks_of_others() {
     }
     cluster.world.run_for(Duration::from_millis(100));
     assert_eq!(Vec::from_iter(requests.try_iter().map(|(_, slack)| slack.as_secs())), [0, 2]);
-}
-
-#[test]
-fn viewer_prepares_for_a_premiere_only_while_it_does_not_read() {
-    let mut cluster = Cluster::start_with_routers(1);
-    let viewer = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
-    cluster.world.run_for(Duration::from_secs(5));
-    let root = cluster.title.link.get_root();
-    // The unanswered read causes pings, and the notification replaces the first pong.
-    let mut notification =
-        Some(LocateMessage::Premiere { root, duration: Duration::from_secs(20) });
-    cluster.world.intercept_received(viewer.host, move |_, message| {
-        let is_pong = matches!(message, Message::Session(SessionMessage::Pong { .. }));
-        if let Some(notification) = notification.take_if(|_| is_pong) {
-            *message = notification.into();
-        }
-        true
-    });
-    let requests = record_slacks(&mut cluster, viewer);
-    let read =
-        cluster.world.call(viewer, |reader, now| reader.read(now, root, &TARGET, ReadMode::Seek));
-    let has_prepared = || requests.try_iter().any(|(mode, _)| mode == ReadMode::Prepare);
-    cluster.world.run_for(Duration::from_millis(1500));
-    assert!(!has_prepared());
-    cluster.world.call(viewer, |reader, _| reader.cancel(read));
-    cluster.world.run_for(Duration::from_secs(3));
-    assert!(has_prepared());
 }
