@@ -75,3 +75,9 @@ router has failed, which are located only after about 600 ms. By calculation, a 
 - Connecting to an edge in parallel with the router, which would save a new viewer about two round trips.
 - A larger initial congestion window on servers.
 - In traces, a request to the second, farther server or a late request to a lane often ends last.
+
+## Playback ignored the router's price
+
+The test of an edge over TLS failed in about one of eight runs, with no bytes from the edge. A trace showed that playback reserved both offers
+until the same time, so the viewer chose between the edge and the router's own endpoint by a difference of microseconds in their round trips. An edge now
+precedes that endpoint by 100 ms, and the test passed 16 of 16 runs. The premiere with edges was not simulated again.

@@ -25,8 +25,9 @@ const MAX_OFFER_COUNT: usize = 4;
 /// TCP and TLS 1.3.
 const SETUP_RTT_COUNT: u32 = 2;
 
-/// A range server precedes a router's session by this much, whose bytes pass its core thread.
-const SESSION_LEAD: Duration = Duration::from_millis(100);
+/// In playback, an edge precedes a router's range endpoint by this much, which spares the router's
+/// uplink. That endpoint precedes the router's session likewise, whose bytes pass its core thread.
+const SERVER_LEAD: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 struct Grant {
@@ -125,7 +126,8 @@ impl RangeClient {
                 is_dialed: false,
                 has_replied: false,
             });
-            let mut until = now + (deadline - now).saturating_sub(SESSION_LEAD);
+            let lead = SERVER_LEAD * (1 + u32::from(offer.is_edge));
+            let mut until = now + (deadline - now).saturating_sub(lead);
             if spec.priority <= Priority::Seek {
                 until = grant.received_at + offer.peer_allowance;
             }

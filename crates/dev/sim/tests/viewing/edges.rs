@@ -8,7 +8,7 @@ use std::{
 use blindcast_catalog::Command;
 use blindcast_protocol::{
     Message,
-    locate::LocateMessage,
+    locate::{LocateMessage, ReadMode},
     range::RangeMessage,
     transfer::{RefusalReason, TransferMessage},
 };
@@ -16,7 +16,7 @@ use blindcast_sim::{AccessLink, ActorId, Control, Options, WorldConfig, simulate
 use blindcast_testkit::{Scenario, misbehavior::Corruption};
 use blindcast_transfer::EdgeEvent;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, TARGET};
 
 const VIEWER_COUNT: usize = 24;
 
@@ -181,4 +181,24 @@ fn servers_share_counts_a_byte_once_and_a_restarted_edge_serves_again() {
     assert!((1.0..1.1).contains(&report.server.viewer_bytes_ratio), "{report}");
     assert!(report.router.viewer_bytes_ratio < 0.5, "{report}");
     assert!(report.extra["sim"]["edges"][0]["sent_bytes"].as_u64() > Some(10_000_000), "{report}");
+}
+
+#[test]
+fn playback_spares_a_routers_range_endpoint_that_is_nearer_than_an_edge() {
+    let config = WorldConfig {
+        router_link: AccessLink::for_router(1000.0, 0.0),
+        edge_links: vec![AccessLink::for_router(1000.0, 10.0)],
+        ..WorldConfig::new(1, 2)
+    };
+    let mut cluster = Cluster::start_world(config, &[]);
+    let edge = cluster.world.list_edges()[0];
+    run_premiere(&mut cluster, VIEWER_COUNT, true);
+    let initial_bytes = cluster.world.get_edge_load(edge).unwrap().sent_bytes;
+    let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), true);
+    cluster.world.run_for(Duration::from_millis(500));
+    let root = cluster.title.link.get_root();
+    cluster.world.call(reader, |reader, now| reader.read(now, root, &TARGET, ReadMode::Playback));
+    cluster.finish_read(reader, &TARGET).unwrap();
+    let sent_bytes = cluster.world.get_edge_load(edge).unwrap().sent_bytes - initial_bytes;
+    assert!(sent_bytes > 100_000, "the edge sent {sent_bytes} bytes");
 }
