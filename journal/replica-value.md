@@ -51,10 +51,13 @@ One seek was unreachable, with the switch. [The baseline](baseline-seek-and-repa
 | Strangers | 2 | demand | **1.71, 1.76, 2.01** | 1.3 | 1.5 to 1.7 | 326, 308, 326 | **28, 26, 29** | 19.5, **20.1, 20.0** |
 | Strangers | 0 | adaptive | 6.64, 7.13, 7.48 | As before | 6.6 to 7.4 | 402, 428, 415 | | |
 
-An earlier build gave 1.18 and 0.99 for the first row and 0.36 for the third, in 6 hours of seeds 4101 and 4102. In 3 hours of seed 6101 it gives 1.40 and 0.61.
-The cluster of four times the size, and the night with `"full"` or without an archive, did not finish in the time available.
+The goals are for the file's 6 hours, which I halved to save time. Over 6 hours, seed 6101 meets both goals with two archives: 0.98 in place of 1.42, and 0.36 in place of 0.62.
+The other seeds and the switch were not run for that long. Why the later hours are cheaper was not traced. The build before these changes gives 1.40 and 0.61 in 3 hours.
 
-`returning-fans-nat.toml`, `split.toml`, three seeds of `night-small.toml` and 1,000 fresh seeds of the sweep lost nothing, and no seed of the sweep failed.
+With four times the tabs, titles, viewers and servers' uplinks, fans beside two archives sent **1.64** GB per hour in the second of two hours, with a seek p99 of 336 ms, 9.4 Mbit/s from the
+archives and no loss (seed 6101). That cluster without an archive, and the night with `"full"` or without an archive, did not finish in the time available.
+
+`returning-fans-nat.toml`, `split.toml`, `lossy.toml` and three seeds of `night-small.toml` lost nothing and had no late seek. Repair's p99 in `lossy.toml` was 53 s. None of 1,000 fresh seeds of the sweep failed.
 
 ## Where the bytes go
 
