@@ -187,7 +187,7 @@ fn servers_share_counts_a_byte_once_and_a_restarted_edge_serves_again() {
 fn playback_spares_a_routers_range_endpoint_that_is_nearer_than_an_edge() {
     let config = WorldConfig {
         router_link: AccessLink::for_router(1000.0, 0.0),
-        edge_links: vec![AccessLink::for_router(1000.0, 10.0)],
+        edge_links: vec![AccessLink::for_router(1000.0, 30.0)],
         ..WorldConfig::new(1, 2)
     };
     let mut cluster = Cluster::start_world(config, &[]);
@@ -200,5 +200,6 @@ fn playback_spares_a_routers_range_endpoint_that_is_nearer_than_an_edge() {
     cluster.world.call(reader, |reader, now| reader.read(now, root, &TARGET, ReadMode::Playback));
     cluster.finish_read(reader, &TARGET).unwrap();
     let sent_bytes = cluster.world.get_edge_load(edge).unwrap().sent_bytes - initial_bytes;
-    assert!(sent_bytes > 100_000, "the edge sent {sent_bytes} bytes");
+    // The chunks have about 360 KB.
+    assert!(sent_bytes > 350_000, "the edge sent {sent_bytes} bytes");
 }
