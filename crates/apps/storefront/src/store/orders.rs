@@ -443,6 +443,12 @@ showing_id,
     pub(crate) fn list_due_refunds(&self, title_id: Option<TitleId>) -> ApiResult<Vec<Order>> {
         let sql = "SELECT * FROM orders WHERE refund_reason IS NOT NULL AND refunded_at IS NULL
             AND NOT is_test AND (?1 IS NULL OR title_id = ?1) ORDER BY paid_at, rental_id, id";
-        self.query_rows(sql, [title_id.map(|id| id.to_string())], Order::from_row)
+        let mut orders =
+            self.query_rows(sql, [title_id.map(|id| id.to_string())], Order::from_row)?;
+        // The provider limits a refund to what remains of its payment, but knows no shares.
+        for Order { payment, .. } in orders.iter_mut().filter(|order| order.parent_id.is_some()) {
+            payment.amount.0 -= self.sum_refunds(&payment.order_id)?.0;
+        }
+        Ok(orders)
     }
 }

@@ -142,6 +142,31 @@ fn paid_chapters_count_once_toward_the_film() {
     assert_eq!(fixture.get_film_price(0), Some(1300));
 }
 
+/// Sells the pass, refunds 6 EUR of it and deletes its first film. Returns that film's due refund.
+fn create_due_share() -> (Fixture, Payment) {
+    let (fixture, id) = create_pass();
+    fixture.set_consent(&id, true);
+    let (payment, _) = fixture.transact(|store| store.start_pass_order(VIEWER, &id));
+    fixture.transact(|store| store.settle_order(&payment));
+    fixture.transact(|store| store.refund_payment(&payment.order_id, Some(Amount(6000)), None));
+    fixture.record_check(0, Some(true));
+    let due = fixture.transact(|store| store.list_due_refunds(None)).remove(0).payment;
+    (fixture, due)
+}
+
+fn list_refunded_amounts(fixture: &Fixture) -> [String; 3] {
+    fixture.transact(|store| sum_earnings(store, None)).map(|[_, refunded]| refunded)
+}
+
+#[test]
+fn due_refund_of_a_share_excludes_its_earlier_refunds() {
+    let (fixture, due) = create_due_share();
+    assert_eq!(due.amount, Amount(1340));
+    fixture.transact(|store| store.refund_payment(&due.order_id, Some(due.amount), None));
+    assert_eq!(list_refunded_amounts(&fixture), ["3.33", "2.00", "2.01"]);
+    assert!(fixture.list_refund_reasons().is_empty());
+}
+
 /// A pass's payment in the provider's ledger.
 struct Sale {
     payment: Payment,
