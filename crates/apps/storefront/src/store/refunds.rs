@@ -237,6 +237,7 @@ impl Store<'_> {
                         key: id.clone(),
                         refund,
                         share_id: share_id.clone(),
+                        is_remainder: false,
                     });
                 }
                 // A refund that has succeeded can require an action again.

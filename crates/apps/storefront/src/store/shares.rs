@@ -26,6 +26,8 @@ pub(super) struct PassRefund {
     pub(super) refund: Refund,
     /// The share for which it was requested.
     pub(super) share_id: Option<String>,
+    /// Its event has no amount, so it returns what remains of `share_id` and nothing of other shares.
+    pub(super) is_remainder: bool,
 }
 
 /// A share, its parts of the payment's refunds, and its earlier parts of those that are no longer listed.
@@ -254,7 +256,7 @@ impl Store<'_> {
         refunds.sort_by_key(|each| {
             (each.refund.created_at, each.share_id.is_none(), each.key.clone())
         });
-        for PassRefund { key, refund, share_id } in
+        for PassRefund { key, refund, share_id, is_remainder } in
             refunds.iter().filter(|each| !known_keys[&each.key])
         {
             let remainders = Vec::from_iter(shares.iter().map(|(share, parts, _)| {
@@ -263,8 +265,9 @@ impl Store<'_> {
             let named_index = shares
                 .iter()
                 .position(|(share, ..)| Some(&share.payment.order_id) == share_id.as_ref());
+            let remainder = named_index.filter(|_| *is_remainder).map(|index| remainders[index]);
             let amounts = divide_refund(
-                refund.amount,
+                remainder.map_or(refund.amount, Amount),
                 &shares[0].0.payment.currency,
                 &remainders,
                 named_index,
@@ -287,12 +290,16 @@ impl Store<'_> {
         let (mut refunds, mut has_events) = (Vec::new(), false);
         for share_id in share_ids.chain([None]) {
             let id = share_id.as_deref().unwrap_or(order_id);
-            let Some((_, matched)) = self.match_refund_events(id)? else { continue };
+            let Some((order, matched)) = self.match_refund_events(id)? else { continue };
             has_events = true;
+            let sql =
+                "SELECT count(*) > 0 FROM refund_events WHERE order_id = ? AND amount IS NULL";
+            let lacks_amount: bool = self.query_value(sql, [id])?;
             refunds.extend(matched.into_iter().map(|refund| PassRefund {
                 key: format!("{id} {} {}", refund.created_at, refund.amount.0),
                 refund,
                 share_id: share_id.clone(),
+                is_remainder: lacks_amount && refund.amount == order.payment.amount,
             }));
         }
         if !has_events {

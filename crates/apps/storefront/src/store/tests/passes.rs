@@ -167,6 +167,14 @@ fn due_refund_of_a_share_excludes_its_earlier_refunds() {
     assert!(fixture.list_refund_reasons().is_empty());
 }
 
+#[test]
+fn refund_event_of_a_share_without_an_amount_lowers_no_other_film() {
+    let (fixture, due) = create_due_share();
+    fixture.transact(|store| store.refund_order(&due.order_id));
+    assert_eq!(list_refunded_amounts(&fixture), ["3.33", "2.00", "2.01"]);
+    assert_eq!(fixture.list_playable_films(VIEWER, START_S), [false, true, true]);
+}
+
 /// A pass's payment in the provider's ledger.
 struct Sale {
     payment: Payment,
