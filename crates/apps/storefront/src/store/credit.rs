@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use blindcast_listing::{Amount, Scope};
 
-use super::{orders::Order, titles::StoredTitle, transaction::Store, viewers::ViewerId};
+use super::{
+    orders::Order, rentals::Rental, titles::StoredTitle, transaction::Store, viewers::ViewerId,
+};
 use crate::error::ApiResult;
 
 /// Shorter than the retention of a free rental, whose deletion would make its credit count again.
@@ -28,6 +30,14 @@ fn get_minimum_charge(currency: &str) -> Amount {
 }
 
 impl Store<'_> {
+    /// Returns false for a rental of the film that a refund or its title's unavailability has ended.
+    fn has_used_credit(&self, rental: &Rental) -> ApiResult<bool> {
+        let sql = "SELECT NOT is_interrupted AND NOT EXISTS (SELECT 1 FROM orders
+            WHERE rental_id = ?1 AND (refunded_at IS NOT NULL OR refund_reason IS NOT NULL))
+            FROM rentals WHERE id = ?1";
+        Ok(rental.is_active(self.now_s) || self.query_value(sql, [rental.id])?)
+    }
+
     /// Returns what the viewer has paid for chapters since last renting the film, each chapter once.
     pub(crate) fn sum_chapter_credit(
         &self,
@@ -35,12 +45,14 @@ impl Store<'_> {
         title: &StoredTitle,
     ) -> ApiResult<Amount> {
         let rentals = self.list_viewer_rentals(viewer, Some(title.id))?.into_iter();
-        let chapters = (rentals.filter(|rental| !rental.is_revoked))
-            .take_while(|rental| rental.scope != Scope::Film)
-            .filter(|rental| rental.scope.is_playable() && rental.source == "payment")
-            .filter(|rental| rental.created_at + CREDIT_PERIOD_S > self.now_s);
         let mut amounts = BTreeMap::<_, u64>::new();
-        for rental in chapters {
+        for rental in rentals.filter(|rental| rental.created_at + CREDIT_PERIOD_S > self.now_s) {
+            if rental.scope == Scope::Film && self.has_used_credit(&rental)? {
+                break;
+            }
+            if rental.is_revoked || !matches!(rental.scope, Scope::Chapter(_)) {
+                continue;
+            }
             let sql = "SELECT * FROM orders
                 WHERE rental_id = ? AND currency = ? AND refund_reason IS NULL AND NOT is_test";
             for Order { payment, .. } in

@@ -175,6 +175,34 @@ fn refund_event_of_a_share_without_an_amount_lowers_no_other_film() {
     assert_eq!(fixture.list_playable_films(VIEWER, START_S), [false, true, true]);
 }
 
+#[test]
+fn credit_returns_after_an_interruption_of_the_film_but_not_after_its_revocation() {
+    let create_fixture = |offers| {
+        let fixture = Fixture::new();
+        fixture.change_listing(change_offers(offers)).unwrap();
+        fixture.pay_offer("chapter:1");
+        match fixture.get_film_price(0) {
+            Some(_) => drop(fixture.pay_offer("film")),
+            None => fixture.claim_offer(50, VIEWER, "film", None).unwrap(),
+        }
+        fixture
+    };
+    let prices = ["chapter:1=1", "chapter:1=3.50"].map(|offers| {
+        let fixture = create_fixture(offers);
+        fixture.transact(|store| {
+            store.revoke_rental(TITLE_ID, store.list_title_rentals(TITLE_ID)?[0].id)
+        });
+        fixture.get_film_price(0)
+    });
+    // The chapter plays to its end, and the film that its credit has paid for does not.
+    let fixture = create_fixture("chapter:1=3.50");
+    fixture.record_check(PERIOD_S + 10, None);
+    fixture.record_check(PERIOD_S + 11, Some(false));
+    assert_eq!(fixture.get_film_price(PERIOD_S + 11), Some(3500));
+    fixture.record_check(2 * PERIOD_S, None);
+    assert_eq!((prices, fixture.get_film_price(2 * PERIOD_S)), ([Some(3500); 2], None));
+}
+
 /// A pass's payment in the provider's ledger.
 struct Sale {
     payment: Payment,
