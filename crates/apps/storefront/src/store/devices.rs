@@ -17,7 +17,7 @@ impl Store<'_> {
     ) -> ApiResult<bool> {
         // Anyone can claim a free offer for each device.
         let rentals = self.list_active_rentals(device, title_id)?;
-        if rentals.iter().all(|rental| rental.source == "free") {
+        if rentals.iter().all(|rental| rental.source == "free" || !rental.has_device_limit) {
             return Ok(false);
         }
         let sql = "SELECT count(*) FROM viewer_aliases WHERE target = ?";

@@ -30,6 +30,9 @@ pub(crate) struct Rental {
     pub(crate) pass_id: Option<String>,
     #[serde(skip)]
     pub(super) has_receipt: bool,
+    /// False if a release before the limit has sold it.
+    #[serde(skip)]
+    pub(super) has_device_limit: bool,
     pub(crate) is_revoked: bool,
     #[serde(skip)]
     pub(crate) revision_id: RevisionId,
@@ -67,6 +70,7 @@ impl Rental {
             showing_id: row.get("showing_id")?,
             pass_id: row.get("pass_id")?,
             has_receipt: row.get("has_receipt")?,
+            has_device_limit: row.get("has_device_limit")?,
             is_revoked: row.get("is_revoked")?,
             revision_id: row.get("revision_id")?,
             public_id: parse_column(row, "public_id")?,
@@ -219,8 +223,8 @@ impl Store<'_> {
             "INSERT INTO rentals
                 (viewer, title_id, scope, revision_id, source, created_at, expires_at, public_id,
                     first_rental_id, starts_at, loss_sequence, record_index, record_tag, subtitle_sequence,
-                    showing_id, is_waiting, delay_s, extension_s)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?17, ?17) RETURNING id",
+                    showing_id, is_waiting, delay_s, extension_s, has_device_limit)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?17, ?17, TRUE) RETURNING id",
             (
                 self.resolve_viewer(viewer)?.0,
                 offer.title_id.to_string(),

@@ -181,6 +181,7 @@ impl Store<'_> {
                 showing_id: None,
                 pass_id: None,
                 has_receipt: false,
+                has_device_limit: true,
                 is_revoked: false,
                 revision_id,
                 public_id: RentalId([0; 16]),

@@ -175,6 +175,9 @@ CREATE TABLE audience_counts (
     PRIMARY KEY (title_id, ticket_id, counter)
 ) STRICT, WITHOUT ROWID;
 
+-- The rentals of earlier releases were sold without a limit.
+ALTER TABLE rentals ADD has_device_limit INTEGER NOT NULL DEFAULT 0;
+
 -- `device` is the hash of a token, before its alias is resolved.
 CREATE TABLE device_leases (
     device BLOB NOT NULL,

@@ -158,7 +158,8 @@ CREATE TABLE rentals (
     start_sequence BIGINT NOT NULL DEFAULT 0,
     showing_id BIGINT,
     pass_id TEXT COLLATE "C",
-    has_receipt BOOLEAN NOT NULL DEFAULT FALSE
+    has_receipt BOOLEAN NOT NULL DEFAULT FALSE,
+    has_device_limit BOOLEAN NOT NULL DEFAULT FALSE
 );
 CREATE INDEX rentals_by_viewer ON rentals (viewer, title_id);
 CREATE INDEX rentals_by_expiry ON rentals (expires_at);

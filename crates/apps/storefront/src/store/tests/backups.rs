@@ -225,6 +225,21 @@ impl Fixture {
 }
 
 #[test]
+fn rental_of_an_earlier_release_has_no_device_limit() {
+    let (fixture, start_s) = Fixture::create_served_upgrade();
+    let merge_viewers = |store: &Store| {
+        assert_eq!(store.list_active_rentals(VIEWER, TITLE_ID)?.len(), 1);
+        (11..=14).try_for_each(|byte| store.merge_viewers(ViewerId([byte; 32]), VIEWER))
+    };
+    fixture.database.transact_at(start_s + 10, merge_viewers).unwrap();
+    for byte in 11..=14 {
+        let acquire_lease =
+            |store: &Store| store.acquire_device_lease(ViewerId([byte; 32]), TITLE_ID);
+        assert_eq!(fixture.database.transact_at(start_s + 10, acquire_lease), Ok(()), "{byte}");
+    }
+}
+
+#[test]
 fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_a_lost_interval() {
     for change in ["none", "outage", "rental", "refund"] {
         let (fixture, start_s) = Fixture::create_served_upgrade();
