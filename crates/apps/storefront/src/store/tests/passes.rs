@@ -203,6 +203,37 @@ fn credit_returns_after_an_interruption_of_the_film_but_not_after_its_revocation
     assert_eq!((prices, fixture.get_film_price(2 * PERIOD_S)), ([Some(3500); 2], None));
 }
 
+/// The known issue `outage-at-end-refunds-passes`.
+#[test]
+#[should_panic(expected = "a short outage has made the whole pass due a refund")]
+fn short_outage_at_the_end_of_a_pass_does_not_refund_its_whole_price() {
+    let (fixture, id) = create_pass();
+    fixture.set_consent(&id, true);
+    let (payment, _) = fixture.transact(|store| store.start_pass_order(VIEWER, &id));
+    fixture.transact(|store| store.settle_order(&payment));
+    fixture.database.transact_at(END_S - 10, |store| store.start_outage(END_S - 10)).unwrap();
+    fixture.database.transact_at(END_S + 1, |store| store.end_outage()).unwrap();
+    let orders = fixture.transact(|store| store.list_due_refunds(None));
+    let due_amount: u64 = orders.iter().map(|order| order.payment.amount.0).sum();
+    assert!(due_amount < payment.amount.0, "a short outage has made the whole pass due a refund");
+}
+
+/// The known issue `chapter-credit-outlasts-refund`.
+#[test]
+#[should_panic(expected = "a refunded chapter has lowered the film's price")]
+fn checkout_loses_the_credit_of_a_refunded_chapter() {
+    let fixture = Fixture::new();
+    fixture.change_listing(change_offers("chapter:1=1")).unwrap();
+    let chapter = fixture.pay_offer("chapter:1");
+    let film = fixture.create_order("film").unwrap();
+    fixture.transact(|store| store.refund_order(&chapter.order_id));
+    fixture.transact(|store| store.settle_order(&film));
+    assert!(
+        fixture.get_access(0).link.is_none(),
+        "a refunded chapter has lowered the film's price"
+    );
+}
+
 /// A pass's payment in the provider's ledger.
 struct Sale {
     payment: Payment,
