@@ -24,6 +24,10 @@ pub(super) const LOSS_START_SQL: &str = "SELECT min(denied_at) FROM (
         WHERE (revision_id, scope) = (rentals.revision_id, rentals.scope)
 ) AS losses";
 
+/// Whether a row of `rentals` that expires during a loss is extended at the end of that loss, instead
+/// of refunded. All rentals of a pass expire together, so one short outage would refund every sale.
+pub(super) const IS_RESUMABLE_SQL: &str = "(rentals.pass_id IS NOT NULL)";
+
 /// Why a title does not play, by an answer that is known to be current.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct TitleDenial {
@@ -223,10 +227,13 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         let Some(denied_at) = self.get_loss_start(revision_id, scope)? else { return Ok(()) };
         self.set_unavailability_refunds(id, revision_id, scope, denied_at, true)?;
-        // Running rentals get no refund, so they get back the time lost. A rental and its
+        // Running and resumable rentals get back the time lost instead of a refund. A rental and its
         // extensions lose what the first of them that still runs has lost since its start.
-        self.set_unavailability_refunds(id, revision_id, scope, end_s, false)?;
-        let sql = "UPDATE rentals SET expires_at = expires_at + lost_s,
+        let is_extended = format!(
+            "title_id = ?3 AND NOT is_revoked AND expires_at > ?7
+            AND (expires_at > ?1 OR {IS_RESUMABLE_SQL})"
+        );
+        let sql = format!("UPDATE rentals SET expires_at = expires_at + lost_s,
                 starts_at = starts_at + iif(starts_at > ?1, lost_s, 0),
                 extension_s = extension_s + lost_s, delay_s = delay_s + iif(starts_at > ?1, lost_s, 0),
                 loss_sequence = ?6
@@ -234,15 +241,17 @@ impl Store<'_> {
                 SELECT first_id, max(0, ?1 - max(?2, start_s)) AS lost_s FROM (
                     SELECT coalesce(first_rental_id, id) AS first_id, min(starts_at) AS start_s,
                         revision_id, scope
-                    FROM rentals WHERE title_id = ?3 AND NOT is_revoked AND expires_at > ?1 
+                    FROM rentals WHERE {is_extended}
                     GROUP BY 1, revision_id, scope
                 ) AS chains WHERE revision_id = ?4 AND coalesce(scope = ?5,
                     scope NOT IN (SELECT scope FROM scope_losses WHERE revision_id = ?4))
-            ) AS losses WHERE title_id = ?3 AND NOT is_revoked AND expires_at > ?1
-            AND coalesce(first_rental_id, id) = first_id";
-        let sequence = self.advance_loss_sequence()?;
-        self.execute(sql, (end_s, denied_at, id.to_string(), revision_id, scope, sequence))
-            .map(drop)
+            ) AS losses WHERE {is_extended} AND coalesce(first_rental_id, id) = first_id");
+        let (sequence, min_expiry_s) = (self.advance_loss_sequence()?, denied_at.min(end_s));
+        self.execute(
+            &sql,
+            (end_s, denied_at, id.to_string(), revision_id, scope, sequence, min_expiry_s),
+        )?;
+        self.set_unavailability_refunds(id, revision_id, scope, end_s, false)
     }
 
     /// Marks the payments of a revision's rentals that end after `start_s` as due for a refund, and

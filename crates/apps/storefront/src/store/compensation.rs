@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    availability::LOSS_START_SQL,
+    availability::{IS_RESUMABLE_SQL, LOSS_START_SQL},
     heartbeat::{HeartbeatFile, ServicePeriod},
     transaction::Store,
     values::parse_column,
@@ -41,6 +41,8 @@ pub(super) struct RentalState {
     first_rental_id: u64,
     scope: RevisionScope,
     created_at: u64,
+    /// See [`IS_RESUMABLE_SQL`].
+    is_resumable: bool,
     pub(super) index: u64,
     pub(super) record: RentalRecord,
     /// `starts_at` and `expires_at` without any compensation.
@@ -110,8 +112,9 @@ impl RentalState {
         if expiry_s <= loss_start_s {
             return;
         }
-        (self.record.denied_at, self.record.is_interrupted) = (None, expiry_s <= end_s);
-        if expiry_s > end_s {
+        let is_extended = expiry_s > end_s || self.is_resumable;
+        (self.record.denied_at, self.record.is_interrupted) = (None, !is_extended);
+        if is_extended {
             let lost_s = end_s.max(previous_expiry_s).saturating_sub(loss_start_s.max(start_s));
             self.record.total.extension_s += lost_s;
             self.record.total.delay_s += if start_s > end_s { lost_s } else { 0 };
@@ -124,6 +127,7 @@ impl Store<'_> {
     pub(super) fn list_rental_states(&self, loss_sequence: u64) -> ApiResult<Vec<RentalState>> {
         let sql = format!(
             "SELECT *, ({LOSS_START_SQL}) AS denied_at, coalesce(first_rental_id, id) AS first_id,
+                {IS_RESUMABLE_SQL} AS is_resumable,
                 starts_at - delay_s AS original_start_s, expires_at - extension_s AS original_expiry_s
             FROM rentals WHERE loss_sequence > ?"
         );
@@ -146,6 +150,7 @@ impl Store<'_> {
                 first_rental_id: row.get("first_id")?,
                 scope: (row.get("revision_id")?, row.get("scope")?),
                 created_at: row.get("created_at")?,
+                is_resumable: row.get("is_resumable")?,
                 index: row.get("record_index")?,
                 record,
                 original_start_s: row.get("original_start_s")?,

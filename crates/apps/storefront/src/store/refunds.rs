@@ -6,7 +6,7 @@
 use blindcast_listing::Amount;
 
 use super::{
-    availability::LOSS_START_SQL,
+    availability::{IS_RESUMABLE_SQL, LOSS_START_SQL},
     orders::Order,
     shares::{PassRefund, get_paid_order_id},
     transaction::Store,
@@ -289,12 +289,14 @@ impl Store<'_> {
     ///
     /// A running rental is usable again if its title returns, so its refund waits for that. One that
     /// has not started waits for the length of its period, as if it had started with the loss.
+    /// A resumable rental that has expired waits for the end of an outage, but not of a denial.
     pub(crate) fn is_refund_sendable(&self, order_id: &str) -> ApiResult<bool> {
         let sql = format!(
             "SELECT count(*) > 0 FROM orders JOIN revisions ON revisions.id = orders.revision_id
             LEFT JOIN rentals ON rentals.id = rental_id
             WHERE orders.id = ?1 AND refund_reason IS NOT NULL AND refunded_at IS NULL
             AND (rental_id IS NULL OR is_revoked OR expires_at <= ?2
+                    AND NOT ({IS_RESUMABLE_SQL} AND denial IS NULL AND revisions.denied_at IS NOT NULL)
                 OR is_denial_final OR max(({LOSS_START_SQL}), rentals.created_at)
                     + iif(is_waiting AND expires_at - starts_at < ?3, expires_at - starts_at, ?3) <= ?2)"
         );

@@ -203,19 +203,85 @@ fn credit_returns_after_an_interruption_of_the_film_but_not_after_its_revocation
     assert_eq!((prices, fixture.get_film_price(2 * PERIOD_S)), ([Some(3500); 2], None));
 }
 
-/// The known issue `outage-at-end-refunds-passes`.
-#[test]
-#[should_panic(expected = "a short outage has made the whole pass due a refund")]
-fn short_outage_at_the_end_of_a_pass_does_not_refund_its_whole_price() {
+fn create_sold_pass() -> Fixture {
     let (fixture, id) = create_pass();
     fixture.set_consent(&id, true);
     let (payment, _) = fixture.transact(|store| store.start_pass_order(VIEWER, &id));
     fixture.transact(|store| store.settle_order(&payment));
+    fixture
+}
+
+impl Fixture {
+    /// Asserts that no refund is due, and that all films of the pass play until `expiry_s`.
+    fn assert_pass_expiry(&self, expiry_s: u64) {
+        assert_eq!(self.transact(|store| store.list_due_refunds(None)).len(), 0);
+        assert_eq!(self.list_playable_films(VIEWER, expiry_s - 1), [true; 3]);
+        assert_eq!(self.list_playable_films(VIEWER, expiry_s), [false; 3]);
+    }
+}
+
+#[test]
+fn outage_at_the_end_of_a_pass_extends_it_and_refunds_nothing() {
+    let fixture = create_sold_pass();
     fixture.database.transact_at(END_S - 10, |store| store.start_outage(END_S - 10)).unwrap();
     fixture.database.transact_at(END_S + 1, |store| store.end_outage()).unwrap();
-    let orders = fixture.transact(|store| store.list_due_refunds(None));
-    let due_amount: u64 = orders.iter().map(|order| order.payment.amount.0).sum();
-    assert!(due_amount < payment.amount.0, "a short outage has made the whole pass due a refund");
+    fixture.assert_pass_expiry(END_S + 11);
+}
+
+#[test]
+fn restore_extends_a_pass_that_has_ended_in_an_outage() {
+    for is_ended_before_restore in [false, true] {
+        let fixture = create_sold_pass();
+        fixture.record_heartbeat(END_S - 10, Ok(()));
+        fixture.save_backup();
+        if is_ended_before_restore {
+            fixture.resume_service(END_S + 1);
+            fixture.record_heartbeat(END_S + 1, Ok(()));
+        }
+        let fixture = fixture.restore_backup();
+        fixture.resume_service(END_S + 50);
+        fixture.assert_pass_expiry(END_S + 60);
+    }
+}
+
+#[test]
+fn restore_extends_a_pass_that_has_ended_while_the_database_lacked_it() {
+    let (fixture, id) = create_pass();
+    let rename_backup = |fixture: &Fixture, source, target| {
+        std::fs::rename(fixture.get_path(source), fixture.get_path(target)).unwrap();
+    };
+    fixture.set_consent(&id, true);
+    fixture.record_heartbeat(1, Ok(()));
+    fixture.save_backup();
+    rename_backup(&fixture, "backup", "before-sale");
+    let (payment, _) = fixture.transact(|store| store.start_pass_order(VIEWER, &id));
+    fixture.transact(|store| store.settle_order(&payment));
+    fixture.record_heartbeat(END_S - 10, Ok(()));
+    fixture.save_backup();
+    rename_backup(&fixture, "backup", "after-sale");
+    rename_backup(&fixture, "before-sale", "backup");
+    let fixture = fixture.restore_backup();
+    fixture.resume_service(END_S + 5);
+    fixture.record_heartbeat(END_S + 5, Ok(()));
+    rename_backup(&fixture, "after-sale", "backup");
+    let fixture = fixture.restore_backup();
+    fixture.resume_service(END_S + 5);
+    fixture.assert_pass_expiry(END_S + 15);
+}
+
+#[test]
+fn refund_of_an_expired_share_waits_for_an_outage_of_reads_but_not_for_a_denial() {
+    let (fixture, now_s) = (create_sold_pass(), END_S + 1);
+    let is_sendable = |store: &Store| {
+        store.is_refund_sendable(&store.list_due_refunds(None)?[0].payment.order_id)
+    };
+    let start_outage = |store: &Store| {
+        store.start_read_outage(TITLE_ID, store.get_title(TITLE_ID)?.revision_id, END_S - 10)
+    };
+    fixture.database.transact_at(now_s, start_outage).unwrap();
+    assert_eq!(fixture.database.transact_at(now_s, is_sendable), Ok(false));
+    fixture.record_check(now_s, Some(false));
+    assert_eq!(fixture.database.transact_at(now_s, is_sendable), Ok(true));
 }
 
 /// The known issue `chapter-credit-outlasts-refund`.
