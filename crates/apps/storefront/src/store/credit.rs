@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use blindcast_format::TitleId;
 use blindcast_listing::{Amount, Scope};
 
 use super::{
@@ -44,9 +45,32 @@ impl Store<'_> {
         viewer: ViewerId,
         title: &StoredTitle,
     ) -> ApiResult<Amount> {
-        let rentals = self.list_viewer_rentals(viewer, Some(title.id))?.into_iter();
+        self.sum_checkout_credit(viewer, title.id, &title.listing.currency, self.now_s)
+    }
+
+    /// Returns whether the credit that lowered the order's price has decreased since its checkout began.
+    pub(super) fn has_lost_credit(&self, order: &Order) -> ApiResult<bool> {
+        let Order {
+            viewer, ref offer, ref payment, revision_id, created_at, chapter_credit, ..
+        } = *order;
+        // A payment for a film that is already rented is a duplicate instead.
+        Ok(chapter_credit.0 > 0
+            && self.list_covering_rentals(viewer, offer, revision_id)?.is_empty()
+            && self.sum_checkout_credit(viewer, offer.title_id, &payment.currency, created_at)?
+                < chapter_credit)
+    }
+
+    /// `CREDIT_PERIOD_S` counts back from `checkout_s`, so that no credit expires during a payment.
+    fn sum_checkout_credit(
+        &self,
+        viewer: ViewerId,
+        title_id: TitleId,
+        currency: &str,
+        checkout_s: u64,
+    ) -> ApiResult<Amount> {
+        let rentals = self.list_viewer_rentals(viewer, Some(title_id))?.into_iter();
         let mut amounts = BTreeMap::<_, u64>::new();
-        for rental in rentals.filter(|rental| rental.created_at + CREDIT_PERIOD_S > self.now_s) {
+        for rental in rentals.filter(|rental| rental.created_at + CREDIT_PERIOD_S > checkout_s) {
             if rental.scope == Scope::Film && self.has_used_credit(&rental)? {
                 break;
             }
@@ -56,7 +80,7 @@ impl Store<'_> {
             let sql = "SELECT * FROM orders
                 WHERE rental_id = ? AND currency = ? AND refund_reason IS NULL AND NOT is_test";
             for Order { payment, .. } in
-                self.query_rows(sql, (rental.id, &title.listing.currency), Order::from_row)?
+                self.query_rows(sql, (rental.id, currency), Order::from_row)?
             {
                 let amount = amounts.entry(rental.scope.clone()).or_default();
                 *amount = (payment.amount.0 - self.sum_refunds(&payment.order_id)?.0).max(*amount);

@@ -43,6 +43,9 @@ pub(crate) struct Order {
     showing_id: Option<u64>,
     subtitle_sequence: u64,
     pub(super) rental_id: Option<u64>,
+    pub(super) created_at: u64,
+    /// The credit that lowered the price when the checkout began.
+    pub(super) chapter_credit: Amount,
     pub(crate) paid_at: Option<u64>,
     pub(super) refunded_at: Option<u64>,
     pub(crate) refund_list_version: u64,
@@ -87,6 +90,8 @@ impl Order {
             showing_id: row.get("showing_id")?,
             subtitle_sequence: row.get("subtitle_sequence")?,
             rental_id: row.get("rental_id")?,
+            created_at: row.get("created_at")?,
+            chapter_credit: Amount(row.get("chapter_credit")?),
             paid_at: row.get("paid_at")?,
             refunded_at: row.get("refunded_at")?,
             refund_list_version: row.get("refund_list_version")?,
@@ -127,8 +132,12 @@ impl Store<'_> {
             offer: offer.clone(),
             root: self.get_revision(title.revision_id)?.issuer.header.get_root().to_string(),
             rental_period_s: title.listing.rental_period_s,
-            showing_id: title.showing.map(|showing| showing.id),
+            showing_id: title.showing.as_ref().map(|showing| showing.id),
             pass_id: None,
+        };
+        let credit = match offer.scope {
+            Scope::Film => self.sum_chapter_credit(viewer, &title)?,
+            _ => Amount(0),
         };
         let payment = Payment {
             order_id: generate_order_id(offer.title_id),
@@ -136,7 +145,12 @@ impl Store<'_> {
             currency: title.listing.currency,
         };
         self.hold_seat(seat, &payment.order_id, address)?;
-        self.insert_order(&terms, title.revision_id, &payment).map(|()| (payment, terms))
+        self.insert_order(&terms, title.revision_id, &payment)?;
+        if credit.0 > 0 {
+            let sql = "UPDATE orders SET chapter_credit = ? WHERE id = ?";
+            self.execute(sql, (credit.0, &payment.order_id))?;
+        }
+        Ok((payment, terms))
     }
 
     pub(super) fn insert_order(
@@ -337,8 +351,10 @@ showing_id,
         }
         let pending = self.list_pending_orders(order.viewer, order.offer.title_id)?;
         let is_pending = pending.iter().any(|other| other.payment.order_id == *order_id);
-        // An order that was canceled or has timed out cannot outlast its offer.
-        let reason = (!is_pending && !self.is_still_offered(&order)?).then_some("unavailable");
+        // An order that was canceled or has timed out cannot outlast its offer, and none its credit.
+        let is_outdated =
+            !is_pending && !self.is_still_offered(&order)? || self.has_lost_credit(&order)?;
+        let reason = is_outdated.then_some("unavailable");
         let sql = "UPDATE orders SET paid_at = ?, refund_reason = ? WHERE id = ?";
         self.execute(sql, (self.now_s, reason, order_id))?;
         self.apply_refund_events(&order)?;

@@ -140,6 +140,9 @@ CREATE TABLE refund_parts (
     PRIMARY KEY (order_id, refund_key)
 ) STRICT;
 
+-- The credit that lowered `amount` when the checkout began. See `credit.rs`.
+ALTER TABLE orders ADD chapter_credit INTEGER NOT NULL DEFAULT 0;
+
 ALTER TABLE rentals ADD has_receipt INTEGER NOT NULL DEFAULT 0;
 CREATE TABLE receipt_addresses (
     viewer BLOB PRIMARY KEY,

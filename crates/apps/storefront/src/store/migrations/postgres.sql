@@ -201,7 +201,8 @@ CREATE TABLE orders (
     refund_list_version BIGINT NOT NULL DEFAULT 0,
     showing_id BIGINT,
     pass_id TEXT COLLATE "C",
-    parent_id TEXT COLLATE "C"
+    parent_id TEXT COLLATE "C",
+    chapter_credit BIGINT NOT NULL DEFAULT 0
 );
 CREATE INDEX shares_by_order ON orders (parent_id) WHERE parent_id IS NOT NULL;
 CREATE INDEX orders_by_viewer ON orders (viewer, title_id);

@@ -284,9 +284,7 @@ fn refund_of_an_expired_share_waits_for_an_outage_of_reads_but_not_for_a_denial(
     assert_eq!(fixture.database.transact_at(now_s, is_sendable), Ok(true));
 }
 
-/// The known issue `chapter-credit-outlasts-refund`.
 #[test]
-#[should_panic(expected = "a refunded chapter has lowered the film's price")]
 fn checkout_loses_the_credit_of_a_refunded_chapter() {
     let fixture = Fixture::new();
     fixture.change_listing(change_offers("chapter:1=1")).unwrap();
@@ -298,6 +296,27 @@ fn checkout_loses_the_credit_of_a_refunded_chapter() {
         fixture.get_access(0).link.is_none(),
         "a refunded chapter has lowered the film's price"
     );
+    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    assert_eq!(fixture.get_film_price(0), Some(3500));
+}
+
+#[test]
+fn checkout_keeps_a_credit_that_expires_but_not_one_that_is_partly_refunded() {
+    for is_refunded in [false, true] {
+        let (fixture, now_s) = (Fixture::new(), 30 * 86_400);
+        fixture.change_listing(change_offers("chapter:1=1")).unwrap();
+        let chapter = fixture.pay_offer("chapter:1");
+        let create_order = |store: &Store| store.create_order(VIEWER, &parse_offer("film"));
+        let film = fixture.database.transact_at(now_s - 1, create_order).unwrap();
+        assert_eq!(film.amount, Amount(2500));
+        if is_refunded {
+            fixture
+                .transact(|store| store.refund_payment(&chapter.order_id, Some(Amount(500)), None));
+        }
+        fixture.database.transact_at(now_s, |store| store.settle_order(&film)).unwrap();
+        assert_eq!(fixture.get_access(now_s).link.is_none(), is_refunded);
+        assert_eq!(fixture.list_refund_reasons().len(), usize::from(is_refunded));
+    }
 }
 
 /// A pass's payment in the provider's ledger.
