@@ -4,7 +4,7 @@ use std::{fs, process::Stdio};
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, prlimit};
 
-use crate::{fixture::Fixture, router::Router};
+use crate::{fixture::Fixture, router::Router, support::wait_until};
 
 /// Sets a soft limit of `router`. `None` raises it to the hard limit.
 fn set_limit(router: &Router, resource: Resource, limit: Option<u64>) {
@@ -51,9 +51,16 @@ fn routers_with_full_disks_keep_serving_and_recover() {
 fn router_without_descriptors_names_the_cause_and_recovers() {
     let mut fixture = Fixture::start(3);
     let router = &fixture.routers[2];
-    let descriptor_count = fs::read_dir(format!("/proc/{}/fd", router.pid)).unwrap().count();
-    set_limit(router, Resource::Nofile, Some(descriptor_count as u64 * 2 / 3));
-    router.wait_for_response("/health", "Too many open files");
+    let directory = format!("/proc/{}/fd", router.pid);
+    let mut limit = fs::read_dir(&directory).unwrap().count() as u64 * 2 / 3;
+    wait_until("/health names the cause", || {
+        set_limit(router, Resource::Nofile, Some(limit));
+        let Ok(response) = router.fetch_response("/health") else { return false };
+        // The limit applies to a descriptor's number, so a closed one below it is still free.
+        let is_free = |number: &u64| fs::read_link(format!("{directory}/{number}")).is_err();
+        limit = (0..limit).find(is_free).unwrap_or(limit);
+        response.contains("Too many open files")
+    });
     fixture.save_file();
     set_limit(&fixture.routers[2], Resource::Nofile, None);
     fixture.assert_recovery(3);
