@@ -30,3 +30,63 @@ No run had a seek over 2 s, a failed seek, a wrong read, a lost chunk or a viola
 - **Seed 301 is worse in every load's p99.** In that run the VM waited eight times as long for its host, and the runner's schedule lagged by 15 ms at p99, against 5 to 10. That is the
   likely cause, but it was not confirmed by another run.
 - **Cold viewers stall more** in all three seeds, though far below 1%, and servers send about a tenth more.
+
+## At 617a82c0
+
+The same method on the same kind of VM, with the seeds 401 / 402 / 403, which nothing was tuned on. No run was repeated or left out. The later commit c410ff4c, by which playback prefers an edge
+to a router, is not included; these scenarios have no edges.
+
+| Load | Figure | `baseline-0.3.0` | 617a82c0 |
+| --- | --- | --- | --- |
+| Cold, 1,314 / 1,372 / 1,288 seeks | p50 | 363 / 373 / 370 | 338 / 354 / 357 |
+| | p99 | 779 / 923 / 763 | 721 / 759 / 772 |
+| | Playable p99 | 585 / 683 / 613 | 410 / 350 / 475 |
+| | Slowest | 1,407 / 1,364 / 1,119 | 919 / 987 / 945 |
+| | Stalled, % | 0.03 / 0.06 / 0.02 | 0.03 / 0.02 / 0.00 |
+| Connected premiere viewers, 250 | p50 | 245 / 294 / 245 | 230 / 277 / 265 |
+| | p99 | 636 / 650 / 572 | 524 / **819** / **631** |
+| | Playable p99 | 534 / 432 / 432 | 444 / **819** / **484** |
+| | Slowest | 667 / 900 / 661 | 585 / 906 / 918 |
+| | Stalled, % | 0.02 / 0.01 / 0.00 | **0.24 / 0.65 / 0.24** |
+| New premiere viewers, 125 | p50 | 704 / 934 / 788 | 565 / 719 / 680 |
+| | p99 | 1,180 / 1,428 / 1,176 | 1,013 / 1,116 / 1,124 |
+| | Playable p99 | 1,062 / 1,209 / 1,168 | 769 / 939 / 800 |
+| | Slowest | 1,205 / 1,439 / 1,427 | 1,015 / 1,137 / 1,158 |
+| | Stalled, % | 0.04 / 0.00 / 0.00 | **0.09 / 0.38 / 0.10** |
+| All | `server.viewer_bytes_ratio` | 0.12 / 0.14 / 0.13 | 0.14 / 0.16 / 0.14 |
+| | `router.max_core_busy_ratio` | 0.22 / 0.22 / 0.20 | 0.16 / 0.16 / 0.18 |
+| Machine | Peak CPU use, % | 90 / 94 / 89 | 89 / 89 / 91 |
+| | Lag of the runner's schedule, p99 | 11 / 13 / 5 | 9 / 7 / 11 |
+| | Seconds that its CPUs waited for the host | 101 / 12 / 131 | 80 / 12 / 122 |
+
+The third figures of the last row include the runs of `slow-links.toml` below. No run had a seek over 2 s, a failed or unreachable seek, a wrong read, a lost chunk or a violation.
+
+- **The worst load's p99 fell by 14, 22 and 4%**, and all three values are below the baseline's range. Its target of 900 is missed in every seed.
+- **The cold p99 misses 700 in every seed**, and its median of 759 is only just below the baseline's range. The playable p99 fell by 23 to 49%, and meets 400 in one seed.
+- **Connected viewers are worse in two seeds of three.** Their p99 is the third slowest of 250 seeks, so it is noisy.
+- **Both premiere loads stall more in every seed**, up to 0.65%. At 4307774d, with other seeds, they stalled for at most 0.15%. The cause was not traced. The host does not explain it, because the worst seed waited least.
+
+### `slow-links.toml`
+
+Each commit ran the three seeds at once, started 4 s apart, so the commits did not alternate and the runs shared the CPU.
+
+| Figure, of 530 / 621 / 611 seeks | `baseline-0.3.0` | 617a82c0 |
+| --- | --- | --- |
+| p50 | 906 / 889 / 951 | 541 / 550 / 558 |
+| p99 | 8,402 / 7,032 / 7,360 | 1,538 / 1,513 / 1,506 |
+| Playable p99 | 8,016 / 6,082 / 6,871 | 1,482 / 956 / 946 |
+| Slowest | 11,148 / 9,192 / 12,984 | **3,467** / 1,967 / 1,993 |
+| Over 2 s | 131 / 134 / 135 | **2** / 0 / 0 |
+| Stalled, % | 6.17 / 5.35 / 7.00 | **1.39 / 1.24 / 1.10** |
+| `quality_ratio` | 0.49 / 0.47 / 0.49 | 0.82 / 0.83 / 0.83 |
+| `server.viewer_bytes_ratio` | 0.70 / 0.56 / 0.74 | 0.67 / 0.62 / 0.63 |
+| Violations, all of P4 | 132 / 135 / 136 | 3 / 1 / 1 |
+| The machine's peak CPU use, % | 89 / 88 / 89 | 92 / 92 / 92 |
+| Lag of the runner's schedule, p99 | 10 / 12 / 10 | 6 / 9 / 7 |
+
+No seek failed or was unreachable, no read was wrong, and no chunk was lost.
+
+- **The [simulated p99](downlink-load.md) of 1.6 s is confirmed**, and meets the target of 1,700.
+- **The simulated stalls are not: every run breaks P4.** `sim` had 0.11% stalls, no late seek, a `quality_ratio` of 0.91 and a servers' share of 0.38. The baseline is also
+  [better in `sim`](baseline-seek-and-repair.md), with a p99 of about 4,400, 0.6% stalls and a share of 0.33. The runners therefore probably differ on these links, but the shared CPU was not ruled out.
+  Run one seed alone first, and compare `by_link` with that of `sim`.
