@@ -2,9 +2,10 @@
 
 use blindcast_format::{
     ChunkId, Epoch, Fingerprint, PackId, PackRef, PackSerial, Payload, RevisionDescription,
-    Segment, TitleId, TrackHeader,
+    Segment, SegmentIndex, TitleId, TrackHeader,
 };
 use blindcast_keys::RootSecret;
+use blindcast_title::{Chapter, Metadata, Track, TrackKind};
 use bytes::Bytes;
 use serde::Serialize;
 
@@ -48,4 +49,29 @@ pub(crate) fn describe_revision(
         metadata: metadata.into(),
     };
     (description, segments)
+}
+
+pub(crate) fn create_metadata() -> Metadata {
+    let codec = String::from("avc1");
+    let tracks = [
+        ("video", TrackKind::Video { codec: codec.clone(), peak_bit_s: 9, width: 4, height: 3 }),
+        ("audio", TrackKind::Audio { codec, peak_bit_s: 2, channel_count: 2 }),
+        ("subtitle:fr", TrackKind::Subtitle),
+    ];
+    let create_track = |(name, kind): (&str, _)| Track {
+        name: name.into(),
+        label: "Label".into(),
+        language: Some("fr".into()),
+        kind,
+    };
+    let create_chapter = |index| Chapter { title: "A".into(), first_segment: SegmentIndex(index) };
+    Metadata {
+        name: "Film".into(),
+        packaging_version: 1,
+        origin: None,
+        chapter_sources: Vec::new(),
+        timeline: vec![2000; 5].into(),
+        chapters: [0, 2].map(create_chapter).into(),
+        tracks: tracks.map(create_track).into(),
+    }
 }

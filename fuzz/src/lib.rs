@@ -4,6 +4,7 @@
 //! hashes its input, as a malicious owner could, and then uses the result.
 
 mod fixture;
+mod listing;
 mod manifest;
 mod media;
 mod range;
@@ -21,7 +22,7 @@ pub struct Target {
     pub create_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 21] = [
+pub const TARGETS: [Target; 22] = [
     wire::MESSAGE,
     wire::OWNER_REQUEST,
     router::ROUTER_SESSIONS,
@@ -34,6 +35,7 @@ pub const TARGETS: [Target; 21] = [
     wire::ARCHIVE_HEADER,
     title::LINK,
     title::METADATA,
+    listing::STOREFRONT_REQUEST,
     manifest::MANIFEST,
     manifest::REVISION,
     store::STORE_FILE,

@@ -1,18 +1,20 @@
-//! Links, which anyone can write, and title metadata, which an owner can.
+//! Links and tokens, which anyone can write, and title metadata, which an owner can.
 
 use std::sync::LazyLock;
 
-use blindcast_format::{Epoch, Manifest, SegmentIndex, TicketId, TrackHeader, TrackIndex};
+use blindcast_format::{Epoch, Manifest, TicketId, TrackHeader, TrackIndex};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret, TrackSelection};
-use blindcast_protocol::invitation::InvitationLink;
-use blindcast_title::{
-    Chapter, Metadata, OpenTitle, Playlists, Resource, SegmentFormat, Track, TrackKind,
+use blindcast_protocol::{
+    WallTime,
+    invitation::InvitationLink,
+    range::{EdgeClaims, parse_edge_token},
 };
-use data_encoding::BASE64URL_NOPAD;
+use blindcast_title::{Metadata, OpenTitle, Playlists, Resource, SegmentFormat, Track};
+use data_encoding::{BASE64URL_NOPAD, HEXLOWER};
 
 use crate::{
     Target,
-    fixture::{TITLE_ID, create_owner, describe_revision},
+    fixture::{TITLE_ID, create_metadata, create_owner, describe_revision, encode_value},
 };
 
 /// The input is used as text, and as the bytes that a link's text encodes.
@@ -26,31 +28,6 @@ pub(crate) const METADATA: Target = Target {
 };
 
 static ISSUER: LazyLock<LinkIssuer> = LazyLock::new(|| create_issuer(&create_metadata()).unwrap());
-
-fn create_metadata() -> Metadata {
-    let codec = String::from("avc1");
-    let tracks = [
-        ("video", TrackKind::Video { codec: codec.clone(), peak_bit_s: 9, width: 4, height: 3 }),
-        ("audio", TrackKind::Audio { codec, peak_bit_s: 2, channel_count: 2 }),
-        ("subtitle:fr", TrackKind::Subtitle),
-    ];
-    let create_track = |(name, kind): (&str, _)| Track {
-        name: name.into(),
-        label: "Label".into(),
-        language: Some("fr".into()),
-        kind,
-    };
-    let create_chapter = |index| Chapter { title: "A".into(), first_segment: SegmentIndex(index) };
-    Metadata {
-        name: "Film".into(),
-        packaging_version: 1,
-        origin: None,
-        chapter_sources: Vec::new(),
-        timeline: vec![2000; 5].into(),
-        chapters: [0, 2].map(create_chapter).into(),
-        tracks: tracks.map(create_track).into(),
-    }
-}
 
 /// Signs a revision that has the layout of `metadata`.
 fn create_issuer(metadata: &Metadata) -> Option<LinkIssuer> {
@@ -89,11 +66,13 @@ fn create_link_seeds() -> Vec<Vec<u8>> {
     let delegated = DelegatedTitle::create(&owner, &ISSUER.header, ISSUER.header.get_owner(), None);
     let texts = links.into_iter().chain([delegated.to_text()]);
     let encodings = texts.map(|text| BASE64URL_NOPAD.decode(text.as_bytes()).unwrap());
-    encodings.chain([owner.to_recovery_code().as_bytes().to_vec()]).collect()
+    let claims = EdgeClaims { url: "https://edge.example".into(), expires: WallTime(1) };
+    let edge_token = encode_value(&owner.derive_signing_key().sign(claims));
+    encodings.chain([owner.to_recovery_code().as_bytes().to_vec(), edge_token]).collect()
 }
 
 fn check_link(input: &[u8]) -> bool {
-    let mut is_accepted = false;
+    let mut is_accepted = parse_edge_token(&HEXLOWER.encode(input)).is_some();
     for text in [String::from_utf8_lossy(input).into_owned(), BASE64URL_NOPAD.encode(input)] {
         is_accepted |= RootSecret::from_recovery_code(&text).is_ok();
         is_accepted |= text.parse::<DelegatedTitle>().is_ok();
