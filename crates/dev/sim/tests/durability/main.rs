@@ -11,6 +11,7 @@ mod failover;
 mod fixture;
 mod home_link;
 mod households;
+mod known_bugs;
 mod night;
 mod overload;
 mod reconstruction;

@@ -1,0 +1,45 @@
+//! Expected failures: each test asserts a promise about space that an open bug of `docs/known-issues.md` breaks.
+
+use blindcast_format::StripeGeometry;
+use blindcast_sim::{Options, generate_scenario, list_problems, simulate};
+
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, seconds};
+
+/// headroom-is-low-on-unequal-tabs. Evictions could free the whole small tab.
+#[test]
+#[should_panic(expected = "NoSpaceWithSingleArchive")]
+fn upload_that_fits_beside_two_large_tabs_is_saved() {
+    let mut cluster = Cluster::start(3, 3, LARGE_QUOTA_BYTES);
+    cluster.start_enrolled_archive(200);
+    cluster.save_title(1, 200);
+    cluster.close_tabs(&[cluster.tabs[0]]);
+    cluster.add_tabs(1, 30 * PACK_LENGTH);
+    cluster.world.run_for(seconds(60));
+    cluster.save_title(2, 10);
+}
+
+/// optional-parity-is-not-reclaimed
+#[test]
+#[should_panic(expected = "optional parity takes the space")]
+fn optional_parity_yields_its_space_to_a_later_upload() {
+    let is_second_title_saved = |geometry| {
+        let mut cluster = Cluster::start(3, 3, 60 * PACK_LENGTH);
+        let uploader = cluster.start_configured_upload(1, 10, |config| config.geometry = geometry);
+        cluster.finish_upload(uploader).unwrap();
+        cluster.world.run_for(seconds(20));
+        let uploader = cluster.start_upload(2, 39);
+        cluster.finish_upload(uploader).is_ok()
+    };
+    assert!(is_second_title_saved(Some(StripeGeometry::default())));
+    assert!(is_second_title_saved(None), "optional parity takes the space");
+}
+
+/// reserved-space-stays-unused
+#[test]
+#[should_panic(expected = "lack a replica that fits into free quota")]
+fn short_packs_use_the_gaps_of_full_tabs() {
+    let mut scenario = generate_scenario(27);
+    scenario.storage.stripe_parity_count = Some(6);
+    let options = Options { has_real_bytes: true, thread_count: Some(1), ..Options::default() };
+    assert_eq!(list_problems(&simulate(&scenario, options).unwrap()), Vec::<String>::new());
+}
