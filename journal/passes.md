@@ -32,11 +32,21 @@ fixed terms, including the number of vouchers. Shares are equal: weights by dura
 
 ## Chapters
 
-The credit has no table. It is the chapters that were paid in the last 30 days and since the viewer's latest rental of the film, so a restore or a refund needs no rule of its own.
+| Option | Outcome |
+| --- | --- |
+| No table: the chapters paid since the viewer's latest rental of the film (until 2f97766e) | Nothing tied the film to them. A later refund, also the automatic one of an interrupted chapter, left the film at its lower price. So did a restore, and a wholly credited film was a free rental |
+| Compare the credit again when the payment arrives (2f97766e) | Covers the checkout only |
+| End the film whenever a chapter becomes due a refund | An outage of 10 s at a chapter's expiry would stop the film and refund all of it |
+| **The film's order lists the payments that it transfers to its rental** | One condition says whether a payment is transferred. The credit, due refunds and the admission of the order all read it |
+
+Stripe's metadata has that list, so the film and its chapters may return from a restore in any order. A wholly credited film has an order of 0,
+which is in no statement and never due, so every rule for paid rentals applies to it unchanged. A voucher or a pass no longer uses up the credit.
+A chapter's refund after the film's expiry changes nothing else: refunding the film too would only enlarge the owner's loss.
+
 A remainder below Stripe's minimum charge would make the film impossible to buy, so it is waived. The minimums are from memory of Stripe's list, and depend on the account's currency.
 
 ## Limits
 
 - If a restore loses the pass itself, Stripe's payments for it are refunded in full, but their links play until they expire.
-- A chapter that is refunded after the film was bought keeps its credit.
+- A restore loses a wholly credited film like a voucher's rental: the credit counts again, and the lost link plays until it expires or is claimed again.
 - Only Stripe's mock has been used. The property test has no outage of the storefront, which the shares meet as ordinary rentals.

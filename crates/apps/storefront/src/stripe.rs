@@ -10,12 +10,15 @@ use serde_json::Value;
 
 use crate::{
     error::{ApiError, ApiResult},
-    store::{ListedRefund, OrderTerms, Payment, Refund, RefundState, ViewerId},
+    store::{Credit, ListedRefund, OrderTerms, Payment, Refund, RefundState, ViewerId},
     webhook::WebhookSecret,
 };
 
 const API_VERSION: &str = "2025-03-31.basil";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A value of Stripe's metadata has up to 500 characters, and an order's ID has 32.
+const ORDER_IDS_PER_VALUE: usize = 15;
 
 /// Returns the decimals of Stripe's amounts, which differ from ISO 4217 for ISK, MGA and UGX.
 pub(crate) fn get_decimal_count(currency: &str) -> u32 {
@@ -128,6 +131,11 @@ pub(crate) enum OrderEvent {
 
 fn parse_origin(metadata: &Value) -> Option<(String, OrderTerms)> {
     let get_text = |name: &str| metadata[format!("blindcast_{name}")].as_str();
+    let chapter_lists = (0..).map_while(|index| get_text(&format!("chapters_{index}")));
+    let credit = Credit {
+        amount: Amount(get_text("credit").map_or(Ok(0), str::parse).ok()?),
+        order_ids: chapter_lists.flat_map(|text| text.split(' ')).map(Into::into).collect(),
+    };
     let terms = OrderTerms {
         viewer: ViewerId(hex::decode(get_text("viewer")?).ok()?.try_into().ok()?),
         offer: get_text("offer")?.parse().ok()?,
@@ -135,8 +143,20 @@ fn parse_origin(metadata: &Value) -> Option<(String, OrderTerms)> {
         rental_period_s: get_text("period_s")?.parse().ok()?,
         showing_id: get_text("showing").and_then(|text| text.parse().ok()),
         pass_id: get_text("pass").map(Into::into),
+        credit,
     };
     Some((get_text("storefront")?.into(), terms))
+}
+
+/// Returns the form fields from which `parse_origin` reads `credit`.
+fn encode_credit(credit: &Credit) -> Vec<(String, String)> {
+    let chunks = credit.order_ids.chunks(ORDER_IDS_PER_VALUE).enumerate();
+    let fields = chunks.map(|(index, ids)| (format!("chapters_{index}"), ids.join(" ")));
+    let amount = (credit.amount.0 > 0).then(|| ("credit".into(), credit.amount.0.to_string()));
+    fields
+        .chain(amount)
+        .map(|(name, value)| (format!("metadata[blindcast_{name}]"), value))
+        .collect()
 }
 
 /// Returns `None` for a session of another product of the account.
@@ -299,7 +319,9 @@ impl Stripe {
         let showing_id = terms.showing_id.map(|id| id.to_string());
         let showing = showing_id.as_deref().map(|id| ("metadata[blindcast_showing]", id));
         let pass = terms.pass_id.as_deref().map(|id| ("metadata[blindcast_pass]", id));
-        let form = Vec::from_iter(form.into_iter().chain(showing).chain(pass));
+        let credit = encode_credit(&terms.credit);
+        let credit = credit.iter().map(|(name, value)| (&**name, &**value));
+        let form = Vec::from_iter(form.into_iter().chain(showing).chain(pass).chain(credit));
         self.send_request(self.create_post("checkout/sessions").form(&form)).await
     }
 
@@ -402,5 +424,33 @@ impl Stripe {
             return Err(ApiError::Provider(format!("the refund of {payment_intent} has failed")));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credit_of_the_most_chapters_fits_in_the_metadata_and_returns_from_it() {
+        let order_ids = (0..Credit::MAX_ORDER_COUNT).map(|index| format!("{index:032}"));
+        let credit = Credit { amount: Amount(1500), order_ids: order_ids.collect() };
+        let mut metadata = serde_json::json!({
+            "blindcast_storefront": "key",
+            "blindcast_viewer": "00".repeat(32),
+            "blindcast_offer": blindcast_listing::OfferId {
+                title_id: blindcast_format::TitleId([1; 16]),
+                scope: blindcast_listing::Scope::Film,
+            }.to_string(),
+            "blindcast_root": "root",
+            "blindcast_period_s": "1",
+        });
+        let fields = encode_credit(&credit);
+        // Stripe accepts 50 keys, of which the other terms need up to 10.
+        assert!(fields.len() <= 40 && fields.iter().all(|(_, value)| value.len() <= 500));
+        for (name, value) in fields {
+            metadata[&name["metadata[".len()..name.len() - 1]] = value.into();
+        }
+        assert_eq!(parse_origin(&metadata).unwrap().1.credit, credit);
     }
 }

@@ -12,7 +12,7 @@ const DECIMAL_COUNT: u32 = 3;
 const MAX_DIGIT_COUNT: usize = 12;
 
 /// An amount in thousandths of a currency unit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Amount(pub u64);
 
 /// Returns the decimals of the currency `code`, which must be one that viewers can pay in.

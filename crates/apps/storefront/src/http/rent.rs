@@ -204,14 +204,15 @@ fn describe_rental(store: &Store, rental: &Rental) -> ApiResult<Value> {
 /// Returns what paid chapters take off the film's price, and the price that remains.
 fn describe_credit(store: &Store, viewer: ViewerId, title_id: TitleId) -> ApiResult<Value> {
     let title = store.get_title(title_id)?;
-    let credit = store.sum_chapter_credit(viewer, &title)?;
-    if credit.0 == 0
-        || !store.get_open_offer(&title, &Scope::Film).is_ok_and(|offer| offer.price.is_some())
-    {
+    if store.get_open_offer(&title, &Scope::Film).is_err() {
         return Ok(Value::Null);
     }
-    let price = store.get_viewer_price(viewer, &title, &Scope::Film)?;
-    let [amount, price] = [Some(credit), price].map(|amount| title.listing.format_price(amount));
+    let (price, credit) = store.get_price_and_credit(viewer, &title, &Scope::Film)?;
+    if credit.amount.0 == 0 {
+        return Ok(Value::Null);
+    }
+    let amounts = [Some(credit.amount), credit.reduce_price(price, &title.listing.currency)];
+    let [amount, price] = amounts.map(|amount| title.listing.format_price(amount));
     Ok(json!({ "amount": amount, "price": price }))
 }
 

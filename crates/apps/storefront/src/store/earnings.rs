@@ -75,7 +75,7 @@ impl Store<'_> {
                 CAST(sum(gross) AS BIGINT) AS gross, CAST(sum(refunded) AS BIGINT) AS refunded
             FROM (
                 SELECT title_id, currency, paid_at AS time_s, amount AS gross, 0 AS refunded
-                FROM orders WHERE paid_at IS NOT NULL AND NOT is_test AND {condition}
+                FROM orders WHERE paid_at IS NOT NULL AND amount > 0 AND NOT is_test AND {condition}
                     AND (pass_id IS NULL OR parent_id IS NOT NULL)
                 UNION ALL
                 SELECT title_id, currency, max(paid_at, refunds.created_at), 0, refunds.amount

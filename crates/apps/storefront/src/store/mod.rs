@@ -43,6 +43,7 @@ mod write_queue;
 
 pub(crate) use audience::{AudienceCounts, Progress};
 pub(crate) use availability::{DATA_LOSS_REASON, TitleDenial};
+pub(crate) use credit::Credit;
 pub(crate) use database::{Database, DatabaseOptions};
 pub(crate) use earnings::{Earnings, Totals};
 pub(crate) use instances::InstanceId;

@@ -8,7 +8,14 @@ use std::net::IpAddr;
 use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::{Amount, OfferId, Scope};
 
-use super::{seats::Seat, transaction::Store, values::parse_column, viewers::ViewerId};
+use super::{
+    credit::{Credit, format_due_refund_sql},
+    seats::Seat,
+    titles::StoredTitle,
+    transaction::Store,
+    values::parse_column,
+    viewers::ViewerId,
+};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::RevisionId,
@@ -43,7 +50,6 @@ pub(crate) struct Order {
     showing_id: Option<u64>,
     subtitle_sequence: u64,
     pub(super) rental_id: Option<u64>,
-    pub(super) created_at: u64,
     /// The credit that lowered the price when the checkout began.
     pub(super) chapter_credit: Amount,
     pub(crate) paid_at: Option<u64>,
@@ -66,6 +72,7 @@ pub(crate) struct OrderTerms {
     /// The showing for which it is a ticket.
     pub(crate) showing_id: Option<u64>,
     pub(crate) pass_id: Option<String>,
+    pub(crate) credit: Credit,
 }
 
 impl Order {
@@ -90,7 +97,6 @@ impl Order {
             showing_id: row.get("showing_id")?,
             subtitle_sequence: row.get("subtitle_sequence")?,
             rental_id: row.get("rental_id")?,
-            created_at: row.get("created_at")?,
             chapter_credit: Amount(row.get("chapter_credit")?),
             paid_at: row.get("paid_at")?,
             refunded_at: row.get("refunded_at")?,
@@ -120,37 +126,39 @@ impl Store<'_> {
         address: IpAddr,
     ) -> ApiResult<(Payment, OrderTerms)> {
         let title = self.get_title(offer.title_id)?;
-        let price = self.get_viewer_price(viewer, &title, &offer.scope)?;
+        let (price, credit) = self.get_price_and_credit(viewer, &title, &offer.scope)?;
+        let price = credit.reduce_price(price, &title.listing.currency);
         let amount = price.ok_or_else(|| ApiError::invalid("This offer is free."))?;
         if !self.list_covering_rentals(viewer, offer, title.revision_id)?.is_empty() {
             return Err(Conflict::AlreadyRented.into());
         }
         self.check_purchase(viewer, offer, title.revision_id)?;
         let seat = self.find_offer_seat(&title, &offer.scope, None)?;
+        let (payment, terms) = self.add_order(viewer, &title, &offer.scope, amount, credit)?;
+        self.hold_seat(seat, &payment.order_id, address).map(|()| (payment, terms))
+    }
+
+    /// Adds an unpaid order with the title's current terms.
+    pub(super) fn add_order(
+        &self,
+        viewer: ViewerId,
+        title: &StoredTitle,
+        scope: &Scope,
+        amount: Amount,
+        credit: Credit,
+    ) -> ApiResult<(Payment, OrderTerms)> {
         let terms = OrderTerms {
             viewer,
-            offer: offer.clone(),
+            offer: OfferId { title_id: title.id, scope: scope.clone() },
             root: self.get_revision(title.revision_id)?.issuer.header.get_root().to_string(),
             rental_period_s: title.listing.rental_period_s,
             showing_id: title.showing.as_ref().map(|showing| showing.id),
             pass_id: None,
+            credit,
         };
-        let credit = match offer.scope {
-            Scope::Film => self.sum_chapter_credit(viewer, &title)?,
-            _ => Amount(0),
-        };
-        let payment = Payment {
-            order_id: generate_order_id(offer.title_id),
-            amount,
-            currency: title.listing.currency,
-        };
-        self.hold_seat(seat, &payment.order_id, address)?;
-        self.insert_order(&terms, title.revision_id, &payment)?;
-        if credit.0 > 0 {
-            let sql = "UPDATE orders SET chapter_credit = ? WHERE id = ?";
-            self.execute(sql, (credit.0, &payment.order_id))?;
-        }
-        Ok((payment, terms))
+        let currency = title.listing.currency.clone();
+        let payment = Payment { order_id: generate_order_id(title.id), amount, currency };
+        self.insert_order(&terms, title.revision_id, &payment).map(|()| (payment, terms))
     }
 
     pub(super) fn insert_order(
@@ -163,8 +171,8 @@ impl Store<'_> {
         self.execute(
             "INSERT INTO orders
                 (id, viewer, title_id, scope, revision_id, amount, currency, rental_period_s, created_at,
-                    subtitle_sequence, showing_id)
-                VALUES (?, ?, ?, ?, ?, ?, upper(?), ?, ?, ?, ?)",
+                    subtitle_sequence, showing_id, chapter_credit)
+                VALUES (?, ?, ?, ?, ?, ?, upper(?), ?, ?, ?, ?, ?)",
             (
                 &payment.order_id,
                 self.resolve_viewer(viewer)?.0,
@@ -176,10 +184,11 @@ impl Store<'_> {
                 rental_period_s,
                 self.now_s,
                 self.get_subtitle_sequence()?,
-showing_id,
+                showing_id,
+                terms.credit.amount.0,
             ),
-        )
-        .map(drop)
+        )?;
+        self.insert_credit(&payment.order_id, &terms.credit)
     }
 
     /// Adds an order that the database lacks. Returns false if it lacks the order's revision too.
@@ -351,10 +360,8 @@ showing_id,
         }
         let pending = self.list_pending_orders(order.viewer, order.offer.title_id)?;
         let is_pending = pending.iter().any(|other| other.payment.order_id == *order_id);
-        // An order that was canceled or has timed out cannot outlast its offer, and none its credit.
-        let is_outdated =
-            !is_pending && !self.is_still_offered(&order)? || self.has_lost_credit(&order)?;
-        let reason = is_outdated.then_some("unavailable");
+        // An order that was canceled or has timed out cannot outlast its offer.
+        let reason = (!is_pending && !self.is_still_offered(&order)?).then_some("unavailable");
         let sql = "UPDATE orders SET paid_at = ?, refund_reason = ? WHERE id = ?";
         self.execute(sql, (self.now_s, reason, order_id))?;
         self.apply_refund_events(&order)?;
@@ -365,13 +372,14 @@ showing_id,
         self.fulfill_order(&order, self.find_order_rental_id(order.offer.title_id, order_id)?)
     }
 
-    fn is_still_offered(&self, Order { offer, payment, viewer, .. }: &Order) -> ApiResult<bool> {
+    fn is_still_offered(
+        &self,
+        Order { offer, payment, chapter_credit, .. }: &Order,
+    ) -> ApiResult<bool> {
         let title = self.get_title(offer.title_id)?;
         let price = self.get_open_offer(&title, &offer.scope).ok().and_then(|offer| offer.price);
-        let is_accepted = price.is_some()
-            && (price == Some(payment.amount)
-                || self.get_viewer_price(*viewer, &title, &offer.scope)? == Some(payment.amount));
-        Ok(is_accepted && title.listing.currency == payment.currency)
+        Ok(price == Some(Amount(payment.amount.0 + chapter_credit.0))
+            && title.listing.currency == payment.currency)
     }
 
     /// Returns the seat of a paid order's rental, or the reason for its refund.
@@ -390,6 +398,9 @@ showing_id,
         }
         if !self.list_covering_rentals(viewer, offer, revision_id)?.is_empty() {
             return Ok(Err("duplicate"));
+        }
+        if !self.is_credit_covered(order)? {
+            return Ok(Err("unavailable"));
         }
         match self.find_offer_seat(&title, &offer.scope, Some(&order.payment.order_id)) {
             Err(ApiError::Conflict(Conflict::SoldOut)) => Ok(Err("unavailable")),
@@ -447,9 +458,11 @@ showing_id,
     }
 
     pub(crate) fn has_due_refund(&self, viewer: ViewerId, title_id: TitleId) -> ApiResult<bool> {
-        let sql = "SELECT title_id FROM orders
-            WHERE viewer = ? AND refund_reason IS NOT NULL AND refunded_at IS NULL AND NOT is_test";
-        let ids = self.query_rows(sql, [self.resolve_viewer(viewer)?.0], |row| {
+        let sql = format!(
+            "SELECT title_id FROM orders WHERE viewer = ?1 AND NOT is_test AND {}",
+            format_due_refund_sql("?2")
+        );
+        let ids = self.query_rows(&sql, (self.resolve_viewer(viewer)?.0, self.now_s), |row| {
             parse_column(row, "title_id")
         })?;
         Ok(ids.contains(&title_id))
@@ -457,10 +470,13 @@ showing_id,
 
     /// Returns the payments that must be returned, for one title or for all.
     pub(crate) fn list_due_refunds(&self, title_id: Option<TitleId>) -> ApiResult<Vec<Order>> {
-        let sql = "SELECT * FROM orders WHERE refund_reason IS NOT NULL AND refunded_at IS NULL
-            AND NOT is_test AND (?1 IS NULL OR title_id = ?1) ORDER BY paid_at, rental_id, id";
-        let mut orders =
-            self.query_rows(sql, [title_id.map(|id| id.to_string())], Order::from_row)?;
+        let sql = format!(
+            "SELECT * FROM orders WHERE {} AND NOT is_test AND (?1 IS NULL OR title_id = ?1)
+            ORDER BY paid_at, rental_id, id",
+            format_due_refund_sql("?2")
+        );
+        let parameters = (title_id.map(|id| id.to_string()), self.now_s);
+        let mut orders = self.query_rows(&sql, parameters, Order::from_row)?;
         // The provider limits a refund to what remains of its payment, but knows no shares.
         for Order { payment, .. } in orders.iter_mut().filter(|order| order.parent_id.is_some()) {
             payment.amount.0 -= self.sum_refunds(&payment.order_id)?.0;

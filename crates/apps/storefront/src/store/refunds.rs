@@ -7,6 +7,7 @@ use blindcast_listing::Amount;
 
 use super::{
     availability::{IS_RESUMABLE_SQL, LOSS_START_SQL},
+    credit::format_due_refund_sql,
     orders::Order,
     shares::{PassRefund, get_paid_order_id},
     transaction::Store,
@@ -178,6 +179,7 @@ impl Store<'_> {
         if refunded_at.is_some() {
             self.end_order_rental(order_id)?;
         }
+        self.end_uncovered_rentals(order_id)?;
         Ok(order.refunded_at.is_some() && refunded_at.is_none())
     }
 
@@ -291,10 +293,11 @@ impl Store<'_> {
     /// has not started waits for the length of its period, as if it had started with the loss.
     /// A resumable rental that has expired waits for the end of an outage, but not of a denial.
     pub(crate) fn is_refund_sendable(&self, order_id: &str) -> ApiResult<bool> {
+        let is_due = format_due_refund_sql("?2");
         let sql = format!(
             "SELECT count(*) > 0 FROM orders JOIN revisions ON revisions.id = orders.revision_id
             LEFT JOIN rentals ON rentals.id = rental_id
-            WHERE orders.id = ?1 AND refund_reason IS NOT NULL AND refunded_at IS NULL
+            WHERE orders.id = ?1 AND {is_due}
             AND (rental_id IS NULL OR is_revoked OR expires_at <= ?2
                     AND NOT ({IS_RESUMABLE_SQL} AND denial IS NULL AND revisions.denied_at IS NOT NULL)
                 OR is_denial_final OR max(({LOSS_START_SQL}), rentals.created_at)

@@ -106,6 +106,7 @@ impl Store<'_> {
             rental_period_s: 0,
             showing_id: None,
             pass_id: Some(pass.id),
+            credit: Default::default(),
         };
         let (amount, currency) = (pass.terms.price, pass.terms.currency);
         let payment = Payment { order_id: generate_order_id(pass_id), amount, currency };

@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 35] = [
+pub(super) const TABLES: [(&str, &str); 36] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -32,6 +32,7 @@ pub(super) const TABLES: [(&str, &str); 35] = [
     ("rentals", "id"),
     ("vouchers", "code_hash"),
     ("orders", "id"),
+    ("credits", "film_order_id, chapter_order_id"),
     ("seats", "showing_id, number"),
     ("refunds", ""),
     ("failed_refunds", ""),

@@ -1,7 +1,7 @@
 //! Rentals that start without a payment: free offers and vouchers.
 
 use blindcast_format::TitleId;
-use blindcast_listing::{OfferId, Scope};
+use blindcast_listing::{Amount, OfferId, Scope};
 use data_encoding::BASE32_NOPAD;
 
 use super::{
@@ -24,7 +24,7 @@ pub(super) fn generate_voucher_code() -> String {
 }
 
 impl Store<'_> {
-    /// Rents a free offer, or any offer with a voucher. Repeating a claim has no further effect.
+    /// Rents an offer that is free or wholly credited, or any offer with a voucher. Repeating a claim has no further effect.
     /// Nor has a claim of free subtitles, which every rental includes.
     pub(crate) fn claim_offer(
         &self,
@@ -34,7 +34,8 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         let title = self.get_title(offer.title_id)?;
         let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
-        match (self.get_viewer_price(viewer, &title, &offer.scope)?, voucher) {
+        let (price, credit) = self.get_price_and_credit(viewer, &title, &offer.scope)?;
+        match (credit.reduce_price(price, &title.listing.currency), voucher) {
             (None, _) if !offer.scope.is_playable() => Ok(()),
             (None, _) if self.find_active_rental(viewer, offer, revision_id)?.is_some() => Ok(()),
             (None, _) => {
@@ -42,10 +43,16 @@ impl Store<'_> {
                 let origin = Origin::FreeOffer(self.resolve_viewer(viewer)?, offer);
                 let id = self.find_unused_rental_id(offer.title_id, origin)?;
                 let seat = self.find_offer_seat(&title, &offer.scope, None)?;
-                self.sell_seat(
-                    seat,
-                    self.add_rental(viewer, offer, revision_id, "free", period_s, id)?,
-                )
+                let source = if price.is_some() { "payment" } else { "free" };
+                let rental_id =
+                    self.add_rental(viewer, offer, revision_id, source, period_s, id)?;
+                if price.is_some() {
+                    let (payment, _) =
+                        self.add_order(viewer, &title, &offer.scope, Amount(0), credit)?;
+                    let sql = "UPDATE orders SET paid_at = ?, rental_id = ? WHERE id = ?";
+                    self.execute(sql, (self.now_s, rental_id, payment.order_id))?;
+                }
+                self.sell_seat(seat, rental_id)
             }
             (Some(_), Some(code)) => self.redeem_voucher(viewer, offer, code, &title),
             (Some(_), None) => Err(ApiError::PaymentRequired),

@@ -142,6 +142,13 @@ CREATE TABLE refund_parts (
 
 -- The credit that lowered `amount` when the checkout began. See `credit.rs`.
 ALTER TABLE orders ADD chapter_credit INTEGER NOT NULL DEFAULT 0;
+-- The payments that make up that credit. After a restore, the film's order can return before them.
+CREATE TABLE credits (
+    film_order_id TEXT NOT NULL REFERENCES orders ON DELETE CASCADE,
+    chapter_order_id TEXT NOT NULL,
+    PRIMARY KEY (film_order_id, chapter_order_id)
+) STRICT;
+CREATE INDEX credits_by_chapter ON credits (chapter_order_id);
 
 ALTER TABLE rentals ADD has_receipt INTEGER NOT NULL DEFAULT 0;
 CREATE TABLE receipt_addresses (

@@ -215,6 +215,13 @@ CREATE INDEX unsettled_refunds ON orders (id) WHERE has_unsettled_refunds;
 CREATE UNIQUE INDEX wrong_payments ON orders (intended_order_id, amount, currency)
     WHERE intended_order_id IS NOT NULL;
 
+CREATE TABLE credits (
+    film_order_id TEXT COLLATE "C" NOT NULL REFERENCES orders ON DELETE CASCADE,
+    chapter_order_id TEXT COLLATE "C" NOT NULL,
+    PRIMARY KEY (film_order_id, chapter_order_id)
+);
+CREATE INDEX credits_by_chapter ON credits (chapter_order_id);
+
 CREATE TABLE refunds (
     order_id TEXT COLLATE "C" NOT NULL REFERENCES orders ON DELETE CASCADE,
     amount BIGINT NOT NULL,

@@ -20,8 +20,9 @@ use crate::{
 const SCOPES: [&str; 3] = ["film", "chapter:1", "chapter:2"];
 const FEBRUARY_S: u64 = 31 * 86_400;
 const MIN_OUTAGE_S: u64 = 10;
+const WRONG_AMOUNT: Amount = Amount(10);
 
-/// A payment in the provider's ledger.
+/// A payment in the provider's ledger, or the order of 0 of a wholly credited film.
 struct Entry {
     payment: Payment,
     terms: OrderTerms,
@@ -107,6 +108,8 @@ struct History {
     events: Vec<(usize, bool)>,
     routers: Routers,
     is_outage_ended: bool,
+    /// The offers of each new revision.
+    offers: &'static str,
 }
 
 impl History {
@@ -120,6 +123,7 @@ impl History {
             events: Vec::new(),
             routers: Routers::default(),
             is_outage_ended: false,
+            offers: "chapters=1",
         }
     }
 
@@ -129,6 +133,7 @@ impl History {
         self.routers =
             Routers { deletion_count: self.routers.deletion_count, ..Routers::default() };
         self.check_routers();
+        self.transact(|store| self.check_credits(store)).unwrap();
         self.advance_clock(50 * PERIOD_S);
         self.transact(|store| self.check_payments(store)).unwrap();
         self.transact(|store| self.check_statement(store)).unwrap();
@@ -145,6 +150,9 @@ impl History {
     fn deliver_event_to(&self, database: &Database, (index, is_refund): (usize, bool)) {
         let Entry { payment, terms, paid_at, refunds, is_unknown, .. } = &self.ledger[index];
         let Payment { order_id, amount, currency } = payment;
+        if amount.0 == 0 {
+            return;
+        }
         let result = database.transact_at(self.now_s, |store| {
             if !self.has_stripe {
                 return match is_refund {
@@ -183,20 +191,105 @@ impl History {
             self.transact(|store| store.cancel_order(&payment.order_id)).unwrap();
         }
         let is_wrong = !self.has_stripe && self.rng.random_bool(0.2);
-        let wrong = is_wrong.then(|| Payment { amount: Amount(10), ..payment.clone() });
+        let wrong = is_wrong.then(|| Payment { amount: WRONG_AMOUNT, ..payment.clone() });
         for payment in wrong.into_iter().chain([payment]) {
-            self.events.push((self.ledger.len(), false));
-            self.ledger.push(Entry {
-                payment,
-                terms: terms.clone(),
-                content: content.clone(),
-                paid_at: self.now_s,
-                refunds: Vec::new(),
-                played_s: 0,
-                is_revoked: false,
-                is_unknown: false,
-            });
+            self.add_entry(payment, terms.clone(), content.clone());
         }
+    }
+
+    fn add_entry(&mut self, payment: Payment, terms: OrderTerms, content: Option<String>) {
+        self.events.push((self.ledger.len(), false));
+        self.ledger.push(Entry {
+            payment,
+            terms,
+            content,
+            paid_at: self.now_s,
+            refunds: Vec::new(),
+            played_s: 0,
+            is_revoked: false,
+            is_unknown: false,
+        });
+    }
+
+    /// Does nothing unless the viewer's chapters pay for the whole film.
+    fn claim_credited_film(&mut self, viewer: ViewerId) {
+        let offer = parse_offer("film");
+        let claim = |store: &Store| {
+            let previous_id = store.get_latest_rental_id()?;
+            let (_, credit) =
+                store.get_price_and_credit(viewer, &store.get_title(TITLE_ID)?, &offer.scope)?;
+            store.claim_offer(viewer, &offer, None)?;
+            let sql = "SELECT * FROM orders WHERE rental_id > ?";
+            Ok((store.query_rows(sql, [previous_id], Order::from_row)?.pop(), credit))
+        };
+        let Ok((Some(order), credit)) = self.transact(claim) else { return };
+        let terms = OrderTerms {
+            viewer,
+            offer,
+            root: String::new(),
+            rental_period_s: PERIOD_S,
+            showing_id: None,
+            pass_id: None,
+            credit,
+        };
+        self.add_entry(order.payment, terms, None);
+    }
+
+    /// Like `run_step`, but two viewers buy chapters and then the film, and more payments are refunded.
+    fn run_step_with_credits(&mut self) {
+        let viewer = ViewerId([self.rng.random_range(0..2); 32]);
+        let is_on_sale = self.transact(|store| store.get_title(TITLE_ID)).unwrap().denial.is_none();
+        match self.rng.random_range(0..20) {
+            index @ 0..5 if is_on_sale => {
+                self.purchase_offer(viewer, parse_offer(SCOPES[[0, 1, 1, 2, 2][index]]));
+            }
+            5 | 6 if is_on_sale => self.claim_credited_film(viewer),
+            7 if !self.ledger.is_empty() => {
+                let index =
+                    self.rng.random_range(self.ledger.len().saturating_sub(4)..self.ledger.len());
+                let is_partial = self.has_stripe && self.rng.random_bool(0.5);
+                self.refund_entry(index, is_partial);
+            }
+            8..12 => {
+                std::mem::take(&mut self.events)
+                    .into_iter()
+                    .for_each(|event| self.deliver_event(event));
+                self.transact(|store| self.check_credits(store)).unwrap();
+            }
+            _ => self.run_step(),
+        }
+    }
+
+    /// Returns the films' orders that have credited `entry`.
+    fn list_crediting_entries(&self, entry: &Entry) -> Vec<&Entry> {
+        let has_credited =
+            |film: &&Entry| film.terms.credit.order_ids.contains(&entry.payment.order_id);
+        self.ledger
+            .iter()
+            .filter(|film| film.payment.amount != WRONG_AMOUNT)
+            .filter(has_credited)
+            .collect()
+    }
+
+    /// Checks, after the delivery of all events, that payments cover the credit of each running rental,
+    /// and that none pays for two.
+    fn check_credits(&self, store: &Store) -> ApiResult<()> {
+        let mut remainders = BTreeMap::<_, u64>::new();
+        for chapter in self.ledger.iter().filter(|entry| entry.payment.amount != WRONG_AMOUNT) {
+            let mut running_count = 0;
+            for film in self.list_crediting_entries(chapter) {
+                if film.find_rental(store)?.is_some_and(|rental| rental.is_active(self.now_s)) {
+                    let key = (&film.payment.order_id, film.terms.credit.amount);
+                    *remainders.entry(key).or_default() += chapter.get_remainder();
+                    running_count += 1;
+                }
+            }
+            assert!(running_count <= 1, "{:?} pays for {running_count} films", chapter.payment);
+        }
+        for ((order_id, credit), remainder) in remainders {
+            assert!(remainder >= credit.0, "{remainder} remains for {credit:?} of {order_id}");
+        }
+        Ok(())
     }
 
     fn refund_entry(&mut self, index: usize, is_partial: bool) {
@@ -229,7 +322,7 @@ impl History {
             }
             let denial = self.routers.find_denial(&store.find_current_revision(TITLE_ID)?.unwrap());
             let is_restoration = denial.is_some_and(|denial| denial.is_final);
-            store.publish_title(TITLE_ID, Some(&title), change_offers("chapters=1"), is_restoration)
+            store.publish_title(TITLE_ID, Some(&title), change_offers(self.offers), is_restoration)
         };
         let result = self.transact(publish);
         assert!(
@@ -483,7 +576,8 @@ impl History {
         self.stop_storefront();
         assert_eq!(self.transact(|store| store.list_lost_intervals()).unwrap().len(), 1);
         for (index, entry) in self.ledger.iter_mut().enumerate() {
-            entry.is_unknown = !self.has_stripe && index >= saved_count;
+            entry.is_unknown =
+                (!self.has_stripe || entry.payment.amount.0 == 0) && index >= saved_count;
             self.events.push((index, false));
             self.events.extend((!entry.refunds.is_empty()).then_some((index, true)));
         }
@@ -498,7 +592,28 @@ impl History {
             });
             let is_refunded = entry.get_remainder() == 0;
             assert!(!(is_due && is_refunded), "{payment:?} is refunded and due");
-            if !(is_due || is_refunded || entry.is_revoked || entry.is_unknown) {
+            // A chapter's payment may play as the film, but only while the film's own is not returned.
+            let mut is_transferred = false;
+            for film in self
+                .list_crediting_entries(entry)
+                .into_iter()
+                .filter(|_| payment.amount != WRONG_AMOUNT)
+            {
+                let order = store.find_order(&film.payment.order_id)?;
+                let is_kept = order.is_some_and(|order| {
+                    order.rental_id.is_some()
+                        && order.refund_reason.is_none()
+                        && order.refunded_at.is_none()
+                });
+                is_transferred |= is_kept;
+                assert!(!(is_kept && is_due), "{payment:?} is due although it has paid for a film");
+                assert!(
+                    !is_kept || film.played_s >= PERIOD_S || film.is_revoked,
+                    "{:?}",
+                    film.payment
+                );
+            }
+            if !(is_due || is_refunded || is_transferred || entry.is_revoked || entry.is_unknown) {
                 let rental = entry.find_rental(store)?;
                 assert!(*played_s >= PERIOD_S, "{payment:?} played {played_s} s as {rental:?}");
             }
@@ -600,4 +715,25 @@ fn showings_and_concurrent_instances_conserve_payments_and_seats_across_a_restor
         ticket_count += history.transact(|store| store.query_value::<u64>(sql, ())).unwrap();
     }
     assert!(ticket_count > 2 * seed_count, "the histories have only {ticket_count} tickets");
+}
+
+#[test]
+fn chapters_pay_for_one_film_and_their_refunds_end_it_across_a_restore() {
+    let seed_count = std::env::var("SEED_COUNT").map_or(12, |text| text.parse().unwrap());
+    // Films with a payment of their own, and wholly credited ones.
+    let mut film_counts = [0; 2];
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut history = History { offers: "chapters=1.80", ..History::new(seed) };
+        history.fixture.change_listing(change_offers(history.offers)).unwrap();
+        history.check_routers();
+        (0..70).for_each(|_| history.run_step_with_credits());
+        history = history.restore_backup(25, History::run_step_with_credits);
+        (0..70).for_each(|_| history.run_step_with_credits());
+        history.finish_and_check();
+        for film in history.ledger.iter().filter(|entry| entry.terms.credit.amount.0 > 0) {
+            film_counts[usize::from(film.payment.amount.0 == 0)] += 1;
+        }
+    }
+    assert!(film_counts.iter().all(|count| *count >= seed_count), "too few films: {film_counts:?}");
 }

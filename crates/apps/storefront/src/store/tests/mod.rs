@@ -4,6 +4,7 @@ mod audience;
 mod availability;
 mod backups;
 mod conservation;
+mod credit;
 mod databases;
 mod devices;
 mod discovery;

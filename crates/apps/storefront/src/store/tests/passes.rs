@@ -1,4 +1,4 @@
-//! Passes, and the credit for chapters.
+//! Passes.
 
 use blindcast_listing::{DetailChanges, PassTerms};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -41,13 +41,6 @@ impl Fixture {
             let read_access = |store: &Store| issue_access(store, viewer, id, Default::default());
             self.database.transact_at(now_s, read_access).unwrap().link.is_some()
         })
-    }
-
-    fn get_film_price(&self, now_s: u64) -> Option<u64> {
-        let read_price = |store: &Store| {
-            store.get_viewer_price(VIEWER, &store.get_title(TITLE_ID)?, &parse_offer("film").scope)
-        };
-        self.database.transact_at(now_s, read_price).unwrap().map(|price| price.0)
     }
 }
 
@@ -122,26 +115,6 @@ fn only_the_proposer_creates_vouchers_and_only_the_agreed_number() {
     assert_eq!(fixture.list_playable_films(VIEWER, START_S), [true; 3]);
 }
 
-#[test]
-fn paid_chapters_count_once_toward_the_film() {
-    let fixture = Fixture::new();
-    fixture.change_listing(change_offers("chapter:1=1 chapter:2=2.20")).unwrap();
-    let chapter = fixture.pay_offer("chapter:1");
-    assert_eq!(
-        [0, 29 * 86_400, 30 * 86_400].map(|now_s| fixture.get_film_price(now_s)),
-        [2500, 2500, 3500].map(Some)
-    );
-    let film = fixture.pay_offer("film");
-    assert_eq!((film.amount, fixture.get_film_price(2 * PERIOD_S)), (Amount(2500), Some(3500)));
-    fixture.transact(|store| store.refund_order(&film.order_id));
-    fixture.pay_offer("chapter:2");
-    assert_eq!(fixture.get_film_price(0), None, "no provider charges the remaining 0.30");
-    fixture.transact(|store| store.refund_payment(&chapter.order_id, Some(Amount(500)), None));
-    assert_eq!(fixture.get_film_price(0), Some(800));
-    fixture.transact(|store| store.refund_order(&chapter.order_id));
-    assert_eq!(fixture.get_film_price(0), Some(1300));
-}
-
 /// Sells the pass, refunds 6 EUR of it and deletes its first film. Returns that film's due refund.
 fn create_due_share() -> (Fixture, Payment) {
     let (fixture, id) = create_pass();
@@ -173,34 +146,6 @@ fn refund_event_of_a_share_without_an_amount_lowers_no_other_film() {
     fixture.transact(|store| store.refund_order(&due.order_id));
     assert_eq!(list_refunded_amounts(&fixture), ["3.33", "2.00", "2.01"]);
     assert_eq!(fixture.list_playable_films(VIEWER, START_S), [false, true, true]);
-}
-
-#[test]
-fn credit_returns_after_an_interruption_of_the_film_but_not_after_its_revocation() {
-    let create_fixture = |offers| {
-        let fixture = Fixture::new();
-        fixture.change_listing(change_offers(offers)).unwrap();
-        fixture.pay_offer("chapter:1");
-        match fixture.get_film_price(0) {
-            Some(_) => drop(fixture.pay_offer("film")),
-            None => fixture.claim_offer(50, VIEWER, "film", None).unwrap(),
-        }
-        fixture
-    };
-    let prices = ["chapter:1=1", "chapter:1=3.50"].map(|offers| {
-        let fixture = create_fixture(offers);
-        fixture.transact(|store| {
-            store.revoke_rental(TITLE_ID, store.list_title_rentals(TITLE_ID)?[0].id)
-        });
-        fixture.get_film_price(0)
-    });
-    // The chapter plays to its end, and the film that its credit has paid for does not.
-    let fixture = create_fixture("chapter:1=3.50");
-    fixture.record_check(PERIOD_S + 10, None);
-    fixture.record_check(PERIOD_S + 11, Some(false));
-    assert_eq!(fixture.get_film_price(PERIOD_S + 11), Some(3500));
-    fixture.record_check(2 * PERIOD_S, None);
-    assert_eq!((prices, fixture.get_film_price(2 * PERIOD_S)), ([Some(3500); 2], None));
 }
 
 fn create_sold_pass() -> Fixture {
@@ -282,41 +227,6 @@ fn refund_of_an_expired_share_waits_for_an_outage_of_reads_but_not_for_a_denial(
     assert_eq!(fixture.database.transact_at(now_s, is_sendable), Ok(false));
     fixture.record_check(now_s, Some(false));
     assert_eq!(fixture.database.transact_at(now_s, is_sendable), Ok(true));
-}
-
-#[test]
-fn checkout_loses_the_credit_of_a_refunded_chapter() {
-    let fixture = Fixture::new();
-    fixture.change_listing(change_offers("chapter:1=1")).unwrap();
-    let chapter = fixture.pay_offer("chapter:1");
-    let film = fixture.create_order("film").unwrap();
-    fixture.transact(|store| store.refund_order(&chapter.order_id));
-    fixture.transact(|store| store.settle_order(&film));
-    assert!(
-        fixture.get_access(0).link.is_none(),
-        "a refunded chapter has lowered the film's price"
-    );
-    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
-    assert_eq!(fixture.get_film_price(0), Some(3500));
-}
-
-#[test]
-fn checkout_keeps_a_credit_that_expires_but_not_one_that_is_partly_refunded() {
-    for is_refunded in [false, true] {
-        let (fixture, now_s) = (Fixture::new(), 30 * 86_400);
-        fixture.change_listing(change_offers("chapter:1=1")).unwrap();
-        let chapter = fixture.pay_offer("chapter:1");
-        let create_order = |store: &Store| store.create_order(VIEWER, &parse_offer("film"));
-        let film = fixture.database.transact_at(now_s - 1, create_order).unwrap();
-        assert_eq!(film.amount, Amount(2500));
-        if is_refunded {
-            fixture
-                .transact(|store| store.refund_payment(&chapter.order_id, Some(Amount(500)), None));
-        }
-        fixture.database.transact_at(now_s, |store| store.settle_order(&film)).unwrap();
-        assert_eq!(fixture.get_access(now_s).link.is_none(), is_refunded);
-        assert_eq!(fixture.list_refund_reasons().len(), usize::from(is_refunded));
-    }
 }
 
 /// A pass's payment in the provider's ledger.
