@@ -52,3 +52,13 @@ Not covered: DTLS, ICE and WebSocket framing, which are libraries', and sequence
   [its entry](bugs/subtitle-with-nul-refused-later.md).
 
 Not covered: sequences of messages into a tab, signed owner requests in a sequence, invitation links and the storefront's requests.
+
+## Wire version 4
+
+`fuzz/run 120` ran 22 targets. New are the range endpoint's requests and responses (3,714 and 4,224 edges), the segment layout (318), edge tokens, and
+an owner's requests to a storefront (2,742), whose listing is then stored and published again.
+
+That last target found the one bug. Only the parser of a price's text had the limit of 12 digits, which keeps the statement's sums within a database
+integer, so a member's own program could publish any price. Listings and passes now share one check.
+
+Not covered: HTTP and STUN framing, which are libraries', and viewers' requests to the storefront.

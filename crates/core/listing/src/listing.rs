@@ -199,7 +199,7 @@ impl Listing {
             format!("the credits are longer than {MAX_DESCRIPTION_LENGTH} characters"),
         )?;
         check_sites(&self.embed_sites)?;
-        let decimal_count = get_decimal_count(&self.currency)?;
+        get_decimal_count(&self.currency)?;
         check(
             (1..=MAX_RENTAL_PERIOD_S).contains(&self.rental_period_s),
             "the rental period must be between 1 second and 100 years".into(),
@@ -226,14 +226,7 @@ impl Listing {
         )?;
         for offer in &self.offers {
             offer.scope.select_grant(metadata).map_err(|error| error.to_string())?;
-            if let Some(price) =
-                offer.price.filter(|price| price.to_minor_units(decimal_count).is_none())
-            {
-                let (price, currency) = (price.format_price(&self.currency), &self.currency);
-                return Err(format!(
-                    "invalid price {price}: {currency} has {decimal_count} decimals"
-                ));
-            }
+            offer.price.map_or(Ok(()), |price| price.check_price(&self.currency))?;
         }
         Ok(())
     }

@@ -37,6 +37,19 @@ impl Amount {
         self.0.is_multiple_of(divisor).then_some(self.0 / divisor)
     }
 
+    /// Checks a price from a request, which need not come from [`Self::from_str`].
+    pub(crate) fn check_price(self, currency: &str) -> Result<(), String> {
+        let (decimal_count, price) = (get_decimal_count(currency)?, self.format_price(currency));
+        let limit = Self(10_u64.pow(MAX_DIGIT_COUNT as u32));
+        if self >= limit {
+            let limit = limit.format_price(currency);
+            return Err(format!("invalid price {price}: expected less than {limit}"));
+        }
+        (self.to_minor_units(decimal_count).map(drop)).ok_or_else(|| {
+            format!("invalid price {price}: {currency} has {decimal_count} decimals")
+        })
+    }
+
     /// Formats the number with the decimals of `currency`. It adds decimals instead of rounding.
     pub fn format_number(self, currency: &str) -> String {
         let decimal_count = (get_decimal_count(currency).unwrap_or(2)..DECIMAL_COUNT)
@@ -77,6 +90,13 @@ mod tests {
         for text in ["", "3,50", "1.2345", "-1", "+1", ".5", "1e3", "1.2.3", "99999999999"] {
             assert!(text.parse::<Amount>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn refuses_prices_that_no_text_can_express() {
+        assert_eq!("999999999.99".parse::<Amount>().unwrap().check_price("EUR"), Ok(()));
+        let error = Amount(1_000_000_000_000).check_price("EUR").unwrap_err();
+        assert!(error.ends_with("expected less than 1000000000.00 EUR"), "{error}");
     }
 
     #[test]

@@ -2,11 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    listing::MAX_TIME_S,
-    money::{Amount, get_decimal_count},
-    request::MAX_VOUCHER_COUNT,
-};
+use crate::{listing::MAX_TIME_S, money::Amount, request::MAX_VOUCHER_COUNT};
 
 /// The terms to which each owner consents. They never change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,11 +21,7 @@ pub struct PassTerms {
 impl PassTerms {
     pub fn validate(&self, now_s: u64) -> Result<(), String> {
         let Self { price, currency, starts_at, ends_at, voucher_count, .. } = self;
-        let decimal_count = get_decimal_count(currency)?;
-        if price.to_minor_units(decimal_count).is_none() {
-            let price = price.format_price(currency);
-            return Err(format!("invalid price {price}: {currency} has {decimal_count} decimals"));
-        }
+        price.check_price(currency)?;
         if !(now_s.max(*starts_at) + 1..MAX_TIME_S).contains(ends_at) {
             return Err(
                 "a pass must end after its start, in the future and before the year 9000".into()
