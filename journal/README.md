@@ -138,6 +138,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Where a viewer's time goes in the storefront](storefront-load.md)
 - [Showings, seats and rentals that wait](showings.md)
 - [What a record of the storefront under faults showed](storefront-faults.md)
+- [No refund rests on a restored backup](restore-and-refunds.md)
 - [Outages without a leader](observed-outages.md)
 - [Filters, trailers and invitations to volunteer](discovery.md)
 - [Passes, and credit for chapters](passes.md)

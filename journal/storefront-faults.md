@@ -45,6 +45,7 @@ run applies the refused events. After 15 minutes sales resume anyway, because on
 
 One gap remains, and was not provoked. Sessions return in the order of their creation. A lost payment that had found no seat, and whose refund was not sent yet,
 can thus take the seat of a later session. That ticket is then refunded. Lost holds and lost voucher tickets do not return either.
+[A later change](restore-and-refunds.md) closed that gap, and removed the 15 minutes.
 
 The script first required lost rentals to return within 25 s. The manual promises no time, and faults interrupt the reconciliation, so it now
 requires that each returns by the end and stays from then on.

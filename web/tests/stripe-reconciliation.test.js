@@ -243,6 +243,34 @@ test("a rental is extended by the storefront's downtime", async () => {
   await waitUntil("the rental is extended", isExtended);
 });
 
+test("a lost ticket keeps its seat against earlier checkouts that had none", async () => {
+  const directory = await mkdtemp(join(cluster.directory, "film-"));
+  const path = await generateFilm(directory, { chapterDurationS: 3 });
+  const id = (await cluster.runCommand("upload", path)).title_id;
+  const start = new Date(Date.now() + 3600_000).toISOString().slice(0, 16);
+  const showing = [`--showing=${start}`, "--time-zone=UTC", "--seats=11"];
+  await cluster.runCommand("publish", id, "--offer=film=500", "--currency=JPY", ...showing);
+  const restoreBackup = await createBackup();
+  // One address holds ten seats, so the last three checkouts compete for one.
+  const [viewers, sessions] = [Array.from({ length: 13 }, () => createViewer(id)), []];
+  for (const viewer of viewers) {
+    sessions.push(await viewer.submitPayment());
+  }
+  const [undelivered, refused] = sessions.slice(10, 12);
+  stripe.isDown = true;
+  for (const session of [...sessions.slice(0, 10), sessions[12], refused]) {
+    assert.equal(await stripe.sendEvent(COMPLETED, session), 204);
+  }
+  process.kill(cluster.storefront.pid, "SIGSTOP");
+  stripe.isDown = false;
+
+  await restoreBackup();
+  const listRefunded = () => sessions.filter((session) => stripe.sumRefunds(session) > 0);
+  await waitUntil("two payments are refunded", () => listRefunded().length === 2);
+  assert.deepEqual(listRefunded(), [undelivered, refused]);
+  assert.ok((await viewers[12].fetchAccess()).waiting_room);
+});
+
 test("a failed refund is repeated if a restore has lost its revision or title", async () => {
   const restoreBackup = await createBackup();
   await cluster.runCommand("edit", titleId, "--name=Renamed");

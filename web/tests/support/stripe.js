@@ -37,6 +37,8 @@ export class StripeMock {
   /** Whether new sessions belong to live mode. */
   isLive = true;
   isDown = false;
+  /** The sessions whose payments the storefront has acknowledged. */
+  #deliveredIds = new Set();
 
   static async start(cluster) {
     const mock = new StripeMock();
@@ -109,12 +111,21 @@ export class StripeMock {
         return listObjects(this.refunds, form);
       case "GET /v1/events":
         return listObjects(
-          this.events.filter(({ type }) => type === form.type),
+          form.delivery_success === "false"
+            ? this.#listUndeliveredEvents()
+            : this.events.filter(({ type }) => type === form.type),
           form,
         );
       default:
         throw new Error(`unknown request ${method} ${url}`);
     }
+  }
+
+  #listUndeliveredEvents() {
+    return this.sessions
+      .filter(({ id, payment_status: status }) => status === "paid" && !this.#deliveredIds.has(id))
+      .map((object) => ({ id: `evt_${object.id}`, created: object.submittedAt, data: { object } }))
+      .sort((first, second) => first.created - second.created);
   }
 
   #requestRefund(form, key) {
@@ -176,7 +187,11 @@ export class StripeMock {
     const signature = createHmac("sha256", secret).update(`${timestamp}.${body}`).digest("hex");
     const headers = { "Stripe-Signature": `t=${timestamp},v1=00,v1=${signature}` };
     const url = new URL("api/webhooks/stripe", this.storefrontUrl);
-    return (await fetch(url, { method: "POST", headers, body })).status;
+    const response = await fetch(url, { method: "POST", headers, body });
+    if (response.ok && object.payment_status === "paid") {
+      this.#deliveredIds.add(object.id);
+    }
+    return response.status;
   }
 
   /** Returns the sum of a session's refunds that have not failed. */

@@ -261,11 +261,10 @@ async fn announce_showings(
     result
 }
 
-/// Asks the routers about the showings that wait for their answer after a restore.
-async fn confirm_showings(storefront: &Storefront) -> ApiResult<()> {
-    let showings = storefront.database.read_rows(|store| store.list_current_showings()).await?;
-    let unconfirmed = showings.iter().filter(|showing| showing.is_unconfirmed);
-    check_titles(storefront, Vec::from_iter(unconfirmed.map(|showing| showing.title_id))).await
+/// Asks the routers about the titles whose showings or refunds wait for their answer after a restore.
+async fn confirm_titles(storefront: &Storefront) -> ApiResult<()> {
+    let title_ids = storefront.database.read_rows(|store| store.list_unconfirmed_titles()).await?;
+    check_titles(storefront, title_ids).await
 }
 
 async fn is_recovering_payments(storefront: &Storefront) -> bool {
@@ -323,7 +322,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             &mut announced
         )
         .await),
-        repeat_job("confirmation", JOB_INTERVAL, async || confirm_showings(&storefront).await),
+        repeat_job("confirmation", JOB_INTERVAL, async || confirm_titles(&storefront).await),
         repeat_job("release", JOB_INTERVAL, async || {
             storefront.releases.discard_obsolete_entries(database).await
         }),

@@ -63,7 +63,7 @@ impl Storefront {
                 checkout => checkout?,
             };
             if checkout.state != SessionState::Abandoned {
-                self.apply_checkout(stripe, checkout).await?;
+                self.apply_checkout(stripe, checkout, None).await?;
                 return Err(Conflict::PaymentSubmitted.into());
             }
         }
@@ -71,26 +71,37 @@ impl Storefront {
     }
 
     /// Asks the routers first, so that a payment for a deleted title starts no rental.
+    /// See [`Store::settle_payment`] for `recovery_id`.
     pub(crate) async fn settle_payment(
         &self,
         payment: Payment,
         checkout: Option<Checkout>,
+        recovery_id: Option<u64>,
     ) -> ApiResult<()> {
         let order_id = payment.order_id.clone();
-        let title_id =
-            self.database.read_rows(move |store| store.get_order_title(&order_id)).await?;
-        self.check_title(title_id, Duration::ZERO).await?;
+        let title_ids =
+            self.database.read_rows(move |store| store.list_settlement_titles(&order_id));
+        for title_id in title_ids.await? {
+            self.check_title(title_id, Duration::ZERO).await?;
+        }
         let settle_order = self.database.transact(move |store| {
             let Some(Checkout { state: SessionState::Paid { payment_intent }, changed_at, .. }) =
                 &checkout
             else {
-                return store.settle_order(&payment);
+                // Only Stripe's payments are replayed.
+                return store.settle_payment(&payment, recovery_id).map(|_| None);
             };
             store.set_provider_ids(&payment.order_id, None, Some(payment_intent))?;
-            store.settle_order(&payment)?;
-            store.set_payment_time(&payment.order_id, changed_at.unwrap_or(store.now_s))
+            let marker = store.settle_payment(&payment, recovery_id)?;
+            store.set_payment_time(&payment.order_id, changed_at.unwrap_or(store.now_s))?;
+            Ok(marker)
         });
-        settle_order.await
+        let Some((title_id, marker)) = settle_order.await? else { return Ok(()) };
+        match self.send_revocation(title_id, marker).await {
+            // A title that the routers refuse sells no seat.
+            Err(ApiError::Withdrawn(_)) => Ok(()),
+            result => result,
+        }
     }
 }
 

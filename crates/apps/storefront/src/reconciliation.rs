@@ -1,12 +1,15 @@
 //! Keeps the orders equal to Stripe's records, whichever events were lost or repeated.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindcast_format::TitleId;
 use blindcast_listing::Amount;
 
 use crate::{
     error::{ApiError, ApiResult},
     payments::record_session,
     state::Storefront,
-    store::{Store, get_paid_order_id},
+    store::{Order, Store, get_paid_order_id},
     stripe::{Checkout, OrderEvent, SessionState, Stripe, StripeRefund},
 };
 
@@ -34,10 +37,7 @@ impl Storefront {
         event: OrderEvent,
     ) -> ApiResult<()> {
         match event {
-            OrderEvent::Checkout(checkout) => {
-                self.check_seat_recovery(&checkout).await?;
-                self.apply_checkout(stripe, *checkout).await
-            }
+            OrderEvent::Checkout(checkout) => self.apply_checkout(stripe, *checkout, None).await,
             OrderEvent::Refunds { payment_intent, order_id } => {
                 let intent = payment_intent.clone();
                 let find_order = self.database.transact(move |store| match &order_id {
@@ -50,7 +50,7 @@ impl Storefront {
                 // A restore may have lost the order, whose terms the session has.
                 match stripe.find_checkout(&payment_intent).await? {
                     Some(checkout) if checkout.origin.is_some() => {
-                        self.apply_checkout(stripe, checkout).await
+                        self.apply_checkout(stripe, checkout, None).await
                     }
                     _ => Ok(()),
                 }
@@ -58,22 +58,13 @@ impl Storefront {
         }
     }
 
-    /// Refuses the event of a ticket that could take the seat of a lost one. The reconciliation that
-    /// follows the recovery applies its session.
-    async fn check_seat_recovery(&self, checkout: &Checkout) -> ApiResult<()> {
-        let ticket = checkout.origin.as_ref().filter(|(_, terms)| terms.showing_id.is_some());
-        let Some(title_id) = ticket.map(|(_, terms)| terms.offer.title_id) else { return Ok(()) };
-        let check = self.database.read_rows(move |store| {
-            store.find_title(title_id)?.map_or(Ok(()), |title| store.check_seat_recovery(&title))
-        });
-        check.await
-    }
-
     /// Brings an order to the state of its session, and recreates it if a restore has lost it.
+    /// See [`Store::settle_payment`] for `recovery_id`.
     pub(crate) async fn apply_checkout(
         &self,
         stripe: &Stripe,
         checkout: Checkout,
+        recovery_id: Option<u64>,
     ) -> ApiResult<()> {
         let Checkout { session_id, payment, state, is_test, origin, .. } = checkout.clone();
         let find_order = self.database.transact(move |store| {
@@ -125,7 +116,8 @@ impl Storefront {
                     None => self.estimate_payment_time(stripe, &checkout.session_id).await?,
                     time_s => time_s,
                 };
-                self.settle_payment(payment, Some(Checkout { changed_at, ..checkout })).await
+                self.settle_payment(payment, Some(Checkout { changed_at, ..checkout }), recovery_id)
+                    .await
             }
         }
     }
@@ -221,55 +213,116 @@ impl Storefront {
         Ok(())
     }
 
-    /// Applies what has happened at Stripe since the last reconciliation, which includes the
-    /// failures of older refunds.
-    pub(crate) async fn reconcile_payments(&self) -> ApiResult<()> {
-        let Some(stripe) = &self.stripe else {
-            // After a change to another provider, statements do not wait for Stripe.
-            if self.checkout_url.is_some() {
-                self.database.transact(|store| store.set_reconciliation_time(None)).await?;
-            }
-            return Ok(());
-        };
-        let database = &self.database;
-        let end_s = database.transact(|store| Ok(store.now_s)).await?;
-        let mut result = Ok(());
-        for order in database.transact(|store| store.list_stripe_orders()).await? {
-            let update_order = async {
-                match order.session_id.as_deref() {
-                    Some(id) if order.is_test == stripe.is_test => {
-                        match stripe.fetch_checkout(id).await {
-                            // The order stays listed, so the key of its account can still settle it.
-                            Err(ApiError::ProviderObjectMissing(_)) => {
-                                tracing::error!(
-                                    order_id = order.payment.order_id,
-                                    session_id = id,
-                                    "the Stripe account lacks the session of an unpaid order: \
-                                     look for a payment in the account that created it"
-                                );
-                                Ok(())
-                            }
-                            checkout => self.apply_checkout(stripe, checkout?).await,
-                        }
-                    }
-                    _ if order.is_test => self.cancel_payment(order).await,
-                    _ => Ok(()),
-                }
-            };
-            result = result.and(update_order.await);
+    /// Applies each of `checkouts`, which come with their titles, and ends the `recoveries` of seats
+    /// whose sessions have all been applied.
+    async fn replay_checkouts(
+        &self,
+        stripe: &Stripe,
+        mut checkouts: Vec<(Option<TitleId>, Checkout)>,
+        recoveries: BTreeMap<TitleId, u64>,
+        mut failed_ids: BTreeSet<TitleId>,
+        start_s: u64,
+    ) -> ApiResult<()> {
+        if !recoveries.is_empty() {
+            // Abandoned sessions release their seats first. An acknowledged payment has had a seat
+            // unless it has a marker, and the other payments get those that remain.
+            let late_ids = stripe.list_unacknowledged_sessions(start_s).await?;
+            let ranks = BTreeMap::from_iter(late_ids.into_iter().zip(0..));
+            checkouts.sort_by_key(|(title_id, checkout)| {
+                let is_ticket = title_id.is_some_and(|id| recoveries.contains_key(&id));
+                let is_paid = matches!(checkout.state, SessionState::Paid { .. });
+                (!is_ticket, is_ticket.then(|| (is_paid, ranks.get(&checkout.session_id))))
+            });
         }
-        let start_s = database.transact(|store| store.get_reconciliation_time()).await?;
-        let start_s = start_s.saturating_sub(LIST_OVERLAP_S);
-        for checkout in stripe.list_checkouts(start_s).await? {
+        let mut result = Ok(());
+        for (title_id, checkout) in checkouts {
+            let recovery_id = title_id.and_then(|id| recoveries.get(&id).copied());
+            // A later payment could take the seat of the one that has failed.
+            if recovery_id.is_some() && title_id.is_some_and(|id| failed_ids.contains(&id)) {
+                continue;
+            }
             let order_id = checkout.payment.order_id.clone();
-            match self.apply_checkout(stripe, checkout).await {
+            match self.apply_checkout(stripe, checkout, recovery_id).await {
+                Ok(()) => {}
                 Err(ApiError::NotFound(_)) => tracing::error!(
                     order_id,
                     "Stripe lists a payment with an unknown order and no terms: refund it by hand"
                 ),
-                outcome => result = result.and(outcome),
+                error => {
+                    failed_ids.extend(title_id);
+                    result = result.and(error);
+                }
             }
         }
+        let mut recovered = recoveries;
+        recovered.retain(|id, _| !failed_ids.contains(id));
+        result.and(self.database.transact(move |store| store.end_seat_recoveries(&recovered)).await)
+    }
+
+    /// Returns the session of an unpaid order, unless the API key cannot see it.
+    async fn fetch_order_checkout(
+        &self,
+        stripe: &Stripe,
+        order: Order,
+    ) -> ApiResult<Option<Checkout>> {
+        match order.session_id.as_deref() {
+            Some(id) if order.is_test == stripe.is_test => match stripe.fetch_checkout(id).await {
+                // The order stays listed, so the key of its account can still settle it.
+                Err(ApiError::ProviderObjectMissing(_)) => {
+                    tracing::error!(
+                        order_id = order.payment.order_id,
+                        session_id = id,
+                        "the Stripe account lacks the session of an unpaid order: \
+                         look for a payment in the account that created it"
+                    );
+                    Ok(None)
+                }
+                checkout => checkout.map(Some),
+            },
+            _ if order.is_test => self.cancel_payment(order).await.map(|()| None),
+            _ => Ok(None),
+        }
+    }
+
+    /// Applies what has happened at Stripe since the last reconciliation, which includes the
+    /// failures of older refunds.
+    pub(crate) async fn reconcile_payments(&self) -> ApiResult<()> {
+        let database = &self.database;
+        let recoveries = database.read_rows(|store| store.list_seat_recoveries()).await?;
+        let Some(stripe) = &self.stripe else {
+            // After a change to another provider, neither statements nor seats wait for Stripe.
+            if self.checkout_url.is_some() {
+                database.transact(|store| store.set_reconciliation_time(None)).await?;
+            }
+            return database.transact(move |store| store.end_seat_recoveries(&recoveries)).await;
+        };
+        let end_s = database.transact(|store| Ok(store.now_s)).await?;
+        let (mut result, mut checkouts, mut failed_ids) = (Ok(()), Vec::new(), BTreeSet::new());
+        for order in database.transact(|store| store.list_stripe_orders()).await? {
+            let title_id = order.offer.title_id;
+            match self.fetch_order_checkout(stripe, order).await {
+                Ok(checkout) => {
+                    checkouts.extend(checkout.map(|checkout| (Some(title_id), checkout)))
+                }
+                Err(error) => {
+                    failed_ids.insert(title_id);
+                    result = result.and(Err(error));
+                }
+            }
+        }
+        let start_s = database.transact(|store| store.get_reconciliation_time()).await?;
+        let start_s = start_s.saturating_sub(LIST_OVERLAP_S);
+        match stripe.list_checkouts(start_s).await {
+            Ok(listed) => checkouts.extend(listed.into_iter().map(|checkout| {
+                (checkout.origin.as_ref().map(|(_, terms)| terms.offer.title_id), checkout)
+            })),
+            Err(error) => {
+                failed_ids.extend(recoveries.keys());
+                result = result.and(Err(error));
+            }
+        }
+        result = result
+            .and(self.replay_checkouts(stripe, checkouts, recoveries, failed_ids, start_s).await);
         let list_start = start_s.saturating_sub(REFUND_FAILURE_PERIOD_S).to_string();
         for refund in stripe.list_refunds(("created[gte]", &list_start)).await? {
             let is_known = refund.created < start_s && refund.to_refund().is_some();

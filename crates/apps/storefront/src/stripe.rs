@@ -142,6 +142,7 @@ fn parse_origin(metadata: &Value) -> Option<(String, OrderTerms)> {
         root: get_text("root")?.into(),
         rental_period_s: get_text("period_s")?.parse().ok()?,
         showing_id: get_text("showing").and_then(|text| text.parse().ok()),
+        seat_count: get_text("seats").and_then(|text| text.parse().ok()),
         pass_id: get_text("pass").map(Into::into),
         credit,
     };
@@ -318,10 +319,13 @@ impl Stripe {
         ];
         let showing_id = terms.showing_id.map(|id| id.to_string());
         let showing = showing_id.as_deref().map(|id| ("metadata[blindcast_showing]", id));
+        let seat_count = terms.seat_count.map(|count| count.to_string());
+        let seats = seat_count.as_deref().map(|count| ("metadata[blindcast_seats]", count));
         let pass = terms.pass_id.as_deref().map(|id| ("metadata[blindcast_pass]", id));
         let credit = encode_credit(&terms.credit);
         let credit = credit.iter().map(|(name, value)| (&**name, &**value));
-        let form = Vec::from_iter(form.into_iter().chain(showing).chain(pass).chain(credit));
+        let form =
+            Vec::from_iter(form.into_iter().chain(showing).chain(seats).chain(pass).chain(credit));
         self.send_request(self.create_post("checkout/sessions").form(&form)).await
     }
 
@@ -362,6 +366,25 @@ impl Stripe {
         let events = self.list_objects("events", &filters).await?;
         let event = events.iter().find(|event| event["data"]["object"]["id"] == session_id);
         Ok(event.and_then(|event| event["created"].as_u64()))
+    }
+
+    /// Returns the IDs of the sessions with a payment since `start_s` whose event a webhook endpoint
+    /// has not acknowledged, earliest payment first.
+    pub(crate) async fn list_unacknowledged_sessions(
+        &self,
+        start_s: u64,
+    ) -> ApiResult<Vec<String>> {
+        let filters = [
+            ("types[]", "checkout.session.completed"),
+            ("types[]", "checkout.session.async_payment_succeeded"),
+            ("delivery_success", "false"),
+            ("created[gte]", &*start_s.to_string()),
+        ];
+        let events = self.list_objects("events", &filters).await?;
+        let checkouts =
+            events.iter().rev().filter_map(|event| parse_session(&event["data"]["object"]));
+        let paid = checkouts.filter(|checkout| matches!(checkout.state, SessionState::Paid { .. }));
+        Ok(paid.map(|checkout| checkout.session_id).collect())
     }
 
     /// Makes an open session unpayable.

@@ -175,7 +175,9 @@ pub(super) async fn handle_event(
         Event::Succeeded { order, amount, currency } => {
             let amount = amount.parse().map_err(ApiError::Invalid)?;
             check_currency(&currency)?;
-            storefront.settle_payment(Payment { order_id: order, amount, currency }, None).await?;
+            storefront
+                .settle_payment(Payment { order_id: order, amount, currency }, None, None)
+                .await?;
         }
         Event::Refunded { order, amount, currency } => {
             let amount = amount.map(|text| text.parse()).transpose().map_err(ApiError::Invalid)?;

@@ -45,7 +45,9 @@ impl Store<'_> {
             OR EXISTS (SELECT 1 FROM rentals
                 WHERE title_id = ?1 AND revision_id = revisions.id AND NOT is_revoked
                 AND expires_at > iif(denial IS NULL, min(available_at, ?3), ?3))
-            OR EXISTS (SELECT 1 FROM orders WHERE title_id = ?1 AND revision_id = revisions.id AND paid_at IS NULL))
+            OR EXISTS (SELECT 1 FROM orders WHERE title_id = ?1 AND revision_id = revisions.id AND paid_at IS NULL)
+            OR is_unconfirmed AND EXISTS (SELECT 1 FROM orders WHERE title_id = ?1 AND revision_id = revisions.id
+                AND refund_reason IS NOT NULL AND refunded_at IS NULL))
             ORDER BY id";
         let parameters = (id.to_string(), self.get_title(id)?.revision_id, self.now_s);
         self.query_rows(sql, parameters, |row| row.get(0))
@@ -85,14 +87,20 @@ impl Store<'_> {
         denial: Option<&TitleDenial>,
         question_s: u64,
     ) -> ApiResult<()> {
+        let sql = "UPDATE revisions SET is_unconfirmed = FALSE WHERE id = ?";
+        if self.is_revision_unconfirmed(revision_id)? {
+            self.execute(sql, [revision_id])?;
+        }
         let scopes = denial.and_then(|denial| denial.scopes.as_ref());
         let denial = denial.filter(|_| scopes.is_none());
         if denial.is_none() {
             self.set_lost_scopes(id, revision_id, scopes.unwrap_or(&BTreeSet::new()))?;
         }
         // A title with a final denial has no markers to wait for, and must stay publishable.
-        if denial.is_none_or(|denial| denial.is_final)
-            && revision_id == self.get_title(id)?.revision_id
+        // Any revision that the routers do not refuse has brought the title's markers.
+        if denial.is_none_or(|denial| denial.reason == DATA_LOSS_REASON)
+            || denial.is_some_and(|denial| denial.is_final)
+                && revision_id == self.get_title(id)?.revision_id
         {
             self.confirm_showings(id)?;
         }
@@ -202,7 +210,7 @@ impl Store<'_> {
     }
 
     /// A `scope` of `None` selects the loss of the whole revision.
-    fn get_loss_start(
+    pub(super) fn get_loss_start(
         &self,
         revision_id: RevisionId,
         scope: Option<&str>,

@@ -22,6 +22,7 @@ mod restoration;
 mod revocations;
 mod search;
 mod seats;
+mod settlement;
 mod shares;
 mod showing_markers;
 mod showings;

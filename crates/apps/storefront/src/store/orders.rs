@@ -71,6 +71,8 @@ pub(crate) struct OrderTerms {
     pub(crate) rental_period_s: u64,
     /// The showing for which it is a ticket.
     pub(crate) showing_id: Option<u64>,
+    /// That showing's limit.
+    pub(crate) seat_count: Option<u32>,
     pub(crate) pass_id: Option<String>,
     pub(crate) credit: Credit,
 }
@@ -153,6 +155,7 @@ impl Store<'_> {
             root: self.get_revision(title.revision_id)?.issuer.header.get_root().to_string(),
             rental_period_s: title.listing.rental_period_s,
             showing_id: title.showing.as_ref().map(|showing| showing.id),
+            seat_count: title.showing.as_ref().and_then(|showing| showing.seat_count),
             pass_id: None,
             credit,
         };
@@ -201,8 +204,11 @@ impl Store<'_> {
         };
         // Tickets have moved to each later revision.
         let title = self.get_title(terms.offer.title_id)?;
-        let is_ticket = title.showing.is_some_and(|showing| Some(showing.id) == terms.showing_id)
-            && terms.offer.scope == Scope::Film;
+        let showing = title.showing.filter(|showing| Some(showing.id) == terms.showing_id);
+        showing
+            .iter()
+            .try_for_each(|showing| self.recover_seat_count(showing, terms.seat_count))?;
+        let is_ticket = showing.is_some() && terms.offer.scope == Scope::Film;
         self.insert_order(terms, if is_ticket { title.revision_id } else { revision_id }, payment)
             .map(|()| true)
     }

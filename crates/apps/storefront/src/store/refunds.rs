@@ -292,16 +292,17 @@ impl Store<'_> {
     /// A running rental is usable again if its title returns, so its refund waits for that. One that
     /// has not started waits for the length of its period, as if it had started with the loss.
     /// A resumable rental that has expired waits for the end of an outage, but not of a denial.
+    /// After a restore, the refund of any rental that is not revoked waits for the routers' answer.
     pub(crate) fn is_refund_sendable(&self, order_id: &str) -> ApiResult<bool> {
         let is_due = format_due_refund_sql("?2");
         let sql = format!(
             "SELECT count(*) > 0 FROM orders JOIN revisions ON revisions.id = orders.revision_id
             LEFT JOIN rentals ON rentals.id = rental_id
             WHERE orders.id = ?1 AND {is_due}
-            AND (rental_id IS NULL OR is_revoked OR expires_at <= ?2
+            AND (rental_id IS NULL OR is_revoked OR (is_deleted OR NOT is_unconfirmed) AND (expires_at <= ?2
                     AND NOT ({IS_RESUMABLE_SQL} AND denial IS NULL AND revisions.denied_at IS NOT NULL)
                 OR is_denial_final OR max(({LOSS_START_SQL}), rentals.created_at)
-                    + iif(is_waiting AND expires_at - starts_at < ?3, expires_at - starts_at, ?3) <= ?2)"
+                    + iif(is_waiting AND expires_at - starts_at < ?3, expires_at - starts_at, ?3) <= ?2))"
         );
         let parameters = (order_id, self.now_s, MAX_REFUND_DELAY_S);
         self.query_value(&sql, parameters)

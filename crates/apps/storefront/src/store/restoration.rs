@@ -12,10 +12,6 @@ use crate::{
 pub(crate) const CREATE_BACKUP_TIME_SQL: &str =
     "CREATE TABLE IF NOT EXISTS backup_time (time_s INTEGER NOT NULL)";
 
-/// Seconds after a restore for which seats wait for Stripe's records. A reconciliation that keeps
-/// failing must not stop their sale for good.
-pub(super) const MAX_RECOVERY_DURATION_S: u64 = 15 * 60;
-
 /// Unix times between which the storefront's changes were lost.
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub(crate) struct LostInterval {
@@ -67,6 +63,8 @@ impl Store<'_> {
         self.mark_unconfirmed_showings(self.get_latest_change_time()?)?;
         let common_s = self.restore_compensations(file, start_s, is_live)?;
         self.recover_moves()?;
+        self.start_seat_recovery()?;
+        self.execute("UPDATE revisions SET is_unconfirmed = TRUE", ())?;
         if is_repeated && backup_at.is_none() {
             // The earlier release may have made changes after those that were lost.
             start_s = common_s;
@@ -95,15 +93,12 @@ impl Store<'_> {
         })
     }
 
-    /// Returns whether Stripe may have payments that a recent restore has lost.
+    /// Returns whether Stripe may have payments that a restore has lost.
     pub(crate) fn is_recovering_payments(&self) -> ApiResult<bool> {
-        let sql = "SELECT max(end_at) FROM lost_intervals";
-        match self.query_value::<Option<u64>>(sql, ())? {
-            Some(end_s) if self.now_s < end_s + MAX_RECOVERY_DURATION_S => {
-                Ok(self.find_reconciliation_time()?.is_some_and(|time_s| time_s <= end_s))
-            }
-            _ => Ok(false),
-        }
+        let sql =
+            "SELECT coalesce(reconciled_at <= (SELECT max(end_at) FROM lost_intervals), FALSE)
+            OR EXISTS (SELECT 1 FROM showings WHERE recovery_id IS NOT NULL) FROM clock";
+        self.query_value(sql, ())
     }
 
     /// Returns whether a restore has lost changes of a later calendar month than that of `time_s`.

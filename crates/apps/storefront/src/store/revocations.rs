@@ -14,7 +14,7 @@ use crate::error::{ApiError, ApiResult};
 
 /// Returns the ID that is revoked together with `id` if the rental ends with a refund or a voucher
 /// due, so that a merge never ends it without that. The function is its own inverse.
-fn get_refund_marker(id: RentalId) -> RentalId {
+pub(super) fn get_refund_marker(id: RentalId) -> RentalId {
     RentalId(id.0.map(|byte| !byte))
 }
 

@@ -1,11 +1,12 @@
 //! The seats of a showing with a limit. Each is a row, so none is sold twice, and concurrent
 //! purchases of different seats do not conflict.
 
-use std::net::IpAddr;
+use std::{collections::BTreeMap, net::IpAddr};
 
+use blindcast_format::TitleId;
 use blindcast_listing::{MAX_SEAT_COUNT, Scope};
 
-use super::{showings::Showing, titles::StoredTitle, transaction::Store};
+use super::{showings::Showing, titles::StoredTitle, transaction::Store, values::parse_column};
 use crate::error::{ApiError, ApiResult, Conflict};
 
 pub(super) const HOLD_DURATION_S: u64 = 30 * 60;
@@ -87,10 +88,45 @@ impl Store<'_> {
         showing.map_or(Ok(None), |showing| self.find_seat(showing, order_id))
     }
 
+    /// Marks the unconfirmed showings whose lost tickets Stripe can return.
+    pub(super) fn start_seat_recovery(&self) -> ApiResult<()> {
+        let sql = "UPDATE showings SET recovery_id = restoration_id FROM clock WHERE seat_count IS NOT NULL
+            AND (is_unconfirmed OR recovery_id IS NOT NULL) AND reconciled_at IS NOT NULL";
+        self.execute(sql, ()).map(drop)
+    }
+
+    /// Returns the `recovery_id` of each title whose seats wait for lost tickets.
+    pub(crate) fn list_seat_recoveries(&self) -> ApiResult<BTreeMap<TitleId, u64>> {
+        let sql = "SELECT title_id, recovery_id FROM showings WHERE recovery_id IS NOT NULL";
+        let rows =
+            self.query_rows(sql, (), |row| Ok((parse_column(row, "title_id")?, row.get(1)?)));
+        rows.map(BTreeMap::from_iter)
+    }
+
+    /// Does nothing to a recovery that a later restore has started.
+    pub(crate) fn end_seat_recoveries(&self, ids: &BTreeMap<TitleId, u64>) -> ApiResult<()> {
+        let sql = "UPDATE showings SET recovery_id = NULL WHERE title_id = ? AND recovery_id = ?";
+        ids.iter()
+            .try_for_each(|(title_id, id)| self.execute(sql, (title_id.to_string(), *id)).map(drop))
+    }
+
+    /// Raises the limit of a recovering showing to `seat_count`, which a lost checkout has seen.
+    pub(super) fn recover_seat_count(
+        &self,
+        showing: &Showing,
+        seat_count: Option<u32>,
+    ) -> ApiResult<()> {
+        let is_raised = seat_count.unwrap_or(u32::MAX) > showing.seat_count.unwrap_or(u32::MAX);
+        match is_raised && showing.recovery_id.is_some() {
+            true => self.set_seat_count(showing, seat_count),
+            false => Ok(()),
+        }
+    }
+
     /// Refuses a new buyer while a seat that seems free may be that of a lost ticket.
     pub(crate) fn check_seat_recovery(&self, title: &StoredTitle) -> ApiResult<()> {
-        let has_limit = title.showing.as_ref().is_some_and(|showing| showing.seat_count.is_some());
-        if has_limit && self.is_recovering_payments()? { Err(ApiError::Busy) } else { Ok(()) }
+        let recovery_id = title.showing.as_ref().and_then(|showing| showing.recovery_id);
+        recovery_id.map_or(Ok(()), |_| Err(ApiError::Busy))
     }
 
     pub(crate) fn is_sold_out(&self, showing: &Showing) -> ApiResult<bool> {

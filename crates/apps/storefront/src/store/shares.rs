@@ -105,6 +105,7 @@ impl Store<'_> {
             root: self.get_revision(title.revision_id)?.issuer.header.get_root().to_string(),
             rental_period_s: 0,
             showing_id: None,
+            seat_count: None,
             pass_id: Some(pass.id),
             credit: Default::default(),
         };

@@ -36,6 +36,8 @@ pub(crate) struct Showing {
     /// A restore may have lost its move or cancellation, so it neither starts nor ends until the
     /// routers have answered.
     pub(crate) is_unconfirmed: bool,
+    /// Names a restore whose lost tickets have not returned, so that free seats may be theirs.
+    pub(crate) recovery_id: Option<u64>,
 }
 
 impl Showing {
@@ -50,6 +52,7 @@ impl Showing {
             release_key: ReleaseKey::from_bytes(row.get("release_key")?),
             move_count: row.get("move_count")?,
             is_unconfirmed: row.get("is_unconfirmed")?,
+            recovery_id: row.get("recovery_id")?,
         })
     }
 

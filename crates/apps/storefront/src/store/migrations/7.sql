@@ -1,6 +1,8 @@
 -- Unlike an ID, it names the same revision in every copy of the database, so a cache can use it.
 ALTER TABLE revisions ADD tag INTEGER NOT NULL DEFAULT 0;
 UPDATE revisions SET tag = random();
+-- The routers' leader has not answered about it since a restore. See `settlement.rs`.
+ALTER TABLE revisions ADD is_unconfirmed INTEGER NOT NULL DEFAULT 0;
 
 -- A title's texts for searches. `Store::index_title` fills it for existing titles.
 DROP TABLE search_index;
@@ -66,6 +68,8 @@ CREATE TABLE showings (
     move_count INTEGER NOT NULL DEFAULT 0,
     -- A restore may have lost its move or cancellation, and the routers have not answered since.
     is_unconfirmed INTEGER NOT NULL DEFAULT 0,
+    -- The `restoration_id` of a restore whose lost tickets have not returned from Stripe, or NULL.
+    recovery_id INTEGER,
     is_canceled INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 CREATE INDEX showings_by_title ON showings (title_id, starts_at);

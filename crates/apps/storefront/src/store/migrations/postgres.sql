@@ -46,6 +46,7 @@ CREATE TABLE revisions (
     available_at BIGINT NOT NULL DEFAULT 0,
     is_denial_final BOOLEAN NOT NULL DEFAULT FALSE,
     has_read_outage BOOLEAN NOT NULL DEFAULT FALSE,
+    is_unconfirmed BOOLEAN NOT NULL DEFAULT FALSE,
     tag BIGINT NOT NULL
 );
 CREATE INDEX revisions_by_title ON revisions (title_id);
@@ -111,6 +112,7 @@ CREATE TABLE showings (
     release_key BYTEA NOT NULL,
     move_count BIGINT NOT NULL DEFAULT 0,
     is_unconfirmed BOOLEAN NOT NULL DEFAULT FALSE,
+    recovery_id BIGINT,
     is_canceled BOOLEAN NOT NULL DEFAULT FALSE
 );
 CREATE INDEX showings_by_title ON showings (title_id, starts_at);

@@ -17,6 +17,7 @@ mod receipts;
 mod refunds;
 mod rentals;
 mod revocations;
+mod settlement;
 mod showings;
 mod subtitles;
 mod televisions;
@@ -215,6 +216,15 @@ impl Fixture {
     fn list_refund_reasons(&self) -> Vec<String> {
         let orders = self.transact(|store| store.list_due_refunds(Some(TITLE_ID)));
         orders.into_iter().filter_map(|order| order.refund_reason).collect()
+    }
+
+    fn count_sendable_refunds(&self, now_s: u64) -> usize {
+        let orders = self.transact(|store| store.list_due_refunds(None));
+        let is_sendable = |order: &&Order| {
+            let read = |store: &Store| store.is_refund_sendable(&order.payment.order_id);
+            self.database.transact_at(now_s, read).unwrap()
+        };
+        orders.iter().filter(is_sendable).count()
     }
 
     fn transact<T>(&self, operation: impl FnMut(&Store) -> ApiResult<T>) -> T {

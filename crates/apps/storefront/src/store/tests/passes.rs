@@ -215,6 +215,25 @@ fn restore_extends_a_pass_that_has_ended_while_the_database_lacked_it() {
 }
 
 #[test]
+fn restore_during_an_outage_of_reads_refunds_no_pass_that_has_ended_in_it() {
+    let fixture = create_sold_pass();
+    fixture.record_heartbeat(END_S - 20, Ok(()));
+    fixture.save_backup();
+    fixture.transact(|store| {
+        store.start_read_outage(TITLE_ID, store.get_title(TITLE_ID)?.revision_id, END_S - 10)
+    });
+    // Routers without a leader still answer, so the heartbeats continue.
+    fixture.record_heartbeat(END_S + 5, Ok(()));
+    let fixture = fixture.restore_backup();
+    fixture.resume_service(END_S + 20);
+    assert_eq!(fixture.count_sendable_refunds(END_S + 20), 0);
+    assert_eq!(fixture.transact(|store| store.list_unconfirmed_titles()), [TITLE_ID].into());
+    fixture.record_check(END_S + 30, None);
+    assert_eq!(fixture.list_refund_reasons().len(), 0);
+    assert_eq!(fixture.list_expiries(), [END_S + 40]);
+}
+
+#[test]
 fn refund_of_an_expired_share_waits_for_an_outage_of_reads_but_not_for_a_denial() {
     let (fixture, now_s) = (create_sold_pass(), END_S + 1);
     let is_sendable = |store: &Store| {

@@ -7,7 +7,6 @@ use blindcast_listing::ShowingChange;
 
 use super::{
     super::{
-        restoration::MAX_RECOVERY_DURATION_S,
         seats::{HOLD_DURATION_S, MAX_HOLD_COUNT_PER_ADDRESS},
         showings::FINAL_PERIOD_S,
     },
@@ -369,6 +368,19 @@ fn restored_showing_of_a_deleted_title_ends() {
 }
 
 #[test]
+fn restored_showing_ends_although_the_revision_on_sale_has_lost_its_data() {
+    let fixture = Fixture::create_with_showing(None);
+    fixture.save_backup();
+    let fixture = fixture.restore_backup();
+    let denial = TitleDenial { reason: DATA_LOSS_REASON.into(), is_final: false, scopes: None };
+    let showing = fixture.database.transact_at(2 * START_S, |store| {
+        store.record_check(TITLE_ID, 1, Some(&denial), store.now_s)?;
+        store.find_showing(TITLE_ID)
+    });
+    assert!(showing.unwrap().is_none());
+}
+
+#[test]
 fn cancellation_in_the_final_period_withdraws_the_key() {
     let (fixture, now_s) = (Fixture::new(), get_unix_seconds());
     fixture.change_showing(now_s, create_schedule(Some(now_s + FINAL_PERIOD_S), None)).unwrap();
@@ -398,15 +410,107 @@ fn seats_wait_for_the_reconciliation_that_recovers_lost_tickets() {
         fixture.transact(|store| store.set_reconciliation_time(has_stripe.then_some(0)));
         fixture.save_backup();
         let fixture = fixture.restore_backup();
-        let end_s = fixture.transact(|store| store.list_lost_intervals())[0].end_at;
-        let check_at = |now_s| {
+        let check_seats = |fixture: &Fixture| {
             let check = |store: &Store| store.check_seat_recovery(&store.get_title(TITLE_ID)?);
-            fixture.database.transact_at(now_s, check)
+            fixture.database.transact_at(get_unix_seconds() + 86_400, check)
         };
         let expected =
             if seat_count.is_some() && has_stripe { Err(ApiError::Busy) } else { Ok(()) };
-        assert_eq!([end_s, end_s + MAX_RECOVERY_DURATION_S].map(check_at), [expected, Ok(())]);
-        fixture.transact(|store| store.set_reconciliation_time(Some(end_s + 1)));
-        assert_eq!(check_at(end_s + 1), Ok(()));
+        assert_eq!(check_seats(&fixture), expected);
+        // A replay that began before another restore does not cover that one.
+        let outdated_ids = fixture.transact(|store| store.list_seat_recoveries());
+        let fixture = fixture.restore_backup();
+        fixture.transact(|store| store.end_seat_recoveries(&outdated_ids));
+        assert_eq!(check_seats(&fixture), expected);
+        fixture.transact(|store| store.end_seat_recoveries(&store.list_seat_recoveries()?));
+        assert_eq!(check_seats(&fixture), Ok(()));
     }
+}
+
+type Session = (Payment, OrderTerms);
+
+impl Fixture {
+    /// Returns a storefront that uses Stripe, with a backup in which its only seat is free.
+    fn create_with_backup_of_one_seat() -> Self {
+        let fixture = Self::create_with_showing(Some(1));
+        fixture.transact(|store| store.set_reconciliation_time(Some(0)));
+        fixture.save_backup();
+        fixture
+    }
+
+    fn start_session(&self, now_s: u64, index: u8) -> Session {
+        let start = |store: &Store| {
+            store.start_order(get_viewer(index), &parse_offer("film"), [index; 4].into())
+        };
+        self.database.transact_at(now_s, start).unwrap()
+    }
+
+    /// Acts as the reconciliation if `is_replay`, and otherwise as the payment's event.
+    fn apply_session(&self, (payment, terms): &Session, is_replay: bool) -> ApiResult<()> {
+        self.database.transact_at(HOLD_DURATION_S, |store| {
+            if store.find_order(&payment.order_id)?.is_none() {
+                store.recreate_order(terms, payment)?;
+            }
+            let recovery_id = store.list_seat_recoveries()?.remove(&TITLE_ID);
+            store.settle_payment(payment, recovery_id.filter(|_| is_replay)).map(drop)
+        })
+    }
+
+    fn list_due_payments(&self) -> Vec<Payment> {
+        let orders = self.transact(|store| store.list_due_refunds(None));
+        orders.into_iter().map(|order| order.payment).collect()
+    }
+}
+
+#[test]
+fn payment_that_found_no_seat_takes_none_from_a_lost_ticket() {
+    let fixture = Fixture::create_with_backup_of_one_seat();
+    let refused = fixture.start_session(0, 0);
+    let ticket = fixture.start_session(HOLD_DURATION_S, 1);
+    [&ticket, &refused].iter().for_each(|session| fixture.apply_session(session, false).unwrap());
+    let router_ids = BTreeSet::from_iter(fixture.list_pending_ids());
+    let fixture = fixture.restore_backup();
+    assert_eq!(fixture.apply_session(&refused, false), Err(ApiError::Busy));
+    // The routers have not answered, so the seat is taken, but the lost ticket is not refunded.
+    assert_eq!(
+        [&refused, &ticket].map(|session| fixture.apply_session(session, true)),
+        [Ok(()), Err(ApiError::Busy)]
+    );
+    fixture.transact(|store| store.merge_revocations(TITLE_ID, &router_ids));
+    fixture.record_check(HOLD_DURATION_S, None);
+    fixture.apply_session(&ticket, true).unwrap();
+    assert_eq!((fixture.count_tickets(), fixture.list_due_payments()), (1, vec![refused.0]));
+}
+
+#[test]
+fn lost_tickets_restore_a_raised_limit() {
+    for seat_count in [Some(2), None] {
+        let fixture = Fixture::create_with_backup_of_one_seat();
+        fixture.change_showing(0, create_schedule(None, Some(seat_count))).unwrap();
+        let sessions = [0, 1].map(|index| fixture.start_session(0, index));
+        let fixture = fixture.restore_and_merge_revocations(1);
+        sessions.iter().for_each(|session| fixture.apply_session(session, true).unwrap());
+        assert_eq!((fixture.count_tickets(), fixture.get_showing().seat_count), (2, seat_count));
+    }
+}
+
+#[test]
+fn restored_move_cancels_the_refund_of_a_ticket_that_seemed_to_have_expired() {
+    let (fixture, now_s) = (Fixture::create_with_showing(None), 2 * START_S);
+    fixture.pay_offer("film");
+    fixture.record_heartbeat(1, Ok(()));
+    fixture.save_backup();
+    fixture.change_showing(10, create_schedule(Some(3 * START_S), None)).unwrap();
+    let router_ids = BTreeSet::from_iter(fixture.list_pending_ids());
+    let fixture = fixture.restore_backup();
+    // The check of another title ends the downtime.
+    fixture.resume_service(now_s);
+    assert_eq!(fixture.count_sendable_refunds(now_s), 0);
+    let merge = |store: &Store| store.merge_revocations(TITLE_ID, &router_ids);
+    fixture.database.transact_at(now_s, merge).unwrap();
+    fixture.record_check(now_s, None);
+    assert_eq!(
+        (fixture.list_due_payments(), fixture.list_unlocked(3 * START_S)[0]),
+        (vec![], true)
+    );
 }
