@@ -229,6 +229,7 @@ impl History {
             root: String::new(),
             rental_period_s: PERIOD_S,
             showing_id: None,
+            seat_count: None,
             pass_id: None,
             credit,
         };
