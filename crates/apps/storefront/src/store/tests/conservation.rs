@@ -83,8 +83,10 @@ impl Routers {
 
     fn find_denial(&self, revision: &Revision) -> Option<TitleDenial> {
         let is_final = revision.metadata.find_track(&self.get_subtitle_name()).is_none();
-        (is_final || self.is_taken_down || self.lost_roots.contains(&get_root(revision)))
-            .then(|| TitleDenial { reason: "denied".into(), is_final, scopes: None })
+        let is_refused = is_final || self.is_taken_down;
+        let reason = if is_refused { "denied" } else { DATA_LOSS_REASON };
+        (is_refused || self.lost_roots.contains(&get_root(revision)))
+            .then(|| TitleDenial { reason: reason.into(), is_final, scopes: None })
             .or_else(|| {
                 let chapter = Scope::Chapter(*self.lost_chapters.get(&get_root(revision))?);
                 let scopes = Some([Scope::Film, chapter].into());
