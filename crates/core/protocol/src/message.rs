@@ -19,7 +19,7 @@ const INITIAL_ENCODING_CAPACITY: usize = 512;
 pub enum Priority {
     /// Pings, signaling, orders and requests.
     Control,
-    /// Blocks that a cache fetches for the seeks of many viewers.
+    /// Blocks that a cache fetches for the seeks of many viewers, or for the playback of a popular pack.
     Fill,
     Seek,
     /// Blocks that a cache fetches for the playback of many viewers, and playback with a short buffer.

@@ -54,29 +54,6 @@ fn seeks_to_a_restarted_slow_archive_meet_their_deadline() {
     }
 }
 
-/// stalled-playback-starves-caches. The router's uplink cannot carry the viewers without UDP.
-#[test]
-#[should_panic(expected = "viewers with data channels stall")]
-fn overloaded_uplink_spares_viewers_with_data_channels() {
-    let premiere = "kind='premiere',start_s=1,window_s=6,play_s=16,buffer_s=30,position_ratio=0.4";
-    let loads = format!(
-        "loads=[{{{premiere},viewer_count=100}},{{{premiere},viewer_count=50,cold_start=true,starts_relayed=true}}]"
-    );
-    let overrides = [
-        "duration_s=25",
-        "routers.count=1",
-        "routers.uplink_mbit_s=5",
-        "tabs.count=200",
-        "catalog.title_count=1",
-        "catalog.title_duration_s=200",
-        &loads,
-    ];
-    let text = include_str!("../../../../scenarios/population-internet.toml");
-    let report = run_scenario(text, &overrides.map(String::from), Options::default());
-    let stall_ratio = report.loads[0].seek.as_ref().unwrap().by_link[0].stall_ratio;
-    assert!(stall_ratio <= MAX_STALL_RATIO, "viewers with data channels stall: {report}");
-}
-
 /// premiere-saturates-router-uplink. About one seed in nine exceeds the limit.
 #[test]
 #[should_panic(expected = "playback stalls")]

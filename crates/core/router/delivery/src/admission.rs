@@ -98,14 +98,14 @@ impl Delivery {
                 if self.edges.contains_key(&connection) {
                     // An edge reads once for all of its viewers, so one session's limits do not apply.
                     self.check_relay_capacity(connection)?;
-                    self.promote_fill(read);
+                    self.promote_fill(context.now, read, true);
                 } else {
                     self.admit_session_read(context, connection, read)?;
                 }
                 if read.origin == ReadOrigin::Upstream && self.lanes.is_cache(peer) {
                     self.lanes.record_fill(peer, read);
                     if !is_hedge {
-                        self.promote_fill(read);
+                        self.promote_fill(context.now, read, self.lanes.is_assigned(peer, read));
                     }
                 }
             }
@@ -130,15 +130,23 @@ impl Delivery {
         Ok(())
     }
 
-    /// A cache's fill outranks the reads of its viewers, whose hedges would otherwise delay it. Blocks for
-    /// other routers are due at once, and so precede it. A fill for a long buffer takes turns with the
-    /// playback that is due, because it runs at several times the title's rate.
-    fn promote_fill(&self, read: &mut Read) {
+    /// Orders a fill by the number of viewers that wait for it (journal/overload-feedback.md).
+    ///
+    /// A fill outranks the reads of its viewers, whose hedges would otherwise delay it. For a popular pack it
+    /// outranks every viewer's read. Another fill for a long buffer takes turns with the playback that is due,
+    /// because it runs at several times the title's rate. Blocks for other routers are due at once, and so
+    /// precede a fill.
+    ///
+    /// `is_assigned` is false for the units of another lane. Late viewers request those from every cache, so
+    /// their fills keep the viewers' priority.
+    fn promote_fill(&self, now: Timestamp, read: &mut Read, is_assigned: bool) {
         let is_buffer_long = read.deadline > Some(BACKLOG_HORIZON);
+        let is_shared = is_assigned && self.demand.is_popular(now, read.pack.serial);
         (read.priority, read.deadline) = match read.priority {
-            Priority::Seek => (Priority::Fill, Some(START_DEADLINE)),
+            Priority::Seek if is_assigned => (Priority::Fill, Some(START_DEADLINE)),
+            Priority::Prefill if is_shared => (Priority::Fill, Some(PUSH_DEADLINE)),
             Priority::Prefill if is_buffer_long => (Priority::Prefill, Some(PUSH_DEADLINE)),
-            Priority::Prefill => (Priority::Seek, Some(PUSH_DEADLINE)),
+            Priority::Prefill if is_assigned => (Priority::Seek, Some(PUSH_DEADLINE)),
             _ => return,
         };
     }

@@ -505,6 +505,18 @@ impl Lanes {
         self.unavailable.get(&peer) == Some(&None)
     }
 
+    /// Returns whether `read` has a unit of the lane of the cache `peer`, or of a lane without a cache.
+    pub(crate) fn is_assigned(&self, peer: PeerId, read: &Read) -> bool {
+        let is_peer = |cache: &Cache| cache.source.get_id() == peer;
+        let serves_lane = |title: &TitleLanes, lane: u32| match &title.lanes[lane as usize][..] {
+            [] => title.lanes.iter().flatten().any(is_peer),
+            caches => caches.iter().any(is_peer),
+        };
+        let mut lanes =
+            read.slices.iter().map(|unit| Affinity::get_residue(*unit, LANE_COUNT as u32));
+        lanes.any(|lane| self.titles.values().any(|title| serves_lane(title, lane)))
+    }
+
     /// Records that the cache `peer` fetches `read` from this router.
     pub(crate) fn record_fill(&mut self, peer: PeerId, read: &Read) {
         let model = self.cache_models.entry(peer).or_default();

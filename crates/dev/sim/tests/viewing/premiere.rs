@@ -65,6 +65,30 @@ fn premiere_without_udp_that_overloads_the_router_spares_other_titles() {
     assert!(report.loads[0].stall_ratio < 0.1, "{report}");
 }
 
+/// The router's uplink cannot carry the viewers without UDP. If their reads displace the fills, the others stall for 90%.
+#[test]
+fn overloaded_uplink_spares_viewers_with_data_channels() {
+    let premiere = "kind='premiere',start_s=1,window_s=6,play_s=16,buffer_s=30,position_ratio=0.4";
+    let loads = format!(
+        "loads=[{{{premiere},viewer_count=100}},{{{premiere},viewer_count=50,cold_start=true,starts_relayed=true}}]"
+    );
+    let overrides = [
+        "duration_s=25",
+        "routers.count=1",
+        "routers.uplink_mbit_s=5",
+        "tabs.count=200",
+        "catalog.title_count=1",
+        "catalog.title_duration_s=200",
+        &loads,
+    ];
+    let text = include_str!("../../../../../scenarios/population-internet.toml");
+    let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
+    let options = Options { thread_count: Some(1), ..Options::default() };
+    let report = simulate(&scenario, options).unwrap();
+    let stall_ratio = report.loads[0].seek.as_ref().unwrap().by_link[0].stall_ratio;
+    assert!(stall_ratio <= MAX_STALL_RATIO, "viewers with data channels stall: {report}");
+}
+
 #[test]
 fn new_caches_send_a_block_without_a_request() {
     let config =
