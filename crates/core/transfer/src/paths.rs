@@ -6,14 +6,14 @@
 use std::{cmp::Reverse, time::Duration};
 
 use blindcast_protocol::{
-    Outbox, Timestamp,
+    Outbox, Priority, Timestamp,
     locate::{ChannelPush, LANE_COUNT},
     signal::Source,
     transfer::ReadOrigin,
 };
 
 use crate::{
-    Affinity, Path, PathRole,
+    Affinity, FetchSpec, Path, PathRole,
     dialer::{DialedChannel, Dialer},
     failures::RecentFailures,
     sessions::{Session, Sessions},
@@ -49,6 +49,33 @@ pub struct SourceSet {
     pub bypasses_caches: bool,
 }
 
+/// The measures of last resort that a fetch takes. Each level includes the previous one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Escalation {
+    None,
+    /// Channels to all holders, and the routers' caches.
+    Holders,
+    /// The routers' paths to each holder. A busy router cannot refuse those reads.
+    Relays,
+    /// A new request for the location, at each `FetchEvent::Starved`.
+    Relocation,
+}
+
+impl Escalation {
+    /// Returns the level of a starved fetch that still has a path. The readers of a hot pack starve together, so
+    /// only a seek adds work for the routers, and not the playback after it (journal/overload-feedback.md).
+    pub(crate) fn for_starvation(sources: &SourceSet, spec: &FetchSpec) -> Self {
+        let grant = spec.capability.as_ref().map(|signed| &signed.get_unverified().grant);
+        // A viewer that rebuffers also seeks, but a busy router grants it the priority of playback.
+        let is_seek = grant.is_some_and(|grant| grant.priority <= Priority::Seek);
+        match (sources.is_hot, is_seek) {
+            (false, _) => Self::Relocation,
+            (true, true) => Self::Relays,
+            (true, false) => Self::Holders,
+        }
+    }
+}
+
 pub(crate) struct PathBuilder<'a> {
     pub(crate) now: Timestamp,
     /// A viewer reads saved packs, whose holders the routers know.
@@ -60,13 +87,13 @@ pub(crate) struct PathBuilder<'a> {
 }
 
 impl PathBuilder<'_> {
-    /// `is_starved` adds the sources of last resort.
     pub(crate) fn build_paths(
         &mut self,
         sources: &SourceSet,
         deadline: Option<Timestamp>,
-        is_starved: bool,
+        escalation: Escalation,
     ) -> Vec<Path> {
+        let is_starved = escalation > Escalation::None;
         let get_role = |delay: Duration| {
             deadline.map_or(PathRole::Fallback, |deadline| PathRole::Reserve {
                 until: deadline + delay,
@@ -121,6 +148,9 @@ impl PathBuilder<'_> {
         holders.retain(|source| is_exhaustive || (!sources.is_hot && is_preferred(source)));
         for source in &holders {
             paths.extend(self.build_direct_paths(source, ReadOrigin::Store, None));
+        }
+        if sources.is_hot && escalation < Escalation::Relays {
+            return paths;
         }
         let router_count = if deadline.is_some() || is_starved { 2 } else { 1 };
         if self.is_viewer && !holders.is_empty() {

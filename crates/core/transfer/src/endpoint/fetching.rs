@@ -14,7 +14,7 @@ use blindcast_protocol::{
 use super::{Endpoint, EndpointEvent, bulk::Checkpoint};
 use crate::{
     FetchEvent, FetchId, FetchSpec, Path, PathRole, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
-    paths::PathBuilder,
+    paths::{Escalation, PathBuilder},
 };
 
 /// Time without progress after which a fetch with a deadline fails, and one without.
@@ -60,7 +60,9 @@ pub(super) struct ActiveFetch {
     pub(super) verified_bytes: u64,
     pub(super) checkpoint: Checkpoint,
     pub(super) priority: Priority,
-    is_starved: bool,
+    escalation: Escalation,
+    /// See [`Escalation::for_starvation`].
+    starvation_escalation: Escalation,
     last_slice_at: Timestamp,
     /// When the fetch was last found waiting behind another one.
     queued_at: Timestamp,
@@ -160,7 +162,7 @@ impl Endpoint {
 
     /// Opens channels to `sources` ahead of a fetch, and keeps the open ones from timing out.
     pub fn connect_sources(&mut self, now: Timestamp, sources: &SourceSet) {
-        for path in self.build_paths(now, sources, None, false) {
+        for path in self.build_paths(now, sources, None, Escalation::None) {
             if path.role == PathRole::Direct && path.expected_open_at.is_none() {
                 self.outbox.send_control(path.connection, TransferMessage::Echo { sent_at: now });
             }
@@ -273,9 +275,11 @@ impl Endpoint {
             spec.units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum();
         // Routers that reach no other may be unable to fill any cache, so the holders are needed too.
         let needs_holders = sources.is_hot && !self.is_tab && self.sessions.are_all_isolated();
-        let mut paths = self.build_paths(now, &sources, deadline, needs_holders);
+        let escalation = if needs_holders { Escalation::Relocation } else { Escalation::None };
+        let mut paths = self.build_paths(now, &sources, deadline, escalation);
         paths.extend(self.build_range_paths(now, &spec));
         let priority = spec.priority;
+        let starvation_escalation = Escalation::for_starvation(&sources, &spec);
         let fetch = self.fetcher.create_job(now, spec, pushes);
         for push in &sources.channel_pushes {
             let is_sender =
@@ -292,7 +296,8 @@ impl Endpoint {
                 pack,
                 sources,
                 deadline,
-                is_starved: false,
+                escalation,
+                starvation_escalation,
                 last_slice_at: Timestamp::default(),
                 queued_at: now,
                 corrupt_count: 0,
@@ -311,7 +316,7 @@ impl Endpoint {
         now: Timestamp,
         sources: &SourceSet,
         deadline: Option<Timestamp>,
-        is_starved: bool,
+        escalation: Escalation,
     ) -> Vec<Path> {
         let mut builder = PathBuilder {
             now,
@@ -321,12 +326,12 @@ impl Endpoint {
             outbox: &mut self.outbox,
             faulty_peers: &self.faulty_peers,
         };
-        builder.build_paths(sources, deadline, is_starved)
+        builder.build_paths(sources, deadline, escalation)
     }
 
     pub(super) fn add_missing_paths(&mut self, now: Timestamp, fetch: FetchId) {
         let Some(active) = self.fetches.remove(&fetch) else { return };
-        let paths = self.build_paths(now, &active.sources, active.deadline, active.is_starved);
+        let paths = self.build_paths(now, &active.sources, active.deadline, active.escalation);
         self.fetcher.add_paths(now, fetch, paths, &mut self.outbox);
         self.fetches.insert(fetch, active);
     }
@@ -369,7 +374,9 @@ impl Endpoint {
                     }
                 }
                 FetchEvent::UpstreamMissing { fetch } => {
-                    self.fetches.entry(fetch).and_modify(|active| active.is_starved = true);
+                    self.fetches
+                        .entry(fetch)
+                        .and_modify(|active| active.escalation = Escalation::Relocation);
                     self.add_missing_paths(now, fetch);
                 }
                 FetchEvent::SourceFailed { fetch, peer, pack, fault } => {
@@ -438,7 +445,7 @@ impl Endpoint {
             source.is_fallback || self.faulty_peers.contains(now, source.get_id())
         };
         if !active.sources.is_hot && active.sources.holders.iter().any(is_unused) {
-            active.is_starved = true;
+            active.escalation = Escalation::Relocation;
             self.add_missing_paths(now, fetch);
         }
     }
@@ -450,7 +457,11 @@ impl Endpoint {
         self.query_silent_sources(now, fetch);
         self.detect_own_queue(now, fetch);
         let Some(active) = self.fetches.get_mut(&fetch) else { return };
-        active.is_starved = true;
+        active.escalation = match self.fetcher.has_path(fetch) {
+            true => active.escalation.max(active.starvation_escalation),
+            false => Escalation::Relocation,
+        };
+        let is_waiting = active.escalation < Escalation::Relocation;
         let idle_duration = idle_duration.min(now - active.queued_at);
         let timeout = if active.deadline.is_some() { INTERACTIVE_TIMEOUT } else { BULK_TIMEOUT };
         let exhausted = FetchError::SourcesExhausted {
@@ -466,6 +477,7 @@ impl Endpoint {
             (idle_duration >= timeout).then_some(FetchError::Timeout { timeout })
         };
         match (error, self.proxy.get_fill(fetch)) {
+            (None, None) if is_waiting => self.check_routers(now),
             (None, None) => self.events.push_back(EndpointEvent::FetchStarved { fetch }),
             (None, Some(_)) => {}
             (Some(error), None) => {

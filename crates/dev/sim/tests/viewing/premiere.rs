@@ -2,7 +2,11 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use blindcast_protocol::{Message, locate::LocateMessage, transfer::TransferMessage};
+use blindcast_protocol::{
+    Message,
+    locate::LocateMessage,
+    transfer::{ReadOrigin, TransferMessage},
+};
 use blindcast_sim::{AccessLink, Options, WorldConfig, simulate};
 use blindcast_testkit::{Report, Scenario, evaluator::MAX_STALL_RATIO};
 
@@ -65,28 +69,35 @@ fn premiere_without_udp_that_overloads_the_router_spares_other_titles() {
     assert!(report.loads[0].stall_ratio < 0.1, "{report}");
 }
 
-/// The router's uplink cannot carry the viewers without UDP. If their reads displace the fills, the others stall for 90%.
-#[test]
-fn overloaded_uplink_spares_viewers_with_data_channels() {
+/// Runs a premiere with `overrides` whose viewers without UDP need more than the routers' uplinks.
+fn assert_direct_viewers_play([connected_count, new_count]: [u32; 2], overrides: &[&str]) {
     let premiere = "kind='premiere',start_s=1,window_s=6,play_s=16,buffer_s=30,position_ratio=0.4";
     let loads = format!(
-        "loads=[{{{premiere},viewer_count=100}},{{{premiere},viewer_count=50,cold_start=true,starts_relayed=true}}]"
+        "loads=[{{{premiere},viewer_count={connected_count}}},{{{premiere},viewer_count={new_count},cold_start=true,starts_relayed=true}}]"
     );
-    let overrides = [
-        "duration_s=25",
-        "routers.count=1",
-        "routers.uplink_mbit_s=5",
-        "tabs.count=200",
-        "catalog.title_count=1",
-        "catalog.title_duration_s=200",
-        &loads,
-    ];
+    let common = ["duration_s=25", "catalog.title_count=1", "catalog.title_duration_s=200", &loads];
+    let overrides = Vec::from_iter(common.iter().chain(overrides).map(ToString::to_string));
     let text = include_str!("../../../../../scenarios/population-internet.toml");
-    let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
     let options = Options { thread_count: Some(1), ..Options::default() };
-    let report = simulate(&scenario, options).unwrap();
+    let report = simulate(&Scenario::parse(text, &overrides).unwrap(), options).unwrap();
     let stall_ratio = report.loads[0].seek.as_ref().unwrap().by_link[0].stall_ratio;
     assert!(stall_ratio <= MAX_STALL_RATIO, "viewers with data channels stall: {report}");
+}
+
+/// If single viewers' reads displace the fills, the others stall for 90%.
+#[test]
+fn overloaded_uplink_spares_viewers_with_data_channels() {
+    assert_direct_viewers_play(
+        [100, 50],
+        &["routers.count=1", "routers.uplink_mbit_s=5", "tabs.count=200"],
+    );
+}
+
+/// If starved playback relays from the holders and locates again, the replies displace even the fills.
+#[test]
+fn starved_playback_does_not_sustain_an_overload() {
+    let overrides = ["seed=22", "routers.count=1", "routers.uplink_mbit_s=10", "tabs.count=500"];
+    assert_direct_viewers_play([200, 200], &overrides);
 }
 
 #[test]
@@ -117,6 +128,34 @@ fn new_caches_send_a_block_without_a_request() {
     cluster.world.run_for(Duration::from_secs(3));
     let missing_counts = Vec::from_iter(deliveries.try_iter());
     assert!(missing_counts[0] > 0 && missing_counts.ends_with(&[0]), "{missing_counts:?}");
+}
+
+#[test]
+fn starved_seek_to_a_hot_pack_does_not_locate_again() {
+    let config =
+        WorldConfig { router_link: AccessLink::for_router(10.0, 0.0), ..WorldConfig::new(1, 1) };
+    let mut cluster = Cluster::start_with_tab_links(config, &[], 20, AccessLink::new(40.0, 20.0));
+    let readers = [(); 3].map(|()| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
+    cluster.world.run_for(Duration::from_millis(400));
+    readers.into_iter().for_each(|reader| cluster.start_seek(reader));
+    cluster.world.run_for(Duration::from_millis(100));
+    let (sender, messages) = mpsc::channel();
+    cluster.world.intercept_sent(readers[2].host, move |_, message| {
+        sender.send(message.clone()).ok();
+        true
+    });
+    cluster.world.intercept_received(readers[2].host, |_, message| {
+        !matches!(message, Message::Transfer(TransferMessage::Data { .. }))
+    });
+    cluster.world.run_for(Duration::from_secs(3));
+    let mut origins = Vec::new();
+    for message in messages.try_iter() {
+        assert!(!matches!(message, Message::Locate(LocateMessage::Locate(_))), "{message:?}");
+        if let Message::Transfer(TransferMessage::Read(read)) = message {
+            origins.push(read.origin);
+        }
+    }
+    assert!(origins.contains(&ReadOrigin::Store), "the reader did not starve: {origins:?}");
 }
 
 /// If peers wait for the first frame, the p99 is over 2 s.
