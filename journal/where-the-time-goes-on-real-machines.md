@@ -65,7 +65,7 @@ The same at 320dc0b0, with [`starts_relayed`](browsers-on-real-machines.md) for 
 Nothing was lost and no read was wrong. These machines were worse: the hypervisor took 21%, and pings to one router took 128 ms at p50. But **the overload grew for 30 s after the burst**, and
 ended only when the viewers left. On one router, requests in seek mode rose from 350 a second at 50 s to 1,800 at 70 s. It admitted up to 12 times its uplink in bytes, and
 sent none at the priority of the caches' playback fills. I infer this loop: late playback asks as a seek, relays once the price has reached its cap of 865 ms, and displaces the fills, so
-that the lanes are late for everyone. It is the known issue `stalled-playback-starves-caches`.
+that the lanes are late for everyone. [A later trace](overload-feedback.md) corrected that.
 
 I first suspected a regression, and two checks speak against it. A third of the scenario ran on one set of 47 machines, with four routers of 122 Mbit/s of which the leader is killed:
 

@@ -58,7 +58,7 @@ Whole runs of the unchanged program, five at once on 32 idle cores, in 9 minutes
 With edges, servers carry 7.8% of the bytes. With renditions, `quality_ratio` is 0.64 / 0.89 / 0.85. [The same rows before](premiere-after-speed-work.md) had worst p99s of 3,620, 2,845 and 1,533.
 
 **The third row is what the player's page does for a viewer without a seat who clicks at once**: it contacts peers only after the click. The scenario file's own new viewers use peers from the start, so the other rows are
-optimistic for such an audience. That row was not traced.
+optimistic for such an audience. [The cause](overload-feedback.md#the-pages-relayed-start) is the missing probe of the routers.
 
 Shortened like the steps above, at a88550c5 or just before it:
 
