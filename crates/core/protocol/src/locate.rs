@@ -192,10 +192,10 @@ pub struct Push {
     pub expected_duration: Duration,
 }
 
-/// A block that the cache `peer` sends as its channel opens, a round trip before a request could reach it.
+/// A block that a cache or a holder sends as the channel of `offer` opens, a round trip before a request could reach it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ChannelPush {
-    pub peer: PeerId,
+    pub offer: OfferId,
     pub request: RequestId,
     pub serial: PackSerial,
     pub blocks: BlockRange,

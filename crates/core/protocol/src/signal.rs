@@ -14,6 +14,10 @@ pub const BYTES_PER_KBIT: u64 = 125;
 /// The most that a handshake waits for busy routers. A router discards a signal that has waited longer.
 pub const MAX_SIGNAL_DELAY: Duration = Duration::from_secs(4);
 
+/// Channels that one seek can open. Several to one holder shorten slow start
+/// (journal/cold-seek.md).
+pub const PREPARED_OFFER_COUNT: usize = 12;
+
 /// Stands in for an uplink that has not been measured.
 const ASSUMED_UPLINK_KBIT_S: u32 = 30_000;
 
@@ -47,7 +51,7 @@ pub enum SignalBody {
     Answer(SessionDescription),
     /// The addressee is offline, accepts no direct connection, or is at its connection limit.
     Reject,
-    /// From a router to its own peer: an `Offer` whose channel starts with this read of the offerer.
+    /// Only from a router: an `Offer` whose channel starts with this read of the offerer.
     OfferWithRead(SessionDescription, Box<Read>),
 }
 

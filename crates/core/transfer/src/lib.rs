@@ -23,7 +23,7 @@ pub use authorization::{Issuers, ReadAuthorizer};
 pub use cache::CacheModel;
 pub use endpoint::{
     Edge, EdgeConfig, EdgeEvent, Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest,
-    SeekRequest, TransferTotals, list_seek_units,
+    MAX_SOURCE_CHANNEL_COUNT, SeekRequest, TransferTotals, list_seek_units,
 };
 pub use fetch::{
     Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Forecast, Path, PathRole,

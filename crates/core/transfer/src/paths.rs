@@ -41,7 +41,7 @@ pub struct SourceSet {
     pub lanes: Vec<Option<Source>>,
     /// The lanes whose caches hold all blocks of the fetch, and so serve any unit.
     pub complete_lanes: [bool; LANE_COUNT],
-    /// Blocks of the fetch that lanes send unasked.
+    /// Blocks of the fetch that new channels send unasked.
     pub channel_pushes: Vec<ChannelPush>,
     /// Whether routers cache the pack, and serve what the lanes do not.
     pub is_hot: bool,

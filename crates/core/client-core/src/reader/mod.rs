@@ -22,6 +22,7 @@ use blindcast_protocol::{
     Input, Message, Node, Output, Priority, RequestId, RouterId, Timestamp,
     locate::{LocateMessage, RouterLoad},
     seek_layout::SeekLayout,
+    signal::PREPARED_OFFER_COUNT,
     transfer::TransferMessage,
 };
 use blindcast_transfer::{Endpoint, EndpointEvent};
@@ -33,10 +34,6 @@ pub use crate::reader::{
     progress::ReadProgress,
 };
 use crate::reader::{read::ActiveRead, titles::Title};
-
-/// Channels that one seek can open. Several to one holder shorten slow start
-/// (journal/cold-seek.md).
-const PREPARED_OFFER_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadId(pub u64);

@@ -1,27 +1,25 @@
-//! Has each new cache of a seek send a first block as its channel opens.
+//! Has each new channel of a seek send a first block as it opens.
 //!
 //! Slow start then begins a round trip before the viewer's first request arrives. One block is enough for that
 //! round trip, and delays no reply behind it (journal/crowd-caches.md).
 
-use blindcast_format::PeerId;
+use blindcast_format::{BlockRange, PeerId};
 use blindcast_protocol::{
     RequestId,
     locate::{ChannelPush, LANE_COUNT, Locate, Located, ReadMode, list_block_ranges},
-    transfer::Read,
+    signal::OfferId,
+    transfer::{Read, ReadOrigin},
 };
 use blindcast_transfer::{Affinity, list_seek_units};
 
 use crate::hot::create_prefetch;
 
-/// Returns `Located::channel_pushes`: of each lane, the first block that no router pushes.
+/// Returns `Located::channel_pushes`. Their blocks are among those that no router pushes.
 pub(crate) fn plan_channel_pushes(
     locate: &Locate,
     located: &Located,
     request: RequestId,
 ) -> Vec<ChannelPush> {
-    let Some(sources) = located.packs.iter().find(|sources| sources.is_hot) else {
-        return Vec::new();
-    };
     // An edge delivers the first blocks before a channel opens.
     if locate.mode != ReadMode::Seek
         || locate.urgent_percent.is_none()
@@ -31,38 +29,49 @@ pub(crate) fn plan_channel_pushes(
     {
         return Vec::new();
     }
-    let ranges = list_block_ranges(&located.chunks).into_iter();
-    let ranges = ranges.filter(|(pack, _)| pack.serial == sources.serial);
-    let units = ranges
-        .flat_map(|(pack, blocks)| list_seek_units(&located.chunks, locate.layout, pack, blocks));
+    let ranges = list_block_ranges(&located.chunks);
+    let longest = ranges.iter().max_by_key(|(_, blocks)| blocks.len()).map(|(pack, _)| pack.serial);
+    let Some(sources) = (located.packs.iter().find(|sources| sources.is_hot))
+        .or_else(|| located.packs.iter().find(|sources| Some(sources.serial) == longest))
+    else {
+        return Vec::new();
+    };
     let router_pushes = located.pushes.iter().filter(|push| push.pack.serial == sources.serial);
-    let mut caches = located.lanes.clone();
-    let mut pushes = Vec::new();
-    for unit in units.filter(|unit| router_pushes.clone().all(|push| !push.units.contains(unit))) {
-        let lane = Affinity::get_residue(unit, LANE_COUNT as u32) as usize;
-        if let Some(cache) = caches.get_mut(lane).and_then(Option::take)
-            && located.forwarded_offers.iter().any(|(_, address)| *address == cache.address)
-            && let Some(blocks) = unit.split(1).next()
-        {
-            pushes.push(ChannelPush {
-                peer: cache.get_id(),
-                request,
-                serial: sources.serial,
-                blocks,
-            });
-        }
+    let units = (ranges.into_iter().filter(|(pack, _)| pack.serial == sources.serial))
+        .flat_map(|(pack, blocks)| list_seek_units(&located.chunks, locate.layout, pack, blocks))
+        .filter(|unit| router_pushes.clone().all(|push| !push.units.contains(unit)));
+    let list_offers = |peer: PeerId| {
+        let offers = located.forwarded_offers.iter().filter(move |(_, to)| to.id == peer);
+        offers.map(|(offer, _)| *offer)
+    };
+    let create_push = |(offer, blocks): (OfferId, BlockRange)| ChannelPush {
+        offer,
+        request,
+        serial: sources.serial,
+        blocks,
+    };
+    if !sources.is_hot {
+        let offers = sources.holders.iter().flat_map(|holder| list_offers(holder.get_id()));
+        return offers.zip(units.flat_map(|unit| unit.split(1))).map(create_push).collect();
     }
-    pushes
+    let mut caches = located.lanes.clone();
+    let assign_first_block = |unit: BlockRange| {
+        let lane = Affinity::get_residue(unit, LANE_COUNT as u32) as usize;
+        let cache = caches.get_mut(lane)?.take()?;
+        list_offers(cache.get_id()).next().zip(unit.split(1).next())
+    };
+    units.filter_map(assign_first_block).map(create_push).collect()
 }
 
-/// Returns the read with which the channel to `peer` starts, if it has a push.
-pub(crate) fn create_first_read(located: &Located, peer: PeerId) -> Option<Box<Read>> {
-    let push = located.channel_pushes.iter().find(|push| push.peer == peer)?;
+/// Returns the read with which the channel of `offer` starts, if it has a push.
+pub(crate) fn create_first_read(located: &Located, offer: OfferId) -> Option<Box<Read>> {
+    let push = located.channel_pushes.iter().find(|push| push.offer == offer)?;
     let pack = located.chunks.iter().find(|chunk| chunk.pack.serial == push.serial)?.pack;
-    let capability = Some(located.capability.clone());
+    let is_hot = located.packs.iter().find(|sources| sources.serial == push.serial)?.is_hot;
     Some(Box::new(Read {
         request: push.request,
-        capability,
+        origin: if is_hot { ReadOrigin::Upstream } else { ReadOrigin::Store },
+        capability: Some(located.capability.clone()),
         ..create_prefetch(pack, &[push.blocks])
     }))
 }

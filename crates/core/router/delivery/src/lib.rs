@@ -159,7 +159,10 @@ impl Delivery {
         message: Message,
     ) {
         match (message, sender) {
-            (Message::Signal(SignalMessage { body: SignalBody::OfferWithRead(..), .. }), _) => {}
+            (
+                Message::Signal(SignalMessage { body: SignalBody::OfferWithRead(..), .. }),
+                Sender::Peer(_),
+            ) => {}
             (Message::Signal(signal), _) => {
                 self.forward_signal(context, connection, sender, signal)
             }

@@ -14,7 +14,7 @@ use blindcast_protocol::{
     signal::{SignalBody, SignalMessage, Source},
 };
 use blindcast_router_membership::Sender;
-use blindcast_transfer::Forecast;
+use blindcast_transfer::{Forecast, MAX_SOURCE_CHANNEL_COUNT};
 
 use crate::{
     Delivery,
@@ -23,7 +23,6 @@ use crate::{
     chunk_trees::list_tree_requests,
     context::Context,
     holder_paths::is_mesh_cheap,
-    peer_forecast::MAX_HOLDER_CHANNEL_COUNT,
     push::{PUSH_DEADLINE, allocate_push_request},
 };
 
@@ -85,7 +84,7 @@ impl Delivery {
         located.channel_pushes =
             plan_channel_pushes(&locate, &located, allocate_push_request(context));
         let first_reads =
-            Vec::from_iter(targets.iter().map(|to| create_first_read(&located, to.id)));
+            Vec::from_iter(locate.offers.iter().map(|offer| create_first_read(&located, offer.id)));
         context.network.send_control(connection, LocateMessage::Located(Box::new(located)));
         self.chunk_trees.send_trees(context, &mut self.relay.proxy, connection, &tree_requests);
         for order in orders {
@@ -297,7 +296,8 @@ fn choose_offer_targets(
         0
     };
     while targets.len() < channel_count {
-        let available = holders.iter_mut().filter(|(_, count)| *count < MAX_HOLDER_CHANNEL_COUNT);
+        let available =
+            holders.iter_mut().filter(|(_, count)| *count < MAX_SOURCE_CHANNEL_COUNT as u64);
         let Some((source, count)) =
             available.max_by_key(|(source, count)| source.get_payload_bytes_per_s() / *count)
         else {

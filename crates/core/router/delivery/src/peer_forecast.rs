@@ -2,17 +2,14 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::signal::Source;
-use blindcast_transfer::Forecast;
+use blindcast_protocol::signal::{PREPARED_OFFER_COUNT, Source};
+use blindcast_transfer::{Forecast, MAX_SOURCE_CHANNEL_COUNT};
 
-/// Round trips until a new channel delivers: signaling, ICE, two for DTLS, SCTP and the read.
-const SETUP_RTT_COUNT: u32 = 6;
+/// Round trips until a new channel delivers: signaling, ICE, two for DTLS, and SCTP. Its first block needs no read.
+const SETUP_RTT_COUNT: u32 = 5;
 
-/// Round trips in which a new cache reads a unit from its parent.
-const FILL_RTT_COUNT: u32 = 2;
-
-/// Channels that a seek opens to one holder.
-pub(crate) const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
+/// Round trips that a new cache adds: it gets the viewer's read, and reads a unit from its parent.
+const FILL_RTT_COUNT: u32 = 3;
 
 /// Time in which peers must deliver a seek. It leaves a margin below the limit of 2 s.
 pub(crate) const MAX_PEER_DURATION: Duration = Duration::from_millis(1400);
@@ -31,7 +28,7 @@ pub(crate) fn forecast_holders(viewer: ViewerPath, holders: &[Source]) -> Option
     // The viewer balances its reads over them.
     let total_rtt: Duration = holders.iter().map(Source::get_rtt).sum();
     let mean_rtt = total_rtt.checked_div(holders.len() as u32)?;
-    let channel_count = MAX_HOLDER_CHANNEL_COUNT as usize * holders.len();
+    let channel_count = (MAX_SOURCE_CHANNEL_COUNT * holders.len()).min(PREPARED_OFFER_COUNT);
     Some(forecast_channels(viewer, holders, mean_rtt, SETUP_RTT_COUNT, channel_count))
 }
 

@@ -13,7 +13,8 @@ use blindcast_protocol::{
 use super::Endpoint;
 use crate::{FetchId, access_link::CONGESTED_QUEUE_S};
 
-const MAX_SOURCE_CHANNEL_COUNT: usize = 6;
+/// Channels that one reader opens to one source.
+pub const MAX_SOURCE_CHANNEL_COUNT: usize = 6;
 
 /// Least time over which a fetch's rate is measured before it gets further channels.
 const MEASUREMENT_DURATION: Duration = Duration::from_millis(1500);

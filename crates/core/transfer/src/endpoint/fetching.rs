@@ -283,7 +283,7 @@ impl Endpoint {
         let fetch = self.fetcher.create_job(now, spec, pushes);
         for push in &sources.channel_pushes {
             let is_sender =
-                |path: &Path| path.peer == Some(push.peer) && path.expected_open_at.is_some();
+                |path: &Path| path.connection.0 == push.offer.0 && path.expected_open_at.is_some();
             if let Some(path) = paths.iter().find(|path| is_sender(path)) {
                 self.fetcher.add_pushing_channel(now, fetch, path.clone(), push);
             }

@@ -47,6 +47,7 @@ use crate::{
 };
 
 pub use self::{
+    bulk::MAX_SOURCE_CHANNEL_COUNT,
     edge::{Edge, EdgeConfig, EdgeEvent},
     fetching::{FetchError, FetchRequest},
     seeking::{SeekRequest, list_seek_units},

@@ -100,18 +100,23 @@ fn starved_playback_does_not_sustain_an_overload() {
     assert_direct_viewers_play([200, 200], &overrides);
 }
 
-#[test]
-fn new_caches_send_a_block_without_a_request() {
-    let config =
-        WorldConfig { router_link: AccessLink::for_router(10.0, 0.0), ..WorldConfig::new(1, 1) };
+/// The pack is hot if `reader_count` is above 1. The last reader's requests are dropped.
+fn assert_new_channels_send_a_block(router_count: usize, reader_count: usize) {
+    let config = WorldConfig {
+        router_link: AccessLink::for_router(10.0, 0.0),
+        ..WorldConfig::new(1, router_count)
+    };
     let mut cluster = Cluster::start_with_tab_links(config, &[], 20, AccessLink::new(40.0, 20.0));
-    let readers = [(); 3].map(|()| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
+    let readers = Vec::from_iter(
+        (0..reader_count).map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false)),
+    );
+    let host = readers[reader_count - 1].host;
     cluster.world.run_for(Duration::from_millis(400));
     let (mut pushes, (sender, deliveries)) = (Vec::new(), mpsc::channel());
     let is_read =
         |message: &Message| matches!(message, Message::Transfer(TransferMessage::Read(_)));
-    cluster.world.intercept_sent(readers[2].host, move |_, message| !is_read(message));
-    cluster.world.intercept_received(readers[2].host, move |_, message| {
+    cluster.world.intercept_sent(host, move |_, message| !is_read(message));
+    cluster.world.intercept_received(host, move |_, message| {
         match message {
             Message::Locate(LocateMessage::Located(located)) => {
                 pushes.extend(located.channel_pushes.clone())
@@ -128,6 +133,16 @@ fn new_caches_send_a_block_without_a_request() {
     cluster.world.run_for(Duration::from_secs(3));
     let missing_counts = Vec::from_iter(deliveries.try_iter());
     assert!(missing_counts[0] > 0 && missing_counts.ends_with(&[0]), "{missing_counts:?}");
+}
+
+#[test]
+fn new_caches_send_a_block_without_a_request() {
+    assert_new_channels_send_a_block(1, 3);
+}
+
+#[test]
+fn holders_of_every_router_send_a_block_without_a_request() {
+    assert_new_channels_send_a_block(4, 1);
 }
 
 #[test]
