@@ -11,7 +11,7 @@ use blindcast_protocol::{
     transfer::{RefusalReason, SourceFault, TransferMessage},
 };
 
-use super::{Endpoint, EndpointEvent, bulk::Checkpoint};
+use super::{Endpoint, EndpointEvent, parallel_channels::Checkpoint};
 use crate::{
     FetchEvent, FetchId, FetchSpec, Path, PathRole, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
     paths::{Escalation, PathBuilder},
@@ -276,6 +276,7 @@ impl Endpoint {
         // Routers that reach no other may be unable to fill any cache, so the holders are needed too.
         let needs_holders = sources.is_hot && !self.is_tab && self.sessions.are_all_isolated();
         let escalation = if needs_holders { Escalation::Relocation } else { Escalation::None };
+        self.connect_holders(now, &sources, missing_bytes, deadline);
         let mut paths = self.build_paths(now, &sources, deadline, escalation);
         paths.extend(self.build_range_paths(now, &spec));
         let priority = spec.priority;
@@ -352,6 +353,11 @@ impl Endpoint {
                 FetchEvent::Completed { fetch, report } => {
                     if let Some(active) = self.fetches.remove(&fetch) {
                         if active.deadline.is_some() {
+                            // A seek's channels open while routers send, so only playback shows their rate.
+                            if !active.is_reporting_progress && !active.sources.is_hot {
+                                self.channel_bytes_per_s =
+                                    report.channel_bytes_per_s.or(self.channel_bytes_per_s);
+                            }
                             self.retained_blocks.insert_last_block(active.pack, &active.slices);
                         }
                         let mut slices = active.slices;

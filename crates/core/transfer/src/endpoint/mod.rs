@@ -1,9 +1,9 @@
 //! The network core of a tab, reader or uploader.
 
-mod bulk;
 mod edge;
 mod fetching;
 mod pacing;
+mod parallel_channels;
 mod probing;
 mod ranges;
 mod seeking;
@@ -47,9 +47,9 @@ use crate::{
 };
 
 pub use self::{
-    bulk::MAX_SOURCE_CHANNEL_COUNT,
     edge::{Edge, EdgeConfig, EdgeEvent},
     fetching::{FetchError, FetchRequest},
+    parallel_channels::MAX_SOURCE_CHANNEL_COUNT,
     seeking::{SeekRequest, list_seek_units},
 };
 
@@ -190,6 +190,8 @@ pub struct Endpoint {
     egress_rate: Option<EgressRate>,
     sent_wire_bytes: u64,
     next_queue_sample: Timestamp,
+    /// The mean rate of one data channel in the latest playback from holders.
+    channel_bytes_per_s: Option<u64>,
     retained_blocks: RetainedBlocks,
     fetcher: Fetcher,
     warm_up: WarmUp,
@@ -231,6 +233,7 @@ impl Endpoint {
             egress_rate: None,
             sent_wire_bytes: 0,
             next_queue_sample: now,
+            channel_bytes_per_s: None,
             retained_blocks: RetainedBlocks::default(),
             fetcher: Fetcher::new(config.role == Role::Client),
             warm_up: WarmUp::default(),

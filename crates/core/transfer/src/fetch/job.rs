@@ -403,6 +403,11 @@ impl Job {
                 self.events.push(FetchEvent::SourceFailed { fetch, peer, pack, fault });
             }
         }
+        let is_used = |state: &&PathState| state.path.is_channel() && state.delivered_bytes > 0;
+        let opened_at = self.started_at + self.report.first_channel_delay.unwrap_or_default();
+        let total_duration = (now - opened_at) * self.paths.iter().filter(is_used).count() as u32;
+        self.report.channel_bytes_per_s =
+            (1000 * self.report.direct_bytes).checked_div(total_duration.as_millis() as u64);
         self.events.push(FetchEvent::Completed { fetch: self.id, report: self.report });
     }
 

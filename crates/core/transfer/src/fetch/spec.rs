@@ -45,6 +45,8 @@ pub struct FetchReport {
     pub relayed_bytes: u64,
     /// Paths that delivered a slice.
     pub path_count: u32,
+    /// The mean rate of the data channels among them.
+    pub channel_bytes_per_s: Option<u64>,
 }
 
 #[derive(Debug)]

@@ -1,7 +1,7 @@
-//! Fetches without a deadline: copies and downloads.
+//! Opens parallel channels to a source when packet loss or a long round trip limits each one.
 //!
-//! They open parallel channels to a source when packet loss or a long round trip limits each one
-//! (journal/parallel-channels.md).
+//! Copies and downloads add them as they run. A viewer's fetches are too short for that, and start with as
+//! many as the previous one has shown to be needed (journal/parallel-channels.md).
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use blindcast_protocol::{
 };
 
 use super::Endpoint;
-use crate::{FetchId, access_link::CONGESTED_QUEUE_S};
+use crate::{FetchId, SourceSet, access_link::CONGESTED_QUEUE_S};
 
 /// Channels that one reader opens to one source.
 pub const MAX_SOURCE_CHANNEL_COUNT: usize = 6;
@@ -21,6 +21,12 @@ const MEASUREMENT_DURATION: Duration = Duration::from_millis(1500);
 
 /// A fetch that ends sooner than this would not repay a handshake and a slow start.
 const MIN_REMAINING_DURATION: Duration = Duration::from_secs(6);
+
+/// Share of the time until a deadline in which channels should deliver. The rest covers lost packets.
+const DEADLINE_SHARE: f64 = 0.5;
+
+/// A fetch that is due sooner is planned for this time, since further channels would open too late.
+const MIN_PLANNED_DURATION: Duration = Duration::from_secs(1);
 
 /// The verified bytes of a fetch at the start of a measurement.
 #[derive(Debug)]
@@ -38,6 +44,35 @@ impl Checkpoint {
 }
 
 impl Endpoint {
+    /// Opens as many channels to the holders of a cold pack as carry `byte_count` bytes before `deadline`.
+    pub(super) fn connect_holders(
+        &mut self,
+        now: Timestamp,
+        sources: &SourceSet,
+        byte_count: u64,
+        deadline: Option<Timestamp>,
+    ) {
+        let Some((deadline, channel_bytes_per_s)) = deadline.zip(self.channel_bytes_per_s) else {
+            return;
+        };
+        if sources.is_hot || self.is_downlink_slow() {
+            return;
+        }
+        let holders = Vec::from_iter(sources.holders.iter().filter(|source| {
+            !source.is_fallback
+                && !self.faulty_peers.contains(now, source.get_id())
+                && self.dialer.can_connect(now, source)
+        }));
+        let duration_s = DEADLINE_SHARE * (deadline - now).max(MIN_PLANNED_DURATION).as_secs_f64();
+        let share_bytes_per_s = (byte_count as f64 / duration_s / holders.len() as f64) as u64;
+        for source in holders {
+            let bytes_per_s = share_bytes_per_s.min(source.get_payload_bytes_per_s());
+            let count = bytes_per_s.div_ceil(channel_bytes_per_s.max(1));
+            let count = count.min(MAX_SOURCE_CHANNEL_COUNT as u64) as usize;
+            self.dialer.connect(now, source, count, &self.sessions, &mut self.outbox);
+        }
+    }
+
     /// Asks the sources of a starved `fetch` whether they are only busy.
     pub(super) fn query_silent_sources(&mut self, now: Timestamp, fetch: FetchId) {
         let Some(active) = self.fetches.get(&fetch).filter(|active| active.deadline.is_none())
