@@ -533,7 +533,7 @@ impl Job {
             downlink,
             idle_bytes: downlink.bytes_per_s * (now - self.started_at).as_secs_f64()
                 - (self.report.direct_bytes + self.report.relayed_bytes) as f64,
-            is_due: self.deadline.is_some_and(|deadline| deadline <= now),
+            slack_s: self.deadline.map_or(f64::MAX, |deadline| (deadline - now).as_secs_f64()),
             late_at: match self.is_interactive {
                 true => self.get_late_time(),
                 false => Timestamp(u64::MAX),

@@ -368,8 +368,12 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn idle_channel_takes_a_unit_of_a_silent_push_at_the_deadline() {
+    /// Returns whether an idle channel gets a request `elapsed_ms` into a seek whose push is silent.
+    fn is_push_copied(
+        (rtt_ms, bytes_per_s): (u64, u64),
+        expected_duration_ms: u64,
+        elapsed_ms: u64,
+    ) -> bool {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
         let units = Vec::from_iter(pack.get_all_blocks().split_aligned(UNIT_BLOCK_COUNT));
         let (start, deadline) = (Timestamp(0), Timestamp(400_000));
@@ -378,8 +382,8 @@ mod tests {
             origin: ReadOrigin::Store,
             peer: Some(PeerId([1; 16])),
             role: PathRole::Direct,
-            rtt: Duration::from_millis(120),
-            bytes_per_s: 3_000_000,
+            rtt: Duration::from_millis(rtt_ms),
+            bytes_per_s,
             expected_open_at: None,
             start_delay: Duration::ZERO,
             is_persistent: false,
@@ -399,7 +403,7 @@ mod tests {
             pack,
             units: units.clone(),
             origin: session.origin,
-            expected_duration: Duration::from_millis(900),
+            expected_duration: Duration::from_millis(expected_duration_ms),
         };
         let spec = FetchSpec {
             pack,
@@ -414,8 +418,21 @@ mod tests {
         let fetch = fetcher.create_job(start, spec, vec![(session, push)]);
         fetcher.add_paths(start, fetch, vec![channel], &mut outbox);
         assert!(outbox.pop().is_none());
-        fetcher.handle_timeout(deadline, &mut outbox);
-        assert!(matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. })));
+        fetcher.handle_timeout(Timestamp(1000 * elapsed_ms), &mut outbox);
+        matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. }))
+    }
+
+    #[test]
+    fn idle_channel_takes_a_unit_of_a_silent_push_at_the_deadline() {
+        assert!(is_push_copied((120, 3_000_000), 900, 400));
+    }
+
+    #[test]
+    fn near_holder_copies_a_silent_push_only_when_the_deadline_requires_it() {
+        assert_eq!(
+            [100, 250, 325].map(|time_ms| is_push_copied((2, 10_000_000), 20, time_ms)),
+            [false, false, true]
+        );
     }
 
     #[test]

@@ -41,8 +41,8 @@ pub(super) struct PlanInput<'a> {
     pub(super) downlink: DownlinkLoad,
     /// What the downlink could have carried since the fetch's start, beyond its slices.
     pub(super) idle_bytes: f64,
-    /// The fetch's deadline has passed.
-    pub(super) is_due: bool,
+    /// The time until the fetch's deadline, which is zero once that has passed.
+    pub(super) slack_s: f64,
     /// Time after which a unit is late enough to risk a full downlink for it.
     pub(super) late_at: Timestamp,
     /// Planning stops after the first request that starts beyond this many bytes.
@@ -152,14 +152,14 @@ pub(super) fn plan_requests(input: PlanInput) -> Vec<PlannedRequest> {
 
 impl<'a> Planner<'a> {
     fn new(input: PlanInput<'a>) -> Self {
-        let PlanInput { now, config, paths, is_due, .. } = input;
+        let PlanInput { now, config, paths, slack_s, .. } = input;
         let has_direct_path =
             paths.iter().any(|state| !state.is_failed && state.path.role == PathRole::Direct);
         let is_usable = |(_, state): &(usize, &PathState)| {
             // The offer may be lost in a silent router, and the units that are planned here would wait.
             let is_handshake_late = state.path.expected_open_at.is_some_and(|open_at| {
                 let overdue = now - open_at;
-                (is_due && overdue > state.path.rtt)
+                (slack_s == 0.0 && overdue > state.path.rtt)
                     || (state.path.affinity.is_some()
                         && overdue > state.path.rtt.mul_f64(SILENCE_WEIGHT))
             });
@@ -197,7 +197,9 @@ impl<'a> Planner<'a> {
         Self {
             min_reserved_s: live.clone().map(|path| path.reserved_s).fold(LAST_RESORT_S, f64::min),
             planned_bytes: live.map(|candidate| candidate.planned_bytes).sum(),
-            copied_bytes: input.units.count_duplicate_bytes().into(),
+            copied_bytes: input
+                .units
+                .count_bytes(|unit| unit.is_missing() && unit.request_count > 1),
             has_affinity: candidates.iter().any(|path| path.state.path.affinity.is_some()),
             input,
             candidates,
@@ -213,10 +215,10 @@ impl<'a> Planner<'a> {
             let is_lost = !state.is_live() && state.path.affinity.is_none();
             // No forecast shows that a server waits for its own source. Any pause counts as overdue once
             // the fetch is late beside an idle downlink, or at its deadline if a push has not started.
-            let PlanInput { now, is_due, late_at, downlink, .. } = self.input;
+            let PlanInput { now, slack_s, late_at, downlink, .. } = self.input;
             let is_late =
                 (late_at <= now && state.path.origin != ReadOrigin::Store && !downlink.is_used())
-                    || (is_due && state.is_pushed && state.delivered_bytes == 0);
+                    || (slack_s == 0.0 && state.is_pushed && state.delivered_bytes == 0);
             let min_s =
                 f64::from(is_late) * SILENCE_WEIGHT * (now - state.progress_at).as_secs_f64();
             for request in &state.queue {
@@ -296,13 +298,16 @@ impl<'a> Planner<'a> {
         wait_s: f64,
         requests: &[Outstanding],
     ) -> Option<(f64, f64)> {
-        let PlanInput { now, config, .. } = self.input;
+        let PlanInput { now, config, units, slack_s, .. } = self.input;
         let Candidate { state, forecast, planned_bytes, reserved_s, .. } = *candidate;
         let (is_owner, is_hedge) = (candidate.is_owner(unit), wait_s.is_finite());
+        // A push that pauses usually arrives whole, so a path waits while it could still replace all of it.
+        let can_wait = || forecast.predict_arrival_s(units.count_bytes(|_| true)) < slack_s;
         if (state.is_timed_out && !is_owner)
             || now < state.paused_until
             || (is_hedge && !self.can_hedge(candidate))
             || requests.iter().any(|request| request.state.request == state.request)
+            || (requests.iter().any(|request| request.state.is_pushed) && can_wait())
         {
             return None;
         }

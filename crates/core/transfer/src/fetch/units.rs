@@ -62,11 +62,8 @@ impl Units {
             .filter(|index| self.units[*index].is_unrequested())
     }
 
-    /// Returns the length of the missing units that several paths have outstanding.
-    pub(super) fn count_duplicate_bytes(&self) -> u32 {
-        let duplicated =
-            self.units.iter().filter(|unit| unit.is_missing() && unit.request_count > 1);
-        duplicated.map(Unit::get_byte_count).sum()
+    pub(super) fn count_bytes(&self, predicate: impl Fn(&&Unit) -> bool) -> f64 {
+        self.units.iter().filter(predicate).map(Unit::get_byte_count).sum::<u32>().into()
     }
 
     pub(super) fn add_request(&mut self, index: usize, is_relayed: bool) {
