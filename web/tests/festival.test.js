@@ -1,7 +1,7 @@
 // A season in the storefront: discovery, trailers, passes, reports, rights and the way to volunteering. Each test continues from the last.
 
 import assert from "node:assert/strict";
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 
@@ -9,7 +9,7 @@ import { auditPage } from "./support/audit.js";
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { writeCountryDatabase } from "./support/countries.js";
-import { generateFilm } from "./support/film.js";
+import { generateFilm, generateSubtitles } from "./support/film.js";
 import { BINARY, runProgram } from "./support/fixture.js";
 import { waitForPlayback } from "./support/player.js";
 import { openCheckout, restartStorefront } from "./support/storefront.js";
@@ -388,6 +388,39 @@ test("a film is sold only in its territories, and plays on as many devices as it
   await page.goto("about:blank");
   await phone.getByRole("button", { name: "Start watching" }).waitFor();
   await phone.context().close();
+});
+
+test("an import publishes a spreadsheet's films, and resumes after a row has failed", async () => {
+  const getPath = (name) => join(cluster.directory, name);
+  const generateFile = async (name) => {
+    const options = { name, chapterTitles: ["One"], chapterDurationS: 2, videoKbitS: 100 };
+    await rename(await generateFilm(cluster.directory, options), getPath(name));
+  };
+  await generateFile("été.mp4");
+  await generateFile("trailer.mp4");
+  await writeFile(getPath("second.mp4"), "not a film");
+  await generateSubtitles(cluster.directory, "fr", "Bonjour");
+  const rows = [
+    "File;Name;Price;Poster;Subtitles;Trailer",
+    "second.mp4;Second;0",
+    "été.mp4;Été;2,50;poster.jpg;fr=fr.srt;trailer.mp4",
+  ];
+  await writeFile(getPath("catalog.csv"), rows.join("\r\n"), "latin1");
+  const runImport = () => cluster.runCommand("import", getPath("catalog.csv"));
+  await assert.rejects(runImport(), /1 of 2 rows are published.*row 2: /s);
+  await page.goto(cluster.urls.storefront);
+  await page.getByRole("link", { name: "Été" }).click();
+  for (const text of ["2.50 EUR", "French subtitles", "Play the trailer"]) {
+    await page.getByText(text).waitFor();
+  }
+  await page.locator("#title img.poster").waitFor();
+  // The second run must not repeat the finished row, which would undo this.
+  const titleId = new URL(page.url()).searchParams.get("title");
+  await cluster.runCommand("publish", titleId, "--name=Summer");
+  await generateFile("second.mp4");
+  assert.equal((await runImport()).titles[1].title_id, titleId);
+  await page.goto(cluster.urls.storefront);
+  assert.deepEqual((await listFilms()).slice(-2), ["Second", "Summer"]);
 });
 
 test("the dashboard of a live router names the published films", async () => {

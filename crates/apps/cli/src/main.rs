@@ -89,7 +89,9 @@ fn run_command(command: Command, global: &GlobalOptions) -> anyhow::Result<()> {
             viewer::download_subtitles,
         ),
         Command::Holder(_) => execute_program("blindcast-tab"),
-        Command::Storefront(command) => blindcast_storefront::run(command, config_path, is_json),
+        Command::Storefront(command) => {
+            blindcast_storefront::run(command, config_path, is_json, viewer::download_subtitles)
+        }
         Command::Router(_) => execute_program("blindcast-router"),
         Command::Edge(_) => execute_program("blindcast-edge"),
         Command::Cluster(arguments) => {

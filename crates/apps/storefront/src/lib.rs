@@ -30,6 +30,8 @@ mod webhook;
 
 use std::path::Path;
 
+use blindcast_client::{ClientConfig, SubtitleDownloader};
+
 use crate::owner::commands;
 pub use crate::owner::commands::count_running_paid_rentals;
 
@@ -45,6 +47,8 @@ pub enum Command {
     StorefrontMove(backup::MoveOptions),
     /// Offer a title in the storefront, or change the named parts of its listing
     Publish(Box<commands::PublishOptions>),
+    /// Upload and publish the films of a CSV file, or resume that
+    Import(owner::import::ImportOptions),
     /// Withdraw a title's offers; current rentals continue
     Unpublish(commands::TitleOptions),
     /// Create single-use voucher codes for an offer
@@ -60,13 +64,23 @@ pub enum Command {
     Statement(statement::StatementOptions),
 }
 
-pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyhow::Result<()> {
+pub fn run(
+    command: Command,
+    config_path: Option<&Path>,
+    is_json: bool,
+    download_subtitles: SubtitleDownloader,
+) -> anyhow::Result<()> {
     let report = match command {
         Command::Storefront(options) => return server::run_server(*options, config_path),
         Command::StorefrontBackup(options) => backup::create_backup(options)?,
         Command::StorefrontRestore(options) => backup::restore_backup(options)?,
         Command::StorefrontMove(options) => backup::move_storefront(options)?,
-        Command::Publish(options) => commands::publish_title(*options, config_path)?,
+        Command::Publish(options) => {
+            commands::publish_title(*options, &ClientConfig::load(config_path)?)?
+        }
+        Command::Import(options) => {
+            owner::import::import_catalog(options, config_path, download_subtitles)?
+        }
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,
         Command::Pass(command) => owner::passes::manage_passes(command, config_path)?,

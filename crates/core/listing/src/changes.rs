@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, str::FromStr, time::Duration};
 
-use blindcast_title::Metadata;
+use blindcast_format::SegmentIndex;
+use blindcast_title::{Chapter, Metadata, Track, TrackKind};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -157,6 +158,23 @@ fn list_windows(
 }
 
 impl ListingChanges {
+    /// Fails if the changes cannot be the first listing of a film with one chapter and no subtitles.
+    pub fn check_without_film(&self) -> Result<(), String> {
+        let kind = TrackKind::Video { codec: String::new(), peak_bit_s: 1, width: 1, height: 1 };
+        let metadata = Metadata {
+            timeline: vec![1].into(),
+            chapters: vec![Chapter { title: String::new(), first_segment: SegmentIndex(0) }],
+            tracks: vec![Track {
+                name: "video".into(),
+                label: String::new(),
+                language: None,
+                kind,
+            }],
+            ..Metadata::describe_raw_file("Film".into(), 1)
+        };
+        self.clone().apply_to_listing(None, &metadata, false).map(drop)
+    }
+
     /// Returns the valid listing of the revision with `metadata`. `current` comes with the metadata
     /// that it was written for, and `is_recut` says that the chapters differ from those.
     pub fn apply_to_listing(

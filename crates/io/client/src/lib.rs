@@ -22,6 +22,7 @@ mod upload;
 use std::path::Path;
 
 use blindcast_format::TitleId;
+pub use blindcast_packaging::language::is_language_tag;
 
 pub use crate::{
     access::fetch_screener_labels,
@@ -34,7 +35,7 @@ pub use crate::{
     runner::{RunnerConfig, run_upload},
     spool::FileSpool,
     state::DeviceState,
-    upload::SubtitleDownloader,
+    upload::{SubtitleDownloader, upload_film},
 };
 
 #[derive(clap::Subcommand)]

@@ -1,6 +1,10 @@
 //! The `upload` command.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, anyhow, ensure};
 use blindcast_authoring::{
@@ -14,7 +18,9 @@ use blindcast_authoring::{
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
 use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
-use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
+use blindcast_media::{
+    PackageOptions, PackagedFilm, Rendition, TrackFile, WorkDirectory, package_film,
+};
 use blindcast_packaging::{PACKAGING_VERSION, UHD_VERSION};
 use blindcast_protocol::owner::{Request, Response};
 use blindcast_title::{Metadata, Track};
@@ -29,7 +35,7 @@ use crate::{
     source::{FilmTracks, create_raw_source, package_for_repair},
 };
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct UploadOptions {
     /// A film in MP4, MOV, MKV or WebM, or any file with --raw
     file: PathBuf,
@@ -67,6 +73,20 @@ struct Upload {
     display: ProgressDisplay,
     config: ClientConfig,
     download_subtitles: SubtitleDownloader,
+}
+
+/// Acts as `upload FILE --subtitle LANG=FILE...`, and returns the title's ID.
+pub fn upload_film(
+    config: &ClientConfig,
+    file: &Path,
+    subtitles: &[(String, PathBuf)],
+    download_subtitles: SubtitleDownloader,
+) -> anyhow::Result<TitleId> {
+    let subtitles = subtitles.iter().cloned().map(|(language, path)| TrackFile { language, path });
+    let package = PackageOptions { subtitles: subtitles.collect(), ..Default::default() };
+    let options = UploadOptions { file: file.into(), package, ..Default::default() };
+    let mut report = upload_file(config, options, download_subtitles)?;
+    Ok(serde_json::from_value(report.json["title_id"].take())?)
 }
 
 pub(crate) fn upload_file(

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::clock::{format_interval_start, format_time, get_unix_seconds};
 
-const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
+pub(super) const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
 
 /// Each concurrent publication of a title costs one attempt.
 const MAX_PUBLICATION_ATTEMPT_COUNT: usize = 16;
@@ -77,6 +77,18 @@ pub struct RentalOptions {
     revoke: Option<u64>,
 }
 
+impl PublishOptions {
+    pub(super) fn for_latest_revision(
+        title_id: TitleId,
+        storefront: Url,
+        changes: ListingChanges,
+        poster: Option<PathBuf>,
+    ) -> Self {
+        let title = TitleOptions { title_id, storefront: Some(storefront) };
+        Self { title, latest: true, changes, schedule: ScheduleOptions::default(), poster }
+    }
+}
+
 impl TitleOptions {
     pub(super) fn send_action(
         self,
@@ -88,7 +100,7 @@ impl TitleOptions {
     }
 }
 
-fn read_poster(path: &Path) -> anyhow::Result<Vec<u8>> {
+pub(super) fn read_poster(path: &Path) -> anyhow::Result<Vec<u8>> {
     let mut image = Vec::new();
     std::fs::File::open(path)?.take(MAX_POSTER_LENGTH as u64 + 1).read_to_end(&mut image)?;
     detect_poster_type(&image).map_err(anyhow::Error::msg)?;
@@ -102,33 +114,29 @@ pub(super) fn list_items<'a>(reply: &'a Value, key: &str) -> impl Iterator<Item 
 /// `options` name changes to whatever is published, so a stale attempt is repeated on the new listing.
 pub(crate) fn publish_title(
     options: PublishOptions,
-    config_path: Option<&Path>,
+    config: &ClientConfig,
 ) -> anyhow::Result<Report> {
     let is_stale = |error: &anyhow::Error| {
         matches!(error.downcast_ref(), Some(Refusal { status: StatusCode::CONFLICT, .. }))
     };
     for _ in 1..MAX_PUBLICATION_ATTEMPT_COUNT {
-        match attempt_publication(options.clone(), config_path) {
+        match attempt_publication(options.clone(), config) {
             Err(error) if is_stale(&error) => {}
             result => return result,
         }
     }
-    attempt_publication(options, config_path)
+    attempt_publication(options, config)
 }
 
-fn attempt_publication(
-    options: PublishOptions,
-    config_path: Option<&Path>,
-) -> anyhow::Result<Report> {
-    let config = ClientConfig::load(config_path)?;
+fn attempt_publication(options: PublishOptions, config: &ClientConfig) -> anyhow::Result<Report> {
     let (showing, windows) = options.schedule.parse_changes()?;
     let is_cancellation = matches!(showing, ShowingChange::Cancel);
     let poster = (options.poster)
         .map(|path| read_poster(&path).with_context(|| format!("cannot use {path:?}")))
         .transpose()?;
     let TitleOptions { title_id, storefront } = options.title;
-    let issuer = fetch_title(&config, title_id)?;
-    let client = StorefrontClient::connect(&config, storefront)?;
+    let issuer = fetch_title(config, title_id)?;
+    let client = StorefrontClient::connect(config, storefront)?;
     let mut summary = client.send_action(title_id, Action::GetSummary)?;
     let (published_root, mut changes) =
         (summary["merkle_root"].take(), ListingChanges { windows, ..options.changes });

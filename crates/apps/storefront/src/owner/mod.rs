@@ -1,7 +1,9 @@
 //! The commands with which an owner manages titles in a storefront.
 
 pub(crate) mod audience;
+mod catalog_file;
 mod client;
 pub(crate) mod commands;
+pub(crate) mod import;
 pub(crate) mod passes;
 mod schedule;

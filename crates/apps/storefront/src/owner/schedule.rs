@@ -8,7 +8,7 @@ use jiff::{
     tz::TimeZone,
 };
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub(super) struct ScheduleOptions {
     /// Schedule or move a premiere, such as "2027-03-01 20:00"; the film's offer sells its tickets
     #[arg(long, value_name = "TIME")]
