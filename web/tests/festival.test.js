@@ -1,7 +1,7 @@
 // A season in the storefront: discovery, trailers, passes, reports, rights and the way to volunteering. Each test continues from the last.
 
 import assert from "node:assert/strict";
-import { readFile, rename, writeFile } from "node:fs/promises";
+import { readFile, rename, truncate, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 
@@ -406,7 +406,17 @@ test("an import publishes a spreadsheet's films, and resumes after a row has fai
     "été.mp4;Été;2,50;poster.jpg;fr=fr.srt;trailer.mp4",
   ];
   await writeFile(getPath("catalog.csv"), rows.join("\r\n"), "latin1");
-  const runImport = () => cluster.runCommand("import", getPath("catalog.csv"));
+  const runImport = () =>
+    cluster.runCommand("import", getPath("catalog.csv"), "--encoding=windows-1252");
+  await assert.rejects(
+    cluster.runCommand("import", getPath("catalog.csv")),
+    /line 3 is not valid UTF-8.*--encoding/,
+  );
+  await assert.rejects(runImport(), /nothing was imported:\s+row 2: .*second\.mp4/);
+  // Only its packets show that this file is incomplete.
+  const options = "-v error -y -f lavfi -i testsrc2=d=8 -movflags faststart".split(" ");
+  await runProgram("ffmpeg", [...options, getPath("second.mp4")]);
+  await truncate(getPath("second.mp4"), 20_000);
   await assert.rejects(runImport(), /1 of 2 rows are published.*row 2: /s);
   await page.goto(cluster.urls.storefront);
   await page.getByRole("link", { name: "Été" }).click();

@@ -46,7 +46,7 @@ const SOURCES = [
   ["full range.mp4", `${FILM} ${H264} -pix_fmt yuvj420p`, /its colors/],
   ["one frame.mp4", `${PICTURE}:d=0.04 ${TONE} -t 8`, /ends before the audio/],
   ["variable rate.mkv", `${FILM} -vf select='lt(t,4)+not(mod(n,4))' -fps_mode vfr`, /as Opus/],
-  ["5.1 PCM.mov", `${FILM} ${H264} -ac 6 -c:a pcm_s24le`, /mixed down to stereo/],
+  ["5.1 PCM.mov", `${FILM} ${H264} -ac 6 -c:a pcm_s24le`, /Opus in 5\.1/],
   [
     "audio gap.mkv",
     `${FILM} ${H264} -af aselect='not(between(t,2,2.15))' -c:a aac`,
@@ -506,7 +506,10 @@ for (const [extension, layout, speaker, codec, expected] of [
       const dubPath = await generateSource(`${name}.${extension}`, `${TONE} -t 8 ${options}`);
       await addGermanTrack(path, "Audio", dubPath);
     }
-    const report = await analyzeDownload(await findTitle(path), "astats");
+    const report = await analyzeDownload(
+      await findTitle(path),
+      "aformat=channel_layouts=stereo,astats",
+    );
     const levels = [...report.matchAll(/RMS level dB: (\S+)/g)].slice(0, 2);
     assert.deepEqual(
       levels.map(([, level]) => Number(level) > -30),

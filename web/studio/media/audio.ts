@@ -4,6 +4,7 @@ import {
   AudioSample,
   AudioSampleSink,
   AudioSampleSource,
+  type EncodedPacket,
   EncodedPacketSink,
   type InputAudioTrack,
   NullTarget,
@@ -31,17 +32,20 @@ import {
   SECOND,
   toMicroseconds,
 } from "./packets";
+import { encodeSurround } from "./surround-encoder";
 
 /** Browsers do not report the delay of their AAC encoders, and some have none. */
 const ENCODED_CODEC = "opus";
 const OPUS_SAMPLE_RATE = 48_000;
 const BIT_S_PER_CHANNEL = 64_000;
 
-/** Browsers' Opus encoders take no more. */
+/** Chromium's Opus encoder takes no more. */
 const MAX_ENCODED_CHANNEL_COUNT = 2;
 
 /** Mono, stereo, and the count whose layouts Studio reads. */
 export const CHANNEL_COUNTS = [1, 2, 6];
+
+const STANDARD_CHANNEL_INDICES = [0, 1, 2, 3, 4, 5];
 
 /** A larger gap is filled with silence, and a larger overlap is cut. */
 const ALIGNMENT_TOLERANCE_S = 0.02;
@@ -70,6 +74,14 @@ interface AudioScan {
   channelCount: number;
 }
 
+/** How six channels are encoded. Without either field, the encoder mixes them down as 5.1. */
+interface ChannelRouting {
+  /** The channel of each speaker of 5.1. */
+  channelIndices?: number[];
+  /** Each channel's weights in a stereo downmix. */
+  gains?: [number, number][];
+}
+
 export async function addAudioTrack(
   context: PackagingContext,
   tracks: TrackSet,
@@ -89,10 +101,14 @@ export async function addAudioTrack(
     cause = describeCopyFailure(error);
   }
   const layout = await findLayout(context, input, scan);
-  const gains = typeof layout === "object" ? layout.Custom : undefined;
-  const step = `${gains ? "mix" : "encode"}-${labels.name}`;
+  const { gains, channel_indices: indices } =
+    typeof layout === "object" ? layout.Custom : { channel_indices: STANDARD_CHANNEL_INDICES };
+  // Earlier versions mixed 5.1 down, which their repairs must repeat.
+  const keepsSurround = context.packagingVersion >= 5 && scan.channelCount === 6 && indices;
+  const routing = keepsSurround ? { channelIndices: indices } : { gains };
+  const step = `${keepsSurround ? "surround" : gains ? "mix" : "encode"}-${labels.name}`;
   const { packets, decoderConfig } = await spool.runStep(step, () =>
-    encodeAudio(context, input, scan, duration, gains),
+    encodeAudio(context, input, scan, duration, routing),
   );
   const stream = await describeStream(spool, packets, {
     type: "audio",
@@ -107,15 +123,17 @@ export async function addAudioTrack(
   const layoutName = scan.channelCount === 6 ? "5.1" : "quadraphonic sound";
   const origin = gains ? "as its file declares" : `from ${layoutName}`;
   const downmix = channelCount < scan.channelCount ? ` and mixed down to stereo ${origin}` : "";
-  notes.push(`${subject}: re-encoded as Opus${downmix}, because ${cause}.`);
+  notes.push(
+    `${subject}: re-encoded as Opus${keepsSurround ? " in 5.1" : downmix}, because ${cause}.`,
+  );
   if (layout === "Unlabeled") {
     notes.push(
-      `${subject}: its 6 unlabeled channels were taken for 5.1, so the fourth was left out as the low-frequency channel.`,
+      `${subject}: its 6 unlabeled channels were taken for 5.1, and the fourth for the low-frequency channel.`,
     );
   }
 }
 
-/** Throws for a stream that cannot be mixed down to stereo correctly. */
+/** Throws for a stream whose speakers are unknown. */
 async function findLayout(
   { packagingVersion }: PackagingContext,
   { file, track }: AudioInput,
@@ -235,40 +253,57 @@ async function encodeAudio(
   input: AudioInput,
   scan: AudioScan,
   duration: number,
-  gains?: [number, number][],
+  { channelIndices, gains }: ChannelRouting,
 ): Promise<{ packets: PacketTable; decoderConfig: AudioDecoderConfig }> {
-  const numberOfChannels = Math.min(scan.channelCount, MAX_ENCODED_CHANNEL_COUNT);
-  const decoderConfig: AudioDecoderConfig = {
-    codec: ENCODED_CODEC,
-    numberOfChannels,
-    sampleRate: OPUS_SAMPLE_RATE,
-  };
   const packets = createPacketTable();
-  const source = new AudioSampleSource({
-    codec: ENCODED_CODEC,
-    quality: new Quality({ bitrate: numberOfChannels * BIT_S_PER_CHANNEL }),
-    transform: !gains && numberOfChannels < scan.channelCount ? { numberOfChannels } : undefined,
-    onEncodedPacket: (packet, metadata) => {
-      decoderConfig.description ??= metadata?.decoderConfig?.description;
-      addPacket(packets, packet, spool.append(packet.data));
-    },
-  });
-  const output = new Output({ format: new OggOutputFormat(), target: new NullTarget() });
-  output.addAudioTrack(source);
-  await output.start();
-  for await (const aligned of alignSamples(input, scan, duration)) {
-    const sample = gains ? mixToStereo(aligned, gains) : aligned;
-    await source.add(sample);
-    sample.close();
-    await progress.report("Encoding the audio", toMicroseconds(sample.timestamp) / duration);
+  const handlePacket = (packet: EncodedPacket) =>
+    addPacket(packets, packet, spool.append(packet.data));
+  async function* readSamples() {
+    for await (const sample of alignSamples(input, scan, duration)) {
+      await progress.report("Encoding the audio", toMicroseconds(sample.timestamp) / duration);
+      yield gains ? mixToStereo(sample, gains) : sample;
+    }
   }
-  await output.finalize();
+  const description = channelIndices
+    ? await encodeSurround(readSamples(), scan.sampleRate, channelIndices, handlePacket)
+    : await encodeSingleStream(readSamples(), gains ? 2 : scan.channelCount, handlePacket);
   if (Math.abs(packets.end_time - duration) > MAX_ENCODER_PADDING) {
     throw new Error(
       `the encoded audio lasts ${packets.end_time / SECOND} s: expected ${duration / SECOND} s`,
     );
   }
-  return { packets, decoderConfig };
+  const numberOfChannels =
+    channelIndices?.length ?? Math.min(scan.channelCount, MAX_ENCODED_CHANNEL_COUNT);
+  const format = { codec: ENCODED_CODEC, numberOfChannels, sampleRate: OPUS_SAMPLE_RATE };
+  return { packets, decoderConfig: { ...format, description } };
+}
+
+/** Encodes and closes `samples` of `channelCount` channels, and returns the identification header. */
+async function encodeSingleStream(
+  samples: AsyncIterable<AudioSample>,
+  channelCount: number,
+  handlePacket: (packet: EncodedPacket) => void,
+): Promise<AudioDecoderConfig["description"]> {
+  const numberOfChannels = Math.min(channelCount, MAX_ENCODED_CHANNEL_COUNT);
+  let description: AudioDecoderConfig["description"];
+  const source = new AudioSampleSource({
+    codec: ENCODED_CODEC,
+    quality: new Quality({ bitrate: numberOfChannels * BIT_S_PER_CHANNEL }),
+    transform: numberOfChannels < channelCount ? { numberOfChannels } : undefined,
+    onEncodedPacket: (packet, metadata) => {
+      description ??= metadata?.decoderConfig?.description;
+      handlePacket(packet);
+    },
+  });
+  const output = new Output({ format: new OggOutputFormat(), target: new NullTarget() });
+  output.addAudioTrack(source);
+  await output.start();
+  for await (const sample of samples) {
+    await source.add(sample);
+    sample.close();
+  }
+  await output.finalize();
+  return description;
 }
 
 /** Yields contiguous samples that cover exactly the film, each at its source's time. */

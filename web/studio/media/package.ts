@@ -30,6 +30,7 @@ import {
   needsConversion,
   readContainer,
   removeH264ParameterSet,
+  SubtitleStreams,
   TrackSet,
 } from "../../generated/studio";
 import { describeCopyFailure } from "../failures";
@@ -161,6 +162,7 @@ export async function packageFilm(
   noteZeroFill(context, hashed);
   const isMatroska = MATROSKA_FORMATS.includes(await input.getFormat());
   const container = readContainer(hashed, isMatroska, packagingVersion);
+  const subtitles = new SubtitleStreams(hashed, isMatroska);
   const { aperture, display_size: displaySize } = findMovieTrack(container, videoTrack) ?? {};
   if (
     packagingVersion >= 3 &&
@@ -191,7 +193,7 @@ export async function packageFilm(
   // MP4 declares the duration of each stream, and Matroska that of the longest.
   const actualEnd = container.tracks.length > 0 ? scan.packets.end_time : end;
   const hasOtherStreams =
-    container.subtitle_count > 0 || (await input.getTracks()).length > 1 + audioTracks.length;
+    subtitles.getCount() > 0 || (await input.getTracks()).length > 1 + audioTracks.length;
   if (
     actualEnd < toMicroseconds(declaredS) - MAX_MISSING_DURATION &&
     !(hasOtherStreams && container.is_complete_matroska)
@@ -212,7 +214,6 @@ export async function packageFilm(
       size: video.size,
       chapters: container.chapters,
       packaging_version: packagingVersion,
-      has_subtitle_streams: container.subtitle_count > 0,
     },
     spool.file,
   );
@@ -287,9 +288,10 @@ export async function packageFilm(
   if (container.is_ordered) {
     notes.push("Chapters: the ordered edition's cuts and order were not applied.");
   }
-  if (container.subtitle_count > 0) {
-    notes.push("Subtitles inside the file were left out. Add them as files under Edit.");
+  for (let ratio; (ratio = subtitles.readPackets()) !== undefined;) {
+    await progress.report("Reading the subtitles", ratio);
   }
+  notes.push(...subtitles.addTracks(tracks, origin));
   planner.free();
   input.dispose();
   return { tracks, thumbnail: scan.thumbnail };

@@ -26,12 +26,16 @@ pub enum ChannelLayout {
     Unlabeled,
     /// Another layout, in which the speakers of the decoded channels are unknown.
     Unsupported,
-    /// Another layout, with each channel's gains in the left and right channels of a downmix.
-    Custom(Vec<[f32; 2]>),
+    Custom {
+        /// Each channel's gains in the left and right channels of a downmix.
+        gains: Vec<[f32; 2]>,
+        /// If the speakers are those of 5.1, the index of each one's channel, in the standard order.
+        channel_indices: Option<Vec<usize>>,
+    },
 }
 
 /// The positions that a stereo downmix distinguishes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Speaker {
     Left,
     Right,
@@ -40,6 +44,9 @@ enum Speaker {
     LeftSurround,
     RightSurround,
 }
+
+const STANDARD_SPEAKERS: [Speaker; 6] =
+    [Left, Right, Center, LowFrequency, LeftSurround, RightSurround];
 
 impl Speaker {
     /// `label` is Core Audio's `AudioChannelLabel`. Labels 1 to 18 are the bits of a WAVE mask.
@@ -77,12 +84,13 @@ impl Speaker {
 impl ChannelLayout {
     fn from_speakers(speakers: impl IntoIterator<Item = Option<Speaker>>) -> Self {
         match speakers.into_iter().collect::<Option<Vec<_>>>().as_deref() {
-            Some([Left, Right, Center, LowFrequency, LeftSurround, RightSurround]) => {
-                Self::Standard
-            }
-            Some(speakers) if speakers.len() == 6 => {
-                Self::Custom(speakers.iter().map(|speaker| speaker.get_gains()).collect())
-            }
+            Some(speakers) if speakers == STANDARD_SPEAKERS => Self::Standard,
+            Some(speakers) if speakers.len() == 6 => Self::Custom {
+                gains: speakers.iter().map(|speaker| speaker.get_gains()).collect(),
+                channel_indices: (STANDARD_SPEAKERS.iter())
+                    .map(|standard| speakers.iter().position(|speaker| speaker == standard))
+                    .collect(),
+            },
             Some(_) => Self::Unlabeled,
             None => Self::Unsupported,
         }

@@ -35,6 +35,11 @@ pub fn is_language_tag(text: &str) -> bool {
         && text.split('-').all(is_subtag)
 }
 
+/// Returns whether a stream with the language code `code` has a language.
+pub fn is_specified_language(code: &str) -> bool {
+    code != "und" && is_language_tag(code)
+}
+
 /// Returns the language of `tag` and the remaining subtags with their leading hyphen.
 fn parse_tag(tag: &str) -> Option<(Language, &str)> {
     let (primary, suffix) = tag.split_at(tag.find('-').unwrap_or(tag.len()));
@@ -52,6 +57,21 @@ pub fn convert_to_bcp47(tag: &str) -> String {
 /// Returns the tag of a Macintosh language code, which QuickTime files use in place of ISO 639.
 pub(crate) fn convert_macintosh_code(code: u16) -> Option<&'static str> {
     MACINTOSH_CODES.get(usize::from(code / 128))?.split(' ').nth(usize::from(code % 128))
+}
+
+/// Returns ffmpeg's name for the language code of an MP4 track, on which track names depend.
+pub(crate) fn convert_movie_code(code: u16) -> Option<String> {
+    if code >= 0x400 {
+        return Some(
+            [10, 5, 0].map(|shift| char::from(0x60 + (code >> shift & 31) as u8)).iter().collect(),
+        );
+    }
+    let tag = convert_macintosh_code(code)?;
+    // ffmpeg's table has the bibliographic codes, except for these languages.
+    let find_code = |pair: &'static str| pair.strip_suffix(tag)?.strip_suffix('=');
+    let code = BIBLIOGRAPHIC_CODES.split(' ').find_map(find_code);
+    let code = code.filter(|_| !matches!(tag, "fr" | "ro" | "cs" | "sk"));
+    Some(code.unwrap_or(convert_to_container_code(Some(tag))).into())
 }
 
 /// Returns the three-letter code that MP4 and Matroska store.

@@ -38,8 +38,9 @@ pub const PACKAGING_VERSION: u32 = 5;
 /// has the chunks of the version before it.
 pub const EXACT_CUT_VERSION: u32 = 4;
 
-/// The first packaging version that keeps 2160p, 40 Mbit/s and HDR. Other films have the chunks of the
-/// version before it. See journal/uhd-and-hdr.md.
+/// The first packaging version that keeps 2160p, 40 Mbit/s and HDR, and in which Studio keeps subtitle
+/// streams and encodes 5.1 sound. Other films have the chunks of the version before it.
+/// See journal/uhd-and-hdr.md.
 pub const UHD_VERSION: u32 = 5;
 
 /// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.

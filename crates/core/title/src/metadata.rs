@@ -65,7 +65,7 @@ pub struct FilmOrigin {
     /// By packaged name, the track name of each subtitle stream of the file that has another.
     pub subtitle_names: BTreeMap<String, String>,
     /// The track names of the file's subtitle streams, including those that were not saved.
-    /// Studio reads no languages, so it records [`Self::UNKNOWN_SUBTITLE_STREAM`] for all of them.
+    /// Studio records [`Self::UNKNOWN_SUBTITLE_STREAM`] if it leaves out one that ffmpeg may read.
     pub subtitle_streams: BTreeSet<String>,
     /// The file's audio and subtitle streams that this upload removed.
     pub removed_streams: Vec<Track>,

@@ -22,7 +22,6 @@ mod upload;
 use std::path::Path;
 
 use blindcast_format::TitleId;
-pub use blindcast_packaging::language::is_language_tag;
 
 pub use crate::{
     access::fetch_screener_labels,

@@ -18,9 +18,7 @@ use blindcast_authoring::{
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
 use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
-use blindcast_media::{
-    PackageOptions, PackagedFilm, Rendition, TrackFile, WorkDirectory, package_film,
-};
+use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
 use blindcast_packaging::{PACKAGING_VERSION, UHD_VERSION};
 use blindcast_protocol::owner::{Request, Response};
 use blindcast_title::{Metadata, Track};
@@ -75,15 +73,13 @@ struct Upload {
     download_subtitles: SubtitleDownloader,
 }
 
-/// Acts as `upload FILE --subtitle LANG=FILE...`, and returns the title's ID.
+/// Acts as `upload FILE` with the options of `package`, and returns the title's ID.
 pub fn upload_film(
     config: &ClientConfig,
     file: &Path,
-    subtitles: &[(String, PathBuf)],
+    package: PackageOptions,
     download_subtitles: SubtitleDownloader,
 ) -> anyhow::Result<TitleId> {
-    let subtitles = subtitles.iter().cloned().map(|(language, path)| TrackFile { language, path });
-    let package = PackageOptions { subtitles: subtitles.collect(), ..Default::default() };
     let options = UploadOptions { file: file.into(), package, ..Default::default() };
     let mut report = upload_file(config, options, download_subtitles)?;
     Ok(serde_json::from_value(report.json["title_id"].take())?)

@@ -6,17 +6,15 @@ use blindcast_packaging::{
     PackagingError,
     mp4::{Edit, MovieTrack, read_movie_tracks},
     rescale,
-    subtitles::Cue,
+    subtitles::format_timing_line,
 };
 
-use crate::{
-    MediaError, ffmpeg::Invocation, input::Input, probe::Stream, subrip::format_timing_line,
-};
+use crate::{MediaError, ffmpeg::Invocation, input::Input, probe::Stream};
 
 /// Writes `stream` to `path` as SubRip, with times that are `offset` later than the source's.
 ///
 /// ffmpeg moves an edit of a text track to a sample boundary, which shifts every cue. A trimmed
-/// track is therefore written with its media times, and its edits are returned for `apply_edits`.
+/// track is therefore written with its media times, and its edits are returned for `align_cues`.
 pub(crate) fn extract_text(
     input: &Input,
     stream: &Stream,
@@ -113,22 +111,4 @@ fn convert_samples(stream: &Stream, table: &str, mut samples: &[u8], offset: i64
     table.lines().for_each(|row| _ = add_sample(row));
     // The byte order mark overrides a named encoding, as it does in a subtitle file.
     [if has_utf16 { "\u{feff}".as_bytes() } else { &[] }, &document].concat()
-}
-
-/// Returns the parts of `cues`, which have media times, that `edits` present, at the movie's times.
-pub(crate) fn apply_edits(cues: &[Cue], edits: &[Edit]) -> Vec<Cue> {
-    let present_cues = |edit: &Edit| {
-        let [start_ms, end_ms, media_ms] =
-            [edit.times.start, edit.times.end, edit.media_time].map(|time| rescale(time, 1, 1000));
-        cues.iter().filter_map(move |cue| {
-            let times_ms = (cue.start_ms - media_ms + start_ms).max(start_ms)
-                ..(cue.end_ms - media_ms + start_ms).min(end_ms);
-            (!times_ms.is_empty()).then(|| Cue {
-                start_ms: times_ms.start,
-                end_ms: times_ms.end,
-                ..cue.clone()
-            })
-        })
-    };
-    edits.iter().flat_map(present_cues).collect()
 }

@@ -112,11 +112,14 @@ impl FromStr for SubtitleEncoding {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (language, label) = split_language(text.as_bytes(), "NAME")?;
-        let encoding = Encoding::for_label_no_replacement(label).ok_or(
-            "expected a name from the WHATWG Encoding Standard, such as windows-1252, big5 or utf-16le",
-        )?;
-        Ok(Self { language, encoding })
+        Ok(Self { language, encoding: parse_encoding(label)? })
     }
+}
+
+pub fn parse_encoding(label: &[u8]) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label).ok_or(
+        "expected a name from the WHATWG Encoding Standard, such as windows-1252, big5 or utf-16le",
+    )
 }
 
 fn split_language<'a>(argument: &'a [u8], value_name: &str) -> Result<(String, &'a [u8]), String> {

@@ -22,7 +22,7 @@ use crate::{
     input::Input,
     progress::{ProgressCallback, ProgressTracker},
     renditions::{DecoderSupport, choose_renditions},
-    source::{Film, Source, check_track_count},
+    source::{Film, Source, check_track_count, read_headers},
     spool::SpooledTrack,
     subtitles::{SubtitleTracks, add_embedded_tracks, read_files},
     video::{VideoEncoder, copy_video},
@@ -85,6 +85,13 @@ pub fn package_film(
             }
         },
     )
+}
+
+/// Fails if the headers of the film at `path`, or a track file of `options`, are unusable.
+pub fn check_film(path: &Path, options: &PackageOptions) -> Result<(), MediaError> {
+    let work = WorkDirectory::create_temporary()?;
+    read_headers(&Input::open("film", path, &work)?, "video")?;
+    TrackFiles::read(options, &work).map(drop)
 }
 
 /// Packages the subtitle and audio files of `options` for the existing title that `metadata`

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs::File, io::Read};
 use blindcast_packaging::language::convert_to_bcp47;
 use blindcast_packaging::schedule::Rational;
 use blindcast_packaging::{
-    SECOND, language::is_language_tag, matroska::Crop, plan::SourceChapter, rescale,
+    SECOND, language::is_specified_language, matroska::Crop, plan::SourceChapter, rescale,
 };
 use blindcast_title::FileStream;
 use serde::Deserialize;
@@ -177,7 +177,7 @@ impl Stream {
     }
 
     pub(crate) fn get_language(&self) -> Option<&str> {
-        self.tags.get_text("language").filter(|tag| *tag != "und" && is_language_tag(tag))
+        self.tags.get_text("language").filter(|tag| is_specified_language(tag))
     }
 
     pub(crate) fn to_microseconds(&self, ticks: i64) -> i64 {

@@ -277,26 +277,9 @@ impl Source {
     }
 
     fn scan_packets(input: Input, codec_type: &str) -> Result<Self, MediaError> {
-        let probe = Probe::read(&input)?;
-        let primary = *probe.list_streams(codec_type).first().ok_or_else(|| {
-            let cause = format!("it has no {codec_type} stream");
-            MediaError::NotMedia { path: input.path.clone(), cause }
-        })?;
-        if primary.lacks_compatible_base_layer() {
-            let cause = "its video is Dolby Vision profile 5, whose colors only a Dolby decoder can \
-                convert; export it as SDR, HDR10 or HLG";
-            return Err(MediaError::Unsupported { path: input.path, cause: cause.into() });
-        }
-        check_limit("the chapter count", probe.chapters.len() as u64, MAX_CHAPTER_COUNT)?;
-        check_track_count(1 + probe.list_streams("audio").len())?;
-        if let Some(duration) = probe.format.duration.filter(|_| !probe.format.allows_clock_jumps())
-        {
-            let start = probe.format.start_time.map_or(0, |start| start.0.max(0));
-            check_duration(duration.0.saturating_sub(start))?;
-        }
+        let (probe, primary_index) = read_headers(&input, codec_type)?;
         let FileScan { streams: scans, unlisted_count, damage } =
-            scan_packets(&input, &probe, primary)?;
-        let primary_index = primary.index;
+            scan_packets(&input, &probe, &probe.streams[primary_index])?;
         Ok(Self {
             input,
             probe,
@@ -648,6 +631,28 @@ impl Source {
             _ => Ok(streams),
         }
     }
+}
+
+/// Returns the headers of `input` and the index of its default stream of `codec_type`, or refuses them.
+pub(crate) fn read_headers(input: &Input, codec_type: &str) -> Result<(Probe, usize), MediaError> {
+    let probe = Probe::read(input)?;
+    let primary = *probe.list_streams(codec_type).first().ok_or_else(|| {
+        let cause = format!("it has no {codec_type} stream");
+        MediaError::NotMedia { path: input.path.clone(), cause }
+    })?;
+    if primary.lacks_compatible_base_layer() {
+        let cause = "its video is Dolby Vision profile 5, whose colors only a Dolby decoder can \
+                convert; export it as SDR, HDR10 or HLG";
+        return Err(MediaError::Unsupported { path: input.path.clone(), cause: cause.into() });
+    }
+    check_limit("the chapter count", probe.chapters.len() as u64, MAX_CHAPTER_COUNT)?;
+    check_track_count(1 + probe.list_streams("audio").len())?;
+    if let Some(duration) = probe.format.duration.filter(|_| !probe.format.allows_clock_jumps()) {
+        let start = probe.format.start_time.map_or(0, |start| start.0.max(0));
+        check_duration(duration.0.saturating_sub(start))?;
+    }
+    let primary_index = primary.index;
+    Ok((probe, primary_index))
 }
 
 /// Returns the source time of the start of a film whose first frame is at `frame_time`.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use blindcast_packaging::{
     PackagingError, check_limit,
-    subtitles::{Cue, parse_segment},
+    subtitles::{Cue, format_timing_line, parse_segment},
 };
 
 use crate::Container;
@@ -18,14 +18,6 @@ const EMPTY_OVERRIDE: &str = r"{\}";
 
 /// Bytes of text in one sample of an MP4 text track.
 const MAX_SAMPLE_TEXT_LENGTH: u64 = u16::MAX as u64;
-
-pub(crate) fn format_timing_line(times_ms: Range<i64>) -> String {
-    let [start, end] = [times_ms.start, times_ms.end].map(|ms| {
-        let (ms, minutes) = (ms.max(0), ms.max(0) / 60_000);
-        format!("{:02}:{:02}:{:02},{:03}", minutes / 60, minutes % 60, ms / 1000 % 60, ms % 1000)
-    });
-    format!("{start} --> {end}\n")
-}
 
 /// The samples of an MP4 text track cannot overlap, so simultaneous cues become one cue there.
 pub(crate) fn convert_document(

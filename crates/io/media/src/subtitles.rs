@@ -3,29 +3,20 @@
 use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
 
 use blindcast_packaging::{
-    PackagingError, SECOND,
+    PackagingError,
     language::{SHADOWED_STREAM_SUFFIX, get_display_title},
     rescale,
     subtitles::{
-        Cue, ParsedSubtitles, ShiftedExtraction, has_film_times, parse_extracted_subtitles,
-        parse_subtitles, shift_cues,
+        Cue, MAX_DOCUMENT_LENGTH, ParsedSubtitles, ShiftedExtraction, StreamNamer, align_cues,
+        compute_extraction_offsets, has_film_times, parse_extracted_subtitles, parse_subtitles,
     },
 };
 use blindcast_title::FileStream;
 
 use crate::{
-    MediaError, PackageOptions, TrackFile,
-    ffmpeg::Invocation,
-    mp4_text::{apply_edits, extract_text},
-    probe::Stream,
-    source::Source,
+    MediaError, PackageOptions, TrackFile, ffmpeg::Invocation, mp4_text::extract_text,
+    probe::Stream, source::Source,
 };
-
-/// Bytes. Styled ASS files with embedded fonts reach tens of megabytes.
-const MAX_FILE_LENGTH: u64 = 64 << 20;
-
-/// The time between the two extractions of a stream. See [`ShiftedExtraction`].
-const EXTRACTION_SHIFT: i64 = 24 * 3600 * SECOND;
 
 #[derive(Clone)]
 pub(crate) struct SubtitleTrack {
@@ -56,10 +47,12 @@ fn read_track(
     let read_text = |path: &Path| -> Result<_, MediaError> {
         let mut bytes = Vec::new();
         File::open(path)
-            .and_then(|file| file.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes))
+            .and_then(|file| file.take(MAX_DOCUMENT_LENGTH + 1).read_to_end(&mut bytes))
             .map_err(|cause| MediaError::Unreadable { path: path.into(), cause })?;
-        if bytes.len() as u64 > MAX_FILE_LENGTH {
-            return Err(invalid(format!("the file is larger than {MAX_FILE_LENGTH} bytes")).into());
+        if bytes.len() as u64 > MAX_DOCUMENT_LENGTH {
+            return Err(
+                invalid(format!("the file is larger than {MAX_DOCUMENT_LENGTH} bytes")).into()
+            );
         }
         let (text, encoding, has_invalid_bytes) =
             named_encoding.unwrap_or(encoding_rs::UTF_8).decode(&bytes);
@@ -165,9 +158,8 @@ pub(crate) fn add_embedded_tracks(
     streams.sort_by_key(|stream| stream.has_disposition("forced"));
     let directory = source.input.work.create_scratch()?;
     let mut invocation = source.input.add_to(Invocation::new_ffmpeg().add_options("-copyts"));
-    // ASS has centiseconds, so the film's start is moved onto a whole second.
-    let offset = (-origin).rem_euclid(SECOND);
-    let (mut counts, mut outputs) = (BTreeMap::new(), Vec::new());
+    let offsets = compute_extraction_offsets(origin);
+    let (mut namer, mut outputs) = (StreamNamer::default(), Vec::new());
     for stream in streams {
         let (index, language) = (stream.index, stream.get_language());
         let copy_options = get_extraction_options(stream);
@@ -175,15 +167,8 @@ pub(crate) fn add_embedded_tracks(
             notes.push(stream.describe_omission(&describe_unreadable(stream)));
             continue;
         }
-        let mut name = format!("subtitle:{}", language.unwrap_or("und"));
         let description = stream.describe(String::new(), options.get_packaging_version());
-        if description.is_forced {
-            name += ":forced";
-        }
-        let count = counts.entry(name.clone()).and_modify(|count| *count += 1).or_insert(1);
-        if *count > 1 {
-            name = format!("{name}:{count}");
-        }
+        let mut name = namer.create_name(language, description.is_forced);
         descriptions.insert(index, FileStream { name: name.clone(), ..description });
         let omission = (tracks.contains_key(&name))
             .then(|| stream.describe_omission(&format!("a file provides {name}")));
@@ -194,7 +179,6 @@ pub(crate) fn add_embedded_tracks(
             }
             name += SHADOWED_STREAM_SUFFIX;
         }
-        let offsets = [offset, offset + EXTRACTION_SHIFT];
         let paths = offsets.map(|offset| directory.path().join(format!("{index}-{offset}")));
         let mut edits = None;
         for (offset, path) in offsets.into_iter().zip(&paths) {
@@ -215,8 +199,7 @@ pub(crate) fn add_embedded_tracks(
     }
     for (name, stream, [path, shifted_path], edits, omission) in outputs {
         let description = format!("{} stream {}", stream.codec_name, stream.index);
-        let to_ms = |time| rescale(time, 1, 1000);
-        let shifted = Some((&*shifted_path, to_ms(offset)));
+        let shifted = Some((&*shifted_path, rescale(offsets[0], 1, 1000)));
         let result = read_track(&path, shifted, description, stream.get_language(), options);
         // A file is the remedy for a stream whose text is invalid.
         if omission.is_some() && matches!(result, Err(MediaError::Packaging(_))) {
@@ -224,13 +207,7 @@ pub(crate) fn add_embedded_tracks(
             continue;
         }
         let mut track = result?;
-        track.cues = match edits {
-            Some(edits) => {
-                let cues = apply_edits(&shift_cues(track.cues, -to_ms(offset)), &edits);
-                shift_cues(cues, -to_ms(origin))
-            }
-            None => shift_cues(track.cues, -to_ms(origin + offset)),
-        };
+        track.cues = align_cues(track.cues, origin, edits.as_deref());
         track.title = get_display_title(&descriptions[&stream.index]).map(Into::into);
         tracks.insert(name, track);
     }

@@ -3,12 +3,14 @@
 use std::{
     collections::BTreeMap,
     fs,
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_listing::{DetailChanges, ListingChanges, get_decimal_count};
-use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
+use blindcast_media::{PackageOptions, SubtitleEncoding, TrackFile, check_film, parse_encoding};
+use blindcast_packaging::language::is_language_tag;
+use encoding_rs::Encoding;
 
 use super::commands::read_poster;
 
@@ -42,16 +44,37 @@ pub(super) struct CatalogRow {
     pub(super) number: usize,
     pub(super) cells: Cells,
     pub(super) file: PathBuf,
-    pub(super) subtitles: Vec<(String, PathBuf)>,
+    /// Has the subtitle files, and the encodings that the command names.
+    pub(super) package: PackageOptions,
     pub(super) poster: Option<PathBuf>,
     pub(super) trailer: Option<PathBuf>,
     pub(super) changes: ListingChanges,
 }
 
-/// Excel saves plain CSV in the system's legacy encoding, which is assumed to be the Western one.
-fn decode_text(bytes: &[u8]) -> String {
-    let fallback = if str::from_utf8(bytes).is_ok() { UTF_8 } else { WINDOWS_1252 };
-    Encoding::for_bom(bytes).map_or(fallback, |(encoding, _)| encoding).decode(bytes).0.into()
+#[derive(clap::Args)]
+pub(super) struct CatalogOptions {
+    /// CSV file with the columns file and price, and optionally name, poster, subtitles and others
+    pub(super) file: PathBuf,
+    /// Character encoding of a CSV file without a byte order mark, such as windows-1252
+    #[arg(long, value_name = "NAME", default_value = "UTF-8")]
+    #[arg(value_parser = |name: &str| parse_encoding(name.as_bytes()))]
+    encoding: &'static Encoding,
+    /// Character encoding of the subtitles in one language, such as fr=windows-1252 [default: UTF-8]
+    #[arg(long = "subtitle-encoding", value_name = "LANG=NAME")]
+    subtitle_encodings: Vec<SubtitleEncoding>,
+}
+
+/// Bytes do not reveal a legacy encoding, so none is guessed.
+fn decode_text(bytes: &[u8], encoding: &'static Encoding) -> anyhow::Result<String> {
+    let (text, encoding, has_invalid_bytes) = encoding.decode(bytes);
+    ensure!(
+        !has_invalid_bytes,
+        "line {} is not valid {}; save the file as \"CSV UTF-8\", or name its encoding, as in \
+         --encoding windows-1252",
+        text.lines().take_while(|line| !line.contains('\u{fffd}')).count() + 1,
+        encoding.name()
+    );
+    Ok(text.into())
 }
 
 /// Returns each row that has a cell, with its number.
@@ -144,7 +167,8 @@ fn parse_changes(cells: &Cells) -> anyhow::Result<ListingChanges> {
     Ok(changes)
 }
 
-fn parse_row(directory: &Path, number: usize, cells: Cells) -> anyhow::Result<CatalogRow> {
+fn parse_row(options: &CatalogOptions, number: usize, cells: Cells) -> anyhow::Result<CatalogRow> {
+    let directory = options.file.parent().unwrap_or(&options.file);
     let find_file = |name: &str| {
         let path = directory.join(name.trim());
         let metadata = fs::File::open(&path).and_then(|file| file.metadata());
@@ -164,40 +188,45 @@ fn parse_row(directory: &Path, number: usize, cells: Cells) -> anyhow::Result<Ca
         let (language, name) = (entry
             .split_once('=')
             .map(|(language, name)| (language.trim(), name)))
-        .filter(|(language, _)| blindcast_client::is_language_tag(language))
+        .filter(|(language, _)| is_language_tag(language))
         .with_context(|| {
             format!("invalid subtitles {entry:?}: expected such as fr=film.fr.srt; en=film.en.srt")
         })?;
-        subtitles.push((language.to_owned(), find_file(name)?));
+        subtitles.push(TrackFile { language: language.into(), path: find_file(name)? });
     }
+    let subtitle_encodings = options.subtitle_encodings.clone();
+    let package = PackageOptions { subtitles, subtitle_encodings, ..Default::default() };
     Ok(CatalogRow {
         number,
         changes: parse_changes(&cells)?,
         cells,
         file,
-        subtitles,
+        package,
         poster,
         trailer,
     })
 }
 
 /// Fails with a line for each invalid row. Paths are relative to the file's directory.
-pub(super) fn read_catalog(path: &Path) -> anyhow::Result<Vec<CatalogRow>> {
+pub(super) fn read_catalog(options: &CatalogOptions) -> anyhow::Result<Vec<CatalogRow>> {
+    let path = &options.file;
     let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     ensure!(!bytes.starts_with(b"PK\x03\x04"), "{path:?} is a workbook: save it as CSV");
     let (mut rows, mut errors, mut first_rows) = (Vec::new(), Vec::new(), BTreeMap::new());
-    for (number, cells) in parse_table(&decode_text(&bytes))? {
-        let mut check_repetition = |row: CatalogRow| {
+    for (number, cells) in parse_table(&decode_text(&bytes, options.encoding)?)? {
+        let mut check_files = |row: CatalogRow| {
             for file in [&row.file].into_iter().chain(&row.trailer) {
                 if let Some(first) = first_rows.insert(file.canonicalize()?, number) {
                     bail!("row {first} also has {file:?}, and one file is one title");
                 }
             }
+            check_film(&row.file, &row.package)?;
+            if let Some(trailer) = &row.trailer {
+                check_film(trailer, &PackageOptions::default())?;
+            }
             Ok(row)
         };
-        match parse_row(path.parent().unwrap_or(path), number, cells)
-            .and_then(&mut check_repetition)
-        {
+        match parse_row(options, number, cells).and_then(&mut check_files) {
             Ok(row) => rows.push(row),
             Err(error) => errors.push(format!("row {number}: {error:#}")),
         }
@@ -209,6 +238,8 @@ pub(super) fn read_catalog(path: &Path) -> anyhow::Result<Vec<CatalogRow>> {
 
 #[cfg(test)]
 mod tests {
+    use encoding_rs::{UTF_8, WINDOWS_1252};
+
     use super::*;
 
     #[test]
@@ -220,8 +251,13 @@ mod tests {
             Vec::from_iter(utf16.flat_map(u16::to_le_bytes)),
         ] {
             let cells = Cells::from([("file", "été.mp4".into()), ("chapter_price", "3,50".into())]);
-            assert_eq!(parse_table(&decode_text(&bytes)).unwrap(), [(3, cells)]);
+            assert_eq!(
+                parse_table(&decode_text(&bytes, WINDOWS_1252).unwrap()).unwrap(),
+                [(3, cells)]
+            );
         }
+        let error = decode_text(b"file\n\xe9t\xe9.mp4", UTF_8).unwrap_err().to_string();
+        assert!(error.starts_with("line 2 is not valid UTF-8"), "{error}");
         assert!(parse_table("file,prize\n").unwrap_err().to_string().contains("\"prize\""));
     }
 
@@ -231,7 +267,7 @@ mod tests {
         let path = directory.path().join("catalog.csv");
         fs::write(directory.path().join("a.mp4"), "film").unwrap();
         let rows = [
-            ("a.mp4;3,50;;;", ""),
+            ("a.mp4;3,50;;;", "a.mp4"),
             ("b.mp4;3;;;", "cannot open"),
             ("a.mp4;1,000;;;", "ambiguous"),
             ("a.mp4;;;;", "no price"),
@@ -245,9 +281,11 @@ mod tests {
             format!("file;price;currency;genres;poster\n{}", rows.map(|(row, _)| row).join("\n")),
         )
         .unwrap();
-        let error = read_catalog(&path).err().unwrap().to_string();
-        assert_eq!(error.lines().count(), rows.len(), "{error}");
-        for (index, (line, (_, cause))) in error.lines().zip(rows).enumerate().skip(1) {
+        let options =
+            CatalogOptions { file: path, encoding: UTF_8, subtitle_encodings: Vec::new() };
+        let error = read_catalog(&options).err().unwrap().to_string();
+        assert_eq!(error.lines().count(), 1 + rows.len(), "{error}");
+        for (index, (line, (_, cause))) in error.lines().skip(1).zip(rows).enumerate() {
             assert!(
                 line.starts_with(&format!("row {}: ", index + 2)) && line.contains(cause),
                 "{line}"

@@ -10,20 +10,21 @@ use anyhow::{Context, ensure};
 use blindcast_client::{ClientConfig, SubtitleDownloader, upload_film};
 use blindcast_format::TitleId;
 use blindcast_listing::{DetailChanges, ListingChanges};
+use blindcast_media::{PackageOptions, TrackFile};
 use blindcast_process::files::write_file;
 use reqwest::Url;
 use serde_json::json;
 
 use super::{
-    catalog_file::{CatalogRow, read_catalog},
+    catalog_file::{CatalogOptions, CatalogRow, read_catalog},
     client::StorefrontClient,
     commands::{PublishOptions, Report, URL_VARIABLE, publish_title},
 };
 
 #[derive(clap::Args)]
 pub struct ImportOptions {
-    /// CSV file with the columns file and price, and optionally name, poster, subtitles and others
-    file: PathBuf,
+    #[command(flatten)]
+    catalog: CatalogOptions,
     /// Only check the rows
     #[arg(long)]
     check: bool,
@@ -76,16 +77,16 @@ impl Importer {
     /// `description` must change with `changes`.
     fn import_title(
         &mut self,
-        (file, subtitles): (&Path, &[(String, PathBuf)]),
+        (file, package): (&Path, &PackageOptions),
         (changes, poster): (ListingChanges, Option<&PathBuf>),
         description: &str,
     ) -> anyhow::Result<TitleId> {
         let mut inputs = describe_file(file)?;
-        for (language, path) in subtitles {
+        for TrackFile { language, path } in &package.subtitles {
             inputs += &format!(" {language} {}", describe_file(path)?);
         }
         let title_id = self.run_step("upload", &inputs, |importer| {
-            upload_film(&importer.config, file, subtitles, importer.download_subtitles)
+            upload_film(&importer.config, file, package.clone(), importer.download_subtitles)
         })?;
         inputs +=
             &format!(" {description} {:?}", poster.map(|path| describe_file(path)).transpose()?);
@@ -103,14 +104,14 @@ impl Importer {
     fn import_row(&mut self, row: &CatalogRow) -> anyhow::Result<TitleId> {
         let listing = (row.changes.clone(), row.poster.as_ref());
         let title_id =
-            self.import_title((&row.file, &row.subtitles), listing, &format!("{:?}", row.cells))?;
+            self.import_title((&row.file, &row.package), listing, &format!("{:?}", row.cells))?;
         if let Some(file) = &row.trailer {
             let details =
                 DetailChanges { trailer_of: Some(title_id.to_string()), ..Default::default() };
             let changes =
                 ListingChanges { name: row.changes.name.clone(), details, ..Default::default() };
             let description = format!("{title_id} {:?}", changes.name);
-            self.import_title((file, &[]), (changes, None), &description)
+            self.import_title((file, &PackageOptions::default()), (changes, None), &description)
                 .context("the film is published, but not its trailer")?;
         }
         Ok(title_id)
@@ -122,7 +123,7 @@ pub(crate) fn import_catalog(
     config_path: Option<&Path>,
     download_subtitles: SubtitleDownloader,
 ) -> anyhow::Result<Report> {
-    let rows = read_catalog(&options.file)?;
+    let rows = read_catalog(&options.catalog)?;
     if options.check {
         return Ok(Report {
             json: json!({ "row_count": rows.len() }),
@@ -131,7 +132,7 @@ pub(crate) fn import_catalog(
     }
     let config = ClientConfig::load(config_path)?;
     let client = StorefrontClient::connect(&config, options.storefront)?;
-    let progress_path = options.file.with_added_extension("progress");
+    let progress_path = options.catalog.file.with_added_extension("progress");
     // Without it, each file is hashed again and found to be saved.
     let finished_steps =
         fs::read(&progress_path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());

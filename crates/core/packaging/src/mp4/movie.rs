@@ -25,7 +25,6 @@ const NORMAL_RATE: u32 = 1 << 16;
 #[derive(Serialize)]
 pub struct MovieTrack {
     pub id: u32,
-    pub is_subtitle: bool,
     /// Edits that present media. With more than one, the track is not a single excerpt.
     pub edit_count: u32,
     /// Where the first such edit starts, which hides the earlier samples.
@@ -151,7 +150,6 @@ pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack
         tracks.push(MovieTrack {
             id,
             is_chapter_track: chapter_ids.contains(&id) && handler != Some(b"vide"),
-            is_subtitle: matches!(handler, Some(b"sbtl" | b"subt" | b"clcp")),
             edit_count: edits.len() as u32,
             start_time: edits.first().map_or(0, |edit| edit.times.start),
             has_speed_change,
@@ -174,7 +172,7 @@ pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack
 }
 
 /// Returns the body of each box in `bytes` that has the type `name`.
-fn iter_boxes<'a>(mut bytes: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
+pub(super) fn iter_boxes<'a>(mut bytes: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
     std::iter::from_fn(move || {
         let body = find_box(bytes, name).ok()?;
         bytes = &bytes[body.as_ptr_range().end.addr() - bytes.as_ptr().addr()..];
@@ -228,7 +226,7 @@ fn find_sample_entry(track: &[u8]) -> Option<&[u8]> {
     entries.get(4..entry_length.checked_sub(4)?)
 }
 
-fn read_language_code(track: &[u8]) -> Option<u16> {
+pub(super) fn read_language_code(track: &[u8]) -> Option<u16> {
     let header = find_box(track, "mdia/mdhd").ok()?;
     header.get(if header.starts_with(&[1]) { 32 } else { 20 }..)?.try_get_u16().ok()
 }
@@ -270,7 +268,7 @@ fn read_clean_aperture(entry: &[u8]) -> Option<CleanAperture> {
 }
 
 /// Returns the body of the first top-level box of type `name` from `position` on.
-fn read_next_box(
+pub(super) fn read_next_box(
     file: &mut (impl Read + Seek),
     position: u64,
     name: &str,
@@ -298,7 +296,7 @@ fn read_next_box(
 }
 
 /// Returns the timescale of an `mvhd` or `mdhd` box, or the track ID of a `tkhd` box.
-fn get_field_after_dates(mut body: &[u8]) -> Result<u32, PackagingError> {
+pub(super) fn get_field_after_dates(mut body: &[u8]) -> Result<u32, PackagingError> {
     let version = body.try_get_u32()?;
     let _creation_time = get_versioned_field(&mut body, version)?;
     let _modification_time = get_versioned_field(&mut body, version)?;

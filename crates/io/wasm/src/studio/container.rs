@@ -9,8 +9,8 @@ use anyhow::anyhow;
 use blindcast_packaging::{
     channels::{ChannelLayout, read_channel_layout},
     matroska::{
-        DisabledTrack, count_subtitle_tracks, count_tracks, find_disabled_tracks, is_complete,
-        read_chapters, read_picture_crop,
+        DisabledTrack, count_tracks, find_disabled_tracks, is_complete, read_chapters,
+        read_picture_crop,
     },
     mp4::{MovieTrack, read_movie_tracks},
     plan::SourceChapter,
@@ -31,7 +31,6 @@ pub struct ContainerView {
     omitted_chapter_count: usize,
     /// Whether the chapters are those of an ordered Matroska edition.
     is_ordered: bool,
-    subtitle_count: usize,
     /// Whether it is a Matroska file that has all the bytes which it declares.
     is_complete_matroska: bool,
     /// Whether it is a Matroska file that crops the video.
@@ -83,7 +82,8 @@ pub fn list_disabled_tracks(file: &InputFile) -> StudioResult<Ts<DisabledTracks>
 
 #[derive(Serialize, Tsify)]
 pub struct ChannelLayoutView(
-    #[tsify(type = r#""Standard" | "Unlabeled" | "Unsupported" | { Custom: [number, number][] }"#)]
+    #[tsify(type = r#""Standard" | "Unlabeled" | "Unsupported" | {
+        Custom: { gains: [number, number][]; channel_indices: number[] | undefined } }"#)]
     ChannelLayout,
 );
 
@@ -131,13 +131,11 @@ pub fn read_container(
         (track.start_time, track.has_speed_change) = (0, false);
         (track.display_size, track.macintosh_language) = (None, None);
     }
-    let mut subtitle_count = tracks.iter().filter(|track| track.is_subtitle).count();
     let is_complete_matroska = is_matroska && is_complete(&mut cursor)?;
     let is_cropped = read_picture_crop(&mut cursor, 0)?.is_some();
     cursor.rewind()?;
     let (mut omitted_chapter_count, mut is_ordered) = (0, false);
     let chapters: Vec<_> = if is_matroska {
-        subtitle_count = count_subtitle_tracks(&mut cursor)?;
         let edition = read_chapters(&mut cursor, packaging_version)?.unwrap_or_default();
         (omitted_chapter_count, is_ordered) = (edition.other_count, edition.is_ordered);
         edition.chapters
@@ -166,7 +164,6 @@ pub fn read_container(
         omitted_chapter_count,
         is_ordered,
         chapters,
-        subtitle_count,
         is_complete_matroska,
         is_cropped,
         tracks,
@@ -184,9 +181,9 @@ pub fn is_interlaced_h264(configuration: &[u8]) -> StudioResult<bool> {
     Ok(context.sps().any(|sps| !matches!(sps.frame_mbs_flags, FrameMbsFlags::Frames)))
 }
 
-struct InputCursor<'a> {
-    file: &'a InputFile,
-    position: u64,
+pub(super) struct InputCursor<'a> {
+    pub(super) file: &'a InputFile,
+    pub(super) position: u64,
 }
 
 impl Read for InputCursor<'_> {

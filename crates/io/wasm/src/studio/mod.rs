@@ -10,6 +10,7 @@ mod pack_spool;
 mod planner;
 mod session;
 mod storefront;
+mod subtitle_streams;
 mod tracks;
 mod upload;
 mod views;
@@ -27,6 +28,7 @@ pub use self::{
     keys::{generate_recovery_code, protect_key, read_invitation, unlock_key},
     planner::FilmPlanner,
     session::Studio,
+    subtitle_streams::SubtitleStreams,
     tracks::TrackSet,
     upload::Upload,
 };

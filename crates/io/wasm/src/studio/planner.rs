@@ -41,7 +41,6 @@ pub struct FilmDescription {
     size: [u32; 2],
     chapters: Vec<ChapterStart>,
     packaging_version: u32,
-    has_subtitle_streams: bool,
 }
 
 #[derive(Serialize, Deserialize, Tsify)]
@@ -213,14 +212,10 @@ impl FilmPlanner {
         let plan = Plan::create(points, &self.marks, self.film.packaging_version);
         let plan = plan.map_err(anyhow::Error::msg)?;
         let lead_ms = compute_audio_lead_ms(self.film.origin, self.film.audio_start);
-        let mut origin = FilmOrigin::from_audio_lead(lead_ms);
-        if self.film.has_subtitle_streams {
-            origin.subtitle_streams.insert(FilmOrigin::UNKNOWN_SUBTITLE_STREAM.into());
-        }
         let metadata = Metadata {
             name: self.film.name.clone(),
             packaging_version: self.film.packaging_version,
-            origin: Some(origin),
+            origin: Some(FilmOrigin::from_audio_lead(lead_ms)),
             chapter_sources: Vec::new(),
             timeline: plan.to_timeline(),
             chapters: plan.chapters.clone(),

@@ -12,10 +12,12 @@ use blindcast_packaging::{
     mp4::Sample,
     parse_initialization,
     plan::Plan,
-    subtitles::{ParsedSubtitles, create_segment, has_film_times, parse_subtitles, shift_cues},
+    subtitles::{
+        Cue, ParsedSubtitles, create_segment, has_film_times, parse_subtitles, shift_cues,
+    },
     to_seconds,
 };
-use blindcast_title::{Metadata, TrackKind};
+use blindcast_title::{Metadata, Track, TrackKind};
 use serde::Deserialize;
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -135,17 +137,13 @@ impl TrackSet {
             parse_subtitles(text).map_err(anyhow::Error::msg)?;
         let lead_ms = if has_film_times(text) { 0 } else { self.metadata.get_audio_lead_ms() };
         let cues = shift_cues(cues, -i64::from(lead_ms));
-        let duration_ms = self.metadata.timeline.get_duration_ms() as i64;
-        let cue_count = cues.partition_point(|cue| cue.start_ms < duration_ms);
+        let track = describe_track(name, Some(language), None, TrackKind::Subtitle);
+        let cue_count = self.add_cues(track, &cues)?;
         if cue_count == 0 {
             return Err(
                 anyhow!("no cue starts within the film: expected SRT, WebVTT or ASS text").into()
             );
         }
-        let segments = (0..self.metadata.chapters.len())
-            .map(|index| create_segment(&cues, self.metadata.get_chapter_times_ms(index)));
-        self.contents.push(TrackContent::Subtitles(segments.collect::<Result<_, _>>()?));
-        self.metadata.tracks.push(describe_track(name, Some(language), None, TrackKind::Subtitle));
         let mut note =
             format!("Subtitles: {cue_count} of {} cues start within the film.", cues.len());
         if let Some(line_number) = inverted_line_numbers.first() {
@@ -171,6 +169,16 @@ impl TrackSet {
             contents: Vec::new(),
             spool,
         }
+    }
+
+    /// Returns the number of `cues` that start within the film.
+    pub(super) fn add_cues(&mut self, track: Track, cues: &[Cue]) -> anyhow::Result<usize> {
+        let segments = (0..self.metadata.chapters.len())
+            .map(|index| create_segment(cues, self.metadata.get_chapter_times_ms(index)));
+        self.contents.push(TrackContent::Subtitles(segments.collect::<Result<_, _>>()?));
+        self.metadata.tracks.push(track);
+        let duration_ms = self.metadata.timeline.get_duration_ms() as i64;
+        Ok(cues.partition_point(|cue| cue.start_ms < duration_ms))
     }
 
     pub(super) fn cut_segments(&self, stream: SpooledStream) -> anyhow::Result<SpooledTrack> {

@@ -1,11 +1,14 @@
 //! The properties of a Matroska source that ffprobe 5 and Studio's demuxer do not report.
 
+mod text;
+
 use std::{
     collections::BTreeMap,
     io::{self, Read, Seek, SeekFrom},
     ops::Range,
 };
 
+pub use self::text::TextReader;
 use crate::{checks::MAX_CHAPTER_COUNT, plan::SourceChapter};
 
 const SIGNATURE: u64 = 0x1a45_dfa3;
@@ -40,8 +43,6 @@ const TAG_CHAPTER_UID_ID: u64 = 0x63c4;
 const SIMPLE_TAG_ID: u64 = 0x67c8;
 const TAG_NAME_ID: u64 = 0x45a3;
 const TAG_STRING_ID: u64 = 0x4487;
-
-const SUBTITLE_TRACK_TYPE: u64 = 17;
 
 /// Bytes that are read of a chapter's title. It bounds the memory for a corrupt length.
 const MAX_TITLE_LENGTH: u64 = 1 << 16;
@@ -98,12 +99,6 @@ pub fn count_tracks(reader: &mut (impl Read + Seek)) -> io::Result<[usize; 2]> {
     let Some(tracks) = find_segment_child(reader, TRACKS_ID)? else { return Ok([0; 2]) };
     let mut find_entries = |id| find_grandchildren(reader, &tracks, [TRACK_ENTRY_ID, id]);
     Ok([find_entries(VIDEO_ID)?.len(), find_entries(AUDIO_ID)?.len()])
-}
-
-pub fn count_subtitle_tracks(reader: &mut (impl Read + Seek)) -> io::Result<usize> {
-    let entries = find_track_entries(reader)?;
-    let types = entries.iter().map(|entry| read_integer_child(reader, entry, TRACK_TYPE_ID));
-    types.map(|track_type| Ok(usize::from(track_type? == SUBTITLE_TRACK_TYPE))).sum()
 }
 
 #[derive(serde::Serialize)]
@@ -294,21 +289,30 @@ fn find_children(
 ) -> io::Result<Vec<Range<u64>>> {
     let (mut offset, mut bodies) = (parent.start, Vec::new());
     while offset < parent.end {
-        reader.seek(SeekFrom::Start(offset))?;
-        let (Some(child_id), Some(length)) = (read_varint(reader)?, read_varint(reader)?) else {
-            break;
-        };
+        let Some((child_id, body)) = read_element(reader, offset..parent.end)? else { break };
         if child_id == CLUSTER_ID {
             break;
         }
-        // The highest set bit marks the field's own length. All ones mean "until the parent ends".
-        let is_unknown = length.checked_add(1).is_some_and(u64::is_power_of_two);
-        let start = reader.stream_position()?.min(parent.end);
-        let end = start.saturating_add(length ^ (1 << length.ilog2()));
-        offset = if is_unknown { parent.end } else { end.min(parent.end) };
-        bodies.extend((child_id == id).then_some(start..offset));
+        offset = body.end;
+        bodies.extend((child_id == id).then_some(body));
     }
     Ok(bodies)
+}
+
+/// Returns the ID and the body of the element at the start of `range`, or `None` if it is invalid.
+fn read_element(
+    reader: &mut (impl Read + Seek),
+    range: Range<u64>,
+) -> io::Result<Option<(u64, Range<u64>)>> {
+    reader.seek(SeekFrom::Start(range.start))?;
+    let (Some(id), Some(length)) = (read_varint(reader)?, read_varint(reader)?) else {
+        return Ok(None);
+    };
+    // The highest set bit marks the field's own length. All ones mean "until the parent ends".
+    let is_unknown = length.checked_add(1).is_some_and(u64::is_power_of_two);
+    let start = reader.stream_position()?.min(range.end);
+    let end = start.saturating_add(length ^ (1 << length.ilog2()));
+    Ok(Some((id, start..if is_unknown { range.end } else { end.min(range.end) })))
 }
 
 /// Reads an EBML variable-size integer with its length marker, or `None` if it is invalid.
