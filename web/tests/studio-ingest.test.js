@@ -60,7 +60,6 @@ const REFUSED_SOURCES = [
   ["ProRes.mov", `${FILM} -c:v prores`, /cannot decode its video \(prores\)/],
   ["AC-3.mp4", `${FILM} -c:a ac3`, /cannot decode its audio/],
   ["interlaced.mp4", `${FILM} -flags +ildct`, /interlaced/],
-  ["HDR.mp4", `${FILM} -color_trc smpte2084`, /HDR/],
   [
     "SMPTE 240M.webm",
     `${FILM} -deadline realtime -colorspace smpte240m`,
@@ -655,11 +654,48 @@ for (const [name, options, expected] of REFUSED_SOURCES) {
   });
 }
 
-test("an HDR source is saved", { todo: "expected failure: studio-refuses-hdr" }, async () => {
-  const options =
-    "-f lavfi -i testsrc2=s=320x180:d=1 -deadline realtime -pix_fmt yuv420p10le " +
-    "-color_primaries bt2020 -colorspace bt2020nc -color_trc arib-std-b67";
-  assert.match(await uploadFilm(page, await generateSource("HLG.webm", options)), /Video: copied/);
+for (const [name, transfer, options, expectedTracks] of [
+  ["HLG.webm", "arib-std-b67", "-deadline realtime -g 25", ["video", "video:96p"]],
+  [
+    "PQ.mkv",
+    "smpte2084",
+    "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 25",
+    ["video", "video:96p"],
+  ],
+  ["PQ with a long GOP.webm", "smpte2084", "-deadline realtime -g 250", ["video"]],
+]) {
+  test(`${name} gets an H.264 track that is tone-mapped, beside its copy if it has one`, async () => {
+    const conversion = `zscale=min=709:pin=709:tin=709:m=2020_ncl:p=2020:t=${transfer}:npl=203`;
+    const colors = `-color_primaries bt2020 -colorspace bt2020nc -color_trc ${transfer}`;
+    const filters = `${TO_BT709.split(" ")[1]},${conversion},format=yuv420p10le`;
+    const path = await generateSource(name, `${PICTURE} -t 8 -vf ${filters} ${colors} ${options}`);
+    const isCopied = expectedTracks.length > 1;
+    assert.match(
+      await uploadFilm(page, path),
+      isCopied ? /copied.*keeps its HDR/s : /Video: tone-mapped/,
+    );
+    const title = await findTitle(path);
+    assert.deepEqual(title.tracks, expectedTracks);
+    const report = await analyzeDownload(title, "anull");
+    assert.equal(report.includes(`yuv420p10le(tv, bt2020nc/bt2020/${transfer}`), isCopied, report);
+    const player = await startWatching(page.context(), title.link);
+    const [red, green, blue] = await player.evaluate(readCenterPixel);
+    const labels = await player.locator("#quality option").allTextContents();
+    await player.close();
+    assert.equal(labels.includes("96p HDR"), isCopied);
+    // Without tone mapping, the color is a dull gray-green.
+    assert.ok(green > 120 && red < 0.4 * green && blue < 0.5 * green, `RGB ${[red, green, blue]}`);
+  });
+}
+
+test("a 2160p source that cannot be copied keeps its size", async () => {
+  const options = "-f lavfi -i color=s=3840x2160:r=25:d=0.12 -preset ultrafast -pix_fmt yuvj420p";
+  const path = await generateSource("2160p.mp4", options);
+  assert.match(await uploadFilm(page, path), /re-encoded at 3840x2160/);
+  assert.match(
+    await analyzeDownload(await findTitle(path), "anull"),
+    /h264.* 3840x2160.*frame= *3 /s,
+  );
 });
 
 test("a file that is overwritten after its hashing is not saved", async () => {

@@ -176,7 +176,17 @@ test("an export keeps a subtitle file only if Studio left out a stream", async (
     ["plain", false, /Stream/],
   ]) {
     await page.getByRole("link", { name: "Films", exact: true }).click();
-    assert.match(await uploadFilm(page, await generateExport(name, hasStream)), /Saved/);
+    // Studio leaves out a compressed stream.
+    const firstPath = join(cluster.directory, `${name}-1.mkv`);
+    const compression = hasStream ? ["--compression", "1:zlib"] : [];
+    await runProgram("mkvmerge", [
+      "--quiet",
+      "-o",
+      firstPath,
+      ...compression,
+      await generateExport(name, hasStream),
+    ]);
+    assert.match(await uploadFilm(page, firstPath), hasStream ? /Saved.*left out/s : /Saved/);
     const { titles } = await cluster.runCommand("list");
     const { title_id: titleId } = titles.find((title) => title.name === name);
     const uploadExport = (path, ...options) =>

@@ -62,3 +62,47 @@ export async function readColorSpace(
   }
   return colorSpace;
 }
+
+/** Where they differ from those of WebCodecs. */
+export const FFMPEG_COLOR_NAMES: Record<string, string> = {
+  "bt2020-ncl": "bt2020nc",
+  pq: "smpte2084",
+  hlg: "arib-std-b67",
+};
+
+export function isHdr(colorSpace?: VideoColorSpaceInit): boolean {
+  return ["pq", "hlg"].includes(String(colorSpace?.transfer));
+}
+
+/** The 10-bit PQ luma of 203 and of about 460 nits: the reference white (ITU-R BT.2408) and a highlight. */
+const PROBE_LUMAS = [573, 650];
+
+/** In 8-bit sRGB. A browser that ignores the transfer function draws the reference white as 148. */
+const MIN_REFERENCE_WHITE = 170;
+
+/**
+ * No standard says how a canvas draws HDR. Returns whether this browser keeps the reference white
+ * bright, and a highlight brighter without clipping it.
+ */
+export function canToneMap(): boolean {
+  const context = new OffscreenCanvas(2, 2).getContext("2d", { alpha: false });
+  const drawGray = (luma: number) => {
+    const frame = new VideoFrame(new Uint16Array([luma, luma, luma, luma, 512, 512]), {
+      format: "I420P10",
+      codedWidth: 2,
+      codedHeight: 2,
+      timestamp: 0,
+      colorSpace: { matrix: "bt2020-ncl", primaries: "bt2020", transfer: "pq", fullRange: false },
+    } as unknown as VideoFrameBufferInit);
+    context?.drawImage(frame, 0, 0);
+    frame.close();
+    return context?.getImageData(0, 0, 1, 1).data[0] ?? 0;
+  };
+  try {
+    const [white = 0, highlight = 0] = PROBE_LUMAS.map(drawGray);
+    return white >= MIN_REFERENCE_WHITE && white < highlight && highlight < 255;
+  } catch {
+    // Firefox has no frames of 10 bits.
+    return false;
+  }
+}

@@ -35,6 +35,7 @@ import {
 } from "../../generated/studio";
 import { describeCopyFailure } from "../failures";
 import { addAudioTrack, CHANNEL_COUNTS } from "./audio";
+import { isHdr } from "./color-space";
 import {
   copyPackets,
   describeStream,
@@ -224,19 +225,19 @@ export async function packageFilm(
   });
 
   let tracks;
-  let videoOffset = spool.length;
+  let [videoOffset, isCopied] = [spool.length, true];
   try {
     if (end > videoEnd) {
       throw new Error("it ends before the audio");
     }
-    checkVideoFormat(format);
+    checkVideoFormat(format, packagingVersion);
     tracks = await copyVideo(context, planner, video, scan, origin, packagingVersion);
     notes.unshift("Video: copied without loss.");
   } catch (error) {
     const cause = describeCopyFailure(error);
     tracks = planner.planEncoding();
-    videoOffset = spool.length;
-    const { main } = planner.listTargets(tracks);
+    [videoOffset, isCopied] = [spool.length, false];
+    const { main } = planner.listTargets(tracks, isCopied);
     await encoder.addTracks(tracks, [main], "Encoding the video");
     notes.unshift(`Video: re-encoded at ${main.size.join("x")}, because ${cause}.`);
   }
@@ -263,7 +264,15 @@ export async function packageFilm(
     });
   }
   noteAudioLead(context, "Audio", tracks.getAudioLead());
-  await encoder.addTracks(tracks, planner.listTargets(tracks).renditions, "Encoding smaller sizes");
+  const { renditions } = planner.listTargets(tracks, isCopied);
+  await encoder.addTracks(tracks, renditions, "Encoding smaller sizes");
+  if (isHdr(video.config.colorSpace)) {
+    notes.push(
+      isCopied
+        ? "Video: keeps its HDR, and its other sizes are tone-mapped to SDR."
+        : "Video: tone-mapped to SDR. The command line keeps HDR that it has to re-encode.",
+    );
+  }
   const shownCount = scan.packets.times.filter(
     (time) => time >= editStart && time < editEnd,
   ).length;

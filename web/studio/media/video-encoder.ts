@@ -13,8 +13,10 @@ import {
 } from "./packets";
 import type { VideoSource } from "./video-source";
 
-/** In order of preference. Level 4.2 covers 1080p at 60 frames/s. */
-const ENCODED_CODECS = ["avc1.64002a", "avc1.42e02a", "vp09.00.41.08"];
+/** In order of preference. At 60 frames/s, level 4.2 covers 1080p, and level 5.2 covers 2160p. */
+const HD_CODECS = ["avc1.64002a", "avc1.42e02a", "vp09.00.41.08"];
+const UHD_CODECS = ["avc1.640034", "avc1.42e034", "vp09.00.51.08"];
+const HD_PIXEL_COUNT = 1920 * 1080;
 
 /** WebCodecs takes a mean rate and no limit, so an attempt that exceeds the peak is repeated. */
 const MEAN_TO_PEAK_RATIOS = [0.75, 0.45, 0.25];
@@ -53,14 +55,14 @@ class PartEncoder {
       this.target.size,
       Math.round(this.target.peak_bit_s * rateRatio),
     ];
-    for (const codec of ENCODED_CODECS) {
+    for (const codec of width * height > HD_PIXEL_COUNT ? UHD_CODECS : HD_CODECS) {
       const config = { codec, width, height, bitrate, framerate };
       if ((await VideoEncoder.isConfigSupported(config)).supported) {
         this.#encoder.configure(config);
         return;
       }
     }
-    throw new Error("this browser has no H.264 or VP9 encoder");
+    throw new Error(`this browser has no H.264 or VP9 encoder for ${width}x${height}`);
   }
 
   async encodeFrame(frame: VideoFrame, keyFrame: boolean): Promise<void> {

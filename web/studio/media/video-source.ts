@@ -16,7 +16,7 @@ import {
   type VideoFormat,
 } from "../../generated/studio";
 import type { ProgressReporter } from "../progress";
-import { readColorSpace } from "./color-space";
+import { canToneMap, FFMPEG_COLOR_NAMES, isHdr, readColorSpace } from "./color-space";
 import { addPacket, createPacketTable, SECOND, toMicroseconds } from "./packets";
 
 /** Packets and frames in the decoder's queues. Hardware decoders have few output buffers. */
@@ -87,11 +87,10 @@ export class VideoSource {
       throw new Error(`this browser cannot decode its video (${codec})`);
     }
     const { matrix, primaries, transfer, fullRange } = declared;
-    if (
-      ["pq", "hlg"].includes(String(transfer)) ||
-      /^dv/.test(String(await track.getInternalCodecId()))
-    ) {
-      throw new Error("it is HDR, which a browser cannot tone-map reliably");
+    if (/^dv/.test(String(await track.getInternalCodecId()))) {
+      throw new Error("it is Dolby Vision, whose colors a browser cannot convert");
+    } else if (isHdr(declared) && (packagingVersion < 5 || !canToneMap())) {
+      throw new Error("it is HDR, which this browser cannot tone-map");
     }
     if ((await track.getCodec()) === "avc" && isInterlacedH264(config.description as Uint8Array)) {
       throw new Error("it is interlaced, and a browser cannot deinterlace");
@@ -104,8 +103,9 @@ export class VideoSource {
       await track.getCodedHeight(),
     );
     const colorSpace: VideoColorSpaceInit = {
-      matrix: matrix ?? (defaultMatrix as VideoMatrixCoefficients),
-      primaries: primaries ?? "bt709",
+      matrix:
+        matrix ?? ((isHdr(declared) ? "bt2020-ncl" : defaultMatrix) as VideoMatrixCoefficients),
+      primaries: primaries ?? ((isHdr(declared) ? "bt2020" : "bt709") as VideoColorPrimaries),
       transfer: transfer ?? "bt709",
       fullRange: fullRange ?? false,
     };
@@ -210,12 +210,14 @@ export class VideoSource {
 
   describeFormat({ colorSpace, changeTime, packets, frameTimes }: VideoScan): VideoFormat {
     const { codec, codedWidth = 0, codedHeight = 0 } = this.config;
+    const convertName = (name?: string | null) =>
+      name ? (FFMPEG_COLOR_NAMES[name] ?? name) : "unknown";
     return {
       codec,
       size: [codedWidth, codedHeight],
-      matrix: colorSpace?.matrix ?? "unknown",
-      primaries: colorSpace?.primaries ?? "unknown",
-      transfer: colorSpace?.transfer ?? "unknown",
+      matrix: convertName(colorSpace?.matrix),
+      primaries: convertName(colorSpace?.primaries),
+      transfer: convertName(colorSpace?.transfer),
       is_full_range: colorSpace?.fullRange ?? false,
       is_upright: this.orientation.rotation === 0 && !this.orientation.flip,
       // Studio has refused such video by now.

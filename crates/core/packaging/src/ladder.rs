@@ -5,7 +5,7 @@ use crate::{
     plan::Plan, rescale,
 };
 
-/// Renditions fit this box in either orientation. So does a main track that Studio encodes.
+/// Renditions fit this box in either orientation.
 const HD_SIDES: [u32; 2] = [1920, 1080];
 const UHD_SIDES: [u32; 2] = [4096, 2160];
 
@@ -41,6 +41,28 @@ pub struct EncodingTarget {
     pub is_hdr: bool,
 }
 
+/// Which devices play a main track.
+#[derive(Clone, Copy, PartialEq)]
+pub enum DecoderSupport {
+    /// H.264.
+    Universal,
+    /// 8-bit VP9 and AV1, which most iPhones lack.
+    Common,
+    /// HEVC, and every codec at 10 bits.
+    Limited,
+}
+
+impl DecoderSupport {
+    /// `codec` is an RFC 6381 string.
+    pub fn from_codec(codec: &str) -> Self {
+        match Vec::from_iter(codec.split('.'))[..] {
+            ["avc1", ..] => Self::Universal,
+            ["vp09" | "av01", _, _, "08"] => Self::Common,
+            _ => Self::Limited,
+        }
+    }
+}
+
 pub struct Ladder {
     /// Upright size of the source in square pixels.
     source_size: [u32; 2],
@@ -70,7 +92,7 @@ impl Ladder {
     }
 
     /// Returns an SDR main track of at most 1080p.
-    pub fn create_hd_target(&self) -> EncodingTarget {
+    fn create_hd_target(&self) -> EncodingTarget {
         let size = compute_hd_size(self.source_size);
         let peak_bit_s = (size[0] * size[1] * MAIN_BIT_S_PER_PIXEL)
             .max(MIN_MAIN_BIT_S)

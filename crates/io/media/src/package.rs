@@ -5,7 +5,7 @@ use std::{io, path::Path};
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::{
     EXACT_CUT_VERSION, PackagingError, SegmentedTrack, UHD_VERSION,
-    ladder::{EncodingTarget, Ladder},
+    ladder::{DecoderSupport, EncodingTarget, Ladder},
     language::{SHADOWED_STREAM_SUFFIX, describe_track, get_display_title},
     number_duplicate_labels,
     plan::{Plan, SourceChapter, list_chapter_marks},
@@ -21,7 +21,7 @@ use crate::{
     error::separate_copy_failure,
     input::Input,
     progress::{ProgressCallback, ProgressTracker},
-    renditions::{DecoderSupport, choose_renditions},
+    renditions::choose_renditions,
     source::{Film, Source, check_track_count, read_headers},
     spool::SpooledTrack,
     subtitles::{SubtitleTracks, add_embedded_tracks, read_files},

@@ -4,32 +4,10 @@ use std::collections::BTreeSet;
 
 use blindcast_packaging::{
     UHD_VERSION,
-    ladder::{EncodingTarget, Ladder},
+    ladder::{DecoderSupport, EncodingTarget, Ladder},
 };
 
 use crate::PackageOptions;
-
-/// Which devices play a main track.
-#[derive(Clone, Copy)]
-pub(crate) enum DecoderSupport {
-    /// H.264.
-    Universal,
-    /// 8-bit VP9 and AV1, which most iPhones lack.
-    Common,
-    /// HEVC, and every codec at 10 bits.
-    Limited,
-}
-
-impl DecoderSupport {
-    /// `codec` is an RFC 6381 string.
-    pub(crate) fn from_codec(codec: &str) -> Self {
-        match Vec::from_iter(codec.split('.'))[..] {
-            ["avc1", ..] => Self::Universal,
-            ["vp09" | "av01", _, _, "08"] => Self::Common,
-            _ => Self::Limited,
-        }
-    }
-}
 
 /// Returns the track name and the target of each rendition, largest first.
 pub(crate) fn choose_renditions(

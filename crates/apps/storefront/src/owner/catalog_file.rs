@@ -1,10 +1,6 @@
 //! The CSV file of `import`, as spreadsheets save it.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    path::PathBuf,
-};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_listing::{DetailChanges, ListingChanges, get_decimal_count};

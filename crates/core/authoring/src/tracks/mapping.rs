@@ -96,7 +96,7 @@ pub(crate) fn is_remapped(before: &Metadata, after: &Metadata) -> bool {
     let Some(origin) = &before.origin else { return false };
     let [old, new] = [before, after].map(TrackMapping::from_saved);
     old.streams.keys().chain(new.streams.keys()).any(|name| {
-        // Studio reads no subtitle streams, so they have no track in its revisions.
+        // A subtitle stream that Studio left out has no track in its revisions.
         let has_stream = name.starts_with("audio")
             || [Some(origin), after.origin.as_ref()].iter().zip([&old, &new]).all(
                 |(origin, mapping)| {

@@ -1,7 +1,7 @@
 //! The conditions for copying a stream, which the page shares with the command line.
 
 use blindcast_packaging::{
-    formats,
+    UHD_VERSION, formats,
     h264::{declare_picture_format, has_display_orientation, remove_parameter_set},
     vp9::declare_color_matrix,
 };
@@ -31,8 +31,12 @@ pub fn needs_conversion(format: Ts<VideoFormat>) -> StudioResult<bool> {
 
 /// Throws the reason why the stream must be encoded.
 #[wasm_bindgen(js_name = checkVideoFormat)]
-pub fn check_video_format(format: Ts<VideoFormat>) -> StudioResult {
-    Ok(format.to_rust()?.0.check_copy(false).map_err(anyhow::Error::msg)?)
+pub fn check_video_format(format: Ts<VideoFormat>, packaging_version: u32) -> StudioResult {
+    Ok(format
+        .to_rust()?
+        .0
+        .check_copy(packaging_version >= UHD_VERSION)
+        .map_err(anyhow::Error::msg)?)
 }
 
 /// Throws the reason why the stream must be encoded.

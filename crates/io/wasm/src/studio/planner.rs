@@ -2,9 +2,9 @@
 
 use anyhow::anyhow;
 use blindcast_packaging::{
-    SECOND, check_limit,
+    SECOND, UHD_VERSION, check_limit,
     checks::{MAX_CHAPTER_COUNT, check_video_timing},
-    ladder::{EncodingTarget, Ladder},
+    ladder::{DecoderSupport, EncodingTarget, Ladder},
     plan::{
         ChapterMark, CutPoint, Packet, Plan, SourceChapter, compute_audio_lead_ms, find_nearest,
         list_chapter_marks, list_keyframes,
@@ -139,13 +139,21 @@ impl FilmPlanner {
         self.create_track_set(&self.schedule.list_cut_points())
     }
 
-    /// The renditions depend on the main video and the audio that `tracks` has.
+    /// The renditions depend on the main video and the audio that `tracks` has. `is_copied` says
+    /// whether that video is a copy.
     #[wasm_bindgen(js_name = listTargets)]
-    pub fn list_targets(&self, tracks: &TrackSet) -> StudioResult<Ts<VideoTargets>> {
+    pub fn list_targets(
+        &self,
+        tracks: &TrackSet,
+        is_copied: bool,
+    ) -> StudioResult<Ts<VideoTargets>> {
         let (mut video_bit_s, mut audio_bit_s) = (0, 0);
+        let (version, mut support) = (self.film.packaging_version, DecoderSupport::Universal);
         for track in &tracks.metadata.tracks {
             match track.kind {
-                TrackKind::Video { peak_bit_s, .. } => video_bit_s = peak_bit_s.max(video_bit_s),
+                TrackKind::Video { peak_bit_s, ref codec, .. } => {
+                    (video_bit_s, support) = (peak_bit_s, DecoderSupport::from_codec(codec));
+                }
                 TrackKind::Audio { peak_bit_s, .. } => audio_bit_s = peak_bit_s.max(audio_bit_s),
                 TrackKind::Subtitle | TrackKind::Raw { .. } => {}
             }
@@ -153,13 +161,15 @@ impl FilmPlanner {
         let ladder = Ladder::new(self.film.size, &tracks.plan);
         let name_target =
             |name, EncodingTarget { size, peak_bit_s, .. }| VideoTarget { name, size, peak_bit_s };
-        let renditions = (ladder
-            .list_default_sides(video_bit_s, audio_bit_s, self.film.packaging_version)
-            .into_iter())
-        .filter_map(|side| {
+        let mut sides = ladder.list_default_sides(video_bit_s, audio_bit_s, version);
+        if is_copied && support != DecoderSupport::Universal && version >= UHD_VERSION {
+            sides.insert(0, ladder.get_fallback_side());
+            sides.dedup();
+        }
+        let renditions = sides.into_iter().filter_map(|side| {
             Some(name_target(format!("video:{side}p"), ladder.create_rendition_target(side)?))
         });
-        let main = name_target("video".into(), ladder.create_hd_target());
+        let main = name_target("video".into(), ladder.create_main_target(false, version));
         Ok(VideoTargets { main, renditions: renditions.collect() }.into_ts()?)
     }
 
