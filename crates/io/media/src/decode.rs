@@ -41,7 +41,7 @@ pub(crate) struct DecodedVideo {
     /// Frames that the decoder returns before the first of `timestamps`.
     #[serde(skip)]
     pub(crate) hidden_head_count: usize,
-    /// Whether only keyframes were decoded. The encoder of the renditions then checks the rest.
+    /// Whether only keyframes were decoded. The encoder then checks the rest.
     #[serde(skip)]
     pub(crate) is_unverified: bool,
 }

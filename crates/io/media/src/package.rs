@@ -156,7 +156,8 @@ fn package_source(
     package_streams(&source, options, files, notes, false, report_progress)
 }
 
-/// With `is_single_pass`, it fails with `Mismatch` or `ProgramFailed` unless the video can be copied.
+/// With `is_single_pass`, it fails with `Mismatch` or `ProgramFailed` unless the video is what its
+/// keyframes and packets suggest.
 fn package_streams(
     source: &Source,
     options: &PackageOptions,
@@ -190,14 +191,17 @@ fn package_streams(
     let chapters = source.list_chapters(film.packaging_version, &mut notes)?;
     let VideoPlan { plan, copy, mark_count } =
         plan_with_saved_end(source, &mut film, &chapters, options, &mut notes)?;
-    if let (true, Err(reason)) = (is_single_pass, &copy) {
-        return Err(MediaError::Mismatch(reason.clone()));
-    }
     if let dropped_count @ 1.. = chapters.len() - mark_count {
         notes.push(format!("chapters: {dropped_count} left out as too short or past the end"));
     }
 
     let encoder = VideoEncoder::new(&film);
+    if is_single_pass
+        && let Err(reason) = &copy
+        && !encoder.can_verify_frames()
+    {
+        return Err(MediaError::Mismatch(reason.clone()));
+    }
     let mut audio = AudioPackager::copy_streams(
         film.input,
         &film.audio,

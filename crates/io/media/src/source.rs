@@ -291,8 +291,8 @@ impl Source {
         })
     }
 
-    /// Returns whether the video may be copied, and its packets give the times of its frames.
-    /// Encoding its renditions can then be the only pass that decodes it all.
+    /// Returns whether the video's packets give the times of its frames, and its keyframes their format.
+    /// Encoding it can then be the only pass that decodes it all.
     pub(crate) fn allows_single_pass(&self, packaging_version: u32) -> bool {
         let scan = &self.scans[self.primary_index];
         let codec = &self.probe.streams[self.primary_index].codec_name;

@@ -10,7 +10,7 @@ use blindcast_format::MAX_TRACK_COUNT;
 use blindcast_packaging::{
     SECOND, UHD_VERSION,
     ladder::{EncodingTarget, compute_hd_size},
-    plan::{CutPoint, Plan, find_nearest},
+    plan::{CutPoint, Packet, Plan, find_nearest},
     schedule::{FrameSchedule, Rational},
     to_seconds,
 };
@@ -26,7 +26,7 @@ use crate::{
     ffmpeg::{Invocation, run_pipeline},
     picture::{Color, PictureFormat},
     progress::ProgressTracker,
-    source::Film,
+    source::{Film, VideoStream},
     spool::{SpooledTrack, TrackPart},
 };
 
@@ -130,6 +130,17 @@ impl<'a> VideoEncoder<'a> {
             alterations.push(format!("{dropped_count} frames left out, to limit the frame rate"));
         }
         alterations
+    }
+
+    /// Returns whether an encoding shows each frame that differs from the assumed ones, and is likely
+    /// to show none. A repeated frame could hide a missing one, and a seek into an open GOP logs errors.
+    pub(crate) fn can_verify_frames(&self) -> bool {
+        let VideoStream { stream, scan, decoded } = &self.film.video;
+        let is_open_gop = |[packet, next]: &[Packet; 2]| packet.is_key && next.time < packet.time;
+        self.schedule.frames.iter().map(|frame| frame.source_index).eq(0..decoded.times.len())
+            && !(decoded.has_interlaced_frames || stream.is_declared_interlaced())
+            && decoded.error.is_none()
+            && !scan.packets.array_windows().any(is_open_gop)
     }
 
     pub(crate) fn estimate_cost(&self, targets: &[EncodingTarget]) -> f64 {

@@ -83,15 +83,19 @@ fn keeps_no_step_whose_last_write_failed() {
 }
 
 #[test]
-fn decodes_every_frame_of_a_copied_video_once() {
+fn decodes_every_frame_of_a_video_once() {
     let Some(fault_path) = enter_child_process() else { return };
     let workspace = Workspace::new();
     let script = r#"case "$*" in *-skip_frame*) ;; *pix_fmt,sample_aspect_ratio*|*libx264*)
         printf . >> "$BLINDCAST_TEST_FAULT_PATH.passes";;
     esac"#;
     let hevc = "-c:v libx265 -x265-params log-level=error:open-gop=0";
-    for (name, encoder) in [("hevc.mp4", hevc), ("h264.mp4", H264), ("vp9.webm", "-c:v libvpx-vp9")]
-    {
+    for (name, encoder, expected_note) in [
+        ("hevc.mp4", hevc, "video: copied"),
+        ("h264.mp4", H264, "video: copied"),
+        ("vp9.webm", "-c:v libvpx-vp9", "video: copied"),
+        ("422.mp4", "-c:v libx264 -pix_fmt yuv422p", "video: re-encoded"),
+    ] {
         let source = workspace.generate_source(name, &format!("{VIDEO} {encoder} -t 2"));
         let passes_path = format!("{fault_path}.passes");
         std::fs::write(&passes_path, "").unwrap();
@@ -99,7 +103,7 @@ fn decodes_every_frame_of_a_copied_video_once() {
         let options =
             PackageOptions { renditions: vec!["64p".parse().unwrap()], ..Default::default() };
         let work = WorkDirectory::create_temporary().unwrap();
-        assert_note(&package_film(&source, &options, &work, &|_| {}).unwrap(), "video: copied");
+        assert_note(&package_film(&source, &options, &work, &|_| {}).unwrap(), expected_note);
         std::fs::remove_file(&fault_path).unwrap();
         assert_eq!(std::fs::read(passes_path).unwrap().len(), 1, "{name}");
     }

@@ -146,6 +146,21 @@ fn exact_seeks_in_a_copied_source_yield_the_renditions_of_version_4() {
 }
 
 #[test]
+fn an_encoding_without_a_separate_pass_has_the_chunks_of_version_4() {
+    let workspace = Workspace::new();
+    workspace.generate_source("intact.mp4", "-f lavfi -i testsrc2=s=160x90:d=44 -g 150");
+    // Without a reference frame, the decoder reports errors and conceals the damage.
+    for (name, filter) in [("a.mkv", "null"), ("damaged.mp4", r"noise=drop=eq(n\,751)")] {
+        let source =
+            workspace.generate_source(name, &format!("-i intact.mp4 -c copy -bsf:v {filter}"));
+        let [old, new] =
+            [4, 5].map(|version| package_once(&source, &select_version(version)).unwrap());
+        assert_note(&new, "video: re-encoded");
+        assert!(read_track(&old, "video") == read_track(&new, "video"), "{name}");
+    }
+}
+
+#[test]
 fn damage_between_keyframes_prevents_a_copy_of_hevc() {
     let workspace = Workspace::new();
     workspace.generate_source("intact.mp4", &format!("{PICTURE} {X265}:open-gop=0"));
