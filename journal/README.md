@@ -146,7 +146,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Receipts](receipts.md)
 - [Audience reports](audience.md)
 - [Territories and devices](territories-and-devices.md)
-- [Importing a catalog, which is not released](importing.md)
+- [Importing a catalog, and the subtitles and 5.1 sound of a file in Studio](importing.md)
 - [Connecting a TV](televisions.md)
 - [Embedding the player](embedding.md)
 - [Free subtitles](free-subtitles.md)

@@ -12,7 +12,7 @@ Every member needed a terminal and ffmpeg. A page must apply the command line's 
 | Decoding | Our own loop over `VideoDecoder`, with Mediabunny's packets | Mediabunny's sample sink defaults untagged video to BT.709, where the command line takes small pictures for BT.601 |
 | Encoded audio | Opus | WebCodecs does not report an AAC encoder's delay, so the audio offset could not be checked |
 | Chapters and edit lists | `mp4ameta`, `matroska` and our `elst` reader | Mediabunny reads no chapters, and ignores the end of an edit: it would have published footage that a trim hides |
-| Interlaced and HDR masters | Refused, with what to export | A canvas neither deinterlaces nor tone-maps in a specified way |
+| Interlaced masters | Refused, with what to export. [HDR](uhd-and-hdr.md#studio) was too, at first | A canvas does not deinterlace |
 | Resuming | One append-only OPFS file; each step stores its byte range and SHA-256 | Lengths alone would save a damaged spool as the film |
 | Pausing | One worker per task, which is terminated | Cancellation through wasm, WebCodecs and the driver is more code, and frees no wasm memory |
 | Invitations | Signed offline by the operator, and spent by one logged command | Stored invitations could be withdrawn, but need a second command and a table that expires |

@@ -35,6 +35,21 @@ HDR is declared only by the `colr` box in the track's encrypted header, and by i
 "Auto" leaves out HDR on an SDR screen, because browsers tone-map it differently or not at all. It leaves out more than
 1080p on a screen with fewer than 1440 rows, which saves volunteers three quarters of the bytes.
 
+## Studio
+
+Studio refused HDR, because no standard says how a canvas draws it. Drawing flat gray frames showed what browsers do, in 8-bit sRGB:
+
+| | Reference white, PQ and HLG | About 460 and 1,000 nits in PQ | Peak of HLG |
+| --- | --- | --- | --- |
+| Chromium 156 | 187, 187 | 229, 254 | 254 |
+| The command line's `tonemap=hable` | 193, 193 | 230, 255 | 255 |
+| Firefox 153 | It cannot construct a 10-bit frame | | |
+
+Chromium is close to the command line, though darker in the shadows (34 against 55 at 6 nits). Studio therefore draws two such frames first, and accepts HDR
+if the browser passes. It copies the track under the command line's rules, and always adds an H.264 rendition. Our own tone mapping was not built, because
+hardware decoders need not expose their 10-bit planes. Chromium on Linux has no HEVC decoder, so that copy is untested, and no HEVC encoder, so HDR that cannot be copied becomes SDR with a note.
+Its H.264 encoder takes 2160p at level 5.2, so a large source keeps its size.
+
 ## Time
 
 Spans had 10 segments and one thread each, so a clip of 24 s used two cores. A 4K or HDR film now has at least 32 spans

@@ -64,6 +64,31 @@ test("a repair names what stays lost, and a new version keeps the edits", async 
   assert.deepEqual(page.context().pageErrors, []);
 });
 
+test("a repair restores subtitle streams and 5.1 sound, but not a file that replaced a stream", async () => {
+  const path = join(cluster.directory, "streams.mkv");
+  await generateSubtitles(cluster.directory, "de", "Stream");
+  const options =
+    "-v error -f lavfi -i testsrc2=s=160x96:d=4 -f lavfi -i sine=d=4 -i de.srt -map 0 -map 1 -map 2 " +
+    "-map 2 -g 25 -ac 6 -c:a flac -metadata:s:s:0 language=deu -metadata:s:s:1 language=fra";
+  await runProgram("ffmpeg", [...options.split(" "), path], { cwd: cluster.directory });
+  await page.getByRole("link", { name: "Films", exact: true }).click();
+  assert.match(await uploadFilm(page, path), /Saved/);
+  const getTitle = async () =>
+    (await cluster.runCommand("list")).titles.find(({ name }) => name === "streams");
+  const subtitles = await generateSubtitles(cluster.directory, "fra", "File");
+  await cluster.runCommand("edit", (await getTitle()).title_id, ...subtitles);
+
+  await replaceTabs("stream-tab");
+  await chooseFile(page, "Choose a file", path);
+  await page.getByText(/\(the latest\) cannot read subtitle:fra\b(?!,)/).waitFor();
+  await clickButton(page, "Save as a new version");
+  assert.match(await finishTransfer(page), /Saved.*subtitle:fra: left out, because it is lost/s);
+  const { title_id: titleId, tracks } = await getTitle();
+  assert.deepEqual(tracks, ["video", "audio", "subtitle:deu"]);
+  const { link } = await cluster.runCommand("grant", titleId);
+  await cluster.runCommand("download", link, "--output", join(cluster.directory, "restored.mkv"));
+});
+
 test("a repair uses the packaging version of its title", async () => {
   const path = join(cluster.directory, "untagged.webm");
   const options = "-v error -f lavfi -i testsrc2=s=160x96:d=2 -deadline realtime";

@@ -344,7 +344,9 @@ impl Upload {
         let lost_latest = request.lost_tracks.iter().filter(|lost| lost.is_latest);
         let removed_tracks: Vec<_> = (lost_latest.flat_map(|lost| list_lost_names(owner, lost)))
             .filter(|name| {
-                !name.starts_with("video") && film.get_metadata().find_track(name).is_none()
+                // Subtitles that their stream has not restored are from a file that replaced it.
+                name.starts_with("subtitle")
+                    || !name.starts_with("video") && film.get_metadata().find_track(name).is_none()
             })
             .collect();
         let describe_removal =
