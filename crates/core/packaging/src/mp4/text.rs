@@ -19,7 +19,7 @@ use crate::{
     PackagingError, SECOND, check_limit,
     language::{convert_movie_code, is_specified_language},
     rescale,
-    subtitles::{MAX_DOCUMENT_LENGTH, TextFormat, TextStream},
+    subtitles::{MAX_DOCUMENT_LENGTH, TextFormat, TextPacket, TextStream},
     zero_fill::read_range,
 };
 
@@ -83,7 +83,7 @@ fn read_packets(
     movie: &[u8],
     body: &[u8],
     track: &MovieTrack,
-) -> Result<Vec<(Range<i64>, Vec<u8>)>, PackagingError> {
+) -> Result<Vec<TextPacket>, PackagingError> {
     let mut samples = list_table_samples(find_box(body, "mdia/minf/stbl")?)?;
     if find_box(movie, "mvex").is_ok() {
         add_fragment_samples(file, track.id, &mut samples)?;

@@ -85,6 +85,9 @@ pub(crate) enum TextFormat {
     Ass(Vec<u8>),
 }
 
+/// The times and the bytes of one cue.
+pub(crate) type TextPacket = (Range<i64>, Vec<u8>);
+
 /// A subtitle stream as its container stores it.
 pub struct TextStream {
     /// Without a name, and with the container's own language code.
@@ -93,7 +96,7 @@ pub struct TextStream {
     pub(crate) format: Result<TextFormat, String>,
     /// Whether ffmpeg takes its format for text, so that it counts in the tracks' names.
     pub is_text: bool,
-    pub(crate) packets: Vec<(Range<i64>, Vec<u8>)>,
+    pub(crate) packets: Vec<TextPacket>,
     /// Of a trimmed MP4 track, whose packets have media times.
     pub(crate) edits: Option<Vec<Edit>>,
 }

@@ -11,11 +11,11 @@ use std::ops::Range;
 
 pub use cue::Cue;
 use cue::write_document;
-pub(crate) use embedded::TextFormat;
 pub use embedded::{
     MAX_DOCUMENT_LENGTH, StreamNamer, TextStream, align_cues, compute_extraction_offsets,
     format_timing_line, name_streams,
 };
+pub(crate) use embedded::{TextFormat, TextPacket};
 use parse::parse_decoded_text;
 pub use parse::{ParsedSubtitles, ShiftedExtraction, parse_extracted_subtitles, parse_subtitles};
 
