@@ -56,4 +56,14 @@ pub trait StreamShaper: Send {
     fn pop_frame(&mut self, now: Timestamp) -> Option<Bytes>;
     /// Returns when to call `pop_frame` again.
     fn get_deadline(&self) -> Option<Timestamp>;
+
+    /// On a downlink, returns a frame for the sender's shaper, which the real socket carries without delay.
+    fn poll_feedback(&mut self) -> Option<Bytes> {
+        None
+    }
+
+    /// On an uplink, consumes a received `frame` and returns true if it is from `poll_feedback`.
+    fn handle_feedback(&mut self, _frame: &[u8]) -> bool {
+        false
+    }
 }

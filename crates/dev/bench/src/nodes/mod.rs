@@ -123,6 +123,7 @@ pub(crate) fn run_process(arguments: ProcessArguments) -> anyhow::Result<()> {
         internet: Internet::new(&config.scenario),
         routers: config.list_servers(),
         find_host: Box::new(move |address| table.find_link(address)),
+        has_local_routers: config.listen_ip.is_loopback(),
     });
     let udp_addresses = arguments.udp_addresses;
     let context = ProcessContext { name, directory, config, history, udp_addresses, remote_hosts };

@@ -128,10 +128,14 @@ impl<T> Flow<T> {
 
     /// Returns whether a driver would give the socket of a connection of `kind` another frame.
     pub fn is_writable(&self, kind: ConnectionKind) -> bool {
-        let sent_length = self.total_packet_count * u64::from(self.algorithm.get_packet_length());
-        let is_slow = sent_length >= ESTIMATE_INTERVAL_LENGTH as u64 && self.controller.is_slow();
-        let limit = if is_slow { SLOW_UNSENT_LENGTH } else { get_send_buffer_length(kind) };
+        let limit = if self.is_slow() { SLOW_UNSENT_LENGTH } else { get_send_buffer_length(kind) };
         (self.unsent_length as usize) < limit
+    }
+
+    /// Returns whether a driver would give the socket one frame at a time.
+    pub fn is_slow(&self) -> bool {
+        let sent_length = self.total_packet_count * u64::from(self.algorithm.get_packet_length());
+        sent_length >= ESTIMATE_INTERVAL_LENGTH as u64 && self.controller.is_slow()
     }
 
     pub fn push_frame(&mut self, now: Timestamp, path: &mut impl Path, content: T, length: u32) {

@@ -1,16 +1,16 @@
 //! In-process emulation of a node's access link, its NAT, and the paths to other hosts.
 //!
 //! UDP datagrams and the modeled TCP segments of WebSockets share one queue in each direction. The
-//! sender of a datagram adds the delay of its path. The end that opened a WebSocket models both
+//! sender of a datagram computes the delay of its path. The end that opened a WebSocket models both
 //! of its directions, and the end that accepted it only limits its own rate.
 
+mod datagrams;
 mod nat;
 mod sctp;
 mod stream;
 mod wire;
 
 use std::{
-    collections::BTreeMap,
     net::{IpAddr, SocketAddr},
     sync::{Arc, Mutex},
     time::Duration,
@@ -18,26 +18,20 @@ use std::{
 
 use blindcast_protocol::Timestamp;
 use blindcast_transport::{
-    ConnectionKind, SctpAssociation,
+    SctpAssociation,
     shaping::{Direction, LinkShaper, StreamShaper},
 };
-use rustc_hash::FxHashMap;
 
 pub use self::sctp::BrowserAssociation;
 pub use self::wire::{Wire, get_release_time};
 use self::{
-    nat::Gateway,
+    datagrams::Datagrams,
     stream::{RateLimitedStream, TcpStream},
     wire::SharedWire,
 };
 use crate::network::{AccessLink, Internet};
 
-const IP_AND_UDP_HEADER_LENGTH: u32 = 28;
-
-/// The first bytes of a STUN binding success response.
-const BINDING_SUCCESS_PREFIX: [u8; 2] = [1, 1];
-
-/// Returns the link of the host that has a real UDP address.
+/// Returns the link of the host that has a real UDP address. It is a router or has a [`Shaper`].
 pub type HostLookup = Box<dyn Fn(SocketAddr) -> Option<AccessLink> + Send + Sync>;
 
 /// What a shaper knows of the other hosts. An unknown one is as far away as a router.
@@ -46,29 +40,19 @@ pub struct RemoteHosts {
     /// The URL and the link of each router.
     pub routers: Vec<(String, AccessLink)>,
     pub find_host: HostLookup,
+    /// The routers are shaped and on this machine, so feedback reaches them at once.
+    pub has_local_routers: bool,
 }
 
 impl Default for RemoteHosts {
     fn default() -> Self {
-        Self { internet: Internet::default(), routers: Vec::new(), find_host: Box::new(|_| None) }
+        Self {
+            internet: Internet::default(),
+            routers: Vec::new(),
+            find_host: Box::new(|_| None),
+            has_local_routers: false,
+        }
     }
-}
-
-#[derive(Clone, Copy)]
-struct DatagramPath {
-    remote: AccessLink,
-    latency: Duration,
-}
-
-/// Datagrams with their remote addresses, by release time and then in order of arrival.
-type DelayedDatagrams = BTreeMap<(Timestamp, u64), (SocketAddr, Vec<u8>)>;
-
-struct Datagrams {
-    gateway: Gateway,
-    paths: FxHashMap<SocketAddr, DatagramPath>,
-    /// Indexed by [`Direction`].
-    delayed: [DelayedDatagrams; 2],
-    count: u64,
 }
 
 pub struct Shaper {
@@ -80,13 +64,9 @@ pub struct Shaper {
 
 impl Shaper {
     pub fn new(link: AccessLink, hosts: Arc<RemoteHosts>) -> Self {
-        let datagrams = Datagrams {
-            gateway: Gateway::new(link),
-            paths: FxHashMap::default(),
-            delayed: Default::default(),
-            count: 0,
-        };
-        Self { link, hosts, wire: SharedWire::new(link), datagrams: Mutex::new(datagrams) }
+        let wire = SharedWire::new(link);
+        let datagrams = Mutex::new(Datagrams::new(link, hosts.clone(), wire.clone()));
+        Self { link, hosts, wire, datagrams }
     }
 
     /// Returns the bytes of all IP packets that the node has sent.
@@ -103,62 +83,12 @@ impl Shaper {
         self.datagrams.lock().expect("no code panics while it holds the datagrams")
     }
 
-    fn create_path(&self, remote: Option<AccessLink>) -> DatagramPath {
-        let unknown = AccessLink::new(f64::INFINITY, 0.0);
-        let located = remote.unwrap_or(AccessLink { is_router: true, ..unknown });
-        let latency_s = self.hosts.internet.get_latency_s(&self.link, &located);
-        let remote = remote.unwrap_or(unknown);
-        DatagramPath { remote, latency: Duration::from_secs_f64(latency_s) }
-    }
-
     /// Returns the one-way delays to and from the router at `url`, indexed by [`Direction`].
     fn get_router_latencies(&self, url: &str) -> [Duration; 2] {
         let router = self.hosts.routers.iter().find(|(other, _)| wire::is_same_router(url, other));
         let router = router.map_or(AccessLink::for_router(f64::INFINITY, 0.0), |(_, link)| *link);
         [(&self.link, &router), (&router, &self.link)]
             .map(|(from, to)| Duration::from_secs_f64(self.hosts.internet.get_latency_s(from, to)))
-    }
-
-    /// Returns `None` if the datagram is lost or filtered.
-    fn route_datagram(
-        &self,
-        now: Timestamp,
-        direction: Direction,
-        remote: SocketAddr,
-        mut datagram: Vec<u8>,
-    ) -> Option<()> {
-        let Datagrams { gateway, paths, delayed, count } = &mut *self.lock_datagrams();
-        let mut get_path = |address| {
-            *paths
-                .entry(address)
-                .or_insert_with(|| self.create_path((self.hosts.find_host)(address)))
-        };
-        let (address, delay) = match direction {
-            Direction::Uplink => {
-                // DTLS starts when an ICE check succeeds, so this delays a handshake exactly once.
-                let is_check_response = datagram.starts_with(&BINDING_SUCCESS_PREFIX);
-                let address = gateway.translate_outbound(now, remote, &mut datagram)?;
-                let DatagramPath { remote, latency } = get_path(address);
-                (
-                    address,
-                    latency + self.link.get_handshake_delay(&remote) * is_check_response.into(),
-                )
-            }
-            Direction::Downlink => {
-                let is_from_router = get_path(remote).remote.is_router;
-                (
-                    gateway.translate_inbound(now, remote, is_from_router, &mut datagram)?,
-                    Duration::ZERO,
-                )
-            }
-        };
-        let length = datagram.len() as u32 + IP_AND_UDP_HEADER_LENGTH;
-        let time =
-            self.wire.lock().transmit(now, direction, ConnectionKind::DataChannel, length)?;
-        *count += 1;
-        delayed[direction as usize]
-            .insert((get_release_time(time + delay), *count), (address, datagram));
-        Some(())
     }
 }
 
@@ -174,18 +104,19 @@ impl LinkShaper for Shaper {
         remote: SocketAddr,
         datagram: Vec<u8>,
     ) {
-        if !self.link.is_relay_only {
-            self.route_datagram(now, direction, remote, datagram);
+        match direction {
+            _ if self.link.is_relay_only => {}
+            Direction::Uplink => _ = self.lock_datagrams().send_datagram(now, remote, datagram),
+            Direction::Downlink => self.lock_datagrams().receive_datagram(now, remote, datagram),
         }
     }
 
     fn pop_datagrams(&self, now: Timestamp, direction: Direction) -> Vec<(SocketAddr, Vec<u8>)> {
-        let delayed = &mut self.lock_datagrams().delayed[direction as usize];
-        delayed.extract_if(..=(now, u64::MAX), |_, _| true).map(|(_, datagram)| datagram).collect()
+        self.lock_datagrams().pop_datagrams(now, direction)
     }
 
     fn get_deadline(&self, direction: Direction) -> Option<Timestamp> {
-        self.lock_datagrams().delayed[direction as usize].keys().next().map(|(time, _)| *time)
+        self.lock_datagrams().get_deadline(direction)
     }
 
     fn create_association(&self, now: Timestamp) -> Option<Box<dyn SctpAssociation>> {
@@ -205,9 +136,12 @@ impl LinkShaper for Shaper {
     ) -> Option<Box<dyn StreamShaper>> {
         let wire = self.wire.clone();
         let latencies = url.map_or([Duration::ZERO; 2], |url| self.get_router_latencies(url));
+        // A range connection has no frames on the wire.
+        let has_feedback =
+            self.hosts.has_local_routers && url.is_some_and(|url| url.starts_with("ws"));
         let stream: Box<dyn StreamShaper> = match latencies {
             [Duration::ZERO, Duration::ZERO] => Box::new(RateLimitedStream::new(wire, direction)),
-            _ => Box::new(TcpStream::new(wire, direction, latencies)),
+            _ => Box::new(TcpStream::new(wire, direction, latencies, has_feedback)),
         };
         match url {
             Some(url) if self.link.is_router => {

@@ -1,6 +1,8 @@
 //! One direction of a WebSocket over the shaped link.
 //!
-//! The real connection has no delay, so a model decides when each frame would arrive.
+//! The real connection has no delay, so a model decides when each frame would arrive. Its buffers would
+//! hold a second of a slow link, beyond the reach of the sender's priorities and cancellations. The receiver of
+//! a slow flow therefore tells the sender how many bytes the modeled socket accepts (journal/slow-link-stalls.md).
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -8,6 +10,7 @@ use blindcast_protocol::Timestamp;
 use blindcast_transport::{
     ConnectionKind,
     shaping::{Direction, StreamShaper},
+    socket::SLOW_UNSENT_LENGTH,
 };
 use bytes::Bytes;
 
@@ -23,6 +26,11 @@ const ACKNOWLEDGEMENT_LENGTH: u32 = 26;
 
 /// How often a connection to an unreachable router retransmits.
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Starts a frame that has the total bytes below which the sender may add a frame. No other frame has version 0.
+const LIMIT_MARKER: u8 = 0;
+
+const NO_LIMIT: u64 = u64::MAX;
 
 struct TcpPath {
     wire: SharedWire,
@@ -56,10 +64,18 @@ impl Path for TcpPath {
 pub(super) struct TcpStream {
     flow: Flow<Bytes>,
     path: TcpPath,
+    total_length: u64,
+    /// The limit that the sender has, or `None` if it takes no feedback.
+    reported_limit: Option<u64>,
 }
 
 impl TcpStream {
-    pub(super) fn new(wire: SharedWire, direction: Direction, latencies: [Duration; 2]) -> Self {
+    pub(super) fn new(
+        wire: SharedWire,
+        direction: Direction,
+        latencies: [Duration; 2],
+        has_feedback: bool,
+    ) -> Self {
         let mut directions = [Direction::Uplink, Direction::Downlink];
         directions.rotate_left(direction as usize);
         let algorithm = match direction {
@@ -69,6 +85,8 @@ impl TcpStream {
         Self {
             flow: Flow::new(algorithm, latencies.iter().sum(), 1),
             path: TcpPath { wire, directions, latencies, opened_at: None },
+            total_length: 0,
+            reported_limit: has_feedback.then_some(NO_LIMIT),
         }
     }
 }
@@ -84,6 +102,7 @@ impl StreamShaper for TcpStream {
 
     fn push_frame(&mut self, now: Timestamp, frame: Bytes) {
         let length = get_wire_length(KIND, frame.len());
+        self.total_length += frame.len() as u64;
         self.flow.push_frame(now, &mut self.path, frame, length);
     }
 
@@ -98,6 +117,16 @@ impl StreamShaper for TcpStream {
         let release_time = self.flow.get_arrival_time().map(get_release_time);
         release_time.into_iter().chain(self.flow.get_deadline()).min()
     }
+
+    fn poll_feedback(&mut self) -> Option<Bytes> {
+        let limit = match (self.flow.is_slow(), self.has_capacity()) {
+            (false, _) => NO_LIMIT,
+            (true, true) => self.total_length + SLOW_UNSENT_LENGTH as u64,
+            (true, false) => self.reported_limit?.min(self.total_length),
+        };
+        (std::mem::replace(self.reported_limit.as_mut()?, limit) != limit)
+            .then(|| [&[LIMIT_MARKER][..], &limit.to_le_bytes()].concat().into())
+    }
 }
 
 /// A connection that only waits for the link's queue.
@@ -107,11 +136,20 @@ pub(super) struct RateLimitedStream {
     /// Each with its release time.
     frames: VecDeque<(Timestamp, Bytes)>,
     length: usize,
+    total_length: u64,
+    limit: u64,
 }
 
 impl RateLimitedStream {
     pub(super) fn new(wire: SharedWire, direction: Direction) -> Self {
-        Self { wire, direction, frames: VecDeque::new(), length: 0 }
+        Self {
+            wire,
+            direction,
+            frames: VecDeque::new(),
+            length: 0,
+            total_length: 0,
+            limit: NO_LIMIT,
+        }
     }
 }
 
@@ -121,13 +159,14 @@ impl StreamShaper for RateLimitedStream {
     }
 
     fn has_capacity(&self) -> bool {
-        self.length < get_send_buffer_length(KIND)
+        self.length < get_send_buffer_length(KIND) && self.total_length < self.limit
     }
 
     fn push_frame(&mut self, now: Timestamp, frame: Bytes) {
         let length = get_wire_length(KIND, frame.len());
         let exit_time = self.wire.lock().transmit_reliably(now, self.direction, KIND, length);
         self.length += frame.len();
+        self.total_length += frame.len() as u64;
         self.frames.push_back((get_release_time(exit_time), frame));
     }
 
@@ -139,6 +178,11 @@ impl StreamShaper for RateLimitedStream {
 
     fn get_deadline(&self) -> Option<Timestamp> {
         self.frames.front().map(|(time, _)| *time)
+    }
+
+    fn handle_feedback(&mut self, frame: &[u8]) -> bool {
+        let bytes = frame.strip_prefix(&[LIMIT_MARKER]).and_then(|bytes| bytes.try_into().ok());
+        bytes.map(|bytes| self.limit = u64::from_le_bytes(bytes)).is_some()
     }
 }
 
@@ -178,5 +222,51 @@ impl StreamShaper for SplittableStream {
 
     fn get_deadline(&self) -> Option<Timestamp> {
         self.retransmission_time.or(self.stream.get_deadline())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_transport::MAX_FRAME_LENGTH;
+
+    use super::*;
+    use crate::network::AccessLink;
+
+    /// Sends for 5 s through a socket that buffers 16 frames. Returns the frames that were delivered, and those
+    /// that the sender has released beyond them.
+    fn count_frames(downlink_mbit_s: f64, has_feedback: bool) -> (usize, usize) {
+        let router = SharedWire::new(AccessLink::for_router(1000.0, 0.0));
+        let viewer = SharedWire::new(AccessLink::new(downlink_mbit_s, 60.0));
+        let mut sender = RateLimitedStream::new(router, Direction::Uplink);
+        let latencies = [Duration::from_millis(30); 2];
+        let mut receiver = TcpStream::new(viewer, Direction::Downlink, latencies, has_feedback);
+        let (mut socket, mut sent_count, mut delivered_count) = (VecDeque::new(), 0, 0);
+        for now in (1000..6000).map(|ms| Timestamp(1000 * ms)) {
+            if sender.has_capacity() && socket.len() < 16 {
+                sender.push_frame(now, vec![0x10; MAX_FRAME_LENGTH].into());
+                sent_count += 1;
+            }
+            socket.extend(sender.pop_frame(now));
+            delivered_count += std::iter::from_fn(|| receiver.pop_frame(now)).count();
+            if let Some(frame) = socket.pop_front_if(|_| receiver.has_capacity()) {
+                assert!(!sender.handle_feedback(&frame));
+                receiver.push_frame(now, frame);
+            }
+            assert!(receiver.poll_feedback().is_none_or(|frame| sender.handle_feedback(&frame)));
+        }
+        (delivered_count, sent_count - delivered_count)
+    }
+
+    #[test]
+    fn feedback_keeps_frames_in_the_sender_of_a_slow_link_at_the_same_rate() {
+        let [without, with] = [false, true].map(|has_feedback| count_frames(1.5, has_feedback));
+        assert!(without.1 > 16 && with.1 <= 4, "without {without:?}, with {with:?}");
+        assert!(with.0.abs_diff(without.0) <= 1, "without {without:?}, with {with:?}");
+    }
+
+    #[test]
+    fn feedback_does_not_limit_a_fast_link() {
+        let [without, with] = [false, true].map(|has_feedback| count_frames(50.0, has_feedback));
+        assert!(with.0 * 100 >= without.0 * 99, "without {without:?}, with {with:?}");
     }
 }

@@ -151,7 +151,9 @@ impl FrameStream {
         context: &mut ConnectionContext,
         is_last: bool,
     ) {
-        while let Some(frame) = pop_due_frame(&mut self.uplink, context) {
+        while let Some(frame) = pop_due_frame(&mut self.uplink, context)
+            .or_else(|| self.downlink.as_mut().filter(|_| !is_last)?.poll_feedback())
+        {
             self.unflushed_length += frame.len();
             self.socket.push_frame(Vec::from(frame).into());
         }
@@ -202,6 +204,8 @@ impl FrameStream {
             };
             let item = item.unwrap_or_else(|| Err(io::Error::other("closed by the remote node")));
             match (item, &mut self.downlink) {
+                (Ok(Some(frame)), _)
+                    if self.uplink.as_mut().is_some_and(|flow| flow.handle_feedback(&frame)) => {}
                 (Ok(Some(frame)), Some(flow)) => flow.push_frame(context.now, frame),
                 (Ok(Some(frame)), ..) => context.receive_frame(connection, &frame),
                 (Ok(None), ..) => {}
