@@ -50,6 +50,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Popular scenes in routers](scene-cache.md)
 - [The rendition in which a seek starts](start-rendition.md)
 - [What delays a seek on a slow link in Chromium](slow-link-seeks.md)
+- [Why slow links stalled on real processes and not in `sim`](slow-link-stalls.md)
 - [Segments of one second](segment-duration.md)
 - [The timeline of a seek in Chromium](browser-seek.md)
 - [Where the time of a small seek goes in Chromium](browser-seek-phases.md)

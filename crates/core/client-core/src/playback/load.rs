@@ -11,7 +11,9 @@ use blindcast_packaging::{
 use blindcast_protocol::{Timestamp, seek_layout::SeekLayout};
 use blindcast_title::OpenTitle;
 
-use super::{adaptation::SegmentTiming, tracks::Variant, writer::ChunkWriter};
+use super::{
+    adaptation::SegmentTiming, throughput::Throughput, tracks::Variant, writer::ChunkWriter,
+};
 use crate::reader::{ReadId, ReadOptions, ReadProgress, ReadReport};
 
 /// Minimum duration of a rate sample. A shorter one is dominated by slow start and reordering.
@@ -174,19 +176,24 @@ impl<W: ChunkWriter> Load<W> {
         self.received_bits > 0.0
     }
 
-    /// Returns the rate of a running read since its deadline, or for a seek since `latency`. It is
-    /// infinite while that is too short to tell.
-    pub(super) fn measure_bit_s(&mut self, now: Timestamp, latency: Duration) -> Option<f64> {
+    /// Returns the expected rate of a running read from its deadline on, or for a seek from its latency on.
+    ///
+    /// A lost packet holds back a connection's slices although the link stays busy, so a short pause
+    /// lowers the rate as little as a short read lowers `throughput`.
+    pub(super) fn measure_bit_s(&mut self, now: Timestamp, throughput: &Throughput) -> Option<f64> {
+        let latency = Duration::from_secs_f64(throughput.get_latency_s());
         let due_at = self.started_at + self.deadline.unwrap_or(latency);
         if now < due_at || !matches!(self.state, LoadState::Reading(_)) {
             return None;
         }
         let (start, start_bits) = *self.checkpoint.get_or_insert((now, self.received_bits));
         let bit_count = self.received_bits - start_bits + f64::from(8 * PARTIAL_SLICE_BYTES);
-        Some(match now - start {
-            elapsed if elapsed < MIN_RATE_INTERVAL => f64::INFINITY,
-            elapsed => bit_count / elapsed.as_secs_f64(),
-        })
+        if now - start < MIN_RATE_INTERVAL {
+            return throughput.get_bit_s();
+        }
+        let duration_s = (now - start).as_secs_f64();
+        let bit_s = bit_count / duration_s;
+        Some(throughput.blend_lower_rate(bit_s, duration_s).unwrap_or(bit_s))
     }
 
     /// Returns the seconds for which playback waits if the read continues at `bit_s`.

@@ -30,6 +30,8 @@ pub trait ChunkSource {
     fn get_progress(&self, read: ReadId) -> Option<ReadProgress>;
     /// Returns the rate that the link has shown, which may be less than its capacity.
     fn get_downlink_bit_s(&self) -> Option<f64>;
+    /// Returns whether that rate is the link's capacity, which is known only for a slow link.
+    fn is_downlink_slow(&self) -> bool;
     /// Returns the time for which the gateway has lately said that urgent bytes wait.
     fn get_router_delay(&self, now: Timestamp) -> Duration;
     /// See [`Reader::is_router_busy`].
@@ -65,6 +67,10 @@ impl ChunkSource for Reader {
 
     fn get_downlink_bit_s(&self) -> Option<f64> {
         self.get_downlink_bytes_per_s().map(|bytes_per_s| 8.0 * bytes_per_s)
+    }
+
+    fn is_downlink_slow(&self) -> bool {
+        self.get_endpoint().is_downlink_slow()
     }
 
     fn get_router_delay(&self, now: Timestamp) -> Duration {

@@ -279,6 +279,11 @@ impl<W: ChunkWriter> Stream<W> {
                     self.approach_downlink(source);
                 }
                 self.adaptation.throughput.record_read(now, sample);
+                if let Some(bit_s) =
+                    source.get_downlink_bit_s().filter(|_| source.is_downlink_slow())
+                {
+                    self.adaptation.throughput.limit_rate(bit_s);
+                }
                 tracing::debug!(now = now.0, segment, bits, ?report, throughput = ?self.adaptation.throughput, "completed a read");
                 self.events.extend(is_replacement.then_some(StreamEvent::RestartRequired));
             }
@@ -329,10 +334,12 @@ impl<W: ChunkWriter> Stream<W> {
             lead <= self.conditions.adjust_read_ahead(self.read_ahead, played, bit_s)
         };
         let overlap_bits = self.count_overlap_bits(segment, source.get_rtt());
-        // Playback cannot start without a segment that is within the decoder's lead.
+        // Playback cannot start without a segment that is within the decoder's lead. A late playback read
+        // keeps the link, because the next would be a seek and overtake it (journal/slow-link-stalls.md).
         let is_ending = |load: &Load<W>| {
             (load.is_delivering() || lead <= DECODER_LEAD)
                 && load.count_missing_bits() < overlap_bits
+                && (load.is_progressive() || !self.is_imminent(load.segment))
         };
         let is_downlink_free = self.loads.len() < 2 && self.loads.iter().all(is_ending);
         let is_prefetching = (self.prefetched.as_ref())

@@ -101,6 +101,7 @@ struct Source {
     bit_s: f64,
     available_bits: f64,
     measured_bit_s: Option<f64>,
+    is_downlink_slow: bool,
     read_overhead_bytes: u32,
 }
 
@@ -151,6 +152,10 @@ impl ChunkSource for Source {
 
     fn get_downlink_bit_s(&self) -> Option<f64> {
         self.measured_bit_s
+    }
+
+    fn is_downlink_slow(&self) -> bool {
+        self.is_downlink_slow
     }
 }
 
@@ -316,6 +321,7 @@ impl Player {
                 bit_s,
                 available_bits: 0.0,
                 measured_bit_s: None,
+                is_downlink_slow: false,
                 read_overhead_bytes: 0,
             },
             now: Timestamp::default(),

@@ -119,16 +119,21 @@ impl Throughput {
         let duration_s = (transfer_s - slow_start_s).max(min_duration_s).max(1e-3);
         let bit_s = bit_count / duration_s;
         let urgent_s = duration_s.min(get_seconds_after(deadline.unwrap_or_default()));
-        self.bit_s = Some(match self.bit_s.filter(|estimate| *estimate > bit_s) {
-            Some(estimate) => {
-                let weight = urgent_s / (urgent_s + RATE_MEMORY.as_secs_f64());
-                estimate * (bit_s / estimate).powf(weight)
-            }
-            None => blend_sample(self.bit_s, bit_s, SAMPLE_WEIGHT),
-        });
+        self.bit_s = (self.blend_lower_rate(bit_s, urgent_s)).or(Some(blend_sample(
+            self.bit_s,
+            bit_s,
+            SAMPLE_WEIGHT,
+        )));
         if urgent_s > 0.0 {
             self.measured_at = now;
         }
+    }
+
+    /// Returns the estimate after `duration_s` at `bit_s`, or `None` unless that rate is below it.
+    pub(super) fn blend_lower_rate(&self, bit_s: f64, duration_s: f64) -> Option<f64> {
+        let estimate = self.bit_s.filter(|estimate| *estimate > bit_s)?;
+        let weight = duration_s / (duration_s + RATE_MEMORY.as_secs_f64());
+        Some(estimate * (bit_s / estimate).powf(weight))
     }
 
     /// Raises the estimate toward the rate that the link has shown, which slow sources may have hidden.
@@ -137,7 +142,7 @@ impl Throughput {
         self.bit_s = Some(self.bit_s.map_or(blended, |estimate| estimate.max(blended)));
     }
 
-    /// Lowers the estimate to the rate of a read that is too slow to continue.
+    /// Lowers the estimate to the capacity of the link, or to the rate of a read that is too slow to continue.
     pub(super) fn limit_rate(&mut self, bit_s: f64) {
         self.bit_s = Some(self.bit_s.map_or(bit_s, |estimate| estimate.min(bit_s)));
     }

@@ -291,7 +291,10 @@ impl Job {
         let sent_at = state.record_delivery(now, &mut self.units, unit_index, byte_count);
         if let Some((link, sent_at)) = link.zip(sent_at) {
             let is_pushed = state.is_pushed && sent_at == self.started_at;
-            let rtts = self.paths.iter().map(|state| state.path.rtt).filter(|_| !is_pushed);
+            // A push starts a round trip before its fetch, and a retransmission may release it all at once.
+            let lead = state.path.rtt * is_pushed.into();
+            let sent_at = Timestamp(sent_at.0.saturating_sub(lead.as_micros() as u64));
+            let rtts = self.paths.iter().map(|state| if is_pushed { lead } else { state.path.rtt });
             link.record_delivery(now, sent_at, rtts.min().unwrap_or_default(), byte_count as u32);
         }
         if is_new {

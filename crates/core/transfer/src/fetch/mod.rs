@@ -365,18 +365,19 @@ impl Fetcher {
 mod tests {
     use blindcast_format::{PackId, PackRef, PackSerial};
     use blindcast_protocol::{Output, RouterId};
+    use blindcast_testkit::modeled::model_slice;
 
     use super::*;
 
-    /// Returns whether an idle channel gets a request `elapsed_ms` into a seek whose push is silent.
-    fn is_push_copied(
+    /// Starts a seek at 1 s that has a push and an idle channel. Returns the push's first message.
+    fn start_pushed_seek(
         (rtt_ms, bytes_per_s): (u64, u64),
         expected_duration_ms: u64,
-        elapsed_ms: u64,
-    ) -> bool {
+    ) -> (Fetcher, TransferMessage) {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
         let units = Vec::from_iter(pack.get_all_blocks().split_aligned(UNIT_BLOCK_COUNT));
-        let (start, deadline) = (Timestamp(0), Timestamp(400_000));
+        let (start, deadline) = (Timestamp(1_000_000), Timestamp(1_400_000));
+        let (request, slice) = (RequestId(u64::MAX), model_slice(&pack, units[0]));
         let channel = Path {
             connection: ConnectionId(1),
             origin: ReadOrigin::Store,
@@ -399,7 +400,7 @@ mod tests {
         };
         let push = Push {
             router: RouterId(0),
-            request: RequestId(u64::MAX),
+            request,
             pack,
             units: units.clone(),
             origin: session.origin,
@@ -418,7 +419,14 @@ mod tests {
         let fetch = fetcher.create_job(start, spec, vec![(session, push)]);
         fetcher.add_paths(start, fetch, vec![channel], &mut outbox);
         assert!(outbox.pop().is_none());
-        fetcher.handle_timeout(Timestamp(1000 * elapsed_ms), &mut outbox);
+        (fetcher, TransferMessage::Data { request, slice })
+    }
+
+    /// Returns whether an idle channel gets a request `elapsed_ms` into a seek whose push is silent.
+    fn is_push_copied(channel: (u64, u64), expected_duration_ms: u64, elapsed_ms: u64) -> bool {
+        let (mut fetcher, _) = start_pushed_seek(channel, expected_duration_ms);
+        let mut outbox = Outbox::default();
+        fetcher.handle_timeout(Timestamp(1000 * (1000 + elapsed_ms)), &mut outbox);
         matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. }))
     }
 
@@ -433,6 +441,14 @@ mod tests {
             [100, 250, 325].map(|time_ms| is_push_copied((2, 10_000_000), 20, time_ms)),
             [false, false, true]
         );
+    }
+
+    #[test]
+    fn push_that_arrives_with_its_reply_does_not_show_a_fast_downlink() {
+        let (mut fetcher, data) = start_pushed_seek((50, 3_000_000), 900);
+        fetcher.handle_reply(Timestamp(1_000_000), ConnectionId(2), data, &mut Outbox::default());
+        let bytes_per_s = fetcher.downlink.unwrap().get_measured_bytes_per_s().unwrap();
+        assert!(bytes_per_s < 1e6, "{bytes_per_s}");
     }
 
     #[test]

@@ -137,6 +137,10 @@ impl ChunkSource for RecordingSource<'_> {
         self.client.reader.get_downlink_bit_s()
     }
 
+    fn is_downlink_slow(&self) -> bool {
+        self.client.reader.is_downlink_slow()
+    }
+
     fn get_router_delay(&self, now: Timestamp) -> Duration {
         self.client.reader.get_router_delay(now)
     }

@@ -1,7 +1,5 @@
 //! Reads a segment again in another rendition: a smaller one if it is late, a better one if there is time.
 
-use std::time::Duration;
-
 use blindcast_format::SegmentIndex;
 use blindcast_protocol::Timestamp;
 
@@ -14,12 +12,11 @@ impl<W: ChunkWriter> Stream<W> {
     /// Replaces the first load if playback would wait for it, and less for another rendition.
     pub(super) fn abandon_slow_load(&mut self, now: Timestamp, source: &mut impl ChunkSource) {
         let throughput = self.adaptation.throughput;
-        let latency = Duration::from_secs_f64(throughput.get_latency_s());
-        let Some(bit_s) = self.loads.front_mut().and_then(|load| load.measure_bit_s(now, latency))
+        let Some(bit_s) =
+            self.loads.front_mut().and_then(|load| load.measure_bit_s(now, &throughput))
         else {
             return;
         };
-        let bit_s = if bit_s.is_finite() { bit_s } else { throughput.get_bit_s().unwrap_or(bit_s) };
         let load = &self.loads[0];
         let (segment, timing) = (load.segment, self.get_timing(load.segment, self.playhead));
         let stall_s = load.predict_stall_s(timing, bit_s);

@@ -238,3 +238,47 @@ fn switches_up_only_when_the_larger_segment_fits_in_the_buffered_time() {
         );
     }
 }
+
+#[test]
+fn pause_of_a_retransmission_does_not_abandon_a_rendition() {
+    let mut player = Player::with_seek_index(3e6, Epoch(0), LARGE_RENDITIONS, 0);
+    player.source.latency = Duration::from_millis(100);
+    player.seek_to(0, false);
+    while player.source.requests.len() < 2 {
+        play_for(&mut player, 50);
+    }
+    player.source.bit_s = 0.0;
+    play_for(&mut player, 900);
+    player.source.bit_s = 3e6;
+    play_for(&mut player, 6000);
+    assert_eq!(player.list_segment_tracks()[..4], [SMALL, LARGE, LARGE, LARGE]);
+}
+
+#[test]
+fn capacity_of_a_slow_link_bounds_the_rate_of_a_short_read() {
+    for (is_downlink_slow, expected_track) in [(false, LARGE), (true, SMALL)] {
+        let mut player = create_player(4e6, 100);
+        (player.source.measured_bit_s, player.source.is_downlink_slow) =
+            (Some(700e3), is_downlink_slow);
+        player.seek_to(0, false);
+        play_for(&mut player, 2000);
+        assert_eq!(player.list_segment_tracks()[1], expected_track);
+    }
+}
+
+#[test]
+fn next_read_does_not_overtake_a_late_playback_read() {
+    let mut player = create_player(4e6, 100).with_fixed_quality();
+    player.seek_to(0, false);
+    while !matches!(player.source.requests.last(), Some((_, ReadMode::Playback))) {
+        play_for(&mut player, 50);
+    }
+    let request_count = player.source.requests.len();
+    player.source.bit_s = 0.0;
+    play_for(&mut player, 4000);
+    player.source.bit_s = 1e6;
+    while player.list_segment_tracks().len() < request_count {
+        assert_eq!(player.source.requests.len(), request_count);
+        play_for(&mut player, 50);
+    }
+}
