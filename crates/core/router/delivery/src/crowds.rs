@@ -48,12 +48,33 @@ const MAX_ROOT_COPY_DURATION: Duration = Duration::from_millis(500);
 /// Time without a seek after which caches may have evicted a scene.
 const SCENE_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// A router can push only a part of a crowd's seeks, and its backlog varies by more than their gains do. The price of a
+/// push therefore falls with this power of the seek's duration over the crowd's mean (journal/page-start.md).
+const RANK_EXPONENT: i32 = 8;
+
+/// A ratio beyond this counts as this, so that no viewer can claim the uplink with a false round trip.
+const MAX_RANK_RATIO: f64 = 2.0;
+
+/// The weight of a seek in that mean.
+const DURATION_WEIGHT: f64 = 1.0 / 32.0;
+
 #[derive(Default)]
 struct Crowd {
     seeks_per_s: f64,
     updated_at: Timestamp,
+    /// Of its seeks without a push.
+    mean_duration_s: Option<f64>,
     /// When each prepared cache is expected to hold the whole scene, if it copies it.
     complete_times: FxHashMap<PeerId, Option<Timestamp>>,
+}
+
+impl Crowd {
+    fn rank_seek(&mut self, duration_s: f64) -> f64 {
+        let mean_s = self.mean_duration_s.get_or_insert(duration_s);
+        let ratio = (duration_s / *mean_s).max(MAX_RANK_RATIO.recip()).min(MAX_RANK_RATIO);
+        *mean_s *= 1.0 + DURATION_WEIGHT * (ratio - 1.0);
+        ratio.powi(-RANK_EXPONENT)
+    }
 }
 
 /// By scene.
@@ -76,12 +97,23 @@ impl Crowds {
 
     /// Returns whether the seek that was just recorded for `located` belongs to a crowd.
     pub(crate) fn has_crowd(&self, located: &Located) -> bool {
-        let is_crowded =
-            |scene| self.0.get(&scene).is_some_and(|crowd| crowd.seeks_per_s >= MIN_SEEKS_PER_S);
-        !located.lanes.is_empty()
-            && list_spans(&located.chunks)
-                .into_iter()
-                .any(|(pack, blocks)| is_crowded((pack.serial, blocks)))
+        self.find_scene(located).is_some()
+    }
+
+    fn find_scene(&self, located: &Located) -> Option<(PackSerial, BlockRange)> {
+        if located.lanes.is_empty() {
+            return None;
+        }
+        let spans = list_spans(&located.chunks).into_iter();
+        spans.map(|(pack, blocks)| (pack.serial, blocks)).find(|scene| {
+            self.0.get(scene).is_some_and(|crowd| crowd.seeks_per_s >= MIN_SEEKS_PER_S)
+        })
+    }
+
+    /// Records that the seek of `located` would take `duration_s` without a push. Returns the factor of the push's price.
+    pub(crate) fn rank_seek(&mut self, located: &Located, duration_s: f64) -> f64 {
+        let crowd = self.find_scene(located).and_then(|scene| self.0.get_mut(&scene));
+        crowd.map_or(1.0, |crowd| crowd.rank_seek(duration_s))
     }
 
     pub(crate) fn remove_expired(&mut self, now: Timestamp) {
@@ -154,5 +186,19 @@ impl Crowds {
             }
         }
         complete_lanes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_seeks_pay_less_for_a_push_and_an_outlier_hardly_moves_the_mean() {
+        let mut crowd = Crowd::default();
+        let factors = [0.6, 0.9, 0.4, 1e6, 0.6].map(|duration_s| crowd.rank_seek(duration_s));
+        let [first, slow, fast, outlier, typical] = factors;
+        assert!(first == 1.0 && slow < 0.1 && fast > 10.0, "{factors:?}");
+        assert!(outlier == 1.0 / 256.0 && typical < 1.5, "{factors:?}");
     }
 }

@@ -164,7 +164,7 @@ impl Delivery {
         let is_cached =
             unit_lists.iter().all(|(pack, units)| self.relay.proxy.has_cached(*pack, units));
         let senders = self.list_senders(context, locate, path, sources, is_cached, total_bytes);
-        let (routers, prefixes) = self.assign_units(
+        let (routers, mut prefixes) = self.assign_units(
             context.now,
             locate,
             path,
@@ -198,6 +198,8 @@ impl Delivery {
         let is_small = total_bytes
             <= MAX_SMALL_SHARE * title_bytes_per_s as f64 * media_duration.as_secs_f64();
         if let Some(peers) = peers.filter(|_| !is_small) {
+            let factor = self.crowds.rank_seek(located, peers.predict_arrival_s(total_bytes));
+            prefixes.iter_mut().for_each(|prefix| prefix.price *= factor);
             let (elapsed, start) = (locate.elapsed.min(MAX_READ_DEADLINE), prefixes[start_count]);
             let cost = SeekCost { peers, elapsed, total_bytes, start, media_duration };
             pushed_count = cost.choose_prefix(&prefixes);
