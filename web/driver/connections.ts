@@ -2,6 +2,7 @@
 
 import { transfer } from "comlink";
 
+import { createElement } from "../shared/dom";
 import { requestGarbageCollection } from "./memory";
 import { forwardChannel } from "./sockets";
 
@@ -31,6 +32,13 @@ export class Connections {
 
   setStunServers(addresses: string[]): void {
     this.#stunAddresses = addresses;
+  }
+
+  /** Opens the connection that the worker's requests without credentials to `url` then use. */
+  preconnect(url: string): void {
+    const properties = { rel: "preconnect", crossOrigin: "anonymous", href: url };
+    // The insertion starts the handshake.
+    document.head.appendChild(createElement("link", properties)).remove();
   }
 
   /** Returns the connection's data channel, or a port that forwards it if it is not transferable. */

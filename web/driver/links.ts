@@ -62,6 +62,7 @@ export class Links implements Host {
   }
 
   connectRange(id: number, url: string): void {
+    void this.#connections.preconnect(url);
     const link = new RangeLink(url, {
       handleResponse: (request, bytes) => this.#getEvents(id)?.handleResponse(id, request, bytes),
       handleClosed: (reason) => this.#fail(id, reason),

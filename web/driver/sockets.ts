@@ -33,6 +33,9 @@ function deliverMessage(listener: SocketListener, { data }: MessageEvent<unknown
 /** By URL, the sockets that no node has adopted yet, and the messages that they have received. */
 const preconnectedSockets = new Map<string, { socket: WebSocket; messages: MessageEvent[] }>();
 
+/** Of the preconnected sockets, in the order of their opening. */
+const openedUrls: string[] = [];
+
 function createWebSocket(url: string, protocols: string[] = []) {
   const socket = new WebSocket(url, protocols);
   const messages: MessageEvent[] = [];
@@ -44,10 +47,17 @@ function createWebSocket(url: string, protocols: string[] = []) {
 /** Starts the handshake of a socket that the next `openWebSocket(url)` adopts. */
 export function preconnectWebSocket(url: string): void {
   try {
-    preconnectedSockets.set(url, createWebSocket(url));
+    const preconnected = createWebSocket(url);
+    preconnected.socket.onopen = () => openedUrls.push(url);
+    preconnectedSockets.set(url, preconnected);
   } catch {
     // `openWebSocket` gets the same error, and its caller reports it.
   }
+}
+
+/** Moves the URLs of open preconnected sockets to the front, the nearest first. */
+export function sortByOpening(urls: string[]): string[] {
+  return [...new Set([...openedUrls, ...urls])];
 }
 
 /** A preconnected socket has sent its upgrade without `protocols`. */

@@ -3,7 +3,7 @@
 import moduleUrl from "../generated/viewer_bg.wasm";
 import { getElement } from "../shared/dom";
 import { formatError } from "../shared/format";
-import { fetchRouterUrls } from "../shared/http";
+import { fetchRouters, type Routers } from "../shared/http";
 
 /** How long a launch that knows the routers' URLs waits for current ones. */
 const CONFIG_TIMEOUT_MS = 3000;
@@ -20,7 +20,7 @@ declare global {
     initialWorker?: LaunchedWorker;
     /** What earlier launches have loaded, so that a later one does not need the storefront. */
     viewerModule?: WebAssembly.Module;
-    routerUrls?: string[];
+    routers?: Routers;
   }
 }
 
@@ -39,13 +39,13 @@ async function compileModule(): Promise<WebAssembly.Module> {
 }
 
 /** During a storefront outage, returns the URLs of the previous launch. */
-async function loadRouterUrls(): Promise<string[]> {
-  const previous = window.routerUrls;
-  const fetched = fetchRouterUrls("../config.json").then((urls) => (window.routerUrls = urls));
+async function loadRouters(): Promise<Routers> {
+  const previous = window.routers;
+  const fetched = fetchRouters("../config.json").then((routers) => (window.routers = routers));
   if (previous === undefined) {
     return fetched;
   }
-  const timeout = new Promise<string[]>((resolve) =>
+  const timeout = new Promise<Routers>((resolve) =>
     setTimeout(resolve, CONFIG_TIMEOUT_MS, previous),
   );
   return Promise.race([fetched.catch(() => previous), timeout]);
@@ -57,7 +57,7 @@ export function launchWorker(
 ): LaunchedWorker {
   const url = URL.createObjectURL(new Blob([script], { type: "text/javascript" }));
   const worker = new Worker(url, { type: "module" });
-  const configured = loadRouterUrls().then((urls) => worker.postMessage(urls));
+  const configured = loadRouters().then((routers) => worker.postMessage(routers));
   const module = Promise.all([compileModule(), configured]).then(([module]) => module);
   // The session that takes the worker reports the error.
   module.catch(() => undefined);

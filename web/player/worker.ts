@@ -4,8 +4,9 @@ import { expose, proxy, type Remote } from "comlink";
 
 import type { Connections } from "../driver/connections";
 import { Links } from "../driver/links";
-import { preconnectWebSocket } from "../driver/sockets";
+import { preconnectWebSocket, sortByOpening } from "../driver/sockets";
 import { initSync, Viewer } from "../generated/viewer";
+import type { Routers } from "../shared/http";
 
 /** A seek uses up to this many prepared offers. */
 const SPARE_OFFER_COUNT = 12;
@@ -13,13 +14,20 @@ const SPARE_OFFER_COUNT = 12;
 /** A viewer has a gateway and a standby router. */
 const SESSION_COUNT = 2;
 
-let routerUrls: string[];
+/** `MAX_RACED_COUNT` of the viewer's sessions. */
+const MAX_RACED_COUNT = 8;
 
-/** Opens WebSockets to random routers while the module is still loading. */
-function connectRouters({ data: urls }: MessageEvent<string[]>): void {
+let routerUrls: string[];
+let racedCount: number;
+
+/** Opens a WebSocket to a random router of each site while the module is still loading. */
+function connectRouters({ data: { urls, sites } }: MessageEvent<Routers>): void {
   const ranked = urls.map((url) => ({ url, rank: Math.random() }));
-  routerUrls = ranked.sort((first, second) => first.rank - second.rank).map(({ url }) => url);
-  routerUrls.slice(0, SESSION_COUNT).forEach(preconnectWebSocket);
+  const shuffled = ranked.sort((first, second) => first.rank - second.rank).map(({ url }) => url);
+  const siteUrls = sites.flatMap((site) => shuffled.find((url) => site.includes(url)) ?? []);
+  routerUrls = [...new Set([...siteUrls, ...shuffled])];
+  racedCount = Math.min(Math.max(siteUrls.length, SESSION_COUNT), MAX_RACED_COUNT);
+  routerUrls.slice(0, racedCount).forEach(preconnectWebSocket);
   expose(api);
 }
 
@@ -30,7 +38,9 @@ const api = {
     initialBitS: number | undefined,
   ) {
     initSync({ module });
-    return proxy(new Viewer(new Links(connections, SPARE_OFFER_COUNT), routerUrls, initialBitS));
+    const links = new Links(connections, SPARE_OFFER_COUNT);
+    const viewer = new Viewer(links, sortByOpening(routerUrls), racedCount, initialBitS);
+    return proxy(viewer);
   },
 };
 

@@ -48,11 +48,20 @@ export function postJson<T>(url: string, body: object, options?: RequestInit): P
   return fetchJson(url, { ...options, method: "POST", headers, body: JSON.stringify(body) });
 }
 
-/** Returns the `router_urls` of the configuration file at `url`. */
-export async function fetchRouterUrls(url: string): Promise<string[]> {
-  const { router_urls: routerUrls } = await fetchJson<{ router_urls?: unknown }>(url);
-  if (!Array.isArray(routerUrls) || routerUrls.length === 0) {
+export interface Routers {
+  urls: string[];
+  /** The URLs of the live routers by site, if the server knows them. */
+  sites: string[][];
+}
+
+/** Returns the `router_urls` and `router_sites` of the configuration file at `url`. */
+export async function fetchRouters(url: string): Promise<Routers> {
+  const { router_urls: urls, router_sites: sites } = await fetchJson<Record<string, unknown>>(url);
+  if (!Array.isArray(urls) || urls.length === 0) {
     throw new Error(`${url} must contain a non-empty array "router_urls"`);
   }
-  return routerUrls.map(String);
+  return {
+    urls: urls.map(String),
+    sites: Array.isArray(sites) ? sites.filter(Array.isArray).map((site) => site.map(String)) : [],
+  };
 }

@@ -1,6 +1,6 @@
 // Reloads the page when the routers require a later wire version.
 
-import { fetchRouterUrls } from "./http";
+import { fetchRouters } from "./http";
 
 /** Limits a page whose own server is down, or still has the earlier version. */
 const MIN_RELOAD_INTERVAL_MS = 60_000;
@@ -24,7 +24,7 @@ export function scheduleUpgrade({ configUrl, maxJitterMs = 0, getState }: Upgrad
     navigation instanceof PerformanceNavigationTiming && navigation.type === "reload";
   // While the server is down, a reload would end on the browser's error page.
   const reloadPage = () => {
-    fetchRouterUrls(configUrl).then(
+    fetchRouters(configUrl).then(
       () => {
         history.replaceState(getState?.() ?? null, "");
         location.reload();

@@ -281,7 +281,7 @@ async function openOriginal(
   { studio, createHost, routerUrls }: TaskContext,
   titleId: string,
 ): Promise<OpenOriginal> {
-  const viewer = new Viewer(createHost(), routerUrls);
+  const viewer = new Viewer(createHost(), routerUrls, 1);
   viewer.allowPeers(false);
   const terms = await studio.createLinkTerms(titleId, new Uint32Array(), DOWNLOAD_LINK_LIFETIME_S);
   const { tracks } = await viewer.open(await studio.issueLink(titleId, terms));

@@ -4,7 +4,7 @@ import type { Remote } from "comlink";
 
 import { startNodeWorker } from "../driver/node-worker";
 import { formatError } from "../shared/format";
-import { fetchRouterUrls } from "../shared/http";
+import { fetchRouters } from "../shared/http";
 import { eraseStoreDirectory } from "./directory";
 import { convertToLimits, loadSettings } from "./settings";
 import type { RunningVolunteer, Status, VolunteerWorker } from "./worker";
@@ -104,7 +104,7 @@ export class Session {
     if (this.#state.kind === "standby") {
       this.#state = { kind: "starting" };
     }
-    const routerUrls = await fetchRouterUrls("config.json");
+    const { urls: routerUrls } = await fetchRouters("config.json");
     signal.throwIfAborted();
     let terminateWorker: (() => void) | undefined;
     try {

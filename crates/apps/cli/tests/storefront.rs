@@ -169,6 +169,12 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
     assert_eq!(free.fetch_link(), None);
     let scopes = ["film", "chapter:1", "chapter:9", "chapter:2"];
     assert_eq!(scopes.map(|scope| free.claim_offer(scope, None)), [402, 402, 404, 200]);
+    wait_until("config.json has every router in a site", || {
+        let config: Value = free.fetch_path("config.json").json().unwrap();
+        let sites: Vec<Vec<String>> =
+            serde_json::from_value(config["router_sites"].clone()).unwrap();
+        sites.concat().len() == cluster.routers.len()
+    });
     let vouchers = cluster.run_command(&["voucher", title_id]);
     let code = vouchers["codes"][0].as_str();
     assert_eq!([&gifted, &paying].map(|viewer| viewer.claim_offer("film", code)), [200, 403]);

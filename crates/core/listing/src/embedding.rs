@@ -1,7 +1,7 @@
 //! The sites that may show a title's player in a frame.
 
 /// They all become sources in one `Content-Security-Policy` header.
-const MAX_SITE_COUNT: usize = 20;
+const MAX_RACED_COUNT: usize = 20;
 const MAX_SITE_LENGTH: usize = 100;
 
 /// Accepts `*`, or an origin whose host may start with `*.`, without any other syntax of a policy.
@@ -25,9 +25,9 @@ pub(crate) fn parse_sites(text: &str) -> Vec<String> {
 }
 
 pub(crate) fn check_sites(sites: &[String]) -> Result<(), String> {
-    if sites.len() > MAX_SITE_COUNT {
+    if sites.len() > MAX_RACED_COUNT {
         return Err(format!(
-            "{} sites may embed it: expected at most {MAX_SITE_COUNT}",
+            "{} sites may embed it: expected at most {MAX_RACED_COUNT}",
             sites.len()
         ));
     }

@@ -26,6 +26,9 @@ pub enum RangeMessage {
     Load(ServerLoad),
     /// Between routers: the load of the sender's own endpoint, or of one of its edges.
     Status(Box<ServerStatus>),
+    /// From a router, with the header of a title for whose seeks it offers these edges. The viewer may connect to
+    /// their URLs while it requests its tokens.
+    Preconnect(Box<[(PeerId, Arc<str>)]>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -129,6 +129,13 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub struct SharedSession(Mutex<Option<Arc<RequestSession>>>);
 
 impl SharedSession {
+    /// Returns the URLs of the live routers by site, or none without a session.
+    pub fn list_sites(&self) -> Vec<Vec<String>> {
+        let session = lock(&self.0).clone();
+        session
+            .map_or_else(Vec::new, |session| session.handle.call(|client, _| client.list_sites()))
+    }
+
     /// Repeats `request` across router failures until a timeout. Every call must pass the same
     /// `signing_key`. A refusal is a [`RequestError`].
     pub async fn send_request(

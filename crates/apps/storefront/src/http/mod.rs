@@ -192,6 +192,7 @@ async fn get_config(State(storefront): SharedState) -> Json<Value> {
     let public_key = storefront.database.get_public_key().await.ok();
     Json(json!({
         "router_urls": storefront.client_config.list_router_urls(),
+        "router_sites": storefront.router_session.list_sites(),
         "public_key": public_key,
     }))
 }

@@ -151,6 +151,11 @@ impl OwnerClient {
         }
     }
 
+    /// See [`Endpoint::list_sites`].
+    pub fn list_sites(&self) -> Vec<Vec<String>> {
+        if self.get_cluster_urls().is_empty() { Vec::new() } else { self.endpoint.list_sites() }
+    }
+
     pub(crate) fn get_address(&self) -> Option<PeerAddress> {
         self.endpoint.get_address()
     }

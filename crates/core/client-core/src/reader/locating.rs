@@ -34,11 +34,16 @@ impl Reader {
     /// Sends the read's next request, alternating between the routers.
     pub(crate) fn send_locate(&mut self, now: Timestamp, read: ReadId) {
         let downlink_bytes_per_s = self.get_downlink_bytes_per_s().map(|rate| rate as u32);
+        let should_await_offers = self.should_await_offers();
         let Some(active) = self.reads.get_mut(&read) else { return };
         let Some(title) = self.titles.get_mut(&active.root) else {
             return self.fail_read(read, Denial::NotOpen.into());
         };
         active.locate_at = Some(now + RETRY_INTERVAL);
+        // A reduced seek leaves the choice of lanes to the next read instead.
+        if should_await_offers && !active.options.is_reduced {
+            return self.is_awaiting_offers = true;
+        }
         let mut routers = self.endpoint.list_request_routers();
         (active.asked_routers).retain(|(router, sent_at)| {
             routers.contains(router) && now - *sent_at < LOCATE_TIMEOUT
@@ -78,7 +83,7 @@ impl Reader {
             let link_delay = self.endpoint.predict_link_delay(now, EXCHANGE_BYTES);
             active.locate_at = Some(now + rtt.mul_f64(1.25) + margin + queue_delay + link_delay);
         }
-        if active.offers.is_empty() && active.parts.is_empty() {
+        if active.offers.is_empty() && active.parts.is_empty() && !should_await_offers {
             active.offers = self.endpoint.lend_offers(now);
         }
         active.report.locate_count += 1;
@@ -100,7 +105,7 @@ impl Reader {
         let lanes = title
             .lanes
             .iter()
-            .filter(|_| self.endpoint.is_direct())
+            .filter(|_| self.endpoint.is_direct() && !should_await_offers)
             .map(|lane| lane.map(|source| source.get_id()));
         let locate = Locate {
             request: RequestId(read.0),

@@ -51,6 +51,8 @@ pub struct ReadOptions {
     pub bypasses_caches: bool,
     /// For a seek: it only continues playback whose buffer is empty, so it yields to other seeks at a busy router.
     pub is_continuation: bool,
+    /// For a seek: it is in a reduced rendition, which even a busy router pushes, so it waits for no offers.
+    pub is_reduced: bool,
 }
 
 impl ReadOptions {
@@ -62,6 +64,7 @@ impl ReadOptions {
             layout: None,
             bypasses_caches: false,
             is_continuation: false,
+            is_reduced: false,
         }
     }
 
@@ -132,6 +135,8 @@ pub struct Reader {
     /// The `is_caching` of an `allow_peers_if_busy` that has not taken effect.
     deferred_caching: Option<bool>,
     is_router_busy: bool,
+    /// See [`Self::should_await_offers`].
+    is_awaiting_offers: bool,
     /// The time of the latest input or timeout, which are frequent during a seek.
     last_active_at: Timestamp,
     events: VecDeque<ReaderEvent>,
@@ -150,6 +155,7 @@ impl Reader {
             last_request: 0,
             deferred_caching: None,
             is_router_busy: false,
+            is_awaiting_offers: false,
             last_active_at: now,
             events: VecDeque::new(),
         }
@@ -297,6 +303,7 @@ impl Reader {
                 | EndpointEvent::Message { .. } => {}
             }
         }
+        self.send_awaiting_locates(now);
     }
 
     fn handle_reply(&mut self, now: Timestamp, router: RouterId, message: LocateMessage) {

@@ -46,6 +46,19 @@ impl Reader {
         }
     }
 
+    /// A busy router leaves a seek to peers. A request without the NAT's class would get some that the viewer cannot
+    /// reach, and their handshakes could not start before the offers exist either (journal/page-start.md).
+    pub(crate) fn should_await_offers(&self) -> bool {
+        (self.is_router_busy || self.is_awaiting_offers) && self.endpoint.is_gathering_candidates()
+    }
+
+    pub(crate) fn send_awaiting_locates(&mut self, now: Timestamp) {
+        if self.is_awaiting_offers && !self.should_await_offers() {
+            self.is_awaiting_offers = false;
+            self.resend_lost_locates(now);
+        }
+    }
+
     /// Locates `read` again if it fetches hot content, and could not use lanes when it last asked.
     pub(crate) fn request_missing_lanes(&mut self, now: Timestamp, read: ReadId) {
         let is_missing = self.reads.get(&read).is_some_and(|active| {

@@ -193,6 +193,7 @@ impl Delivery {
         open: &EarlyOpen,
     ) {
         if let Ok((revision, _)) = accept_ticket(context, &open.ticket) {
+            self.suggest_edges(context, connection, revision.get_root());
             let header = Some(Box::new(revision.get_header().get_signed().clone()));
             let load = Box::new(self.get_load(context.now));
             context.network.send_control(

@@ -202,6 +202,9 @@ impl Delivery {
                     let root = ticket.get_root();
                     let load = self.get_load(context.now);
                     self.access.open(context, connection, request, *ticket, needs_header, load);
+                    if needs_header && self.access.is_open(connection, root) {
+                        self.suggest_edges(context, connection, root);
+                    }
                     self.notify_premiere(context, connection, root);
                     self.session_warm_up.record_open(connection);
                 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindcast_format::PeerId;
+use blindcast_format::{MerkleRoot, PeerId};
 use blindcast_protocol::{
     ConnectionId, Input, Message, RouterId, Timestamp,
     locate::{Locate, Located, ReadMode},
@@ -125,6 +125,19 @@ impl Delivery {
         self.publish_status(context, status);
     }
 
+    /// Lets a new viewer of `root` overlap the handshakes with edges and its first request.
+    pub(crate) fn suggest_edges(
+        &self,
+        context: &mut Context,
+        connection: ConnectionId,
+        root: MerkleRoot,
+    ) {
+        let edges = self.range_servers.predict_edges(context.now, root);
+        if !edges.is_empty() {
+            context.network.send_control(connection, RangeMessage::Preconnect(edges.into()));
+        }
+    }
+
     /// Fills `located.range_offers` if a pack is hot. A server would have to fetch any other pack
     /// from a router for this one viewer, which saves nothing.
     pub(crate) fn offer_range_servers(
@@ -154,6 +167,7 @@ impl Delivery {
         };
         let request = OfferRequest {
             capability: &located.capability,
+            seek_root: is_seek.then_some(locate.root),
             viewer_rtt: context.network.get_session_rtt(connection),
             byte_count,
             expected_bytes: if has_lanes { 0 } else { byte_count },

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use blindcast_format::PeerId;
+use blindcast_format::{MerkleRoot, PeerId};
 use blindcast_protocol::{
     Timestamp,
     capability::SignedCapability,
@@ -33,6 +33,10 @@ const HALF_ALLOWANCE_BACKLOG: Duration = Duration::from_millis(20);
 /// The arrival time that a viewer gives up in order to spare a router.
 const ROUTER_PRICE: Duration = Duration::from_millis(250);
 
+/// An edge that is at most this much further from the router than the nearest may be the viewer's nearest, as after
+/// the failure of its own routers.
+const MAX_EDGE_DETOUR: Duration = Duration::from_millis(50);
+
 /// What the dashboard and the metrics show of an edge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EdgeStatistics {
@@ -54,6 +58,8 @@ struct Server {
 
 pub(crate) struct OfferRequest<'a> {
     pub(crate) capability: &'a SignedCapability,
+    /// The revision, if the request is a seek.
+    pub(crate) seek_root: Option<MerkleRoot>,
     /// Between the viewer and this router.
     pub(crate) viewer_rtt: Duration,
     /// What the viewer reads at once, and the part of it that no cheaper path will carry.
@@ -107,11 +113,13 @@ pub(crate) fn forecast_server(
 pub(crate) struct RangeServers {
     cluster_secret: [u8; 32],
     servers: BTreeMap<PeerId, Server>,
+    /// By revision, the edges that were offered to the latest seek, and when.
+    latest_edges: BTreeMap<MerkleRoot, (Vec<PeerId>, Timestamp)>,
 }
 
 impl RangeServers {
     pub(crate) fn new(cluster_secret: [u8; 32]) -> Self {
-        Self { cluster_secret, servers: BTreeMap::new() }
+        Self { cluster_secret, servers: BTreeMap::new(), latest_edges: BTreeMap::new() }
     }
 
     pub(crate) fn derive_key(&self, server: PeerId) -> RangeKey {
@@ -144,6 +152,21 @@ impl RangeServers {
 
     pub(crate) fn remove_expired(&mut self, now: Timestamp) {
         self.servers.retain(|_, server| now - server.reported_at < STATUS_TIMEOUT);
+        self.latest_edges.retain(|_, (_, offered_at)| now - *offered_at < STATUS_TIMEOUT);
+    }
+
+    /// Returns the edges that will probably serve the next seek in `root`, with their URLs.
+    pub(crate) fn predict_edges(
+        &self,
+        now: Timestamp,
+        root: MerkleRoot,
+    ) -> Vec<(PeerId, Arc<str>)> {
+        let latest = self.latest_edges.get(&root).filter(|(_, time)| now - *time < STATUS_TIMEOUT);
+        let ids = latest.into_iter().flat_map(|(ids, _)| ids);
+        let edges = Vec::from_iter(ids.filter_map(|id| Some((*id, self.servers.get(id)?))));
+        let nearest = edges.iter().map(|(_, edge)| edge.distance.0).min().unwrap_or_default();
+        let near = edges.iter().filter(|(_, edge)| edge.distance.0 <= nearest + MAX_EDGE_DETOUR);
+        near.map(|(id, edge)| (*id, edge.url.clone())).collect()
     }
 
     /// Returns the servers that would deliver first, and adds the viewer to the first one's backlog.
@@ -164,6 +187,10 @@ impl RangeServers {
             (forecast.predict_arrival_s(request.byte_count as f64) * 1e6) as u64
         });
         offers.truncate(OFFER_COUNT);
+        if let Some(root) = request.seek_root {
+            let edges = offers.iter().filter(|offer| offer.is_edge);
+            self.latest_edges.insert(root, (edges.map(|offer| offer.server).collect(), now));
+        }
         for (rank, offer) in offers.iter_mut().enumerate() {
             let server = self.servers.get_mut(&offer.server).expect("an offer names a server");
             offer.token = server.key.create_token(request.capability);

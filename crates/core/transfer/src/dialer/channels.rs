@@ -221,6 +221,10 @@ impl Channels {
         prepared.map(|(&connection, _)| connection)
     }
 
+    pub(crate) fn has_undescribed_offer(&self) -> bool {
+        self.list_prepared().any(|connection| self.channels[&connection].description.is_none())
+    }
+
     /// Returns the prepared offers that no router holds, the oldest first.
     pub(crate) fn list_available(
         &self,

@@ -24,6 +24,7 @@ use blindcast_protocol::{
     locate::{CacheParent, LocateMessage, RouterLoad},
     message::VersionMismatch,
     nat::NatProfile,
+    range::RangeMessage,
     session::{Role, SessionMessage},
     signal::{OfferId, PreparedOffer},
     transfer::{SourceFault, TransferMessage},
@@ -64,8 +65,9 @@ pub struct EndpointConfig {
     pub is_relay_only: bool,
     /// Serves hot content from memory when a router sends readers here.
     pub is_caching: bool,
-    /// Tries `router_urls` in their order. Otherwise the order is random, which balances the routers.
-    pub is_url_order_kept: bool,
+    /// If positive, `router_urls` are tried in their order, and this many of them at once. With a router of each site
+    /// among those, the nearest answers first. With 0 the order is random, which balances the routers.
+    pub raced_count: usize,
     /// Tests the NAT's filter until it has a result, with any tab, for a page that displays it.
     /// It requires a socket per channel, as in browsers: earlier channels open a shared socket's filter.
     pub is_filter_test_repeated: bool,
@@ -87,7 +89,7 @@ impl EndpointConfig {
             seed,
             is_relay_only: false,
             is_caching: role == Role::Tab,
-            is_url_order_kept: false,
+            raced_count: 0,
             is_filter_test_repeated: false,
             is_browser: false,
             paced_unit_duration: Self::DEFAULT_PACED_UNIT_DURATION,
@@ -255,7 +257,7 @@ impl Endpoint {
             events: VecDeque::new(),
         };
         endpoint.access_link.is_browser = config.is_browser;
-        endpoint.sessions.is_url_order_kept = config.is_url_order_kept;
+        endpoint.sessions.start_first_attempts(now, config.raced_count, &mut endpoint.outbox);
         endpoint.sessions.connect(now, &mut endpoint.outbox);
         endpoint.process_changes(now);
         endpoint
@@ -303,6 +305,11 @@ impl Endpoint {
     /// Returns the URLs of the cluster's routers, or none before the first session.
     pub fn get_cluster_urls(&self) -> &[String] {
         &self.sessions.cluster_urls
+    }
+
+    /// Returns the URLs of the live routers by site, as the gateway's distances suggest, or none without a session.
+    pub fn list_sites(&self) -> Vec<Vec<String>> {
+        self.sessions.list_sites()
     }
 
     /// Returns the URL at which this endpoint connected to its gateway.
@@ -453,11 +460,10 @@ impl Endpoint {
         match (message, router) {
             (Message::Session(message), _) => {
                 let is_challenge = matches!(message, SessionMessage::Challenge { .. });
-                if let (SessionMessage::Challenge { stun_address: Some(address), .. }, Some(probe)) =
-                    (&message, &mut self.probe)
-                    && self.sessions.is_router_connection(connection)
+                if let SessionMessage::Challenge { stun_address: Some(address), .. } = &message
+                    && let Some(rtt) = self.sessions.estimate_challenge_rtt(now, connection)
                 {
-                    probe.record_challenge(address);
+                    self.expect_stun_answer(address.clone(), rtt);
                 }
                 let refusal =
                     self.sessions.handle_message(now, connection, message, &mut self.outbox);
@@ -536,6 +542,11 @@ impl Endpoint {
             }
             (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => {
                 self.set_parent(now, parent)
+            }
+            (Message::Range(RangeMessage::Preconnect(servers)), _)
+                if router.is_some() || self.sessions.is_attempt(connection) =>
+            {
+                self.ranges.preconnect(now, servers, &mut self.outbox)
             }
             (message, Some(router)) => {
                 if matches!(message, Message::Locate(LocateMessage::Opened { .. })) {
@@ -626,8 +637,7 @@ impl Endpoint {
         }
         self.process_fetch_events(now);
         self.retained_blocks.remove_expired(now);
-        let has_stun_servers =
-            address.is_some() || self.probe.as_ref().is_some_and(RouterProbe::is_answered);
+        let has_stun_servers = address.is_some() || self.sessions.get_stun_address().is_some();
         if self.prepared_offer_count > 0 && has_stun_servers && self.is_direct() {
             self.dialer.channels.prepare_offers(now, self.prepared_offer_count, &mut self.outbox);
         }

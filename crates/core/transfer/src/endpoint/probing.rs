@@ -1,11 +1,11 @@
-//! A new viewer's STUN requests to all routers, while its first connection opens.
+//! A viewer's STUN requests to all routers, as soon as it may use peers.
 //!
 //! One round trip names the nearest running router, classifies the NAT and shows whether UDP works. The first
 //! request for a seek can then carry offers (journal/first-seek.md).
 
 use std::time::Duration;
 
-use blindcast_protocol::{ConnectionId, Output, Timestamp};
+use blindcast_protocol::{ConnectionId, Output, Timestamp, session::MAX_SITE_RTT};
 
 use super::Endpoint;
 
@@ -17,6 +17,9 @@ const PROBE_DURATION: Duration = Duration::from_secs(2);
 
 /// Time that a driver may need before it sends the requests.
 const MIN_SILENCE_DURATION: Duration = Duration::from_millis(100);
+
+/// Round trips to a running router after which its answer is overdue.
+const SILENCE_RTT_COUNT: u32 = 2;
 
 /// A session starts four round trips after the first answer. The router may have failed if it takes these and
 /// `SESSION_MARGIN`.
@@ -30,41 +33,62 @@ pub(super) struct RouterProbe {
     /// Each router's STUN address and URL.
     routers: Vec<(String, String)>,
     is_answered: bool,
-    /// When the lack of an answer shows that UDP is blocked.
-    silence_deadline: Option<Timestamp>,
+    /// When the answer of a router that runs is overdue. Without any answer, UDP is then presumed to be blocked.
+    answer_deadline: Option<Timestamp>,
+    /// Until when the second answer, which reveals a symmetric NAT, is likely to follow the first.
+    second_answer_deadline: Option<Timestamp>,
     /// When a viewer without a session probes the routers that it has not tried.
     repeat_at: Option<Timestamp>,
 }
 
 impl RouterProbe {
-    pub(super) fn is_answered(&self) -> bool {
-        self.is_answered
-    }
-
     pub(super) fn get_timeout(&self) -> Timestamp {
-        self.silence_deadline.or(self.repeat_at).unwrap_or(self.started_at + PROBE_DURATION)
-    }
-
-    /// A challenge takes three round trips, so the answer of the STUN server at `stun_address` is overdue.
-    pub(super) fn record_challenge(&mut self, stun_address: &str) {
-        if !self.is_answered && self.routers.iter().any(|(address, _)| address == stun_address) {
-            self.silence_deadline = Some(self.started_at + MIN_SILENCE_DURATION);
-        }
+        let deadlines = [self.answer_deadline, self.second_answer_deadline, self.repeat_at];
+        deadlines.into_iter().flatten().fold(self.started_at + PROBE_DURATION, Timestamp::min)
     }
 }
 
 impl Endpoint {
-    /// Does nothing unless this is a viewer that may use peers and has no session yet.
+    /// Returns whether the NAT's class or further offers are expected within about a round trip.
+    pub fn is_gathering_candidates(&self) -> bool {
+        self.probe.as_ref().is_some_and(|probe| {
+            probe.answer_deadline.is_some()
+                && (!probe.is_answered
+                    || probe.second_answer_deadline.is_some()
+                    || self.dialer.channels.has_undescribed_offer())
+        })
+    }
+
+    /// Does nothing unless this is a viewer that may use peers, and knows nothing about its network yet.
     pub(super) fn start_probe(&mut self, now: Timestamp) {
         if self.is_relay_only
             || self.prepared_offer_count == 0
             || self.probe.is_some()
-            || self.get_address().is_some()
+            || self.get_reachability().is_some()
         {
             return;
         }
         let urls = self.sessions.sample_urls(MAX_PROBED_ROUTER_COUNT);
         self.send_probe(now, urls, false);
+        if let (Some(address), Some(rtt)) =
+            (self.sessions.get_stun_address(), self.get_gateway_rtt())
+        {
+            self.expect_stun_answer(address.clone(), rtt);
+        }
+    }
+
+    /// Records that the STUN server at `address` runs, `rtt` away. Offers then need not wait for the probe.
+    pub(super) fn expect_stun_answer(&mut self, address: String, rtt: Duration) {
+        let Some(probe) = self.probe.as_mut().filter(|probe| {
+            !probe.is_answered && probe.routers.iter().any(|(probed, _)| *probed == address)
+        }) else {
+            return;
+        };
+        let deadline = probe.started_at + MIN_SILENCE_DURATION.max(SILENCE_RTT_COUNT * rtt);
+        probe.answer_deadline.get_or_insert(deadline);
+        if self.sessions.get_stun_address().is_none() {
+            self.sessions.set_stun_servers([address].into_iter(), &mut self.outbox);
+        }
     }
 
     /// `is_answered` is true if an earlier probe was.
@@ -73,14 +97,14 @@ impl Endpoint {
         let (routers, connection) = (Vec::from_iter(routers), self.outbox.allocate_connection());
         let addresses = routers.iter().map(|(address, _)| address.clone()).collect();
         self.outbox.push(Output::ProbeStunServers { connection, addresses });
-        let (started_at, silence_deadline, repeat_at) = (now, None, None);
         let probe = RouterProbe {
             connection,
-            started_at,
+            started_at: now,
             routers,
             is_answered,
-            silence_deadline,
-            repeat_at,
+            answer_deadline: None,
+            second_answer_deadline: None,
+            repeat_at: None,
         };
         if let Some(previous) = self.probe.replace(probe) {
             self.outbox.push(Output::Close { connection: previous.connection });
@@ -91,7 +115,7 @@ impl Endpoint {
         let Some(probe) = &mut self.probe else { return };
         let is_repeated = std::mem::replace(&mut probe.is_answered, true);
         let repeat_at = now + SESSION_RTT_COUNT * (now - probe.started_at) + SESSION_MARGIN;
-        probe.silence_deadline = None;
+        probe.second_answer_deadline = Some(now + MAX_SITE_RTT);
         probe.repeat_at =
             Some(repeat_at).filter(|at| !is_repeated && *at < probe.started_at + PROBE_DURATION);
         self.dialer.reachability.handle_stun_answer();
@@ -109,7 +133,10 @@ impl Endpoint {
 
     pub(super) fn update_probe(&mut self, now: Timestamp) {
         let Some(probe) = &mut self.probe else { return };
-        if probe.silence_deadline.take_if(|deadline| *deadline <= now).is_some() {
+        probe.second_answer_deadline.take_if(|deadline| *deadline <= now);
+        if probe.answer_deadline.take_if(|deadline| *deadline <= now).is_some()
+            && !probe.is_answered
+        {
             self.dialer.reachability.handle_stun_silence(now);
         }
         // A further connection at random would probably reach a distant router.

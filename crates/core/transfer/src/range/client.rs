@@ -1,7 +1,8 @@
 //! Makes the range servers that routers offer look like any other connection to the fetcher.
 //!
 //! Each `Read` becomes one HTTP request with its token. HTTP can cancel only a whole request, which
-//! happens once the fetcher needs none of its blocks. A connection opens with its first request.
+//! happens once the fetcher needs none of its blocks. A connection opens with its first request, or at a router's
+//! suggestion.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -48,6 +49,8 @@ struct Server {
     id: PeerId,
     url: Arc<str>,
     is_dialed: bool,
+    /// Set if it was dialed before its first offer.
+    preconnected_at: Option<Timestamp>,
     has_replied: bool,
 }
 
@@ -71,6 +74,23 @@ pub(crate) struct RangeClient {
 }
 
 impl RangeClient {
+    /// Connects to the servers that the next reply will probably offer, unless others are known.
+    pub(crate) fn preconnect(
+        &mut self,
+        now: Timestamp,
+        servers: Box<[(PeerId, Arc<str>)]>,
+        outbox: &mut Outbox,
+    ) {
+        let count = if self.servers.is_empty() { MAX_OFFER_COUNT } else { 0 };
+        for (id, url) in servers.into_iter().take(count) {
+            let connection = outbox.allocate_connection();
+            self.outbox.push(Output::ConnectRange { connection, url: url.to_string() });
+            let server =
+                Server { id, url, is_dialed: true, preconnected_at: Some(now), has_replied: false };
+            self.servers.insert(connection, server);
+        }
+    }
+
     /// Returns the connections that it has closed, because no token for their server is left.
     pub(crate) fn add_offers(
         &mut self,
@@ -124,6 +144,7 @@ impl RangeClient {
                 id: offer.server,
                 url: offer.url.clone(),
                 is_dialed: false,
+                preconnected_at: None,
                 has_replied: false,
             });
             let lead = SERVER_LEAD * (1 + u32::from(offer.is_edge));
@@ -131,7 +152,8 @@ impl RangeClient {
             if spec.priority <= Priority::Seek {
                 until = grant.received_at + offer.peer_allowance;
             }
-            let setup_duration = offer.rtt * SETUP_RTT_COUNT * u32::from(!server.has_replied);
+            let connected_at = server.preconnected_at.unwrap_or(now) + offer.rtt * SETUP_RTT_COUNT;
+            let setup_duration = (connected_at - now) * u32::from(!server.has_replied);
             let start_delay =
                 setup_duration + offer.backlog.saturating_sub(now - grant.received_at);
             paths.push(Path {

@@ -453,6 +453,11 @@ impl Sessions {
         self.set_stun_servers(routers.filter_map(|info| info.stun_address.clone()), outbox);
     }
 
+    /// Returns the first of the STUN servers that new offers use.
+    pub(crate) fn get_stun_address(&self) -> Option<&String> {
+        self.stun_addresses.first()
+    }
+
     /// Uses the first two of `addresses`, which reveal a symmetric NAT.
     pub(crate) fn set_stun_servers(
         &mut self,

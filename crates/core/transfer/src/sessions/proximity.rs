@@ -61,6 +61,17 @@ impl Sessions {
         self.proximity.settled_at = now + SETTLING_DELAY.mul_f64(factor);
     }
 
+    /// Returns the round trip of `connection` at its challenge, unless it is not a new connection to a router.
+    pub(crate) fn estimate_challenge_rtt(
+        &self,
+        now: Timestamp,
+        connection: ConnectionId,
+    ) -> Option<Duration> {
+        let mut attempts = self.attempts.iter().chain(&self.proximity.timing_connections);
+        let attempt = attempts.find(|attempt| attempt.connection == connection)?;
+        Some((now - attempt.started_at) / CHALLENGE_RTT_COUNT)
+    }
+
     /// Returns up to `count` routers in a random order.
     pub(crate) fn sample_urls(&mut self, count: usize) -> Vec<String> {
         let mut urls =

@@ -6,14 +6,17 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    RouterId,
+    Outbox, RouterId, Timestamp,
     session::{ClusterView, MAX_SITE_RTT},
 };
 
-use super::{attempts::MAX_GATEWAY_RTT_EXCESS, state::Sessions};
+use super::{attempts::MAX_GATEWAY_RTT_EXCESS, backoff::Backoff, state::Sessions};
 
 /// A more distant standby would make the seeks during a single router's failure late.
 pub(super) const MAX_STANDBY_DISTANCE: Duration = Duration::from_millis(50);
+
+/// Chromium delays a WebSocket by a time that doubles with each pending one, which is up to 10 ms for the eighth.
+const MAX_RACED_COUNT: usize = 8;
 
 /// Silent routers of one rank after which those of the next are tried first.
 const MAX_SILENT_COUNT: usize = 2;
@@ -48,6 +51,37 @@ impl Rank {
 }
 
 impl Sessions {
+    /// Starts the first attempts. See [`crate::EndpointConfig::raced_count`].
+    pub(crate) fn start_first_attempts(
+        &mut self,
+        now: Timestamp,
+        raced_count: usize,
+        outbox: &mut Outbox,
+    ) {
+        self.is_url_order_kept = raced_count > 0;
+        let first = self.candidates.iter().take(raced_count.min(MAX_RACED_COUNT));
+        for url in Vec::from_iter(first.map(|candidate| candidate.url.clone())) {
+            // Together they count as one attempt.
+            self.backoff = Backoff::default();
+            self.open_connection(now, url, None, outbox);
+        }
+    }
+
+    /// Two sites at the same distance from the gateway count as one.
+    pub(crate) fn list_sites(&self) -> Vec<Vec<String>> {
+        let live = self
+            .candidates
+            .iter()
+            .filter(|candidate| candidate.is_live && self.cluster_urls.contains(&candidate.url));
+        let mut routers = Vec::from_iter(
+            (live.filter(|_| !self.sessions.is_empty()))
+                .map(|candidate| (self.get_router_distance(candidate.router), &candidate.url)),
+        );
+        routers.sort_unstable();
+        let sites = routers.chunk_by(|nearer, further| further.0 - nearer.0 <= MAX_SITE_RTT);
+        sites.map(|site| site.iter().map(|(_, url)| (*url).clone()).collect()).collect()
+    }
+
     /// Returns the round trip to `router` from the present or latest gateway, or zero if it is unknown.
     fn get_router_distance(&self, router: Option<RouterId>) -> Duration {
         let distances =

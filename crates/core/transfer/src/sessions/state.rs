@@ -45,7 +45,7 @@ pub(crate) struct Sessions {
     pub(crate) cluster_id: Option<ClusterId>,
     /// The routers of the latest cluster view.
     pub(crate) cluster_urls: Vec<String>,
-    pub(crate) is_url_order_kept: bool,
+    pub(super) is_url_order_kept: bool,
     pub(super) last_error: Option<String>,
     /// The latest refusal since a session started. It explains more than a later connection error.
     pub(super) last_refusal: Option<String>,

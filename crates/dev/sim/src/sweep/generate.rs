@@ -334,7 +334,6 @@ fn add_router_faults(
             announced: rng.random_bool(0.25),
             sharing_ratio: 0.3,
             cold_start: false,
-            starts_relayed: false,
             buffer_s: None,
             open_before_s: None,
         }));

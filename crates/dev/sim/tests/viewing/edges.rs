@@ -6,17 +6,20 @@ use std::{
 };
 
 use blindcast_catalog::Command;
+use blindcast_client_core::reader::{Reader, ReaderEvent};
 use blindcast_protocol::{
     Message,
     locate::{LocateMessage, ReadMode},
     range::RangeMessage,
     transfer::{RefusalReason, TransferMessage},
 };
-use blindcast_sim::{AccessLink, ActorId, Control, Options, WorldConfig, simulate};
+use blindcast_sim::{
+    AccessLink, ActorId, Control, NodeHandle, Options, World, WorldConfig, simulate,
+};
 use blindcast_testkit::{Scenario, misbehavior::Corruption};
 use blindcast_transfer::EdgeEvent;
 
-use crate::fixture::{Cluster, TARGET};
+use crate::fixture::{Cluster, TARGET, TIMEOUT};
 
 const VIEWER_COUNT: usize = 24;
 
@@ -33,8 +36,12 @@ fn start_cluster() -> (Cluster, ActorId) {
     (cluster, edge)
 }
 
-/// Lets `viewer_count` viewers seek to one scene within half a second. Returns the longest latency.
-fn run_premiere(cluster: &mut Cluster, viewer_count: usize, is_relay_only: bool) -> Duration {
+/// Lets `viewer_count` viewers seek to one scene within half a second.
+fn start_premiere(
+    cluster: &mut Cluster,
+    viewer_count: usize,
+    is_relay_only: bool,
+) -> Vec<NodeHandle<Reader>> {
     let link = AccessLink::new(100.0, 20.0);
     let readers =
         Vec::from_iter((0..viewer_count).map(|_| cluster.start_reader(link, is_relay_only)));
@@ -43,6 +50,12 @@ fn run_premiere(cluster: &mut Cluster, viewer_count: usize, is_relay_only: bool)
         cluster.start_seek(reader);
         cluster.world.run_for(Duration::from_millis(20));
     }
+    readers
+}
+
+/// Returns the longest latency of [`start_premiere`].
+fn run_premiere(cluster: &mut Cluster, viewer_count: usize, is_relay_only: bool) -> Duration {
+    let readers = start_premiere(cluster, viewer_count, is_relay_only);
     readers.into_iter().map(|reader| cluster.finish_seek(reader).unwrap()).max().unwrap()
 }
 
@@ -54,6 +67,33 @@ fn relay_only_viewers_read_a_hot_scene_from_an_edge_that_fetches_it_once() {
     assert!(latency < Duration::from_millis(1000), "{latency:?}");
     assert!(load.sent_bytes > 8 * load.filled_bytes, "{load:?}");
     assert!((1..2 * load.cached_bytes).contains(&load.filled_bytes), "{load:?}");
+}
+
+#[test]
+fn new_viewer_of_a_hot_scene_connects_to_the_edge_while_it_opens_the_title() {
+    let (mut cluster, edge) = start_cluster();
+    start_premiere(&mut cluster, VIEWER_COUNT, true);
+    let rtt = Duration::from_millis(60);
+    let reader = cluster.start_reader(AccessLink::new(100.0, rtt.as_millis() as f64), true);
+    let (started_at, read_times) = (cluster.world.get_time(), Arc::new(Mutex::new(Vec::new())));
+    let viewer = cluster.world.call(reader, |reader, _| reader.get_endpoint().get_peer_id());
+    let edge_times = read_times.clone();
+    cluster.world.intercept_received(edge, move |now, message| {
+        if let Message::Range(RangeMessage::Read(request)) = message
+            && request.read.capability.as_ref().unwrap().get_unverified().grant.peer == viewer
+        {
+            edge_times.lock().unwrap().push(now - started_at);
+        }
+        true
+    });
+    let take_event = |world: &mut World| world.take_events(reader).pop();
+    let (_, event) = cluster.world.run_until(TIMEOUT, take_event).unwrap();
+    assert!(matches!(event, ReaderEvent::TitleOpened { .. }), "{event:?}");
+    cluster.start_seek(reader);
+    cluster.finish_seek(reader).unwrap();
+    // Four round trips for the header, two for the edge's handshakes, and half of one for the request.
+    let first_time = read_times.lock().unwrap()[0];
+    assert!(first_time < 7 * rtt, "{first_time:?}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use blindcast_client_core::reader::{ReadMode, Reader, ReaderEvent};
+use blindcast_client_core::reader::{EndpointConfig, ReadMode, ReadOptions, Reader, ReaderEvent};
 use blindcast_protocol::{
     Message,
     locate::{Locate, LocateMessage},
@@ -29,6 +29,38 @@ struct FirstRequest {
 /// Starts a viewer that, like the player, seeks once it has the header.
 fn start_viewer(cluster: &mut Cluster, link: AccessLink) -> FirstRequest {
     let config = cluster.create_endpoint_config(Role::Client, false);
+    start_viewer_with_config(cluster, link, config, ReadOptions::new(ReadMode::Seek))
+}
+
+/// Starts a viewer that, like a page, may use UDP only from its seek on. Routers are busy only when they send a header.
+fn start_page(
+    cluster: &mut Cluster,
+    link: AccessLink,
+    first_routers: &[usize],
+    options: ReadOptions,
+) -> FirstRequest {
+    for router in cluster.world.list_routers() {
+        cluster.world.intercept_sent(router, |_, message| {
+            if let Message::Locate(LocateMessage::Opened { load, header: Some(_), .. }) = message {
+                load.relay_deadline = Duration::from_secs(1);
+            }
+            true
+        });
+    }
+    let mut config = cluster.create_endpoint_config(Role::Client, true);
+    for (index, &router) in first_routers.iter().enumerate() {
+        config.router_urls.swap(index, router);
+    }
+    config.raced_count = first_routers.len();
+    start_viewer_with_config(cluster, link, config, options)
+}
+
+fn start_viewer_with_config(
+    cluster: &mut Cluster,
+    link: AccessLink,
+    config: EndpointConfig,
+    options: ReadOptions,
+) -> FirstRequest {
     let (ticket, started_at) = (cluster.title.link.ticket.clone(), cluster.world.get_time());
     let reader = cluster.world.spawn(
         link,
@@ -37,9 +69,10 @@ fn start_viewer(cluster: &mut Cluster, link: AccessLink) -> FirstRequest {
             reader.open_title(now, ticket.clone());
             reader
         },
-        |reader, now, event| {
+        move |reader, now, event| {
             if let ReaderEvent::TitleOpened { header } = &event {
-                reader.read(now, header.get_root(), &TARGET, ReadMode::Seek);
+                reader.allow_peers_if_busy(now, false);
+                reader.read_with_options(now, header.get_root(), &TARGET, options);
             }
             Some(event)
         },
@@ -129,6 +162,57 @@ fn finding_the_only_near_router_that_runs_costs_one_round_trip() {
             start_viewer(&mut cluster, AccessLink { region: 3, ..AccessLink::new(100.0, RTT_MS) });
         assert!(request.round_trip_count < 4.5, "{}", request.round_trip_count);
     }
+}
+
+#[test]
+fn page_reaches_its_own_site_and_has_offers_and_the_nat_a_round_trip_after_the_header() {
+    let mut cluster = Cluster::start_world(configure_regions(), &[]);
+    let link = AccessLink { region: 3, nat: Nat::Symmetric, ..AccessLink::new(100.0, RTT_MS) };
+    let request = start_page(&mut cluster, link, &[0, 3, 6, 9], ReadOptions::new(ReadMode::Seek));
+    assert!(request.round_trip_count < 4.5, "{}", request.round_trip_count);
+    assert_eq!((request.locate.offers.len(), request.nat), (12, NatBehavior::Symmetric));
+}
+
+#[test]
+fn reduced_start_waits_for_no_offers() {
+    let options = ReadOptions { is_reduced: true, ..ReadOptions::new(ReadMode::Seek) };
+    let request = start_page(&mut Cluster::start(), AccessLink::new(100.0, RTT_MS), &[0], options);
+    assert!(request.round_trip_count < 3.5, "{}", request.round_trip_count);
+    assert_eq!(request.locate.lanes, []);
+}
+
+#[test]
+fn page_without_udp_asks_for_no_lanes() {
+    let link = AccessLink { is_relay_only: true, ..AccessLink::new(100.0, RTT_MS) };
+    let request = start_page(&mut Cluster::start(), link, &[0], ReadOptions::new(ReadMode::Seek));
+    assert!(request.round_trip_count < 6.0, "{}", request.round_trip_count);
+    assert_eq!(request.locate.lanes, []);
+}
+
+#[test]
+fn viewer_that_allows_peers_in_its_session_finds_blocked_udp_at_once() {
+    let mut cluster = Cluster::start();
+    let link = AccessLink { is_relay_only: true, ..AccessLink::new(100.0, RTT_MS) };
+    let reader = cluster.start_reader(link, true);
+    cluster.world.run_for(Duration::from_secs(1));
+    cluster.world.call(reader, |reader, now| reader.allow_peers(now, false));
+    cluster.world.run_for(Duration::from_millis(150));
+    assert!(!cluster.world.call(reader, |reader, _| reader.get_endpoint().is_direct()));
+}
+
+#[test]
+fn session_lists_the_live_routers_by_site() {
+    let mut cluster = Cluster::start_world(configure_regions(), &[]);
+    cluster.world.control(cluster.world.list_routers()[11], Control::Pause);
+    cluster.world.run_for(Duration::from_secs(10));
+    let reader = cluster.start_reader(AccessLink::new(100.0, RTT_MS), false);
+    cluster.world.run_for(Duration::from_secs(2));
+    let mut sites = cluster.world.call(reader, |reader, _| reader.get_endpoint().list_sites());
+    let urls = cluster.world.get_router_urls();
+    for site in &mut sites {
+        site.sort_by_key(|url| urls.iter().position(|other| other == url));
+    }
+    assert_eq!(sites, Vec::from_iter(urls[..11].chunks(3)));
 }
 
 #[test]

@@ -475,7 +475,7 @@ impl SlowGateway {
             [format!("catalog.video_mbit_s={video_mbit_s}"), "catalog.video_size_cv=0".into()];
         let mut cluster = Cluster::start_with_overrides(2, &overrides);
         let config = cluster.create_endpoint_config(Role::Client, true);
-        let config = EndpointConfig { is_url_order_kept: true, ..config };
+        let config = EndpointConfig { raced_count: 1, ..config };
         let viewer = cluster.world.spawn(
             AccessLink::new(100.0, 70.0),
             move |now| ThrottledReader {

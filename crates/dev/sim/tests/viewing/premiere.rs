@@ -73,7 +73,7 @@ fn premiere_without_udp_that_overloads_the_router_spares_other_titles() {
 fn assert_direct_viewers_play([connected_count, new_count]: [u32; 2], overrides: &[&str]) {
     let premiere = "kind='premiere',start_s=1,window_s=6,play_s=16,buffer_s=30,position_ratio=0.4";
     let loads = format!(
-        "loads=[{{{premiere},viewer_count={connected_count}}},{{{premiere},viewer_count={new_count},cold_start=true,starts_relayed=true}}]"
+        "loads=[{{{premiere},viewer_count={connected_count}}},{{{premiere},viewer_count={new_count},cold_start=true}}]"
     );
     let common = ["duration_s=25", "catalog.title_count=1", "catalog.title_duration_s=200", &loads];
     let overrides = Vec::from_iter(common.iter().chain(overrides).map(ToString::to_string));
@@ -176,8 +176,7 @@ fn starved_seek_to_a_hot_pack_does_not_locate_again() {
 /// If peers wait for the first frame, the p99 is over 2 s.
 #[test]
 fn crowd_that_starts_relayed_uses_peers_as_soon_as_the_router_is_busy() {
-    let settings = ["loads.1.starts_relayed=true".to_owned()];
-    let scenario = Scenario::parse(include_str!("../crowd.toml"), &settings).unwrap();
+    let scenario = Scenario::parse(include_str!("../crowd.toml"), &[]).unwrap();
     let report = simulate(&scenario, Options::default()).unwrap();
     assert!(report.loads[1].seek.as_ref().unwrap().figures.p99_ms < 1300.0, "{report}");
 }

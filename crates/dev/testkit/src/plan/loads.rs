@@ -9,6 +9,7 @@ use rand_distr::{Distribution, Exp, Zipf};
 use super::{Action, DevicePlan, Plan, ViewerPlan, sample_link};
 use crate::{
     TitleContent,
+    network::Internet,
     random::create_rng,
     scenario::{Load, PremiereLoad, Scenario, SeekLoad, UploadLoad, convert_mbit_s_to_bytes_per_s},
 };
@@ -86,7 +87,7 @@ impl LoadPlanner<'_> {
                 MIN_OPEN_DURATION_S + (max_s - MIN_OPEN_DURATION_S) * open_rng.random::<f64>()
             });
             let viewer = self.add_viewer(load.title_index, load.play_s, load.buffer_s, seeks);
-            (viewer.is_sharing, viewer.starts_relayed) = (is_sharing, load.starts_relayed);
+            viewer.is_sharing = is_sharing;
             viewer.open_duration =
                 load.cold_start.then_some(0.0).or(open_s).map(Duration::from_secs_f64);
         }
@@ -101,12 +102,15 @@ impl LoadPlanner<'_> {
     ) -> &mut ViewerPlan {
         let link = sample_link(self.scenario, &mut self.rng);
         let downlink_mbit_s = self.scenario.links[link].downlink_mbit_s;
+        let internet = Internet::new(self.scenario);
+        let router_sites =
+            (0..self.scenario.routers.count).map(|router| internet.get_router_region(router));
         self.plan.viewers.push_mut(ViewerPlan {
             viewer: self.plan.viewers.len(),
             load: self.load,
             link,
             is_sharing: false,
-            starts_relayed: false,
+            router_sites: router_sites.collect(),
             seed: self.rng.random(),
             title,
             play_duration: Duration::from_secs_f64(play_s),

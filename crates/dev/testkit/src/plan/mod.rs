@@ -153,8 +153,8 @@ pub struct ViewerPlan {
     pub load: usize,
     pub link: usize,
     pub is_sharing: bool,
-    /// See `PremiereLoad::starts_relayed`.
-    pub starts_relayed: bool,
+    /// The site of each router, which a page has from the storefront.
+    pub router_sites: Vec<u16>,
     pub seed: [u8; 32],
     /// The catalog title that the viewer has open.
     pub title: usize,
@@ -173,6 +173,11 @@ pub struct ViewerPlan {
 }
 
 impl ViewerPlan {
+    /// Returns whether the viewer connects at its seek. It then starts as the player's page does at a first visit.
+    pub fn is_new(&self) -> bool {
+        self.open_duration == Some(Duration::ZERO)
+    }
+
     /// Returns when the viewer connects, if that is planned. The measured period begins at `start`.
     pub fn get_open_time(&self, start: Timestamp) -> Option<Timestamp> {
         let lead_us = self.open_duration?.as_micros() as u64;

@@ -253,9 +253,6 @@ pub struct PremiereLoad {
     /// Each seek is made by a new viewer, which connects at the planned time.
     #[serde(default)]
     pub cold_start: bool,
-    /// A viewer contacts peers only after its seek has started, as a page that has no seat does.
-    #[serde(default)]
-    pub starts_relayed: bool,
     /// How far viewers read ahead of the playhead.
     pub buffer_s: Option<f64>,
     /// The longest time for which a viewer has the title open before its seek.

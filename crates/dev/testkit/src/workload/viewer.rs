@@ -1,11 +1,15 @@
 //! A viewer that has a title open, seeks at planned times and plays on.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use blindcast_client_core::reader::{EndpointConfig, Reader, ReaderEvent};
 use blindcast_format::SegmentIndex;
 use blindcast_protocol::{Input, Node, Output, Timestamp};
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use super::{
     SavedTitle, configure_client, duplicates::DuplicateCounter, player::Player, reads::Client,
@@ -21,13 +25,26 @@ const LINGER_DURATION: Duration = Duration::from_secs(1);
 /// `PEER_DELAY_MS` of the player's page.
 const PEER_DELAY: Duration = Duration::from_millis(500);
 
-/// How far a viewer that [starts relayed](ViewerPlan::starts_relayed) has come.
+/// `SESSION_COUNT` of the page's worker.
+const MIN_RACED_COUNT: usize = 2;
+
+/// How far a [new viewer](ViewerPlan::is_new), which starts in relay-only mode, has come.
 #[derive(Clone, Copy, PartialEq)]
 enum PeerAccess {
     Denied,
     /// Only if the routers are busy, until this time or the end of the seek.
     Deferred(Timestamp),
     Allowed,
+}
+
+/// Like the page's worker, puts a random router of each site first. `sites` has the site of each router.
+fn order_routers(config: &mut EndpointConfig, sites: &[u16]) {
+    let mut routers = Vec::from_iter(config.router_urls.drain(..).zip(sites));
+    routers.shuffle(&mut StdRng::seed_from_u64(config.seed));
+    let mut seen_sites = BTreeSet::new();
+    routers.sort_by_cached_key(|(_, site)| !seen_sites.insert(**site));
+    config.router_urls = routers.into_iter().map(|(url, _)| url).collect();
+    config.raced_count = seen_sites.len().max(MIN_RACED_COUNT);
 }
 
 /// Seeks are open loop: one starts on time even if an earlier one has not ended.
@@ -55,11 +72,14 @@ impl Viewer {
         router_urls: Vec<String>,
         now: Timestamp,
     ) -> Self {
-        let config = EndpointConfig {
-            is_caching: plan.is_sharing && !plan.starts_relayed,
-            is_relay_only: plan.starts_relayed,
+        let mut config = EndpointConfig {
+            is_caching: plan.is_sharing && !plan.is_new(),
+            is_relay_only: plan.is_new(),
             ..configure_client(router_urls, &plan.seed)
         };
+        if plan.is_new() {
+            order_routers(&mut config, &plan.router_sites);
+        }
         let mut reader = Reader::new(config, now);
         reader.open_title(now, title.link.ticket.clone());
         Self {
@@ -71,7 +91,7 @@ impl Viewer {
                 events: VecDeque::new(),
             },
             rng: StdRng::from_seed(plan.seed),
-            peer_access: if plan.starts_relayed { PeerAccess::Denied } else { PeerAccess::Allowed },
+            peer_access: if plan.is_new() { PeerAccess::Denied } else { PeerAccess::Allowed },
             plan,
             reopen_at: None,
             start: None,

@@ -64,14 +64,20 @@ pub struct Viewer {
 
 #[wasm_bindgen]
 impl Viewer {
-    /// Connects to the first of `router_urls` that answer, and to no peer before `allowPeers`.
+    /// Connects to the first of `router_urls` that answer, and to no peer before `allowPeers`. It tries
+    /// `raced_count` of them at once.
     #[wasm_bindgen(constructor)]
-    pub fn new(host: Host, router_urls: Vec<String>, initial_bit_s: Option<f64>) -> Viewer {
+    pub fn new(
+        host: Host,
+        router_urls: Vec<String>,
+        raced_count: usize,
+        initial_bit_s: Option<f64>,
+    ) -> Viewer {
         let identity = SigningKey::from_seed(&generate_random_bytes());
         let seed = u64::from_le_bytes(generate_random_bytes());
         let config = EndpointConfig {
             is_relay_only: true,
-            is_url_order_kept: true,
+            raced_count,
             ..EndpointConfig::new(router_urls, identity, Role::Client, seed)
         };
         let policy = PlaybackPolicy { initial_bit_s, ..PlaybackPolicy::default() };
