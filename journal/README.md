@@ -89,6 +89,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Near gateways](near-gateways.md)
 - [Not multiplying requests to slow routers](slow-routers.md)
 - [The round trips of a new viewer](first-seek.md)
+- [The page's start](page-start.md)
 - [The failure of a region](region-failover.md)
 - [Caches and pushes for a crowd](crowd-caches.md)
 - [An overload that sustains itself](overload-feedback.md)
