@@ -263,3 +263,15 @@ fn idle_session_of_a_fast_holder_gets_only_what_its_initial_window_needs() {
     let requests = drain_requests(&mut start_fetch(Priority::Seek, paths).2).into_iter();
     assert_eq!(Vec::from_iter(requests.map(|(_, read)| read.unwrap().slices.len())), [2, 2]);
 }
+
+#[test]
+fn near_holder_takes_the_units_of_a_distant_one_before_they_are_overdue() {
+    let distant = Path { rtt: Duration::from_millis(400), ..create_channel(1) };
+    let mut spec = create_spec(Priority::Seek);
+    spec.units.truncate(1);
+    let (mut fetcher, mut outbox) = (Fetcher::default(), Outbox::default());
+    let fetch = fetcher.start(NOW, spec, vec![distant], &mut outbox);
+    fetcher.add_paths(NOW, fetch, vec![create_channel(2)], &mut outbox);
+    let connections = drain_requests(&mut outbox).into_iter().map(|request| request.0);
+    assert_eq!(Vec::from_iter(connections), [ConnectionId(1), ConnectionId(2)]);
+}

@@ -5,11 +5,11 @@ use std::time::Duration;
 use blindcast_protocol::signal::{PREPARED_OFFER_COUNT, Source};
 use blindcast_transfer::{Forecast, MAX_SOURCE_CHANNEL_COUNT};
 
-/// Round trips until a new channel delivers: signaling, ICE, two for DTLS, and SCTP. Its first block needs no read.
-const SETUP_RTT_COUNT: u32 = 5;
+/// Round trips until a new channel delivers: signaling, ICE, two for DTLS, SCTP and the first block.
+const SETUP_RTT_COUNT: u32 = 6;
 
-/// Round trips that a new cache adds: it gets the viewer's read, and reads a unit from its parent.
-const FILL_RTT_COUNT: u32 = 3;
+/// Round trips in which a new cache reads a unit from its parent.
+const FILL_RTT_COUNT: u32 = 2;
 
 /// Time in which peers must deliver a seek. It leaves a margin below the limit of 2 s.
 pub(crate) const MAX_PEER_DURATION: Duration = Duration::from_millis(1400);

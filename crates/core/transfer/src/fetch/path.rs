@@ -192,9 +192,10 @@ impl PathState {
         !self.is_timed_out && !self.is_suspect
     }
 
-    /// Returns whether the forecast of the queued units rests on more than the initial assumptions.
+    /// Returns whether the queued units can be forecast. Until a server delivers, its source is unknown.
     pub(super) fn has_forecast(&self, now: Timestamp) -> bool {
-        (self.delivered_bytes > 0 || self.get_overdue_s(now) > 0.0)
+        let is_holder = self.path.is_channel() && self.path.origin == ReadOrigin::Store;
+        (is_holder || self.delivered_bytes > 0 || self.get_overdue_s(now) > 0.0)
             && (self.is_pushed || self.held_until <= now)
     }
 
