@@ -12,7 +12,7 @@ import subprocess
 from pathlib import Path
 
 POPULATIONS = {
-    "fans": ("returning-fans", ["duration_s=10800", "loads.0.duration_s=10800"]),
+    "fans": ("returning-fans", []),
     "night": ("returning-fans-night", []),
     "strangers": ("returning-fans", ["duration_s=3600", "loads.0.duration_s=3600", "tabs.return_ratio=0",
                                      'tabs.lifetime={distribution="exponential",mean_s=300}']),

@@ -34,6 +34,12 @@ pub(crate) struct Arguments {
     /// Tabs that hold the packs, depart and obey repair orders without moving bytes
     #[arg(long, default_value_t = 0)]
     pub(crate) tab_count: usize,
+    /// Archive nodes that hold every pack, on the last machine
+    #[arg(long, default_value_t = 0, requires = "tab_count")]
+    pub(crate) archive_count: u8,
+    /// Kills the last archive node this long into the last burst, and starts it again at once
+    #[arg(long, requires_all = ["bursts", "archive_count"])]
+    pub(crate) restart_archive_at_s: Option<u64>,
     /// Viewers of a premiere that follows the first churn factor's period
     #[arg(long, default_value_t = 0)]
     pub(crate) viewer_count: usize,
@@ -104,6 +110,10 @@ impl Arguments {
 
     pub(crate) fn is_own_router(&self, router: usize) -> bool {
         router % self.router_machines == self.machine_index
+    }
+
+    pub(crate) fn get_own_archive_count(&self) -> u8 {
+        self.archive_count * u8::from(self.machine_index + 1 >= self.machines.len())
     }
 
     /// Returns this machine's part of `count` tabs or viewers.

@@ -34,6 +34,9 @@ const MIN_WORK_COUNT: f64 = 100.0;
 /// The bursts fill it at once. A running router's cache is full too, so its blocks reuse memory and fault no pages.
 const SCENE_CACHE_MIB: usize = 32;
 
+/// A longer step is printed with its end, which `perf record --clockid monotonic` uses too.
+const LONG_STEP_US: f64 = 10_000.0;
+
 const FIT_ROUND_COUNT: usize = 1000;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -67,6 +70,11 @@ impl Meter {
         self.sample.totals.entry(self.kind).or_default().cpu_us += reading_us - previous_us;
         let max_us = self.sample.max_cpu_us.entry(self.kind).or_default();
         *max_us = (*max_us).max((reading_us - previous_us) as u64);
+        if reading_us - previous_us >= LONG_STEP_US {
+            let (kind, cpu_us) = (self.kind, (reading_us - previous_us) as u64);
+            let end_s = read_clock_us(ClockId::Monotonic) / 1e6;
+            eprintln!("{}", serde_json::json!({ "long_step": kind, "cpu_us": cpu_us, "end_s": end_s }));
+        }
         match activity {
             Activity::Receive => self.kind = WorkKind::Receive,
             Activity::Transmit => self.kind = WorkKind::Send,

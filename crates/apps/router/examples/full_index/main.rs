@@ -29,7 +29,7 @@ use blindcast_router::{
     OperatorClient, OperatorConfig, RouterConfig, RouterStatus, bootstrap_with_revisions,
     open_catalog,
 };
-use blindcast_router_core::RouterStatistics;
+use blindcast_router_core::{RouterStatistics, derive_archive_token};
 use clap::Parser;
 use serde_json::{Value, json};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -184,7 +184,17 @@ impl Benchmark {
     ) -> anyhow::Result<Vec<Process>> {
         let own_peers = self.arguments.get_own_peers(count);
         let start_process = |start: usize| {
-            let load = create_load(start..own_peers.end.min(start + peers_per_process));
+            self.start_load(create_load(start..own_peers.end.min(start + peers_per_process)))
+        };
+        own_peers.clone().step_by(peers_per_process).map(start_process).collect()
+    }
+
+    fn start_archive(&self, index: u8) -> anyhow::Result<Process> {
+        let token = derive_archive_token(self.configs[0].cluster_secret.as_bytes());
+        self.start_load(Load::Archive { pack_count: self.pack_count, index, token })
+    }
+
+    fn start_load(&self, load: Load) -> anyhow::Result<Process> {
             let population = Population { router_urls: self.urls.clone(), load };
             let mut command = Command::new(std::env::current_exe()?);
             // Each peer loads the system's certificates, so these replace them.
@@ -193,8 +203,6 @@ impl Benchmark {
             }
             command.env(POPULATION_VARIABLE, serde_json::to_string(&population)?);
             Ok(Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?))
-        };
-        own_peers.clone().step_by(peers_per_process).map(start_process).collect()
     }
 
     /// Prints the load of this machine's routers over the next `duration`.
@@ -233,7 +241,7 @@ impl Benchmark {
         print_viewer_results(processes)
     }
 
-    async fn measure_bursts(&self) -> anyhow::Result<()> {
+    async fn measure_bursts(&self, archives: &mut Vec<Process>) -> anyhow::Result<()> {
         let (start, segment_count) = (blindcast_native::get_time(), self.arguments.segment_count);
         let first_start = tokio::time::Instant::now() + BURST_GAP;
         self.measure_period("idle", BURST_GAP).await?;
@@ -247,10 +255,14 @@ impl Benchmark {
                 |own: Range<usize>| Load::Burst { count: own.len(), segment_count, burst, timing };
             let count = burst.get_viewer_count(timing);
             let processes = self.start_peers(count, BURST_VIEWERS_PER_PROCESS, create_load)?;
-            let pause_delay_s = pause_router_at_s.filter(|_| index + 1 == bursts.len());
+            let [pause_delay, restart_delay] =
+                [*pause_router_at_s, self.arguments.restart_archive_at_s].map(|delay_s| {
+                    delay_s.filter(|_| index + 1 == bursts.len()).map(Duration::from_secs)
+                });
             tokio::try_join!(
                 self.measure_period("burst", duration),
-                self.pause_last_router(pause_delay_s.map(Duration::from_secs)),
+                self.pause_last_router(pause_delay),
+                self.restart_last_archive(restart_delay, archives),
             )?;
             print_viewer_results(processes)?;
         }
@@ -265,6 +277,19 @@ impl Benchmark {
         let Some((delay, router)) = delay.zip(router) else { return Ok(()) };
         sleep(delay).await;
         router.pause()
+    }
+
+    /// Does nothing without a `delay`, or if another machine runs the archives.
+    async fn restart_last_archive(
+        &self,
+        delay: Option<Duration>,
+        archives: &mut Vec<Process>,
+    ) -> anyhow::Result<()> {
+        let Some(delay) = delay.filter(|_| !archives.is_empty()) else { return Ok(()) };
+        sleep(delay).await;
+        archives.pop();
+        archives.push(self.start_archive(archives.len() as u8)?);
+        Ok(())
     }
 
     /// Waits until router 0 counts nearly all tabs and replicas and coordinates repair. Prints those
@@ -287,6 +312,7 @@ impl Benchmark {
             tabs.counted_count * 100 >= self.arguments.tab_count as u64 * 98
                 && health.backlog_replica_count * 100 < self.pack_count
                 && repair.is_coordinating
+                && (self.arguments.archive_count == 0 || tabs.unarchived_pack_count == 0)
         })
         .await
     }
@@ -303,6 +329,8 @@ impl Benchmark {
         // Routers that have been running would repair the packs of the tabs that are yet to arrive.
         let own_routers: Vec<_> = self.routers.keys().copied().collect();
         self.start_routers(&own_routers, "restart_of_all_s").await?;
+        let archives = (0..self.arguments.get_own_archive_count()).map(|index| self.start_archive(index));
+        let mut archives = archives.collect::<anyhow::Result<Vec<_>>>()?;
         self.wait_for_registration().await?;
         println!("{}", json!({ "registration_s": started.elapsed().as_secs_f64() }));
         for (index, factor) in self.arguments.churn_factors.clone().into_iter().enumerate() {
@@ -311,7 +339,7 @@ impl Benchmark {
             }
             sleep(WARM_UP_DURATION).await;
             if !self.arguments.bursts.is_empty() {
-                return self.measure_bursts().await.map(|()| tabs);
+                return self.measure_bursts(&mut archives).await.map(|()| tabs);
             }
             self.measure_period(
                 &format!("churn {factor}"),

@@ -38,6 +38,8 @@ pub(crate) const PREMIERE_DURATION: Duration = Duration::from_secs(30);
 pub(crate) enum Load {
     /// A line of input sets the churn factor, and the end of input ends the process.
     Tabs { pack_count: u64, tab_count: usize, own_tabs: Range<usize> },
+    /// An archive node with every pack. `index` determines its identity.
+    Archive { pack_count: u64, index: u8, token: [u8; 32] },
     /// Prints each viewer's `ViewerResult`, as a JSON array.
     Viewers { count: usize, segment_count: u32 },
     /// The same for `count` of the viewers of `burst`.
@@ -100,6 +102,11 @@ impl Population {
         match self.load {
             Load::Tabs { pack_count, tab_count, own_tabs } => {
                 run_tabs(self.router_urls, list_inventories(pack_count, tab_count, own_tabs)).await
+            }
+            Load::Archive { pack_count, index, token } => {
+                let _node =
+                    start_node(LoadTab::new_archive(self.router_urls, pack_count, index, token))?;
+                std::future::pending().await
             }
             Load::Burst { count, segment_count, burst, timing } => {
                 run_burst(self.router_urls, count, segment_count, burst, timing).await
@@ -177,6 +184,7 @@ async fn run_tabs(
     let create_tab = |inventory| {
         LoadTab::new(
             router_urls.clone(),
+            rand::random(),
             contents.clone(),
             inventory,
             quota_bytes,

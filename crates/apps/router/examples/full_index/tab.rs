@@ -12,7 +12,7 @@ use blindcast_protocol::{
     Input, Message, Node, Output, PeerAddress, Priority, Timestamp,
     session::Role,
     storage::{
-        Capacity, Connectivity, DecodingStatus, DeletionNonce, GatewayMessage,
+        Capacity, Connectivity, DecodingStatus, DeletionNonce, GatewayMessage, MAX_INVENTORY_LENGTH,
         PADDING_MESSAGE_COUNT, Registration, StorageMessage, TabMessage, TabStatus,
     },
 };
@@ -38,6 +38,7 @@ pub(crate) struct LoadTab {
     endpoint: Endpoint,
     contents: Arc<Contents>,
     quota_bytes: u64,
+    archive_token: Option<[u8; 32]>,
     /// Divides the duration of copies.
     churn_factor: watch::Receiver<f64>,
     address: Option<PeerAddress>,
@@ -51,13 +52,14 @@ pub(crate) struct LoadTab {
 impl LoadTab {
     pub(crate) fn new(
         router_urls: Vec<String>,
+        identity_seed: [u8; 32],
         contents: Arc<Contents>,
         inventory: Vec<PackSerial>,
         quota_bytes: u64,
         churn_factor: watch::Receiver<f64>,
         now: Timestamp,
     ) -> Self {
-        let identity = SigningKey::from_seed(&rand::random());
+        let identity = SigningKey::from_seed(&identity_seed);
         let config = EndpointConfig::new(router_urls, identity, Role::Tab, rand::random());
         Self {
             endpoint: Endpoint::new(
@@ -66,6 +68,7 @@ impl LoadTab {
             ),
             contents,
             quota_bytes,
+            archive_token: None,
             churn_factor,
             address: None,
             counter: 0,
@@ -74,6 +77,18 @@ impl LoadTab {
             copies: BTreeMap::new(),
             timers: BTreeSet::new(),
         }
+    }
+
+    pub(crate) fn new_archive(
+        router_urls: Vec<String>,
+        pack_count: u64,
+        index: u8,
+        token: [u8; 32],
+    ) -> Self {
+        let (contents, serials) = (Arc::new(Contents::new()), (0..pack_count).map(PackSerial));
+        let (factor, now) = (watch::channel(1.0).1, blindcast_native::get_time());
+        let node = Self::new(router_urls, [index; _], contents, serials.collect(), 0, factor, now);
+        Self { archive_token: Some(token), ..node }
     }
 
     fn send(&mut self, message: TabMessage) {
@@ -107,15 +122,22 @@ impl LoadTab {
 
     fn register(&mut self) {
         self.counter += 1;
+        let mut serials = Vec::from_iter(self.inventory.iter().copied());
+        let inventory = Vec::from_iter(serials.extract_if(.., |_| self.archive_token.is_none()));
         self.send(TabMessage::Register(Box::new(Registration {
             counter: self.counter,
             status: self.get_status(),
             uplink_kbit_s: self.uplink_kbit_s,
-            archive_token: None,
+            archive_token: self.archive_token,
             is_store_redundant: false,
-            inventory: self.inventory.iter().copied().collect(),
+            inventory,
             proofs: Vec::new(),
         })));
+        let parts = serials.chunks(MAX_INVENTORY_LENGTH).chain([&[][..]]);
+        for part in parts.filter(|_| !serials.is_empty()) {
+            let (serials, is_last) = (part.to_vec(), part.is_empty());
+            self.send(TabMessage::ArchiveInventory { serials, is_last });
+        }
     }
 
     fn start_copy(&mut self, serial: PackSerial, end: Timestamp) {
