@@ -1,12 +1,12 @@
 //! Finds the state of every title, a page of packs at a time so that the core keeps serving.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_catalog::CatalogView;
 use blindcast_format::{PackSerial, TitleId};
 use blindcast_native::Handle;
-use blindcast_protocol::health::TitleState;
-use blindcast_router_core::{PackHealth, Router, classify_pack, classify_stripe};
+use blindcast_protocol::{health::TitleState, mesh::SerialMask};
+use blindcast_router_core::{ArchivePacks, PackHealth, Router, classify_pack, classify_stripe};
 use serde::{Deserialize, Serialize};
 
 const PAGE_LENGTH: usize = 4096;
@@ -46,6 +46,24 @@ pub(crate) fn count_titles(titles: &[TitleHealth]) -> TitleCounts {
         degraded_pack_count: titles.iter().map(|title| title.degraded_pack_count).sum(),
         unprotected_pack_count: titles.iter().map(|title| title.unprotected_pack_count).sum(),
     }
+}
+
+/// Returns the pack counts of the archive nodes that are online throughout the call. Blocks.
+pub(crate) fn count_archive_packs(core: &Handle<Router>) -> Vec<ArchivePacks> {
+    let (serials, mut totals) =
+        core.call(|router, _| (router.list_serials(), router.list_archive_packs(&[])));
+    for page in serials.chunks(PAGE_LENGTH / SerialMask::LENGTH as usize) {
+        // The core's lock is not fair.
+        std::thread::sleep(Duration::from_micros(200));
+        let parts = core.call(|router, _| router.list_archive_packs(page));
+        totals.retain_mut(|total| {
+            let Some(part) = parts.iter().find(|part| part.key == total.key) else { return false };
+            total.pack_count += part.pack_count;
+            total.sole_copy_count += part.sole_copy_count;
+            true
+        });
+    }
+    totals
 }
 
 /// Returns the titles of `version`, worst first. `catalog` is current and caches the stripes. Blocks.

@@ -35,7 +35,16 @@ impl ParityCode {
 
     /// Returns whether the other rows that `is_known` accepts determine `target_row`.
     pub fn is_recoverable(&self, target_row: usize, is_known: impl Fn(usize) -> bool) -> bool {
-        self.solve(target_row, |row| row != target_row && is_known(row)).is_some()
+        // No sum of the parity rows cancels `parity_count` data packs of one group and keeps another.
+        let group_count = self.get_group_count();
+        let find_group = |column| column * group_count / self.data_count;
+        let mut unknown_neighbors = (0..self.data_count).filter(|column| {
+            *column != target_row
+                && find_group(*column) == find_group(target_row)
+                && !is_known(*column)
+        });
+        unknown_neighbors.nth(self.parity_count).is_none()
+            && self.solve(target_row, |row| row != target_row && is_known(row)).is_some()
     }
 
     /// Returns the factor of data pack `column` in `row`.

@@ -6,8 +6,8 @@ use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     signal::BYTES_PER_KBIT,
     storage::{
-        Capacity, Connectivity, MAX_IDENTIFIED_PACK_COUNT, MAX_INVENTORY_LENGTH, Registration,
-        TabMessage, TabStatus,
+        ARCHIVE_INVENTORY_PART_LENGTH, Capacity, Connectivity, MAX_IDENTIFIED_PACK_COUNT,
+        MAX_INVENTORY_LENGTH, Registration, TabMessage, TabStatus,
     },
 };
 
@@ -130,7 +130,7 @@ impl Tab {
             self.send_to_gateway(TabMessage::Unreadable { serial, error });
         }
         if self.archive.is_some() {
-            for part in serials.chunks(MAX_INVENTORY_LENGTH).chain([&[][..]]) {
+            for part in serials.chunks(ARCHIVE_INVENTORY_PART_LENGTH).chain([&[][..]]) {
                 let (serials, is_last) = (part.to_vec(), part.is_empty());
                 self.send_to_gateway(TabMessage::ArchiveInventory { serials, is_last });
             }

@@ -105,6 +105,37 @@ pub enum DirectoryUpdate {
         serial: PackSerial,
         holders: Vec<PeerId>,
     },
+    /// Like `Add` for each of `serials`. An archive's inventory takes 1 MB that way, and not 90.
+    AddMany {
+        tab: PeerId,
+        serials: SerialMask,
+    },
+}
+
+/// The serials `LENGTH * index + position` for each position that is set in `bits`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SerialMask {
+    pub index: u64,
+    pub bits: u64,
+}
+
+impl SerialMask {
+    pub const LENGTH: u64 = u64::BITS as u64;
+
+    pub fn list_serials(self) -> impl Iterator<Item = PackSerial> + Clone {
+        let (start, mut bits) = (self.index.wrapping_mul(Self::LENGTH), self.bits);
+        std::iter::from_fn(move || {
+            let position = u64::from(bits.trailing_zeros());
+            bits &= bits.checked_sub(1)?;
+            Some(PackSerial(start + position))
+        })
+    }
+}
+
+impl From<PackSerial> for SerialMask {
+    fn from(serial: PackSerial) -> Self {
+        Self { index: serial.0 / Self::LENGTH, bits: 1 << (serial.0 % Self::LENGTH) }
+    }
 }
 
 /// A kind of transfer of which a node has a bounded number.

@@ -21,6 +21,9 @@ pub const REPLICA_COUNT: usize = 3;
 /// Serials per message, and therefore packs per tab. An archive node sends several messages.
 pub const MAX_INVENTORY_LENGTH: usize = 131_072;
 
+/// Serials in each of those messages. A router applies one in about 2 ms, for which seeks wait.
+pub const ARCHIVE_INVENTORY_PART_LENGTH: usize = 16_384;
+
 /// Packs per `IdentifyPacks`.
 pub const MAX_IDENTIFIED_PACK_COUNT: usize = 256;
 

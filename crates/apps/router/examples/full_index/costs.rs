@@ -73,7 +73,10 @@ impl Meter {
         if reading_us - previous_us >= LONG_STEP_US {
             let (kind, cpu_us) = (self.kind, (reading_us - previous_us) as u64);
             let end_s = read_clock_us(ClockId::Monotonic) / 1e6;
-            eprintln!("{}", serde_json::json!({ "long_step": kind, "cpu_us": cpu_us, "end_s": end_s }));
+            eprintln!(
+                "{}",
+                serde_json::json!({ "long_step": kind, "cpu_us": cpu_us, "end_s": end_s })
+            );
         }
         match activity {
             Activity::Receive => self.kind = WorkKind::Receive,

@@ -195,14 +195,14 @@ impl Benchmark {
     }
 
     fn start_load(&self, load: Load) -> anyhow::Result<Process> {
-            let population = Population { router_urls: self.urls.clone(), load };
-            let mut command = Command::new(std::env::current_exe()?);
-            // Each peer loads the system's certificates, so these replace them.
-            if let Some(path) = &self.configs[0].trusted_certificates_file {
-                command.env("SSL_CERT_FILE", path).env_remove("SSL_CERT_DIR");
-            }
-            command.env(POPULATION_VARIABLE, serde_json::to_string(&population)?);
-            Ok(Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?))
+        let population = Population { router_urls: self.urls.clone(), load };
+        let mut command = Command::new(std::env::current_exe()?);
+        // Each peer loads the system's certificates, so these replace them.
+        if let Some(path) = &self.configs[0].trusted_certificates_file {
+            command.env("SSL_CERT_FILE", path).env_remove("SSL_CERT_DIR");
+        }
+        command.env(POPULATION_VARIABLE, serde_json::to_string(&population)?);
+        Ok(Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?))
     }
 
     /// Prints the load of this machine's routers over the next `duration`.
@@ -329,7 +329,8 @@ impl Benchmark {
         // Routers that have been running would repair the packs of the tabs that are yet to arrive.
         let own_routers: Vec<_> = self.routers.keys().copied().collect();
         self.start_routers(&own_routers, "restart_of_all_s").await?;
-        let archives = (0..self.arguments.get_own_archive_count()).map(|index| self.start_archive(index));
+        let archives =
+            (0..self.arguments.get_own_archive_count()).map(|index| self.start_archive(index));
         let mut archives = archives.collect::<anyhow::Result<Vec<_>>>()?;
         self.wait_for_registration().await?;
         println!("{}", json!({ "registration_s": started.elapsed().as_secs_f64() }));

@@ -12,8 +12,8 @@ use blindcast_protocol::{
     Input, Message, Node, Output, PeerAddress, Priority, Timestamp,
     session::Role,
     storage::{
-        Capacity, Connectivity, DecodingStatus, DeletionNonce, GatewayMessage, MAX_INVENTORY_LENGTH,
-        PADDING_MESSAGE_COUNT, Registration, StorageMessage, TabMessage, TabStatus,
+        ARCHIVE_INVENTORY_PART_LENGTH, Capacity, Connectivity, DecodingStatus, DeletionNonce,
+        GatewayMessage, PADDING_MESSAGE_COUNT, Registration, StorageMessage, TabMessage, TabStatus,
     },
 };
 use blindcast_transfer::{Endpoint, EndpointConfig, EndpointEvent};
@@ -133,7 +133,7 @@ impl LoadTab {
             inventory,
             proofs: Vec::new(),
         })));
-        let parts = serials.chunks(MAX_INVENTORY_LENGTH).chain([&[][..]]);
+        let parts = serials.chunks(ARCHIVE_INVENTORY_PART_LENGTH).chain([&[][..]]);
         for part in parts.filter(|_| !serials.is_empty()) {
             let (serials, is_last) = (part.to_vec(), part.is_empty());
             self.send(TabMessage::ArchiveInventory { serials, is_last });

@@ -30,6 +30,7 @@ use crate::{
     operator::{CommandReceipt, MemberEntry, Scope, verify_token},
     server::Server,
     store::{backup::write_backup, files::run_blocking},
+    title_scan::count_archive_packs,
 };
 
 type ApiResult<T> = Result<T, ApiError>;
@@ -202,9 +203,7 @@ async fn get_later_summary(
 
 async fn list_archive_packs(Observer(server, _): Observer) -> ApiResult<Json<Vec<ArchivePacks>>> {
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
-    let query = |server: &Server| {
-        server.core.get().map(|core| core.call(|router, _| router.list_archive_packs()))
-    };
+    let query = |server: &Server| server.core.get().map(count_archive_packs);
     Ok(Json(server.run_query(query).await.unwrap_or_default()))
 }
 

@@ -209,7 +209,8 @@ impl Auditor {
             let spare =
                 tab.excluded_packs.iter().filter(|(_, reason)| **reason == Exclusion::Spare);
             let index = scope.random.random_range(0..(tab.packs.len() + tab.spare_count).max(1));
-            tab.packs.iter().chain(spare.map(|(serial, _)| serial)).nth(index).copied()
+            let find_spare = || spare.map(|(serial, _)| *serial).nth(index - tab.packs.len());
+            tab.packs.find_nth(index).or_else(find_spare)
         });
         match serial.map(|serial| scope.catalog.get_pack(serial).to_pack_ref()) {
             Some(Some(pack)) => self.send_challenge(scope, pack, Purpose::Audit),

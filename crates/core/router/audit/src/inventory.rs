@@ -173,7 +173,7 @@ impl Inventory {
     /// those of `placed_serials`, which ascend.
     pub fn exclude_extra_replicas(&mut self, scope: &mut Scope, placed_serials: &[PackSerial]) {
         let Some(entry) = scope.directory.get_tab(self.session.peer) else { return };
-        let serials = entry.packs.iter().copied().filter(|serial| self.is_extra(scope, *serial));
+        let serials = entry.packs.iter().filter(|serial| self.is_extra(scope, *serial));
         for serial in Vec::from_iter(serials) {
             let reason = match placed_serials.binary_search(&serial) {
                 Ok(_) => Exclusion::Spare,
@@ -208,15 +208,6 @@ impl Inventory {
         is_permitted
     }
 
-    /// Compares every pack with the catalog, after changes of it went unreported.
-    pub fn collect_all_replicas(&self, scope: &mut Scope) {
-        let Some(entry) = scope.directory.get_tab(self.session.peer) else { return };
-        for serial in Vec::from_iter(entry.packs.iter().chain(entry.excluded_packs.keys()).copied())
-        {
-            self.collect_replica(scope, serial);
-        }
-    }
-
     /// Stops counting some replicas of a tab above its quota, so that repair replaces and then deletes
     /// them. Such a replica counts again if its pack needs it, or if the quota suffices again.
     pub fn move_excess_replicas(&mut self, scope: &mut Scope, mut excess_bytes: u64) {
@@ -230,11 +221,11 @@ impl Inventory {
         };
         let moving = entry.excluded_packs.iter().filter(|(_, exclusion)| **exclusion == reason);
         let extra = entry.excluded_packs.iter().filter(|(_, exclusion)| exclusion.is_extra());
-        let movable = (extra.map(|(serial, _)| serial).chain(&entry.packs))
-            .filter(|serial| has_copies(**serial, REPLICA_COUNT));
+        let movable = (extra.map(|(serial, _)| *serial).chain(entry.packs.iter()))
+            .filter(|serial| has_copies(*serial, REPLICA_COUNT));
         self.unproved_moves.retain(|serial| entry.excluded_packs.get(serial) == Some(&reason));
         let candidates =
-            moving.map(|(serial, _)| (*serial, true)).chain(movable.map(|serial| (*serial, false)));
+            moving.map(|(serial, _)| (*serial, true)).chain(movable.map(|serial| (serial, false)));
         // Repair copies the pack of a deleted title only while it awaits an archive.
         let awaits_archive = |serial| {
             scope.directory.get_pack(serial).health.archive_count == 0

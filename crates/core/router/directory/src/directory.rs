@@ -8,9 +8,8 @@ use std::collections::{BTreeSet, hash_map::Entry};
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     PeerAddress, RouterId, Timestamp,
-    mesh::{DirectoryUpdate, Exclusion, TabRecord, TransferKey},
+    mesh::{DirectoryUpdate, Exclusion, SerialMask, TabRecord, TransferKey},
     signal::Source,
-    storage::MAX_INVENTORY_LENGTH,
 };
 use blindcast_router_membership::RouterConfig;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -21,6 +20,7 @@ use crate::{
     failed_repairs::FailedRepairs,
     pack_table::{Contribution, PackEntry, PackState, PackTable, PackTotals, TabIndex},
     popularity::Popularity,
+    serial_set::SerialSet,
     statistics::TabCounts,
     transfers::Transfers,
 };
@@ -32,9 +32,12 @@ pub const MAX_SOURCE_COUNT: usize = 8;
 /// above which it stays in effect. A model lost packs at 10%, and none at 40%.
 const MIN_RETURN_PERCENTS: [u32; 2] = [70, 55];
 
+/// Detached tabs that one tick removes.
+const MAX_REMOVAL_COUNT: usize = 256;
+
 pub struct TabEntry {
     pub record: TabRecord,
-    pub packs: FxHashSet<PackSerial>,
+    pub packs: SerialSet,
     /// Stored replicas that do not count. Disjoint from `packs`.
     pub excluded_packs: FxHashMap<PackSerial, Exclusion>,
     /// The number of `excluded_packs` that are `Exclusion::Spare`.
@@ -75,8 +78,12 @@ pub struct Directory {
     archives: BTreeSet<PeerId>,
     /// See `RouterConfig::relies_on_returns`.
     relies_on_returns: bool,
-    /// Packs whose state or number of counted holders changed. The consumer drains it.
-    pub changed_packs: Vec<PackSerial>,
+    /// Packs whose state or holders have changed since [`Self::take_changed_packs`] returned them.
+    changed_packs: SerialSet,
+    /// Nodes whose packs are yet to be added to `changed_packs`, each with them if it has departed.
+    changed_tabs: Vec<(TabIndex, Option<SerialSet>)>,
+    /// Indices that are free once no changed pack remains.
+    departed_indices: Vec<TabIndex>,
     pub transfers: Transfers,
     pub popularity: Popularity,
 }
@@ -88,15 +95,46 @@ impl Directory {
         directory
     }
 
-    /// Takes the numbers of all tabs and of returning ones. Returns whether the packs' targets changed.
-    pub fn update_return_ratio(&mut self, tab_count: u32, returned_count: u32) -> bool {
+    /// Takes the numbers of all tabs and of returning ones.
+    pub fn update_return_ratio(&mut self, tab_count: u32, returned_count: u32) {
         let was_expected = self.packs.are_returns_expected();
         let min_percent = MIN_RETURN_PERCENTS[usize::from(was_expected)];
         let is_expected = self.relies_on_returns && 100 * returned_count > min_percent * tab_count;
         if is_expected != was_expected {
             self.packs.set_returns_expected(is_expected);
+            self.mark_all_packs();
         }
-        is_expected != was_expected
+    }
+
+    /// Makes [`Self::take_changed_packs`] return every pack, and every absent serial of their pages.
+    pub fn mark_all_packs(&mut self) {
+        self.changed_packs.extend(self.packs.list_masks());
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !(self.changed_packs.is_empty() && self.changed_tabs.is_empty())
+    }
+
+    /// Returns some of the changed packs, which the totals then reflect. The highest serials come
+    /// first, because uploads wait for them. Listing a node's packs is charged to `budget`.
+    pub fn take_changed_packs(&mut self, budget: &mut usize) -> Option<SerialMask> {
+        while *budget > 0
+            && let Some((index, departed)) = self.changed_tabs.pop()
+        {
+            let tab = self.tabs[index as usize].as_ref().map(|tab| &tab.packs);
+            let Some(packs) = departed.as_ref().or(tab) else { continue };
+            *budget = budget.saturating_sub(packs.list_masks().len());
+            self.changed_packs.extend(packs.list_masks());
+        }
+        let mask = (*budget > 0).then(|| self.changed_packs.pop_last()).flatten();
+        for serial in mask.into_iter().flat_map(SerialMask::list_serials) {
+            self.packs.refresh_entry(serial);
+        }
+        if !self.has_changes() {
+            self.packs.has_stale_entries = false;
+            self.free_indices.append(&mut self.departed_indices);
+        }
+        mask
     }
 
     pub fn get_tab(&self, peer: PeerId) -> Option<&TabEntry> {
@@ -252,35 +290,44 @@ impl Directory {
         self.packs.get_totals(PackState::Saved).archived_counts[1..] != [0; 4]
     }
 
-    /// Returns the updates that rebuild the part of `router`, whose tabs `is_local` accepts.
-    pub fn create_snapshot(
+    /// Returns the start of the snapshot of `router`, on which its later updates build.
+    pub(crate) fn start_snapshot(&self, router: RouterId) -> Vec<DirectoryUpdate> {
+        self.transfers.create_snapshot(router).chain(self.popularity.create_snapshot()).collect()
+    }
+
+    /// Returns the updates that replace the entry of `tab`, if `router` is its gateway.
+    pub(crate) fn create_tab_snapshot(
         &self,
         router: RouterId,
-        is_local: impl Fn(PeerId) -> bool,
+        tab: PeerId,
     ) -> Vec<DirectoryUpdate> {
-        let mut updates = Vec::new();
-        for entry in self.list_tabs().filter(|entry| is_local(entry.record.address.id)) {
-            let (tab, mut packs) = (entry.record.address.id, entry.packs.iter().copied());
-            let serials = packs.by_ref().take(MAX_INVENTORY_LENGTH).collect();
-            updates.push(DirectoryUpdate::Register { record: Box::new(entry.record), serials });
-            updates.extend(packs.map(|serial| DirectoryUpdate::Add { tab, serial }));
-            let exclude = |(&serial, &reason)| DirectoryUpdate::Exclude { tab, serial, reason };
-            updates.extend(entry.excluded_packs.iter().map(exclude));
-        }
-        // Every snapshot has these, because they apply only after one of the pack's exclusions.
-        updates.extend(self.failed_repairs.create_snapshot());
-        updates.extend(
-            self.transfers.create_snapshot(router).chain(self.popularity.create_snapshot()),
-        );
+        let Some(entry) = self
+            .get_tab(tab)
+            .filter(|entry| entry.record.address.gateway == router && entry.detached_at.is_none())
+        else {
+            return Vec::new();
+        };
+        let (record, is_archive) = (Box::new(entry.record), entry.record.is_archive);
+        let serials = entry.packs.iter().take_while(|_| !is_archive).collect();
+        let mut updates = vec![DirectoryUpdate::Register { record, serials }];
+        let masks = entry.packs.list_masks().take_while(|_| is_archive);
+        updates.extend(masks.map(|serials| DirectoryUpdate::AddMany { tab, serials }));
+        let exclude = |(&serial, &reason)| DirectoryUpdate::Exclude { tab, serial, reason };
+        updates.extend(entry.excluded_packs.iter().map(exclude));
         updates
+    }
+
+    /// Every snapshot ends with these, because they apply only after one of the pack's exclusions.
+    pub(crate) fn finish_snapshot(&self) -> impl Iterator<Item = DirectoryUpdate> {
+        self.failed_repairs.create_snapshot()
     }
 
     /// Returns the packs of `node`, excluded ones too, of which no other node has a counted copy.
     pub fn list_sole_copies(&self, node: &TabEntry) -> impl Iterator<Item = PackEntry> {
         let held = node.packs.iter().map(|serial| (serial, node.record.is_reliable()));
-        let excluded = node.excluded_packs.keys().map(|serial| (serial, false));
+        let excluded = node.excluded_packs.keys().map(|serial| (*serial, false));
         held.chain(excluded).filter_map(|(serial, is_counted)| {
-            let entry = self.get_pack(*serial);
+            let entry = self.get_pack(serial);
             let count = entry.get_replica_count() + usize::from(entry.health.archive_count);
             (count == usize::from(is_counted)).then_some(entry)
         })
@@ -318,7 +365,7 @@ impl Directory {
 
     pub fn set_pack_state(&mut self, serial: PackSerial, state: PackState) {
         self.packs.set_state(serial, state);
-        self.changed_packs.push(serial);
+        self.changed_packs.insert(serial);
     }
 
     pub fn set_pack_length(&mut self, serial: PackSerial, length: u32) {
@@ -354,7 +401,8 @@ impl Directory {
                 tab.detached_at.as_mut().is_some_and(|time| is_expired(tab.record.address, time))
             })
         };
-        let expired: Vec<_> = self.detached.iter().copied().filter(is_expired).collect();
+        let expired: Vec<_> =
+            self.detached.iter().copied().filter(is_expired).take(MAX_REMOVAL_COUNT).collect();
         expired.into_iter().for_each(|peer| self.remove_tab(peer));
     }
 
@@ -378,6 +426,7 @@ impl Directory {
             }
             DirectoryUpdate::SetRecord(record) => record.address.id,
             DirectoryUpdate::Add { tab, .. }
+            | DirectoryUpdate::AddMany { tab, .. }
             | DirectoryUpdate::Remove { tab, .. }
             | DirectoryUpdate::Exclude { tab, .. }
             | DirectoryUpdate::Detach { tab }
@@ -391,6 +440,9 @@ impl Directory {
         match *update {
             DirectoryUpdate::SetRecord(ref record) => self.set_record(now, index, record),
             DirectoryUpdate::Add { serial, .. } => self.set_replica(index, serial, Replica::Whole),
+            DirectoryUpdate::AddMany { serials, .. } => serials
+                .list_serials()
+                .for_each(|serial| self.set_replica(index, serial, Replica::Whole)),
             DirectoryUpdate::Remove { serial, .. } => {
                 self.set_replica(index, serial, Replica::Absent)
             }
@@ -411,10 +463,10 @@ impl Directory {
 
     fn set_replica(&mut self, index: TabIndex, serial: PackSerial, replica: Replica) {
         let Some(tab) = &mut self.tabs[index as usize] else { return };
-        self.changed_packs.push(serial);
+        self.changed_packs.insert(serial);
         if replica == Replica::Whole && tab.packs.insert(serial) {
             self.packs.add_holder(serial, index);
-        } else if replica != Replica::Whole && tab.packs.remove(&serial) {
+        } else if replica != Replica::Whole && tab.packs.remove(serial) {
             self.packs.remove_holder(serial, index);
         }
         let (reason, previous) = match replica {
@@ -453,6 +505,10 @@ impl Directory {
         if self.relies_on_returns && record.has_returned && !self.indices.contains_key(&peer) {
             serials.iter().for_each(|serial| self.packs.add_offline_replica(*serial, -1));
         }
+        // An archive lists its packs after each registration.
+        if record.is_archive {
+            self.remove_tab(peer);
+        }
         let index = *self.indices.entry(peer).or_insert_with(|| {
             self.free_indices.pop().unwrap_or_else(|| {
                 self.tabs.push(None);
@@ -464,15 +520,15 @@ impl Directory {
         self.remove_excluded_replicas(index);
         self.detached.remove(&peer);
         self.packs.prefetch(serials);
-        let packs: FxHashSet<_> = serials.iter().copied().collect();
+        let packs: SerialSet = serials.iter().copied().collect();
         let Some(tab) = &mut self.tabs[index as usize] else { return };
-        for &serial in tab.packs.difference(&packs) {
+        for serial in tab.packs.iter().filter(|serial| !packs.contains(serial)) {
             self.packs.remove_holder(serial, index);
-            self.changed_packs.push(serial);
+            self.changed_packs.insert(serial);
         }
-        for &serial in packs.difference(&tab.packs) {
+        for serial in packs.iter().filter(|serial| !tab.packs.contains(serial)) {
             self.packs.add_holder(serial, index);
-            self.changed_packs.push(serial);
+            self.changed_packs.insert(serial);
         }
         (tab.packs, tab.detached_at) = (packs, None);
     }
@@ -480,7 +536,7 @@ impl Directory {
     fn set_record(&mut self, now: Timestamp, index: TabIndex, record: &TabRecord) {
         let tab = self.tabs[index as usize].get_or_insert_with(|| TabEntry {
             record: *record,
-            packs: FxHashSet::default(),
+            packs: SerialSet::default(),
             excluded_packs: FxHashMap::default(),
             spare_count: 0,
             arrived_at: now,
@@ -492,8 +548,8 @@ impl Directory {
             (true, true) => Contribution::Archive { is_store_redundant: record.is_store_redundant },
             (true, false) => Contribution::Replica { domain: record.domain },
         };
-        if self.packs.set_contribution(index, contribution, &tab.packs) {
-            self.changed_packs.extend(&tab.packs);
+        if self.packs.set_contribution(index, contribution) {
+            self.changed_tabs.push((index, None));
             let extra = tab.excluded_packs.iter().filter(|(_, reason)| reason.is_extra());
             self.changed_packs.extend(extra.map(|(serial, _)| *serial));
         }
@@ -503,22 +559,20 @@ impl Directory {
         let Some(index) = self.indices.remove(&peer) else { return };
         if let Some(tab) = self.tabs[index as usize].as_ref().filter(|_| self.relies_on_returns)
             && tab.record.is_trusted
+            && !tab.record.is_archive
         {
-            let serials = tab.packs.iter().chain(tab.excluded_packs.keys());
-            for &serial in serials.filter(|serial| tab.is_serving(**serial)) {
+            let serials = tab.packs.iter().chain(tab.excluded_packs.keys().copied());
+            for serial in serials.filter(|serial| tab.is_serving(*serial)) {
                 self.packs.add_offline_replica(serial, 1);
             }
         }
         self.remove_excluded_replicas(index);
         let Some(tab) = self.tabs[index as usize].take() else { return };
-        self.free_indices.push(index);
         self.archives.remove(&peer);
         self.detached.remove(&peer);
-        self.packs.prefetch(&tab.packs);
-        for &serial in &tab.packs {
-            self.packs.remove_holder(serial, index);
-        }
-        self.changed_packs.extend(&tab.packs);
+        self.packs.set_contribution(index, Contribution::Departed);
+        self.changed_tabs.push((index, Some(tab.packs)));
+        self.departed_indices.push(index);
     }
 }
 
@@ -551,6 +605,7 @@ pub fn create_source(record: &TabRecord) -> Source {
 mod tests {
     use blindcast_protocol::mesh::Risk;
     use blindcast_router_membership::ReplicationMode;
+    use rand::RngExt;
 
     use super::*;
 
@@ -635,6 +690,81 @@ mod tests {
                     }
                 }
             }
+        }
+    }
+
+    /// Takes changed packs until `budget` is spent, and returns their number.
+    fn take_changes(directory: &mut Directory, mut budget: usize) -> usize {
+        let mut count = 0;
+        while let Some(mask) = directory.take_changed_packs(&mut budget) {
+            count += mask.list_serials().count();
+            budget = budget.saturating_sub(mask.list_serials().count());
+        }
+        count
+    }
+
+    #[test]
+    fn lookups_are_exact_while_changes_of_nodes_reach_the_totals_in_slices() {
+        let (mut directory, mut random) = (Directory::default(), StdRng::seed_from_u64(1));
+        let serials = Vec::from_iter((0..300).map(PackSerial));
+        serials.iter().for_each(|serial| directory.set_pack_state(*serial, PackState::Saved));
+        let mut nodes: [Option<(TabRecord, Vec<PackSerial>)>; 8] = Default::default();
+        for round in 1..=1000 {
+            let number = random.random_range(0..8);
+            let mut record = create_record(number, number.into(), 10, number < 2);
+            record.is_responsive = random.random_bool(0.7);
+            let node = &mut nodes[usize::from(number)];
+            match (random.random_range(0..3), &mut *node) {
+                (0, Some(_)) => {
+                    *node = None;
+                    directory.remove_tab(record.address.id);
+                }
+                (1, Some((known, _))) => {
+                    *known = record;
+                    let update = DirectoryUpdate::SetRecord(Box::new(record));
+                    directory.apply_update(Timestamp(0), RouterId(0), &update);
+                }
+                _ => {
+                    let packs = serials.iter().copied().filter(|_| random.random_bool(0.8));
+                    let (_, packs) = node.insert((record, packs.collect()));
+                    directory.register_tab(Timestamp(0), &record, packs);
+                }
+            }
+            assert!(take_changes(&mut directory, 100) < 100 + 64);
+            let mut counts = [0; 5];
+            for serial in &serials {
+                let holders =
+                    nodes.iter().flatten().filter(|(_, packs)| packs.binary_search(serial).is_ok());
+                let holders = Vec::from_iter(holders.map(|(record, _)| record));
+                let mut listed = Vec::from_iter(directory.list_holders(*serial));
+                listed.sort_by_key(|record| record.address.id);
+                assert_eq!(listed, holders);
+                let replica_count = holders.iter().filter(|record| record.is_counted()).count();
+                assert_eq!(directory.get_pack(*serial).get_replica_count(), replica_count);
+                counts[replica_count.min(4)] += 1;
+            }
+            if round % 10 == 0 {
+                take_changes(&mut directory, usize::MAX);
+                let totals = directory.get_packs().get_totals(PackState::Saved);
+                assert_eq!(totals.counts_by_replica_count, counts);
+            }
+        }
+        assert!(directory.tabs.len() < 20, "the indices of departed tabs are reused");
+    }
+
+    #[test]
+    fn restarts_of_an_archive_are_not_offline_replicas() {
+        let mut directory = Directory { relies_on_returns: true, ..Directory::default() };
+        let serial = PackSerial(0);
+        directory.set_pack_state(serial, PackState::Saved);
+        directory.update_return_ratio(1, 1);
+        for (is_archive, expected_count) in [(true, 3), (false, 2)] {
+            for number in 0..2 {
+                let record = create_record(number, 0, 10, is_archive);
+                directory.register_tab(Timestamp(0), &record, &[serial]);
+                directory.remove_tab(record.address.id);
+            }
+            assert_eq!(directory.get_target_count(serial), expected_count);
         }
     }
 

@@ -11,6 +11,7 @@ mod popularity;
 mod replication;
 mod risk;
 mod scope;
+mod serial_set;
 mod source_directory;
 mod statistics;
 mod synchronization;
@@ -27,6 +28,7 @@ pub use risk::{
     SINGLE_DISK_RISK, UPLOAD_RISK,
 };
 pub use scope::{SCAN_INTERVAL, Scope, TabSession};
+pub use serial_set::SerialSet;
 pub use source_directory::SourceDirectory;
 pub use statistics::{
     ArchivePacks, CapacityStatistics, HealthStatistics, RepairStatistics, TabCounts,

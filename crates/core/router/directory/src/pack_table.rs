@@ -1,9 +1,13 @@
 //! Dense table from pack serial to holders, with a histogram of replica counts.
+//!
+//! A change of a node concerns all of its packs, of which an archive has millions. The table
+//! therefore only records it. Lookups reflect it at once, and the totals once each pack has been
+//! passed to [`PackTable::refresh_entry`].
 
 use std::collections::BTreeMap;
 
 use blindcast_format::PackSerial;
-use blindcast_protocol::storage::REPLICA_COUNT;
+use blindcast_protocol::{mesh::SerialMask, storage::REPLICA_COUNT};
 use blindcast_router_membership::ReplicationMode;
 use rustc_hash::FxHashMap;
 
@@ -41,6 +45,8 @@ pub enum PackState {
 pub(crate) enum Contribution {
     #[default]
     None,
+    /// The tab's index is a holder only of entries that have not been refreshed.
+    Departed,
     Replica {
         domain: u32,
     },
@@ -99,6 +105,8 @@ pub struct PackTable {
     overflow: BTreeMap<PackSerial, Vec<TabIndex>>,
     /// By tab index.
     contributions: Vec<Contribution>,
+    /// The `health` of an entry may predate a change of `contributions` or `are_returns_expected`.
+    pub(crate) has_stale_entries: bool,
     /// By pack state.
     totals: [PackTotals; 4],
 }
@@ -170,6 +178,14 @@ impl PackTotals {
 
 impl PackTable {
     pub fn get(&self, serial: PackSerial) -> PackEntry {
+        let mut entry = self.get_stored(serial);
+        if self.has_stale_entries {
+            entry.health = self.derive_health(serial, &entry);
+        }
+        entry
+    }
+
+    fn get_stored(&self, serial: PackSerial) -> PackEntry {
         let (page, offset) = split_serial(serial);
         self.page_indices.get(&page).map(|index| self.pages[*index][offset]).unwrap_or_default()
     }
@@ -177,12 +193,20 @@ impl PackTable {
     /// Loads the entries into the processor's cache. Here the loads overlap, and in an update each
     /// waits for the one before.
     pub(crate) fn prefetch<'a>(&self, serials: impl IntoIterator<Item = &'a PackSerial>) {
-        let counts = serials.into_iter().map(|serial| self.get(*serial).inline_count);
+        let counts = serials.into_iter().map(|serial| self.get_stored(*serial).inline_count);
         std::hint::black_box(counts.fold(0, u8::wrapping_add));
     }
 
-    pub fn list_holders(&self, serial: PackSerial) -> impl Iterator<Item = TabIndex> + '_ {
-        let entry = self.get(serial);
+    /// The result may include departed tabs.
+    pub(crate) fn list_holders(&self, serial: PackSerial) -> impl Iterator<Item = TabIndex> + '_ {
+        self.list_entry_holders(serial, self.get_stored(serial))
+    }
+
+    fn list_entry_holders(
+        &self,
+        serial: PackSerial,
+        entry: PackEntry,
+    ) -> impl Iterator<Item = TabIndex> {
         let inline_count = usize::from(entry.inline_count);
         let overflow = (inline_count == INLINE_HOLDER_COUNT).then(|| self.overflow.get(&serial));
         let overflow = overflow.flatten().into_iter().flatten().copied();
@@ -196,17 +220,25 @@ impl PackTable {
         self.list_holders(serial).map(|tab| self.contributions[tab as usize])
     }
 
-    /// Returns the packs that are not absent, in the same order on every call.
+    /// Returns the packs that are not absent, in the same order on every call. Like the totals, this
+    /// and the following lists may lag behind [`Self::get`].
     pub fn list_live(&self) -> impl Iterator<Item = (PackSerial, &PackEntry)> {
         self.list_pages().flat_map(|page| self.list_page(page))
     }
 
-    pub fn list_pages(&self) -> impl Iterator<Item = u64> {
+    fn list_pages(&self) -> impl Iterator<Item = u64> {
         self.page_indices.keys().copied()
     }
 
+    /// Returns the serials of all pages.
+    pub fn list_masks(&self) -> impl Iterator<Item = SerialMask> {
+        let count = PAGE_LENGTH as u64 / SerialMask::LENGTH;
+        let indices = self.list_pages().flat_map(move |page| page * count..(page + 1) * count);
+        indices.map(|index| SerialMask { index, bits: u64::MAX })
+    }
+
     /// Returns the part of [`Self::list_live`] in one of [`Self::list_pages`].
-    pub fn list_page(&self, page: u64) -> impl Iterator<Item = (PackSerial, &PackEntry)> {
+    fn list_page(&self, page: u64) -> impl Iterator<Item = (PackSerial, &PackEntry)> {
         let entries = self.page_indices.get(&page).map_or(&[][..], |index| &self.pages[*index]);
         let serials = (page * PAGE_LENGTH as u64..).map(PackSerial);
         serials.zip(entries).filter(|(_, entry)| entry.state != PackState::Absent)
@@ -266,12 +298,9 @@ impl PackTable {
         self.are_returns_expected
     }
 
-    /// Visits every pack.
+    /// The caller must refresh every entry.
     pub(crate) fn set_returns_expected(&mut self, is_expected: bool) {
-        self.are_returns_expected = is_expected;
-        for serial in Vec::from_iter(self.list_live().map(|(serial, _)| serial)) {
-            self.modify_entry(serial, |_| ());
-        }
+        (self.are_returns_expected, self.has_stale_entries) = (is_expected, true);
     }
 
     pub(crate) fn clear_states(&mut self) {
@@ -279,26 +308,38 @@ impl PackTable {
         self.totals = Default::default();
     }
 
-    /// Returns whether the contribution of `tab`, which holds `serials`, changed.
-    pub(crate) fn set_contribution<'a>(
-        &mut self,
-        tab: TabIndex,
-        contribution: Contribution,
-        serials: impl IntoIterator<Item = &'a PackSerial> + Clone,
-    ) -> bool {
+    /// Returns whether the contribution changed. The caller must then refresh the entries of `tab`.
+    pub(crate) fn set_contribution(&mut self, tab: TabIndex, contribution: Contribution) -> bool {
         let length = self.contributions.len().max(tab as usize + 1);
         self.contributions.resize(length, Contribution::None);
         let previous = std::mem::replace(&mut self.contributions[tab as usize], contribution);
-        if previous != contribution {
-            self.prefetch(serials.clone());
-            serials.into_iter().for_each(|serial| self.modify_entry(*serial, |_| ()));
-        }
+        self.has_stale_entries |= previous != contribution;
         previous != contribution
+    }
+
+    /// Removes the pack's departed holders, and updates the totals.
+    pub(crate) fn refresh_entry(&mut self, serial: PackSerial) {
+        if !self.has_stale_entries {
+            return;
+        }
+        let find_departed = |table: &Self| {
+            let mut holders = table.list_holders(serial);
+            holders.find(|tab| table.contributions[*tab as usize] == Contribution::Departed)
+        };
+        while let Some(tab) = find_departed(self) {
+            self.remove_holder(serial, tab);
+        }
+        let entry = self.get_stored(serial);
+        // `modify_entry` would allocate a page for a serial that has none.
+        if entry.health != self.derive_health(serial, &entry) {
+            self.modify_entry(serial, |_| ());
+        }
     }
 
     /// The contribution of `tab` must have been set.
     pub(crate) fn add_holder(&mut self, serial: PackSerial, tab: TabIndex) {
-        if usize::from(self.get(serial).inline_count) == INLINE_HOLDER_COUNT {
+        self.refresh_entry(serial);
+        if usize::from(self.get_stored(serial).inline_count) == INLINE_HOLDER_COUNT {
             self.overflow.entry(serial).or_default().push(tab);
         }
         self.modify_entry(serial, |entry| {
@@ -312,7 +353,7 @@ impl PackTable {
     /// `tab` must be a holder.
     pub(crate) fn remove_holder(&mut self, serial: PackSerial, tab: TabIndex) {
         // The last holder takes the position of the removed one.
-        let is_full = usize::from(self.get(serial).inline_count) == INLINE_HOLDER_COUNT;
+        let is_full = usize::from(self.get_stored(serial).inline_count) == INLINE_HOLDER_COUNT;
         let last_overflow = is_full.then(|| self.pop_overflow(serial, tab)).flatten();
         self.modify_entry(serial, |entry| {
             let holders = &mut entry.holders[..usize::from(entry.inline_count)];
@@ -346,10 +387,16 @@ impl PackTable {
         let entry = &mut self.pages[index][offset];
         self.totals[entry.state as usize].add_pack(entry.health, entry.length, -1);
         let result = change(entry);
-        let inline = &entry.holders[..usize::from(entry.inline_count)];
-        let overflow = (inline.len() == INLINE_HOLDER_COUNT).then(|| self.overflow.get(&serial));
-        let holders = inline.iter().chain(overflow.flatten().into_iter().flatten());
-        let health = compute_health(holders.map(|tab| self.contributions[*tab as usize]));
+        let mut entry = *entry;
+        entry.health = self.derive_health(serial, &entry);
+        self.pages[index][offset] = entry;
+        self.totals[entry.state as usize].add_pack(entry.health, entry.length, 1);
+        result
+    }
+
+    fn derive_health(&self, serial: PackSerial, entry: &PackEntry) -> PackHealth {
+        let holders = self.list_entry_holders(serial, *entry);
+        let health = compute_health(holders.map(|tab| self.contributions[tab as usize]));
         let has_weak_backup = health.archive_count > 0 || entry.offline_count >= MIN_OFFLINE_COUNT;
         let required_count = match self.mode {
             ReplicationMode::Full => REPLICA_COUNT,
@@ -359,10 +406,7 @@ impl PackTable {
             }
             _ => REPLICA_COUNT,
         };
-        entry.health =
-            PackHealth { waived_count: (REPLICA_COUNT - required_count) as u8, ..health };
-        self.totals[entry.state as usize].add_pack(entry.health, entry.length, 1);
-        result
+        PackHealth { waived_count: (REPLICA_COUNT - required_count) as u8, ..health }
     }
 }
 
@@ -371,7 +415,7 @@ fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
     let (mut health, mut domains) = (PackHealth::default(), [0; REPLICA_COUNT]);
     for contribution in holders {
         match contribution {
-            Contribution::None => {}
+            Contribution::None | Contribution::Departed => {}
             Contribution::Archive { is_store_redundant } => {
                 health.is_backed |= is_store_redundant || health.archive_count > 0;
                 health.archive_count = health.archive_count.saturating_add(1);
@@ -409,7 +453,7 @@ mod tests {
         let mut random = StdRng::seed_from_u64(1);
         serials.iter().for_each(|serial| table.set_state(*serial, PackState::Saved));
         let mut contributions = [Contribution::None; 9];
-        table.set_contribution(8, Contribution::None, []);
+        table.set_contribution(8, Contribution::None);
         for _ in 0..20_000 {
             let (index, tab) = (random.random_range(0..4), random.random_range(0..9));
             let serial = serials[index];
@@ -418,7 +462,7 @@ mod tests {
                 1 => Contribution::Archive { is_store_redundant: false },
                 domain => Contribution::Replica { domain },
             };
-            table.set_contribution(tab, contributions[tab as usize], &serials);
+            table.set_contribution(tab, contributions[tab as usize]);
             if model[index].insert(tab) {
                 table.add_holder(serial, tab);
             } else {
@@ -444,6 +488,7 @@ mod tests {
                 health.waived_count = health.is_backed.into();
                 assert_eq!(table.get(*serial).health, health);
                 expected.add_pack(health, 0, 1);
+                table.refresh_entry(*serial);
             }
             assert_eq!(table.get_totals(PackState::Saved), expected);
         }

@@ -1,6 +1,7 @@
 //! The ordered stream from this router to each other one: directory updates, load and requests.
 //!
-//! A stream lasts as long as its connection, and starts with a snapshot of this gateway's tabs.
+//! A stream lasts as long as its connection, and starts with a snapshot of this gateway's tabs. That
+//! is sent in slices, between which the current updates continue: each tab's part replaces its entry.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,17 +9,20 @@ use std::{
     time::Duration,
 };
 
+use blindcast_format::PeerId;
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     mesh::{Batch, DirectoryUpdate, GatewayLoad, MeshMessage, RouterRequest},
 };
 use blindcast_router_membership::Network;
 
+use crate::Directory;
+
 /// Minimum time between flushes, per stream, which keeps the message rate independent of their number.
 const FLUSH_INTERVAL_PER_STREAM: Duration = Duration::from_millis(3);
 
 /// Serials and updates per batch, beyond which a batch is split. One update may exceed it.
-const MAX_BATCH_WEIGHT: usize = 16_384;
+const MAX_BATCH_WEIGHT: usize = 8192;
 
 /// Requests per batch.
 const MAX_BATCH_REQUEST_COUNT: usize = 2048;
@@ -27,7 +31,10 @@ const MAX_BATCH_REQUEST_COUNT: usize = 2048;
 struct Stream {
     sent_count: u64,
     received_count: u64,
+    /// They wait for the end of the snapshot.
     requests: VecDeque<RouterRequest>,
+    /// The tabs that the snapshot still lacks; `None` once it is complete.
+    unsent_tabs: Option<Vec<PeerId>>,
     /// The other router's load; `None` until its snapshot is complete.
     load: Option<GatewayLoad>,
     /// The times of the latest barrier that was sent, and of the latest that was answered.
@@ -116,28 +123,58 @@ impl Replication {
         !self.local_requests.is_empty()
     }
 
+    /// Starts a snapshot, which [`Self::continue_snapshot`] completes with `tabs`.
     pub fn open_stream(
         &mut self,
         now: Timestamp,
         network: &mut Network,
+        directory: &Directory,
         router: RouterId,
-        snapshot: Vec<DirectoryUpdate>,
+        tabs: Vec<PeerId>,
     ) {
         // The snapshot already reflects the pending updates.
         self.flush(now, network);
-        let mut stream = Stream::default();
-        let mut parts = split_updates(snapshot).into_iter().peekable();
-        while let Some(updates) = parts.next() {
-            stream.send_batch(
-                network,
-                router,
-                updates,
-                self.own_load,
-                parts.peek().is_none(),
-                false,
-            );
+        let mut stream = Stream { unsent_tabs: Some(tabs), ..Stream::default() };
+        for updates in split_updates(directory.start_snapshot(self.own_id)) {
+            stream.send_batch(network, router, updates, self.own_load, false, false);
         }
         self.streams.insert(router, stream);
+    }
+
+    pub fn has_unsent_snapshot(&self) -> bool {
+        self.streams.values().any(|stream| stream.unsent_tabs.is_some())
+    }
+
+    /// Sends further tabs of one snapshot, and charges their replicas to `budget`.
+    pub fn continue_snapshot(
+        &mut self,
+        now: Timestamp,
+        network: &mut Network,
+        directory: &Directory,
+        budget: &mut usize,
+    ) {
+        self.flush(now, network);
+        let mut streams = self.streams.iter_mut();
+        let Some((&router, stream)) = streams.find(|(_, stream)| stream.unsent_tabs.is_some())
+        else {
+            return;
+        };
+        let mut updates = Vec::new();
+        while *budget > 0
+            && let Some(tab) = stream.unsent_tabs.as_mut().and_then(Vec::pop)
+        {
+            let part = directory.create_tab_snapshot(self.own_id, tab);
+            *budget = budget.saturating_sub(part.iter().map(compute_weight).sum());
+            updates.extend(part);
+        }
+        let is_complete = stream.unsent_tabs.take_if(|tabs| tabs.is_empty()).is_some();
+        updates.extend(directory.finish_snapshot().take_while(|_| is_complete));
+        let mut parts = split_updates(updates).into_iter().peekable();
+        while let Some(updates) = parts.next() {
+            let is_last = is_complete && parts.peek().is_none();
+            stream.send_batch(network, router, updates, self.own_load, is_last, false);
+        }
+        self.has_pending |= !stream.requests.is_empty();
     }
 
     pub fn close_stream(&mut self, router: RouterId) {
@@ -164,11 +201,19 @@ impl Replication {
         let is_broadcast = std::mem::take(&mut self.is_load_changed) || !self.updates.is_empty();
         let parts = split_updates(std::mem::take(&mut self.updates));
         for (&router, stream) in &mut self.streams {
+            let is_complete = stream.unsent_tabs.is_none();
             for (index, updates) in parts.iter().enumerate().filter(|_| is_broadcast) {
-                let is_last = index + 1 == parts.len();
-                stream.send_batch(network, router, updates.clone(), self.own_load, true, is_last);
+                let is_last = is_complete && index + 1 == parts.len();
+                stream.send_batch(
+                    network,
+                    router,
+                    updates.clone(),
+                    self.own_load,
+                    is_complete,
+                    is_last,
+                );
             }
-            while !stream.requests.is_empty() {
+            while is_complete && !stream.requests.is_empty() {
                 stream.send_batch(network, router, Arc::default(), self.own_load, true, true);
             }
         }
@@ -198,6 +243,15 @@ impl Stream {
     }
 }
 
+/// Returns the time that `update` takes, in units of one replica of a registration.
+fn compute_weight(update: &DirectoryUpdate) -> usize {
+    match update {
+        DirectoryUpdate::Register { serials, .. } => serials.len() + 16,
+        DirectoryUpdate::AddMany { .. } => 32,
+        _ => 4,
+    }
+}
+
 /// Returns at least one part, which may be empty.
 fn split_updates(updates: Vec<DirectoryUpdate>) -> Vec<Arc<[DirectoryUpdate]>> {
     let (mut parts, mut part, mut weight) = (Vec::new(), Vec::new(), 0);
@@ -206,10 +260,7 @@ fn split_updates(updates: Vec<DirectoryUpdate>) -> Vec<Arc<[DirectoryUpdate]>> {
             parts.push(std::mem::take(&mut part).into());
             weight = 0;
         }
-        weight += match &update {
-            DirectoryUpdate::Register { serials, .. } => serials.len() + 16,
-            _ => 4,
-        };
+        weight += compute_weight(&update);
         part.push(update);
     }
     parts.push(part.into());

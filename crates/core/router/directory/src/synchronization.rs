@@ -166,6 +166,7 @@ fn may_miss_inventories(scope: &Scope) -> bool {
     scope.catalog.get_totals().pack_count > 0
         && (scope.network.suspensions.is_recovering(scope.now)
             || scope.network.suspensions.is_overloaded(scope.now)
+            || scope.directory.has_changes()
             || scope.directory.get_tab_count() == 0)
 }
 

@@ -190,6 +190,8 @@ fn find_candidate(
         ));
     }
     let value = match (replica_count, entry.health.archive_count) {
+        // The sample may predate a departure.
+        (0, _) => return None,
         // The uploader would have to send the pack again.
         (1, 0) if is_unsaved => UPLOAD_RISK,
         // Less than a saved pack's third replica, and too much to give way to another upload.

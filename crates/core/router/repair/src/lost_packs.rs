@@ -1,9 +1,7 @@
 //! The saved packs that no node has and parity cannot restore. Repair needs no space for them.
 
-use std::collections::BTreeSet;
-
 use blindcast_format::{PackRef, PackSerial};
-use blindcast_router_directory::{Directory, PackState, Scope};
+use blindcast_router_directory::{Directory, PackState, Scope, SerialSet};
 use rustc_hash::FxHashMap;
 
 use crate::{coordinator::MAX_STRIPE_LOOKUP_COUNT, sources::list_determined};
@@ -13,16 +11,20 @@ pub(crate) struct LostPacks {
     lengths: FxHashMap<PackSerial, u32>,
     byte_count: u64,
     /// Packs whose stripes must be examined.
-    changed_serials: BTreeSet<PackSerial>,
+    changed_serials: SerialSet,
 }
 
 impl LostPacks {
     pub(crate) fn new(directory: &Directory) -> Self {
-        let packs = directory.get_packs().list_live();
+        let saved = directory.get_packs().get_totals(PackState::Saved);
+        let has_absent_pack = saved.counts_by_replica_count[0] > saved.archived_counts[0];
+        let packs = directory.get_packs().list_live().take_while(|_| has_absent_pack);
         let serials = packs
             .filter(|(_, entry)| (entry.health.replica_count, entry.health.archive_count) == (0, 0))
             .map(|(serial, _)| serial);
-        Self { changed_serials: serials.collect(), ..Self::default() }
+        let mut packs = Self::default();
+        packs.changed_serials.extend(serials);
+        packs
     }
 
     pub(crate) fn get_byte_count(&self) -> u64 {
@@ -38,7 +40,8 @@ impl LostPacks {
     pub(crate) fn examine_stripes(&mut self, scope: &Scope) {
         let directory = &*scope.directory;
         for _ in 0..MAX_STRIPE_LOOKUP_COUNT {
-            let Some(serial) = self.changed_serials.pop_first() else { return };
+            let Some(serial) = self.changed_serials.find_nth(0) else { return };
+            self.changed_serials.remove(serial);
             let is_target = |row| is_absent(directory, row);
             let (packs, recoverable): (Vec<PackRef>, _) = match scope.catalog.get_stripe(serial) {
                 Some(stripe) => (
@@ -48,7 +51,7 @@ impl LostPacks {
                 None => (Vec::from_iter(scope.catalog.get_pack(serial).to_pack_ref()), Vec::new()),
             };
             for PackRef { serial, length, .. } in packs {
-                self.changed_serials.remove(&serial);
+                self.changed_serials.remove(serial);
                 self.remove_pack(serial);
                 if is_target(serial) && !recoverable.contains(&serial) {
                     self.lengths.insert(serial, length);

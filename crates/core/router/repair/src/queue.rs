@@ -97,21 +97,40 @@ impl Task {
     }
 }
 
+/// Tasks that wake per tick for one kind of transfer. All of a departed archive's are free.
+const MAX_WAKE_COUNT: usize = 512;
+
+/// A single table of a million tasks would stall the router for a second when it grows.
+const SHARD_COUNT: u64 = 509;
+
 #[derive(Default)]
 pub(crate) struct TaskQueue {
-    tasks: FxHashMap<TaskId, Task>,
+    /// By serial modulo `SHARD_COUNT`.
+    shards: FxHashMap<u64, FxHashMap<TaskId, Task>>,
     ready: BTreeSet<(Rank, TaskId)>,
     timers: BTreeSet<(Timestamp, TaskId)>,
     blocked: FxHashMap<TransferKey, BTreeSet<(Rank, TaskId)>>,
+    /// Insertions and removals since the owner reset it.
+    pub(crate) update_count: usize,
 }
 
 impl TaskQueue {
-    pub(crate) fn list_tasks(&self) -> impl ExactSizeIterator<Item = (TaskId, &Task)> {
-        self.tasks.iter().map(|(id, task)| (*id, task))
+    pub(crate) fn count_tasks(&self) -> usize {
+        self.shards.values().map(FxHashMap::len).sum()
+    }
+
+    pub(crate) fn list_tasks(&self) -> impl Iterator<Item = (TaskId, &Task)> {
+        self.shards.values().flatten().map(|(id, task)| (*id, task))
     }
 
     pub(crate) fn get_task(&self, id: TaskId) -> Option<&Task> {
-        self.tasks.get(&id)
+        self.shards.get(&(id.serial.0 % SHARD_COUNT))?.get(&id)
+    }
+
+    /// Frees the memory of the shards that have shrunk.
+    pub(crate) fn shrink_shards(&mut self) {
+        let is_sparse = |shard: &&mut FxHashMap<_, _>| shard.capacity() > 64 + 8 * shard.len();
+        self.shards.values_mut().filter(is_sparse).take(8).for_each(FxHashMap::shrink_to_fit);
     }
 
     /// `id` must not be in the queue.
@@ -125,11 +144,13 @@ impl TaskQueue {
                 }
             }
         }
-        self.tasks.insert(id, task);
+        self.update_count += 1;
+        self.shards.entry(id.serial.0 % SHARD_COUNT).or_default().insert(id, task);
     }
 
     pub(crate) fn remove_task(&mut self, id: TaskId) -> Option<Task> {
-        let task = self.tasks.remove(&id)?;
+        let task = self.shards.get_mut(&(id.serial.0 % SHARD_COUNT))?.remove(&id)?;
+        self.update_count += 1;
         match &task.wait {
             Wait::Ready => _ = self.ready.remove(&(task.get_ready_rank(), id)),
             Wait::Until(time) => _ = self.timers.remove(&(*time, id)),
@@ -154,8 +175,10 @@ impl TaskQueue {
     pub(crate) fn wake_tasks(&mut self, now: Timestamp, count_free: impl Fn(TransferKey) -> usize) {
         self.blocked.retain(|_, tasks| !tasks.is_empty());
         let due = self.timers.iter().take_while(|(time, _)| *time <= now).map(|(_, id)| *id);
-        let unblocked =
-            self.blocked.iter().flat_map(|(key, tasks)| tasks.iter().take(count_free(*key)));
+        let unblocked = self
+            .blocked
+            .iter()
+            .flat_map(|(key, tasks)| tasks.iter().take(count_free(*key).min(MAX_WAKE_COUNT)));
         for id in due.chain(unblocked.map(|(_, id)| *id)).collect::<Vec<_>>() {
             if let Some(task) = self.remove_task(id) {
                 self.insert_task(id, Task { wait: Wait::Ready, ..task });

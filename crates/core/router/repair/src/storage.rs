@@ -1,13 +1,14 @@
 //! Dispatches inputs to the coordinator, the gateway and the audits.
 
-use std::task::Poll;
+use std::{task::Poll, time::Duration};
 
 use blindcast_catalog::{CatalogView, Change, PackStatus};
 use blindcast_format::{PackRef, PackSerial, PeerId, PublicKey};
 use blindcast_protocol::{
     ConnectionId, PeerAddress, RouterId, Timestamp,
     mesh::{
-        Batch, DirectoryUpdate, Exclusion, GatewayLoad, GatewayRequest, RouterRequest, TabRecord,
+        Batch, DirectoryUpdate, Exclusion, GatewayLoad, GatewayRequest, RouterRequest, SerialMask,
+        TabRecord,
     },
     owner::{Holders, RequestError},
     signal::Source,
@@ -17,8 +18,8 @@ use blindcast_protocol::{
 use blindcast_router_audit::Deletions;
 use blindcast_router_directory::{
     ArchivePacks, CapacityStatistics, Directory, FAILOVER_GRACE_PERIOD, HealthStatistics,
-    PackEntry, PackHealth, PackState, Partitions, RepairStatistics, Replication, SCAN_INTERVAL,
-    Scope, SourceDirectory, Synchronization, TabCounts,
+    PackHealth, PackState, Partitions, RepairStatistics, Replication, SCAN_INTERVAL, Scope,
+    SourceDirectory, Synchronization, TabCounts,
 };
 use blindcast_router_membership::{Network, NetworkEvent, RouterConfig, Sender};
 use rand::{SeedableRng, rngs::StdRng};
@@ -34,6 +35,15 @@ use crate::{
 /// Sum of the holders' uplinks below which viewers also play from archives
 /// (journal/archive-tier.md).
 const MIN_PLAYBACK_KBIT_S: u64 = 24_000;
+
+/// The work of one step on changed packs and scans, in units of about
+/// 0.3 µs. A replica of a snapshot takes a quarter of a unit (journal/core-thread-slices.md).
+const SLICE_BUDGET: usize = 4096;
+
+/// Time from a step that has spent its budget until the work continues, on an idle and on a
+/// saturated core thread. Between the two it is `INPUT_DELAY_FACTOR` times the inputs' delay.
+const SLICE_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(100)];
+const INPUT_DELAY_FACTOR: u32 = 8;
 
 pub struct Environment<'a> {
     pub now: Timestamp,
@@ -69,6 +79,9 @@ pub struct Storage {
     evictor: Evictor,
     capacity: Capacity,
     next_scan: Timestamp,
+    next_slice: Timestamp,
+    /// The longest time for which an input has waited since `next_slice` was set.
+    input_delay: Duration,
 }
 
 impl Storage {
@@ -92,6 +105,8 @@ impl Storage {
             evictor: Evictor::default(),
             capacity: Capacity::default(),
             next_scan: now,
+            next_slice: now,
+            input_delay: Duration::ZERO,
         }
     }
 
@@ -156,27 +171,39 @@ impl Storage {
         }
     }
 
-    /// Visits every pack of the archive. Returns `None` unless it is online and has listed them.
+    /// Counts the archive's packs among `serials`. Returns `None` unless it is online and has listed its packs.
     /// Only the copies of `enrolled` archives count, because a retired one leaves the directory later.
-    pub fn count_archive_packs(&self, key: PublicKey, enrolled: &[PeerId]) -> Option<ArchivePacks> {
+    pub fn count_archive_packs(
+        &self,
+        key: PublicKey,
+        enrolled: &[PeerId],
+        serials: &[SerialMask],
+    ) -> Option<ArchivePacks> {
         let directory = &self.shared.directory;
         let node = directory.get_tab(key.to_peer_id())?;
-        let is_kept =
-            |entry: &PackEntry| matches!(entry.state, PackState::Saved | PackState::Retained);
-        let packs = node.packs.iter().map(|serial| directory.get_pack(*serial));
+        let is_kept = |serial: &PackSerial| {
+            matches!(directory.get_pack(*serial).state, PackState::Saved | PackState::Retained)
+        };
         let is_other_copy = |holder: &TabRecord| {
             holder.is_reliable()
                 && holder.address.id != node.record.address.id
                 && (!holder.is_archive || enrolled.contains(&holder.address.id))
         };
-        let sole_copies = (node.packs.iter().chain(node.excluded_packs.keys()))
-            .filter(|serial| !directory.list_holders(**serial).any(is_other_copy))
-            .map(|serial| directory.get_pack(*serial));
-        (node.record.is_responsive && node.record.receive_limit > 0).then(|| ArchivePacks {
-            key,
-            pack_count: packs.filter(is_kept).count() as u64,
-            sole_copy_count: sole_copies.filter(is_kept).count() as u64,
-        })
+        let mut counts = ArchivePacks { key, pack_count: 0, sole_copy_count: 0 };
+        for serial in serials.iter().flat_map(|mask| mask.list_serials()).filter(is_kept) {
+            let is_whole = node.packs.contains(&serial);
+            counts.pack_count += u64::from(is_whole);
+            counts.sole_copy_count += u64::from(
+                (is_whole || node.excluded_packs.contains_key(&serial))
+                    && !directory.list_holders(serial).any(is_other_copy),
+            );
+        }
+        (node.record.is_responsive && node.record.receive_limit > 0).then_some(counts)
+    }
+
+    /// Returns a superset of the serials of all packs.
+    pub fn list_serials(&self) -> Vec<SerialMask> {
+        self.shared.directory.get_packs().list_masks().collect()
     }
 
     pub fn get_health(&self) -> HealthStatistics {
@@ -379,10 +406,14 @@ impl Storage {
             NetworkEvent::MeshOpened { router } => {
                 // The router's snapshot attaches the tabs that it still has.
                 scope.directory.detach_gateway(scope.now, router);
-                let is_local = |peer| self.gateway.get_tabs().contains_key(&peer);
-                let snapshot =
-                    scope.directory.create_snapshot(scope.network.get_router_id(), is_local);
-                scope.replication.open_stream(scope.now, scope.network, router, snapshot);
+                let tabs = self.gateway.get_tabs().keys().copied().collect();
+                scope.replication.open_stream(
+                    scope.now,
+                    scope.network,
+                    scope.directory,
+                    router,
+                    tabs,
+                );
             }
             NetworkEvent::ConnectionClosed { sender: Sender::Router(router), .. } => {
                 scope.directory.detach_gateway(scope.now, router);
@@ -423,9 +454,7 @@ impl Storage {
                 scope.directory.load_pack_states(list_pack_states(scope.catalog));
                 load_leased_lengths(scope.directory, scope.catalog);
                 self.capacity.lost_packs = None;
-                self.coordinator.request_scan();
             }
-            Change::ArchivesChanged => self.coordinator.request_scan(),
             _ => {}
         }
         self.gateway.handle_catalog_change(scope, change);
@@ -455,9 +484,7 @@ impl Storage {
         if allows_repair && is_scan_due {
             let tab_count = scope.list_loads().map(|load| load.tab_count).sum();
             let returned_count = scope.list_loads().map(|load| load.returned_tab_count).sum();
-            if scope.directory.update_return_ratio(tab_count, returned_count) {
-                self.coordinator.request_scan();
-            }
+            scope.directory.update_return_ratio(tab_count, returned_count);
             let (coordinator, deletions) = (&mut self.coordinator, &mut self.deletions);
             let count = deletions.clean_up(scope, coordinator.list_cleanups(scope.directory));
             self.evictor.evict_replicas(scope, coordinator, &self.capacity, deletions, count);
@@ -473,32 +500,70 @@ impl Storage {
         self.deletions.handle_barrier(&mut self.shared.create_scope(environment), has_passed);
     }
 
+    /// Takes the time for which the latest input has waited for the core thread.
+    pub fn set_input_delay(&mut self, delay: Duration) {
+        self.input_delay = self.input_delay.max(delay);
+    }
+
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        self.shared.replication.poll_timeout()
+        let Shared { directory, replication, .. } = &self.shared;
+        let has_backlog = directory.has_changes()
+            || replication.has_unsent_snapshot()
+            || self.coordinator.is_scanning();
+        replication.poll_timeout().into_iter().chain(has_backlog.then_some(self.next_slice)).min()
     }
 
     /// Lets the roles react to each other's requests and to directory changes, then flushes if due.
+    /// What exceeds `SLICE_BUDGET` is left for later steps.
     pub fn process_pending(&mut self, environment: &mut Environment) {
-        let own_id = environment.network.get_router_id();
+        let (now, own_id) = (environment.now, environment.network.get_router_id());
+        let is_slice_due = now >= self.next_slice;
+        let [mut budget, mut snapshot_budget] =
+            [1, 4].map(|factor| factor * SLICE_BUDGET * usize::from(is_slice_due));
+        let Shared { directory, replication, .. } = &mut self.shared;
+        while snapshot_budget > 0 && replication.has_unsent_snapshot() {
+            replication.continue_snapshot(
+                now,
+                environment.network,
+                directory,
+                &mut snapshot_budget,
+            );
+        }
         loop {
             while let Some(request) = self.shared.replication.poll_local_request() {
                 self.handle_request(environment, own_id, request);
             }
-            let scope = &mut self.shared.create_scope(environment);
-            while let Some(serial) = scope.directory.changed_packs.pop() {
-                self.coordinator.evaluate_pack(scope, serial);
+            self.handle_changed_packs(environment, &mut budget);
+            if !self.shared.replication.has_local_request() {
+                break;
+            }
+        }
+        if is_slice_due && budget.min(snapshot_budget) == 0 {
+            let [min_interval, max_interval] = SLICE_INTERVALS;
+            let interval = std::mem::take(&mut self.input_delay).saturating_mul(INPUT_DELAY_FACTOR);
+            self.next_slice = now + interval.clamp(min_interval, max_interval);
+        }
+        let replication = &mut self.shared.replication;
+        if replication.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            replication.flush(now, environment.network);
+        }
+    }
+
+    fn handle_changed_packs(&mut self, environment: &mut Environment, budget: &mut usize) {
+        let scope = &mut self.shared.create_scope(environment);
+        while let Some(mask) = scope.directory.take_changed_packs(budget) {
+            for serial in mask.list_serials() {
+                if scope.directory.get_pack(serial).state == PackState::Absent {
+                    self.gateway.collect_replicas(scope, serial);
+                }
+                self.coordinator.evaluate_within(scope, serial, budget);
                 self.confirmations.handle_pack_changed(scope, serial);
                 if let Some(lost_packs) = &mut self.capacity.lost_packs {
                     lost_packs.handle_pack_changed(scope.directory, serial);
                 }
             }
-            if !scope.replication.has_local_request() {
-                if scope.replication.poll_timeout().is_some_and(|deadline| deadline <= scope.now) {
-                    scope.replication.flush(scope.now, scope.network);
-                }
-                return;
-            }
         }
+        self.coordinator.continue_scan(scope, budget);
     }
 
     fn handle_request(

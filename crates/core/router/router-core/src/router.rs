@@ -6,7 +6,7 @@ use blindcast_catalog::{CatalogView, Change, Outcome, Rejection};
 use blindcast_format::{MerkleRoot, PackSerial};
 use blindcast_protocol::{
     ConnectionId, Input, Message, Node, Output, Timestamp,
-    mesh::{CatalogProgress, MeshMessage},
+    mesh::{CatalogProgress, MeshMessage, SerialMask},
     session::AccessDenial,
     storage::StorageMessage,
     time::WallTime,
@@ -241,14 +241,19 @@ impl Router {
         self.shared.storage.poll_directory_barrier(now, &self.shared.network, time)
     }
 
-    /// Visits every pack of every online archive node.
-    pub fn list_archive_packs(&self) -> Vec<ArchivePacks> {
+    /// Returns a superset of the serials of all packs.
+    pub fn list_serials(&self) -> Vec<SerialMask> {
+        self.shared.storage.list_serials()
+    }
+
+    /// Counts the packs among `serials` for every online archive node.
+    pub fn list_archive_packs(&self, serials: &[SerialMask]) -> Vec<ArchivePacks> {
         let (archives, storage) = (self.shared.catalog.list_archives(), &self.shared.storage);
         let enrolled = archives.iter().filter(|(_, archive)| !archive.is_retired);
         let enrolled = Vec::from_iter(enrolled.map(|(key, _)| key.to_peer_id()));
         archives
             .iter()
-            .filter_map(|(key, _)| storage.count_archive_packs(*key, &enrolled))
+            .filter_map(|(key, _)| storage.count_archive_packs(*key, &enrolled, serials))
             .collect()
     }
 
@@ -419,6 +424,7 @@ impl Node for Router {
     }
 
     fn set_input_delay(&mut self, delay: Duration) {
+        self.shared.storage.set_input_delay(delay);
         self.delivery.set_input_delay(delay);
     }
 

@@ -122,8 +122,9 @@ fn archive_whose_reads_fail_still_has_the_only_copies() {
     cluster.close_tabs(&cluster.tabs.clone());
     cluster.world.set_reads_failing(archive, true);
     cluster.world.run_for(seconds(120));
-    let archives =
-        cluster.world.call_router(cluster.routers[0], |router, _| router.list_archive_packs());
+    let archives = cluster.world.call_router(cluster.routers[0], |router, _| {
+        router.list_archive_packs(&router.list_serials())
+    });
     let counts = archives.unwrap().into_iter().map(|packs| packs.sole_copy_count);
     assert_eq!(Vec::from_iter(counts), [22]);
 }

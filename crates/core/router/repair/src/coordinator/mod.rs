@@ -46,6 +46,9 @@ const MAX_FAILED_START_COUNT: u32 = 512;
 /// The same for infeasible tasks, whose stripes may be read from the catalog.
 pub(crate) const MAX_STRIPE_LOOKUP_COUNT: u32 = 32;
 
+/// The time to insert or remove a task, in units of that to skip another coordinator's pack.
+const QUEUE_UPDATE_COST: usize = 12;
+
 /// Failed attempts after which one tab decodes a stripe alone.
 const MAX_SHARED_FAILURE_COUNT: u8 = 2;
 
@@ -56,9 +59,13 @@ pub(crate) struct Coordinator {
     queue: TaskQueue,
     /// The archives that take copies.
     archives: Vec<PeerId>,
+    /// Those and the former ones, whose tasks remain until the next scan.
+    known_archives: Vec<PeerId>,
     decoding_queue: DecodingQueue,
     mean_pack_length: u32,
     scan: PackScan,
+    /// Repair has been allowed. Until then each pack lacks replicas while the inventories arrive.
+    has_started: bool,
     pub(crate) space: SpaceDemand,
     /// Packs that had a corrupt or excess replica when they last changed.
     cleanups: BTreeSet<PackSerial>,
@@ -77,7 +84,7 @@ impl Coordinator {
     }
 
     pub(crate) fn get_task_count(&self) -> u64 {
-        self.queue.list_tasks().len() as u64
+        self.queue.count_tasks() as u64
     }
 
     /// Has every pack of this coordinator evaluated again, once repair is allowed.
@@ -85,7 +92,8 @@ impl Coordinator {
         self.scan.is_requested = true;
     }
 
-    /// Forgets the tasks of other coordinators, and the attempts at gateways that `is_failed` accepts.
+    /// Forgets the attempts for other coordinators' packs, and those at gateways that `is_failed`
+    /// accepts. The next scan removes the other tasks of such packs.
     pub(crate) fn restart_tasks(
         &mut self,
         scope: &mut Scope,
@@ -93,15 +101,46 @@ impl Coordinator {
     ) {
         self.cleanups.retain(|serial| scope.partitions.is_own(*serial));
         let tasks = self.queue.list_tasks().filter(|(id, task)| {
-            !scope.partitions.is_own(id.serial)
-                || task.attempt.as_ref().is_some_and(|attempt| is_failed(attempt.gateway))
+            let is_ended = |gateway| !scope.partitions.is_own(id.serial) || is_failed(gateway);
+            task.attempt.as_ref().is_some_and(|attempt| is_ended(attempt.gateway))
         });
         for id in tasks.map(|(id, _)| id).collect::<Vec<_>>() {
-            if let Some(attempt) = self.queue.remove_task(id).and_then(|task| task.attempt) {
-                self.sources.replace_transfers(scope, &attempt.transfers, &[]);
-            }
+            self.forget_task(scope, id);
             self.evaluate_pack(scope, id.serial);
         }
+    }
+
+    /// The copy in progress continues, for whichever coordinator orders it next.
+    fn forget_task(&mut self, scope: &mut Scope, id: TaskId) {
+        if let Some(attempt) = self.queue.remove_task(id).and_then(|task| task.attempt) {
+            self.sources.replace_transfers(scope, &attempt.transfers, &[]);
+        }
+    }
+
+    pub(crate) fn is_scanning(&self) -> bool {
+        !self.scan.unevaluated.is_empty()
+    }
+
+    /// Evaluates further packs of the scan until `budget` is spent.
+    pub(crate) fn continue_scan(&mut self, scope: &mut Scope, budget: &mut usize) {
+        while *budget > 0
+            && let Some(mask) = self.scan.unevaluated.pop_last()
+        {
+            mask.list_serials().for_each(|serial| self.evaluate_within(scope, serial, budget));
+        }
+    }
+
+    /// Like [`Self::evaluate_pack`], but charges its time to `budget`.
+    pub(crate) fn evaluate_within(
+        &mut self,
+        scope: &mut Scope,
+        serial: PackSerial,
+        budget: &mut usize,
+    ) {
+        self.queue.update_count = 0;
+        self.evaluate_pack(scope, serial);
+        let own_cost = usize::from(scope.partitions.is_own(serial)) * (1 + self.archives.len());
+        *budget = budget.saturating_sub(1 + own_cost + QUEUE_UPDATE_COST * self.queue.update_count);
     }
 
     pub(crate) fn add_offer(
@@ -118,20 +157,16 @@ impl Coordinator {
 
     /// Creates, reorders or ends the tasks of a pack whose holders or offers changed.
     pub(crate) fn evaluate_pack(&mut self, scope: &mut Scope, serial: PackSerial) {
-        if !scope.partitions.is_own(serial) {
-            return;
-        }
-        if has_cleanup(scope.directory, serial) {
+        let is_own = scope.partitions.is_own(serial);
+        if is_own && has_cleanup(scope.directory, serial) {
             self.cleanups.insert(serial);
         }
-        if scope.directory.get_pack(serial).state == PackState::Retained {
+        if is_own && scope.directory.get_pack(serial).state == PackState::Retained {
             self.retained.insert(serial);
         }
-        for index in 0..=self.archives.len() {
-            self.evaluate_task(
-                scope,
-                TaskId { serial, archive: self.archives.get(index).copied() },
-            );
+        for index in 0..=self.known_archives.len() {
+            let id = TaskId { serial, archive: self.known_archives.get(index).copied() };
+            if is_own { self.evaluate_task(scope, id) } else { self.forget_task(scope, id) }
         }
     }
 
@@ -228,15 +263,15 @@ impl Coordinator {
         self.update_archives(scope);
         self.update_popularity(scope);
         if allows_repair {
-            for serial in self.scan.take_packs(scope, &self.archives, &self.queue) {
-                self.evaluate_pack(scope, serial);
-            }
+            self.scan.is_requested |= !std::mem::replace(&mut self.has_started, true);
+            self.scan.start_due_scan(scope.now, scope.directory);
         } else {
             self.space.requests.clear();
         }
         for serial in self.sources.handle_tick(scope.now, coordinator_count) {
             self.evaluate_pack(scope, serial);
         }
+        self.queue.shrink_shards();
         self.queue.wake_tasks(scope.now, |key| scope.directory.count_free_transfers(key));
         let mut previous = None;
         while let Some(first @ (rank, _)) = self.queue.find_ready(previous) {
@@ -270,8 +305,10 @@ impl Coordinator {
         let archives: Vec<_> = archives.map(|archive| archive.address.id).collect();
         if archives != self.archives {
             (self.archives, self.scan.is_requested) = (archives, true);
-            let ids = self.queue.list_tasks().map(|(id, _)| id);
-            let ended: Vec<_> = ids
+            self.known_archives.retain(|archive| !self.archives.contains(archive));
+            self.known_archives.extend(&self.archives);
+            let started = self.queue.list_tasks().filter(|(_, task)| task.attempt.is_some());
+            let ended: Vec<_> = (started.map(|(id, _)| id))
                 .filter(|id| id.archive.is_some_and(|archive| !self.archives.contains(&archive)))
                 .collect();
             ended.into_iter().for_each(|id| self.evaluate_task(scope, id));
@@ -288,7 +325,9 @@ impl Coordinator {
         {
             self.space.requests.remove(&serial);
         }
+        let is_due = self.has_started || entry.state != PackState::Saved || self.is_pinned(serial);
         let assessment = assess_task(directory, &self.sources, id)
+            .filter(|_| is_due)
             .filter(|_| is_task_possible(scope, &self.sources, &self.archives, id));
         let Some(assessment) = assessment else {
             return previous
@@ -314,6 +353,12 @@ impl Coordinator {
             && let Some((rank, id)) = self.queue.find_ready(previous)
             && rank.get_band() == band
         {
+            let has_destination = id.archive.is_none_or(|archive| self.archives.contains(&archive));
+            if !(has_destination && scope.partitions.is_own(id.serial)) {
+                self.forget_task(scope, id);
+                failed_count += 1;
+                continue;
+            }
             match self.try_start_task(scope, id) {
                 Ok(()) => {}
                 Err(Obstacle::Saturated) => return,

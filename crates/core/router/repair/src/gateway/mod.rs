@@ -232,22 +232,17 @@ impl Gateway {
     }
 
     pub(crate) fn handle_catalog_change(&mut self, scope: &mut Scope, change: &Change) {
-        match *change {
-            Change::PackRemoved(serial) => self.collect_replicas(scope, serial),
-            Change::Reset | Change::ArchivesChanged => {
-                for tab in self.tabs.values() {
-                    tab.inventory.collect_all_replicas(scope);
-                    if tab.record.is_archive {
-                        refuse_retired_archive(scope, tab.session.connection, tab.session.peer);
-                    }
-                }
+        if matches!(change, Change::Reset | Change::ArchivesChanged) {
+            // Removals may have gone unreported.
+            scope.directory.mark_all_packs();
+            for tab in self.tabs.values().filter(|tab| tab.record.is_archive) {
+                refuse_retired_archive(scope, tab.session.connection, tab.session.peer);
             }
-            _ => {}
         }
     }
 
-    /// Discards this gateway's replicas of a removed pack.
-    fn collect_replicas(&self, scope: &mut Scope, serial: PackSerial) {
+    /// Discards this gateway's replicas of the pack, if a current catalog has removed it.
+    pub(crate) fn collect_replicas(&self, scope: &mut Scope, serial: PackSerial) {
         let excluded = scope.directory.list_excluded(serial).map(|(holder, _)| holder);
         let holders = scope.directory.list_holders(serial).chain(excluded);
         for tab in Vec::from_iter(holders.filter_map(|holder| self.tabs.get(&holder.address.id))) {
@@ -258,7 +253,7 @@ impl Gateway {
     pub(crate) fn handle_tick(&mut self, scope: &mut Scope) {
         let is_current = scope.is_catalog_current();
         if !std::mem::replace(&mut self.was_catalog_current, is_current) && is_current {
-            self.tabs.values().for_each(|tab| tab.inventory.collect_all_replicas(scope));
+            scope.directory.mark_all_packs();
         }
         self.reconstructions.handle_tick(scope, &self.tabs);
         let (mut active_count, mut total_kbit_s) = (0, 0);

@@ -24,7 +24,7 @@ use blindcast_router_audit::{
     Auditor, Challenge, EvidenceRequests, Inventory, Measurement, PlacementKey, Purpose, Requester,
     Verdict, send_evidence,
 };
-use blindcast_router_directory::{PackState, Scope, TabSession, create_source};
+use blindcast_router_directory::{PackState, Scope, SerialSet, TabSession, create_source};
 use rustc_hash::FxHashMap;
 
 use super::{destination::MAX_RELAYED_COUNT, orders::Orders};
@@ -483,8 +483,8 @@ impl LocalTab {
             self.inventory.add_claims(serials);
             return self.challenge_claims(scope);
         }
-        for &serial in &serials {
-            scope.publish_update(DirectoryUpdate::Add { tab: self.session.peer, serial });
+        for serials in SerialSet::from_iter(serials.iter().copied()).list_masks() {
+            scope.publish_update(DirectoryUpdate::AddMany { tab: self.session.peer, serials });
         }
         if let Some(&serial) = serials.first() {
             self.auditor.start_audit(scope, Some(serial));

@@ -4,7 +4,7 @@
 
 use std::{net::IpAddr, sync::Arc};
 
-use blindcast_catalog::{Cluster, Command, MemoryCatalog, RouterRecord};
+use blindcast_catalog::{Cluster, Command, MemoryCatalog, RouterRecord, preload_revision};
 use blindcast_format::{
     ChunkId, ChunkLocation, ClusterId, Manifest, PackId, PackRef, PackSerial, PublicKey, Revision,
     RevisionDescription, Segment, SegmentRange, SigningKey, Ticket, TicketClaims, TicketId,
@@ -13,6 +13,7 @@ use blindcast_format::{
 use blindcast_protocol::{
     ConnectionId, Input, Message, Node, Output, RouterId, Timestamp, WallTime,
     session::{Hello, Role, SessionMessage},
+    storage::{Capacity, Connectivity, MAX_INVENTORY_LENGTH, Registration, TabStatus},
 };
 use blindcast_router_core::{Router, RouterConfig};
 
@@ -34,6 +35,41 @@ pub(crate) fn create_catalog(router_count: u16, operator: PublicKey) -> MemoryCa
         catalog.apply(WallTime(START.0), &command).result.unwrap();
     }
     catalog
+}
+
+/// Returns a catalog that has the packs with serials below `MAX_INVENTORY_LENGTH`.
+pub(crate) fn create_large_catalog(router_count: u16) -> MemoryCatalog {
+    let catalog = create_catalog(router_count, PublicKey([0; 32]));
+    let create_pack =
+        |serial| PackRef { serial: PackSerial(serial), id: PackId([1; 32]), length: 1 };
+    let packs = (0..MAX_INVENTORY_LENGTH as u64).map(create_pack).collect();
+    let revision = Arc::unwrap_or_clone(create_revision(&SigningKey::from_seed(&[1; 32]), 1));
+    let revision = Arc::new(Revision { packs, ..revision });
+    catalog.write(|tables| preload_revision(tables, WallTime(START.0), &revision)).result.unwrap();
+    catalog
+}
+
+/// Returns the registration of a full tab that has the packs with serials below `pack_count`.
+pub(crate) fn create_registration(pack_count: usize) -> Registration {
+    let status = TabStatus {
+        standby: None,
+        capacity: Capacity { free_bytes: 0, slot_count: 1, send_limit: 1, excess_bytes: 0 },
+        quota_bytes: 0,
+        max_uplink_kbit_s: None,
+        max_downlink_kbit_s: None,
+        saturated_downlink_kbit_s: None,
+        connectivity: Connectivity::Direct,
+        is_serving: true,
+    };
+    Registration {
+        counter: 1,
+        status,
+        uplink_kbit_s: Some(1000),
+        archive_token: None,
+        is_store_redundant: false,
+        inventory: (0..pack_count as u64).map(PackSerial).collect(),
+        proofs: Vec::new(),
+    }
 }
 
 pub(crate) fn take_messages(node: &mut impl Node) -> Vec<(ConnectionId, Message)> {
