@@ -6,6 +6,9 @@
 //! deleted, whatever the coordinators believe. The tab issues a nonce before the challenges and
 //! honors it only briefly, so a paused coordinator cannot act on old evidence.
 //!
+//! The second of an unarchived pack's three replicas may be deleted in place of the third, after both
+//! others pass. Such a pack's witnesses refuse their own deletion, so two of these cannot both succeed.
+//!
 //! An archived pack may go below two replicas once an archive passes too. Its last replica needs
 //! whole-pack receipts from two archives or a bucket, and the replicas of a deleted title need one
 //! from any enrolled archive. Both also need a read barrier after the nonces, because an outdated
@@ -23,7 +26,7 @@ use blindcast_protocol::{
     mesh::{DeletionCondition, Evidence, EvidenceKind, Exclusion, GatewayRequest, Risk, TabRecord},
     storage::{DeletionNonce, REPLICA_COUNT},
 };
-use blindcast_router_directory::{Directory, PackState, SCAN_INTERVAL, Scope};
+use blindcast_router_directory::{Directory, PackEntry, PackState, SCAN_INTERVAL, Scope};
 use blindcast_router_membership::RouterConfig;
 use rand::{RngExt, seq::IndexedRandom};
 use rustc_hash::FxHashMap;
@@ -264,7 +267,7 @@ impl Deletions {
     }
 
     /// Plans the deletion of the last counted replica that `is_target` accepts, if enough copies
-    /// precede it and it is not in progress. Only an archived pack may lose another than its last.
+    /// precede it and it is not in progress. An unarchived pack may lose only its last, or the second of three.
     pub fn plan_eviction(
         &self,
         scope: &Scope,
@@ -276,7 +279,13 @@ impl Deletions {
         let holders = self.order_holders(scope.directory, serial);
         let index = holders.iter().rposition(|holder| is_target(holder))?;
         if index + 1 < holders.len() && (is_unsaved || entry.health.archive_count == 0) {
-            return None;
+            let [first, second, third] = holders[..] else { return None };
+            let is_permitted = index == 1
+                && protects_witnesses(&entry)
+                && usize::from(entry.health.domain_count) == REPLICA_COUNT;
+            let plan =
+                self.plan_deletion(scope.directory, serial, second, 1).filter(|_| is_permitted)?;
+            return Some(Plan { tabs: vec![first.address, third.address], ..plan });
         }
         let retained_count = index.min(REPLICA_COUNT);
         let list_archives = || scope.list_enrolled_holders(serial);
@@ -476,6 +485,11 @@ impl Deletions {
 /// Returns whether a replica that is excluded for `reason` is deleted although no copy needs its space.
 pub fn needs_cleanup(holder: &TabRecord, reason: Exclusion) -> bool {
     !holder.is_archive && matches!(reason, Exclusion::Corrupt | Exclusion::OverQuota)
+}
+
+/// Returns whether a counted replica of the pack is kept while another's deletion may rely on it.
+pub fn protects_witnesses(entry: &PackEntry) -> bool {
+    entry.state == PackState::Saved && entry.health.archive_count == 0
 }
 
 /// Moves the first holder of each failure domain to the front, and otherwise keeps the order.

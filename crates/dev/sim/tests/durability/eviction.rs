@@ -227,6 +227,27 @@ fn second_replica_gives_way_to_a_reconstructed_pack() {
     }
 }
 
+/// In the secret order, one of the three tabs is the last holder of the only pack with three replicas.
+#[test]
+fn third_replica_gives_way_whichever_of_its_holders_has_the_endangered_pack() {
+    for (router_count, sole_holder) in
+        [1, 3].into_iter().flat_map(|count| [0, 1, 2].map(|tab| (count, tab)))
+    {
+        let mut cluster = Cluster::preload(router_count, 1, 30, 512 << 10);
+        let mut indices = Vec::from_iter(0..cluster.preloaded_packs.len());
+        indices.sort_by_key(|index| cluster.preloaded_packs[*index].length);
+        let [shortest_index, .., longest_index] = indices[..] else { unreachable!() };
+        for tab in 0..3 {
+            cluster.start_holder(get_link(), 0, |pack| match pack {
+                index if index == shortest_index => tab == sole_holder,
+                index if index == longest_index => true,
+                _ => pack % 3 != tab,
+            });
+        }
+        cluster.wait_until(seconds(60), |counts| counts.iter().all(|count| *count >= 2));
+    }
+}
+
 #[test]
 fn second_replica_does_not_give_way_to_a_reconstructed_parity_pack() {
     for router_count in [1, 3] {

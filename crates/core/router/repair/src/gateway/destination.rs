@@ -28,8 +28,8 @@ use crate::{
 /// Concurrent copies to relay-only tabs, whose bytes use the router's egress.
 pub(super) const MAX_RELAYED_COUNT: usize = 2;
 
-/// Tabs whose free slots are advertised. They suffice for one tick.
-const ADVERTISED_TAB_COUNT: usize = 256;
+/// Copies that a gateway starts per tick. Each takes about 40 µs of the core threads, for which seeks wait.
+const MAX_CREDIT: u32 = 256;
 
 /// Missing replicas per tab beyond which copies wait for their sources. Ordinary churn leaves about two.
 const MAX_BACKLOG_PER_TAB: u64 = 8;
@@ -88,9 +88,9 @@ impl Destinations {
             let pack_count = free_bytes / u64::from(self.mean_pack_length.max(1));
             pack_count.min(tabs[peer].count_free_slots() as u64) as u32
         };
-        let open_tabs = self.pools[0].list_members().take(ADVERTISED_TAB_COUNT);
+        let open_tabs = self.pools[0].list_members().take(MAX_CREDIT as usize);
         // The further credit serves short packs and relay-only tabs.
-        open_tabs.map(count_placements).sum::<u32>() + 1
+        open_tabs.map(count_placements).sum::<u32>().min(MAX_CREDIT) + 1
     }
 
     pub(super) fn scan_tabs(&mut self, scope: &Scope, tabs: &Tabs, mean_pack_length: u32) {

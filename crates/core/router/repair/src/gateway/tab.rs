@@ -22,7 +22,7 @@ use blindcast_protocol::{
 };
 use blindcast_router_audit::{
     Auditor, Challenge, EvidenceRequests, Inventory, Measurement, PlacementKey, Purpose, Requester,
-    Verdict, send_evidence,
+    Verdict, protects_witnesses, send_evidence,
 };
 use blindcast_router_directory::{PackState, Scope, SerialSet, TabSession, create_source};
 use rustc_hash::FxHashMap;
@@ -389,8 +389,10 @@ impl LocalTab {
         condition: DeletionCondition,
     ) -> bool {
         let DeletionCondition { exclusion, waiting_pack } = condition;
+        let is_protected =
+            exclusion.is_some() || protects_witnesses(&scope.directory.get_pack(serial));
         scope.directory.get_exclusion(self.session.peer, serial) == exclusion
-            && !(exclusion.is_some() && self.evidence.may_be_witness(scope.now, serial))
+            && !(is_protected && self.evidence.may_be_witness(scope.now, serial))
             && !(waiting_pack.is_some() && self.evidence.has_recent_receipt(scope.now, serial))
     }
 
