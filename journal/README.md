@@ -104,6 +104,9 @@ under the names that the [known issues](../docs/known-issues.md) use.
 
 - [The store of tabs and archive nodes](volunteer-store.md)
 - [Who decides what in repair](repair-coordination.md)
+- [Bounded steps for repair on the core thread](core-thread-slices.md)
+- [An independent test of adaptive replication](repair-black-box-test.md)
+- [Evicting a replica out of the secret order](replica-eviction-order.md)
 - [One repair queue with bounded sources](repair-queue.md)
 - [One value for copies and evictions](replica-value.md)
 - [Counting what a returning tab brings](returning-tabs.md)

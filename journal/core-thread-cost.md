@@ -126,4 +126,4 @@ At 3,000 viewers a second the workers would need all seven cores too.
 With `--segment-count 240`, Navalia's 4 million packs are on 6,667 tabs and two routers. That is six times a router's share of inventories and repair.
 In one run, repair alone took 38% of the core thread, 1,000 viewers/s had a locate p99 of 184 ms, and the routers peaked at 1,686 and 2,374 MiB. The longest steps were
 254 ms (a message of the kind `other`), 85 ms (a tick), 45 ms (a mesh batch) and 36 ms (a tab's departure), so **repair can still delay a seek**. On four cores for
-everything, the tabs never finished registering, with either allocator, and each router grew to 3.6 GiB.
+everything, the tabs never finished registering, with either allocator, and each router grew to 3.6 GiB. [Slices](core-thread-slices.md) have since bounded those steps.
