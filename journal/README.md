@@ -148,6 +148,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Outages without a leader](observed-outages.md)
 - [Filters, trailers and invitations to volunteer](discovery.md)
 - [Passes, and credit for chapters](passes.md)
+- [Co-producers](co-producers.md)
 - [Receipts](receipts.md)
 - [Audience reports](audience.md)
 - [Territories and devices](territories-and-devices.md)

@@ -4,6 +4,7 @@ use blindcast_format::Signed;
 use blindcast_listing::{
     Action, Amount, DetailChanges, Listing, ListingChanges, OwnerRequest, PassAction, PassTerms,
     Publication, ShowingChange, Window, WindowChange, decode_request, encode_request,
+    prove_membership,
 };
 
 use crate::{
@@ -39,7 +40,15 @@ pub(crate) const STOREFRONT_REQUEST: Target = Target {
 fn sign_request(action: Action) -> Signed<OwnerRequest> {
     let key = create_owner().derive_signing_key();
     let storefront = key.get_public_key();
-    key.sign(OwnerRequest { storefront, created_at: 1, nonce: [3; 16], title_id: TITLE_ID, action })
+    let (title_id, membership) = (TITLE_ID, prove_membership(&key, storefront));
+    key.sign(OwnerRequest {
+        storefront,
+        created_at: 1,
+        nonce: [3; 16],
+        title_id,
+        action,
+        membership,
+    })
 }
 
 fn create_changes() -> ListingChanges {

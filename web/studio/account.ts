@@ -138,7 +138,7 @@ export class Account {
       createElement(
         "p",
         { className: "muted small" },
-        "Your public key, by which the operator knows you: ",
+        "Your public key, by which the operator and other members know you: ",
         createElement("code", {}, session.records.publicKey),
       ),
     ];

@@ -1,9 +1,9 @@
 // The unpublished changes to a film's listing. All pages of a browser share one draft, and each
 // change rewrites only its own field. A field remembers the published value that it replaces.
 
-import type { OwnedTitle } from "../generated/studio";
 import { parseDecimal } from "../shared/decimal-input";
 import type { DraftRecord, Records } from "./records";
+import type { ListedFilm } from "./storefront";
 
 /** The values of the storefront form, by field name. An offer's field is named after its scope. */
 export type FormValues = Record<string, string>;
@@ -32,7 +32,7 @@ export class ListingDraft {
 
   private constructor(
     readonly records: Records,
-    readonly film: OwnedTitle,
+    readonly film: ListedFilm,
     readonly published: FormValues,
   ) {
     this.#chapters = JSON.stringify(film.chapters);
@@ -41,7 +41,7 @@ export class ListingDraft {
   /** The draft follows other pages until `signal` aborts. */
   static async open(
     records: Records,
-    film: OwnedTitle,
+    film: ListedFilm,
     published: FormValues,
     signal: AbortSignal,
   ): Promise<ListingDraft> {

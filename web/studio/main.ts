@@ -9,6 +9,7 @@ import { removeUnusedDownloads } from "./downloads";
 import { removeAllTemporaryFiles, type Session, type StudioConfig } from "./session";
 import { Transfers } from "./transfers";
 import { listUnsavedControls, restoreControls } from "./unsaved-input";
+import { createCoProductionPage } from "./views/co-productions";
 import { createEarningsPage } from "./views/earnings";
 import { createFilmPage } from "./views/film";
 import { createLibrary } from "./views/library";
@@ -53,6 +54,9 @@ async function showViews(account: Account, session: Session): Promise<void> {
     const context = { session, transfers, signal, refreshView, titles: await session.listTitles() };
     if (section === "earnings") {
       return createEarningsPage(context);
+    }
+    if (section === "co-productions") {
+      return createCoProductionPage(context, titleId, tab);
     }
     return titleId ? createFilmPage(context, titleId, tab) : createLibrary(context);
   };

@@ -28,6 +28,40 @@ export interface Listing {
   new_subtitle_amount: string | null;
 }
 
+/** What the storefront's views need of a film, whether the member owns or co-produces it. */
+export interface ListedFilm {
+  id: string;
+  root: string;
+  name: string;
+  chapters: { title: string }[];
+  tracks: { name: string; label: string; kind: string }[];
+  /** The member's percentage as a co-producer, such as `12.5%`. An owner has none. */
+  share?: string;
+}
+
+export interface CoProduction extends ListedFilm {
+  owner: string;
+  share: string;
+}
+
+export interface CoProducer {
+  member: string;
+  name: string;
+  share: string;
+}
+
+/** A screener that the storefront has issued for the co-producer `member`. */
+export interface DelegatedScreener {
+  ticket_id: string;
+  member: string;
+  label: string;
+  content: string;
+  expires_at: number | null;
+  is_revoked: boolean;
+  /** The fragment, which only its creator gets. */
+  link: string | null;
+}
+
 export interface Summary {
   merkle_root: string | null;
   paid_rental_count: number;
@@ -46,6 +80,8 @@ export interface Earnings {
   gross: string;
   refunded: string;
   net: string;
+  /** The member's part of `net`. */
+  own_net: string;
 }
 
 export interface Sales {
@@ -93,7 +129,13 @@ export interface Audience {
 }
 
 interface Replies {
-  ListAudiences: { audiences: Audience[] };
+  ListAudiences: { audiences: Audience[]; screeners: DelegatedScreener[] };
+  ListCoProductions: { films: CoProduction[] };
+  ListCoProducers: { co_producers: CoProducer[]; screeners: DelegatedScreener[] };
+  SetCoProducer: unknown;
+  RemoveCoProducer: unknown;
+  CreateScreener: unknown;
+  RevokeScreener: unknown;
   ListPasses: { passes: Pass[] };
   ProposePass: unknown;
   SetPassConsent: unknown;
@@ -126,4 +168,9 @@ export async function sendCommand<Command extends StorefrontCommand>(
     body,
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
+}
+
+export async function listCoProductions(session: Session): Promise<CoProduction[]> {
+  // The request concerns no title.
+  return (await sendCommand(session, "0".repeat(32), { kind: "ListCoProductions" })).films;
 }

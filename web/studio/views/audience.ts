@@ -1,6 +1,5 @@
 // Plays, completions and drop-off, of a film's rentals and of each of its screeners.
 
-import type { OwnedTitle } from "../../generated/studio";
 import { createElement } from "../../shared/dom";
 import {
   type Content,
@@ -11,7 +10,7 @@ import {
   createText,
   saveFile,
 } from "../controls";
-import { type Audience, sendCommand } from "../storefront";
+import { type Audience, type ListedFilm, sendCommand } from "../storefront";
 import type { ViewContext } from "./context";
 
 const CHART_DAY_COUNT = 30;
@@ -85,11 +84,12 @@ function createAudienceCard(name: string, audience: Audience): HTMLElement {
 
 export async function createAudiences(
   { session }: ViewContext,
-  film: OwnedTitle,
+  film: ListedFilm,
 ): Promise<Content[]> {
-  const [{ audiences }, { screeners }] = await Promise.all([
+  const [{ audiences, screeners: delegated }, { screeners }] = await Promise.all([
     sendCommand(session, film.id, { kind: "ListAudiences" }),
-    session.studio.listScreeners(film.id),
+    // Only the owner can read the labels that the routers keep.
+    film.share ? { screeners: [] } : session.studio.listScreeners(film.id),
   ]);
   if (audiences.length === 0) {
     return [
@@ -99,7 +99,10 @@ export async function createAudiences(
       ),
     ];
   }
-  const labels = Object.fromEntries(screeners.map(({ terms, label }) => [terms.ticket_id, label]));
+  const labels = Object.fromEntries([
+    ...screeners.map(({ terms, label }) => [terms.ticket_id, label] as const),
+    ...delegated.map(({ ticket_id: id, label }) => [id, label] as const),
+  ]);
   const exportCsv = async () => {
     const bytes = await session.studio.formatAudienceCsv({ audiences, labels });
     saveFile(new Blob([bytes as Uint8Array<ArrayBuffer>], { type: "text/csv" }), "audience.csv");

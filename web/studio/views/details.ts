@@ -1,6 +1,5 @@
 // The fields by which viewers find a film, the film that a trailer belongs to, and where it may play.
 
-import type { OwnedTitle } from "../../generated/studio";
 import {
   createValueFormatter,
   type FilterKind,
@@ -18,7 +17,7 @@ import {
   createText,
 } from "../controls";
 import type { FormValues } from "../listing-draft";
-import type { Listing } from "../storefront";
+import type { ListedFilm, Listing } from "../storefront";
 import type { ViewContext } from "./context";
 
 const LETTERS = "abcdefghijklmnopqrstuvwxyz".split("");
@@ -126,17 +125,20 @@ export class DetailFields {
   readonly #trailerOf: HTMLSelectElement;
   readonly controls: (HTMLInputElement | HTMLSelectElement)[];
 
-  constructor({ session, titles }: ViewContext, film: OwnedTitle, listing: Listing | null) {
+  constructor({ session, titles }: ViewContext, film: ListedFilm, listing: Listing | null) {
     const publishedId = listing?.details.trailer_of;
     const films = titles.filter(({ id, chapters }) => id !== film.id && chapters.length > 0);
     this.#trailerOf = createSelect(
       new Map([
         ["", "None: it is a film"],
-        ...(publishedId ? [[publishedId, "A deleted film"] as const] : []),
+        ...(publishedId
+          ? [[publishedId, film.share ? "A film of its owner" : "A deleted film"] as const]
+          : []),
         ...films.map(({ id, name }) => [id, name] as const),
       ]),
       "trailer_of",
     );
+    this.#trailerOf.disabled = film.share !== undefined;
     const inputs = [...this.#lists, this.#territories].map(({ input }) => input);
     this.controls = [this.#year, this.#collections, this.#trailerOf, this.#devices, ...inputs];
     this.#collections.setAttribute("list", this.#collectionNames.id);

@@ -1,6 +1,5 @@
 // Rentals and earnings, of one film or of all.
 
-import type { OwnedTitle } from "../../generated/studio";
 import { createElement } from "../../shared/dom";
 import {
   type Content,
@@ -9,16 +8,24 @@ import {
   createStatistics,
   createTable,
   createText,
+  describeError,
   formatDate,
 } from "../controls";
 import { isRawFile } from "../originals";
 import type { Session } from "../session";
-import { type Earnings, type Sales, sendCommand } from "../storefront";
+import {
+  type Earnings,
+  listCoProductions,
+  type ListedFilm,
+  type Sales,
+  sendCommand,
+} from "../storefront";
 import type { ViewContext } from "./context";
 import { listScopes } from "./publisher";
 
 const MAX_LISTED_RENTAL_COUNT = 200;
 const EARNINGS_HEADINGS = ["Month", "Payments", "Paid", "Refunded", "Earned"];
+const SHARE_HEADING = "Your share";
 const FEE_NOTE =
   "Amounts are what viewers paid, before any fees of the payment provider or the cooperative.";
 
@@ -45,7 +52,7 @@ function createTotals(sales: Sales[]): HTMLElement {
     sales.flatMap((sale) => sale.rentals),
   ];
   const totals = new Map<string, number>();
-  earnings.forEach(({ currency, net }) =>
+  earnings.forEach(({ currency, own_net: net }) =>
     totals.set(currency, (totals.get(currency) ?? 0) + Number(net)),
   );
   return createStatistics({
@@ -60,29 +67,28 @@ function isActive(rental: Sales["rentals"][number]): boolean {
   return !rental.is_revoked && rental.expires_at * 1000 > Date.now();
 }
 
-function listEarningsCells({
-  month,
-  payment_count: count,
-  gross,
-  refunded,
-  net,
-  currency,
-}: Earnings): string[] {
-  const monthName = new Date(month).toLocaleDateString(undefined, {
-    year: "numeric",
-    month: "long",
-    timeZone: "UTC",
-  });
-  return [
-    monthName,
-    String(count),
-    ...[gross, refunded, net].map((amount) => formatMoney(amount, currency)),
-  ];
+/** Returns the headings, and the cells of each of `rows`. The member's share appears if others have one. */
+function describeEarnings(rows: Earnings[]): [string[], string[][]] {
+  const isShared = rows.some(({ net, own_net: ownNet }) => net !== ownNet);
+  const listCells = (row: Earnings) => {
+    const monthName = new Date(row.month).toLocaleDateString(undefined, {
+      year: "numeric",
+      month: "long",
+      timeZone: "UTC",
+    });
+    const amounts = [row.gross, row.refunded, row.net, ...(isShared ? [row.own_net] : [])];
+    return [
+      monthName,
+      String(row.payment_count),
+      ...amounts.map((amount) => formatMoney(amount, row.currency)),
+    ];
+  };
+  return [[...EARNINGS_HEADINGS, ...(isShared ? [SHARE_HEADING] : [])], rows.map(listCells)];
 }
 
 export async function createFilmSales(
   { session }: ViewContext,
-  film: OwnedTitle,
+  film: ListedFilm,
 ): Promise<Content[]> {
   const sales = await fetchSales(session, film.id);
   if (sales.rentals.length + sales.earnings.length === 0) {
@@ -114,7 +120,7 @@ export async function createFilmSales(
     ),
     createCard(
       "Earnings",
-      createTable(EARNINGS_HEADINGS, sales.earnings.map(listEarningsCells)),
+      createTable(...describeEarnings(sales.earnings)),
       createText(FEE_NOTE, "muted small"),
     ),
     createCard(
@@ -125,25 +131,43 @@ export async function createFilmSales(
 }
 
 export async function createEarningsPage({ session, titles }: ViewContext): Promise<Content[]> {
-  const films = titles.filter((title) => !isRawFile(title));
-  const sales = await Promise.all(
-    films.map(async (film) => ({ film, ...(await fetchSales(session, film.id)) })),
-  );
-  const rows = sales
+  const films: ListedFilm[] = [
+    ...titles.filter((title) => !isRawFile(title)),
+    ...(await listCoProductions(session)),
+  ];
+  const warnings: Content[] = [];
+  const fetchFilmSales = (film: ListedFilm) =>
+    fetchSales(session, film.id).then(
+      (sales) => [{ film, ...sales }],
+      (error: unknown) => {
+        // The removal of another member must not hide this one's earnings.
+        if (!film.share) {
+          throw error;
+        }
+        warnings.push(
+          createText(`${film.name} is missing. ${describeError(error)}`, "notice warning"),
+        );
+        return [];
+      },
+    );
+  const sales = (await Promise.all(films.map(fetchFilmSales))).flat();
+  const entries = sales
     .flatMap(({ film, earnings }) => earnings.map((row) => ({ film, ...row })))
-    .sort((first, second) => second.month.localeCompare(first.month))
-    .map((row) => [
-      createElement("a", { href: `#films/${row.film.id}/rentals`, dir: "auto" }, row.film.name),
-      ...listEarningsCells(row),
-    ]);
+    .sort((first, second) => second.month.localeCompare(first.month));
+  const [headings, cells] = describeEarnings(entries);
+  const rows = entries.map(({ film }, index) => {
+    const href = film.share ? `#co-productions/${film.id}` : `#films/${film.id}/rentals`;
+    return [createElement("a", { href, dir: "auto" }, film.name), ...(cells[index] ?? [])];
+  });
   return [
     createElement("h1", {}, "Earnings"),
+    ...warnings,
     createTotals(sales),
     rows.length > 0
-      ? createCard("By film and month", createTable(["Film", ...EARNINGS_HEADINGS], rows))
+      ? createCard("By film and month", createTable(["Film", ...headings], rows))
       : createText("No payments yet.", "empty-state"),
     createText(
-      `${FEE_NOTE} Deleted films appear only in the cooperative's monthly statement.`,
+      `${FEE_NOTE} Deleted films and former co-productions appear only in the cooperative's monthly statement.`,
       "muted small",
     ),
   ];

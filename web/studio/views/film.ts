@@ -5,6 +5,7 @@ import { createElement } from "../../shared/dom";
 import { formatBytes } from "../../shared/format";
 import { type Content, createBlock, createText, describeError, formatDate } from "../controls";
 import { createAudiences } from "./audience";
+import { createCoProducers } from "./co-producers";
 import type { ViewContext } from "./context";
 import { createFilmSales } from "./earnings";
 import { createEditor } from "./editor";
@@ -14,9 +15,13 @@ import { createPasses } from "./passes";
 import { createPublisher } from "./publisher";
 import { createScreeners } from "./screeners";
 
-type CreateTab = (context: ViewContext, film: OwnedTitle) => Content[] | Promise<Content[]>;
+export type Tab<Film> = [
+  path: string,
+  label: string,
+  createTab: (context: ViewContext, film: Film) => Content[] | Promise<Content[]>,
+];
 
-const TABS: [path: string, label: string, CreateTab][] = [
+const TABS: Tab<OwnedTitle>[] = [
   ["", "Overview", createOverview],
   ["edit", "Edit", createEditor],
   ["screeners", "Screeners", createScreeners],
@@ -24,7 +29,33 @@ const TABS: [path: string, label: string, CreateTab][] = [
   ["passes", "Passes", createPasses],
   ["rentals", "Rentals", createFilmSales],
   ["audience", "Audience", createAudiences],
+  ["co-producers", "Co-producers", createCoProducers],
 ];
+
+/** Returns the links to `tabs` and the content of the one at `tabPath`, if there is one. */
+export async function createTabs<Film extends { id: string }>(
+  context: ViewContext,
+  section: string,
+  film: Film,
+  tabs: Tab<Film>[],
+  tabPath: string,
+): Promise<Content[] | undefined> {
+  const createTab = tabs.find(([path]) => path === tabPath)?.[2];
+  if (!createTab) {
+    return undefined;
+  }
+  const links = tabs.map(([path, label]) =>
+    createElement(
+      "a",
+      { href: `#${section}/${film.id}/${path}`, ariaCurrent: path === tabPath ? "page" : null },
+      label,
+    ),
+  );
+  const content = await Promise.resolve(createTab(context, film)).catch((error: unknown) => [
+    createText(describeError(error), "notice danger"),
+  ]);
+  return [createElement("nav", { className: "tabs", ariaLabel: "Film" }, ...links), ...content];
+}
 
 export async function createFilmPage(
   context: ViewContext,
@@ -32,29 +63,15 @@ export async function createFilmPage(
   tabPath = "",
 ): Promise<Content[]> {
   const film = context.titles.find(({ id }) => id === titleId);
-  const createTab = TABS.find(([path]) => path === tabPath)?.[2];
-  if (!film || !createTab) {
+  const tabs = film && (await createTabs(context, "films", film, TABS, tabPath));
+  if (!film || !tabs) {
     return [createText("This film is not among yours. It may have been deleted.", "empty-state")];
   }
-  const links = TABS.map(([path, label]) =>
-    createElement(
-      "a",
-      { href: `#films/${film.id}/${path}`, ariaCurrent: path === tabPath ? "page" : null },
-      label,
-    ),
-  );
-  const content = await Promise.resolve(createTab(context, film)).catch((error: unknown) => [
-    createText(describeError(error), "notice danger"),
-  ]);
   const details = createBlock(
     "stack",
     createElement("h1", { dir: "auto" }, film.name),
     createText(`${formatBytes(film.stored_bytes)} · changed ${formatDate(film.updated_at)}`),
     createStatusBadges(context.session, film),
   );
-  return [
-    createBlock("film-header row", createThumbnail(context.session, film), details),
-    createElement("nav", { className: "tabs", ariaLabel: "Film" }, ...links),
-    ...content,
-  ];
+  return [createBlock("film-header row", createThumbnail(context.session, film), details), ...tabs];
 }

@@ -1,6 +1,5 @@
 // A film's page and prices in the storefront. Changes are a draft in this browser until published.
 
-import type { OwnedTitle } from "../../generated/studio";
 import {
   DECIMAL_ERROR_TEXT,
   describeDecimalError,
@@ -27,7 +26,7 @@ import {
 } from "../controls";
 import { type FormValues, isChapterScope, ListingDraft } from "../listing-draft";
 import { pollWhileConnected } from "../polling";
-import { type Listing, sendCommand, type Summary } from "../storefront";
+import { type ListedFilm, type Listing, sendCommand, type Summary } from "../storefront";
 import type { ViewContext } from "./context";
 import { describeDetails, DetailFields } from "./details";
 import { describeSchedule, ScheduleFields } from "./schedule";
@@ -43,7 +42,7 @@ const STALE_LISTING_TEXT =
 type Control = HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement;
 
 /** Returns the form's values for what is published. */
-function describeListing(film: OwnedTitle, listing: Listing | null): FormValues {
+function describeListing(film: ListedFilm, listing: Listing | null): FormValues {
   const {
     name = film.name,
     filmmaker = "",
@@ -70,7 +69,7 @@ function describeListing(film: OwnedTitle, listing: Listing | null): FormValues 
 }
 
 /** Returns each scope that can be offered, with its label. */
-export function listScopes(film: OwnedTitle): Map<string, string> {
+export function listScopes(film: ListedFilm): Map<string, string> {
   return new Map([
     ["film", "Whole film"],
     ...film.chapters.map(
@@ -86,7 +85,7 @@ function getLabel(control: Control): string {
   return control.ariaLabel ?? control.labels?.[0]?.firstChild?.textContent ?? control.name;
 }
 
-function createControls(film: OwnedTitle) {
+function createControls(film: ListedFilm) {
   const currencyNames = new Intl.DisplayNames("en", { type: "currency" });
   const currencies = Intl.supportedValuesOf("currency").map(
     (code) => [code, `${code} · ${currencyNames.of(code) ?? ""}`] as const,
@@ -115,7 +114,7 @@ function createControls(film: OwnedTitle) {
   return { fields, prices };
 }
 
-export async function createPublisher(context: ViewContext, film: OwnedTitle): Promise<Content[]> {
+export async function createPublisher(context: ViewContext, film: ListedFilm): Promise<Content[]> {
   const { session, signal, refreshView } = context;
   const summary = await sendCommand(session, film.id, { kind: "GetSummary" });
   const { listing, denial, is_listed: isListed, merkle_root: publishedRoot } = summary;
@@ -304,7 +303,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
     createFileButton("Choose a poster", (file) => void choosePoster(file)),
   );
   const explanation = createText(
-    "What you type is kept as a draft in this browser. Publishing gives the storefront the keys of this film, and of no other.",
+    `What you type is kept as a draft in this browser.${film.share ? "" : " Publishing gives the storefront the keys of this film, and of no other."}`,
     "muted small",
   );
   return [
@@ -348,7 +347,7 @@ function createDraftNotices(
 }
 
 /** The form keeps showing `summary`, so that nothing changes between a look and a click. */
-function watchListing(context: ViewContext, film: OwnedTitle, summary: Summary): HTMLElement {
+function watchListing(context: ViewContext, film: ListedFilm, summary: Summary): HTMLElement {
   const { session, refreshView } = context;
   const current = summary.is_listed ? [createListingActions(context, film, summary.denial)] : [];
   current.push(...createShowingActions(context, film, summary));
@@ -370,7 +369,7 @@ function watchListing(context: ViewContext, film: OwnedTitle, summary: Summary):
 
 function createShowingActions(
   { session, refreshView }: ViewContext,
-  film: OwnedTitle,
+  film: ListedFilm,
   { listing, listing_version: version }: Summary,
 ): HTMLElement[] {
   const showing = listing?.showing;
@@ -397,7 +396,7 @@ function createShowingActions(
 
 function createListingActions(
   { session, refreshView }: ViewContext,
-  film: OwnedTitle,
+  film: ListedFilm,
   denial?: string,
 ): HTMLElement {
   const unpublish = async () => {
@@ -423,7 +422,7 @@ function createListingActions(
       { className: "button compact", href, target: "_blank" },
       "View in the storefront",
     ),
-    createButton(`Create ${VOUCHER_COUNT} vouchers`, downloadVouchers, "compact"),
+    film.share ? "" : createButton(`Create ${VOUCHER_COUNT} vouchers`, downloadVouchers, "compact"),
     unpublishButton,
   ];
   return createBlock("card row spread", "This film is on sale.", createBlock("row", ...actions));

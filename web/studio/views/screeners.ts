@@ -1,6 +1,6 @@
 // Private links to a film. The routers keep their list, encrypted with the member's key.
 
-import type { OwnedTitle, ScreenerView } from "../../generated/studio";
+import type { OwnedTitle } from "../../generated/studio";
 import { createElement } from "../../shared/dom";
 import {
   confirmAction,
@@ -15,6 +15,7 @@ import {
   createText,
   formatDate,
 } from "../controls";
+import type { DelegatedScreener, ListedFilm } from "../storefront";
 import type { ViewContext } from "./context";
 
 const MAX_LABEL_LENGTH = 200;
@@ -40,6 +41,61 @@ export async function createScreeners(context: ViewContext, film: OwnedTitle): P
     await records.delete("link", `${film.id}/${link.ticket_id}`);
   }
   const { screeners: links } = await studio.listScreeners(film.id);
+  const createLink = async (label: string, chapter?: number, lifetimeS?: number) => {
+    const chapterNumbers = Uint32Array.from(chapter ? [chapter] : []);
+    const terms = await studio.createLinkTerms(film.id, chapterNumbers, lifetimeS);
+    if (chapter && terms.root !== film.root) {
+      throw new Error("the film has been changed meanwhile: open this tab again");
+    }
+    await studio.saveScreener(film.id, terms, label, Date.now() / 1000);
+  };
+  const rows = links.map(({ terms, label, is_revoked }) => {
+    const numbers = terms.chapter_numbers;
+    const content = numbers.length > 0 ? `Chapter ${numbers.join()}` : "Whole film";
+    return createScreenerRow(
+      context,
+      { label, content, is_revoked, expires_at: terms.expires_at ?? null },
+      () => revokeTicket(context, film, terms.ticket_id),
+      () => studio.issueLink(film.id, terms),
+    );
+  });
+  const pasted = createElement("input", { id: "revoked-link", required: true, spellcheck: false });
+  const revokePasted = async () => {
+    const ticketId = await studio.findTicket(film.id, pasted.value.trim());
+    await revokeTicket(context, film, ticketId, pasted.form);
+  };
+  const main = createBlock(
+    "view",
+    createScreenerList("Your screeners", rows),
+    createCard(
+      "Revoke another link",
+      createForm(
+        "Revoke this link",
+        revokePasted,
+        createField("Link", pasted, "For a link without a label, from the command line."),
+      ),
+    ),
+  );
+  const form = createScreenerForm(context, film, film.export_id.join(), createLink);
+  return [createBlock("columns", main, form)];
+}
+
+export function createScreenerList(heading: string, rows: HTMLElement[]): HTMLElement {
+  const emptyText =
+    "No screeners yet. A screener plays for anyone who has its link, with no payment.";
+  return createCard(
+    heading,
+    rows.length > 0 ? createBlock("list", ...rows) : createText(emptyText, "empty-state"),
+  );
+}
+
+/** A chosen chapter is kept across a refresh only while `version` stays the same. */
+export function createScreenerForm(
+  { refreshView }: ViewContext,
+  film: ListedFilm,
+  version: string,
+  createLink: (label: string, chapter?: number, lifetimeS?: number) => Promise<unknown>,
+): HTMLElement {
   const label = createElement("input", {
     required: true,
     dir: "auto",
@@ -55,58 +111,24 @@ export async function createScreeners(context: ViewContext, film: OwnedTitle): P
   [label.id, lifetime.id, chapter.id] = [
     "screener-label",
     "screener-lifetime",
-    `screener-chapter-${film.export_id.join()}`,
+    `screener-chapter-${version}`,
   ];
-  const createLink = async () => {
-    const chapterNumbers = Uint32Array.from(chapter.value ? [Number(chapter.value)] : []);
-    const terms = await studio.createLinkTerms(
-      film.id,
-      chapterNumbers,
-      lifetime.value ? Number(lifetime.value) * DAY_S : undefined,
+  const submit = async () => {
+    await createLink(
+      label.value,
+      Number(chapter.value) || undefined,
+      Number(lifetime.value) * DAY_S || undefined,
     );
-    if (chapter.value && terms.root !== film.root) {
-      throw new Error("the film has been changed meanwhile: open this tab again");
-    }
-    await studio.saveScreener(film.id, terms, label.value, Date.now() / 1000);
     label.form?.reset();
-    await context.refreshView();
+    await refreshView();
   };
-  const pasted = createElement("input", { id: "revoked-link", required: true, spellcheck: false });
-  const revokePasted = async () => {
-    const ticketId = await studio.findTicket(film.id, pasted.value.trim());
-    await revokeTicket(context, film, ticketId, pasted.form);
-  };
-  const list =
-    links.length > 0
-      ? createBlock("list", ...links.map((link) => createLinkRow(context, film, link)))
-      : createText(
-          "No screeners yet. A screener plays for anyone who has its link, with no payment.",
-          "empty-state",
-        );
-  const main = createBlock(
-    "view",
-    createCard("Your screeners", list),
-    createCard(
-      "Revoke another link",
-      createForm(
-        "Revoke this link",
-        revokePasted,
-        createField("Link", pasted, "For a link without a label, from the command line."),
-      ),
-    ),
-  );
+  const hint = film.share ? "The owner and all co-producers see this." : "Only you see this.";
   const fields = [
-    createField("Who is it for?", label, "Only you see this."),
+    createField("Who is it for?", label, hint),
     createField("Shows", chapter),
     createField("Expires", lifetime),
   ];
-  return [
-    createBlock(
-      "columns",
-      main,
-      createCard("New screener", createForm("Create screener", createLink, ...fields)),
-    ),
-  ];
+  return createCard("New screener", createForm("Create screener", submit, ...fields));
 }
 
 async function revokeTicket(
@@ -120,28 +142,27 @@ async function revokeTicket(
   await refreshView(gaps ? `The link is revoked.${gaps}` : "The link no longer plays.");
 }
 
-function createLinkRow(
+/** Without `getFragment`, the link cannot be copied. */
+export function createScreenerRow(
   context: ViewContext,
-  film: OwnedTitle,
-  screener: ScreenerView,
+  screener: Pick<DelegatedScreener, "label" | "content" | "expires_at" | "is_revoked">,
+  revokeLink: () => Promise<void>,
+  getFragment?: () => Promise<string> | string,
 ): HTMLElement {
-  const { terms: link, label } = screener;
-  const { studio, storefrontUrl } = context.session;
-  const scope =
-    link.chapter_numbers.length > 0 ? `Chapter ${link.chapter_numbers.join()}` : "Whole film";
-  const expiry =
-    link.expires_at === undefined ? "never expires" : `until ${formatDate(link.expires_at)}`;
+  const { label, content, expires_at: expiresAt } = screener;
+  const { storefrontUrl } = context.session;
+  const expiry = expiresAt === null ? "never expires" : `until ${formatDate(expiresAt)}`;
   const description = createBlock(
     "grow field",
     createText(label, ""),
-    createText(`${scope} · ${expiry}`),
+    createText(`${content} · ${expiry}`),
   );
   const row = createElement("div", { role: "group", ariaLabel: label }, description);
   const output = createElement("input", { readOnly: true, ariaLabel: "Screener link" });
   const copy = createButton(
     "Copy link",
     async () => {
-      output.value = `${storefrontUrl.href}player/#${await studio.issueLink(film.id, link)}`;
+      output.value = `${storefrontUrl.href}player/#${(await getFragment?.()) ?? ""}`;
       description.append(output);
       output.select();
       // Without the permission, the member copies the selected text.
@@ -156,15 +177,15 @@ function createLinkRow(
     const consequence =
       "It stops playing for good. A copy that was already saved cannot be taken back.";
     if (await confirmAction(`Revoke the screener for ${label}?`, consequence, "Revoke")) {
-      await revokeTicket(context, film, link.ticket_id);
+      await revokeLink();
     }
   };
   if (screener.is_revoked) {
     row.append(createBadge("Revoked", "danger"));
-  } else if ((link.expires_at ?? Infinity) * 1000 < Date.now()) {
+  } else if ((expiresAt ?? Infinity) * 1000 < Date.now()) {
     row.append(createBadge("Expired"));
   } else {
-    row.append(copy, createButton("Revoke", revoke, "danger compact"));
+    row.append(getFragment ? copy : "", createButton("Revoke", revoke, "danger compact"));
   }
   return row;
 }

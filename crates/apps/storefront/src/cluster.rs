@@ -10,7 +10,8 @@ use blindcast_client_core::reader::{
     Denial, EndpointConfig, ReadError, ReadOptions, Reader, ReaderEvent,
 };
 use blindcast_format::{
-    RentalId, SegmentIndex, SigningKey, Ticket, TitleId, TrackIndex, VerifiedHeader,
+    Delegation, RentalId, SegmentIndex, Signed, SigningKey, Ticket, TitleId, TrackIndex,
+    VerifiedHeader,
 };
 use blindcast_keys::TrackSelection;
 use blindcast_listing::Scope;
@@ -173,13 +174,12 @@ impl Storefront {
         }
     }
 
-    /// Returns the revocations that one router has applied, for a check without a current answer.
+    /// Returns the revocations that one router has applied, which it knows without a leader.
     async fn fetch_known_revocations(
         &self,
         title: TitleId,
         revision: &Revision,
     ) -> Option<BTreeSet<RentalId>> {
-        sleep(PROBE_DELAY).await;
         let (key, request) = (&revision.issuer.signing_key, Request::ListRevokedRentals { title });
         match self.router_session.send_request(&self.client_config, key, request).await {
             Ok(Response::RevokedRentals(ids)) => Some(BTreeSet::from_iter(ids)),
@@ -344,6 +344,25 @@ impl Storefront {
         }
     }
 
+    /// Refuses a signer of `membership` who is no member, and records the changes of the title's
+    /// co-producers that a restore has lost. The first request is the read barrier of the second.
+    pub(crate) async fn refresh_co_producers(
+        &self,
+        revision: &Revision,
+        membership: Signed<Delegation>,
+    ) -> ApiResult<()> {
+        let request = Request::CheckOwner { delegation: Box::new(membership) };
+        match self.send_delegate_request(revision, request).await {
+            Err(ApiError::Withdrawn(cause)) => return Err(ApiError::Forbidden(cause)),
+            result => result?,
+        }
+        let title_id = revision.issuer.header.get_title_id();
+        let ids = self.fetch_known_revocations(title_id, revision).await;
+        let ids =
+            ids.ok_or_else(|| ApiError::ClusterUnreachable("no list of revocations".into()))?;
+        self.database.transact(move |store| store.add_revocations(title_id, &ids).map(drop)).await
+    }
+
     /// Prepares the routers for a premiere of the revision on sale.
     pub(crate) async fn announce_title(&self, title_id: TitleId) -> ApiResult<()> {
         let (_, revision) = self.read_revision(title_id).await?;
@@ -429,6 +448,7 @@ impl Storefront {
         let mut known_ids = None;
         let fetch_ids = async {
             if let Some((_, revision, _)) = revisions.first() {
+                sleep(PROBE_DELAY).await;
                 known_ids = self.fetch_known_revocations(title_id, revision).await;
             }
             std::future::pending().await

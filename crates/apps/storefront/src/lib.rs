@@ -56,6 +56,9 @@ pub enum Command {
     /// Propose, agree to or list passes, which open a collection of several members' films
     #[command(subcommand)]
     Pass(owner::passes::PassCommand),
+    /// Give other members the rights to a title and a share of its earnings, or use such rights
+    #[command(subcommand)]
+    CoProducer(owner::co_producers::CoProducerCommand),
     /// List a title's rentals, or revoke one
     Rentals(commands::RentalOptions),
     /// Print the plays, completions and drop-off of a title's rentals and screeners as CSV
@@ -84,6 +87,9 @@ pub fn run(
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,
         Command::Pass(command) => owner::passes::manage_passes(command, config_path)?,
+        Command::CoProducer(command) => {
+            owner::co_producers::manage_co_producers(command, config_path)?
+        }
         Command::Audience(title) => owner::audience::report_audience(title, config_path)?,
         Command::Rentals(options) => commands::manage_rentals(options, config_path)?,
         Command::Statement(options) => statement::create_statement(options)?,

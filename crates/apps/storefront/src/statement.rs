@@ -67,13 +67,12 @@ pub(crate) fn list_rows(
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for earnings in store.list_earnings(None, Some(month))? {
         let title = store.get_title(earnings.title_id)?;
-        let owner = store.read_delegated_title(title.revision_id)?.header.get_signer();
-        if member.is_none_or(|member| member == owner) {
-            let labels = [title.id.to_string(), title.listing.name, title.listing.filmmaker];
-            groups
-                .entry((owner.to_string(), earnings.currency))
-                .or_default()
-                .push((labels, earnings.totals));
+        let labels = [title.id.to_string(), title.listing.name, title.listing.filmmaker];
+        for (recipient, totals) in store.divide_earnings(&earnings)? {
+            if member.is_none_or(|member| member == recipient) {
+                let key = (recipient.to_string(), earnings.currency.clone());
+                groups.entry(key).or_default().push((labels.clone(), totals));
+            }
         }
     }
     let mut rows = Vec::new();

@@ -19,6 +19,13 @@ pub const MAX_TICKET_RENTAL_COUNT: usize = 2048;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TicketId(pub u64);
 
+impl TicketId {
+    /// Returns the ID by which a delegate revokes the screener with this ticket.
+    pub fn to_rental_id(self) -> RentalId {
+        RentalId(u128::from(self.0).to_le_bytes())
+    }
+}
+
 impl fmt::Display for TicketId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
@@ -175,6 +182,12 @@ impl Ticket {
             SignedClaims::V2(signed) => Some(&signed.get_unverified().rental_ids),
             _ => None,
         }
+    }
+
+    /// Returns whether it has the form of a screener that a storefront issues for a co-producer.
+    pub fn is_delegated_screener(&self) -> bool {
+        let id = self.get_unverified_claims().id.to_rental_id();
+        self.get_unverified_rental_ids().is_some_and(|ids| ids.contains(&id))
     }
 
     pub fn get_root(&self) -> MerkleRoot {

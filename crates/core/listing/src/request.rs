@@ -1,10 +1,13 @@
 //! An owner's requests to a storefront: one version byte, then a signed request in postcard.
 
-use blindcast_format::{PublicKey, Signable, Signed, TitleId};
+use blindcast_format::{Delegation, PublicKey, Signable, Signed, SigningKey, TitleId};
 use blindcast_keys::DelegatedTitle;
 use serde::{Deserialize, Serialize};
 
-use crate::{changes::ListingChanges, listing::Scope, pass::PassAction, schedule::ShowingChange};
+use crate::{
+    changes::ListingChanges, co_production::CoProductionAction, listing::Scope, pass::PassAction,
+    schedule::ShowingChange,
+};
 
 const REQUEST_VERSION: u8 = 4;
 
@@ -19,6 +22,14 @@ pub struct OwnerRequest {
     pub nonce: [u8; 16],
     pub title_id: TitleId,
     pub action: Action,
+    /// See [`prove_membership`].
+    pub membership: Signed<Delegation>,
+}
+
+/// Returns an expired delegation of no title, with which `storefront` can ask the routers whether a
+/// co-producer is still a member.
+pub fn prove_membership(member: &SigningKey, storefront: PublicKey) -> Signed<Delegation> {
+    member.sign(Delegation { delegate: storefront, title_id: TitleId([0; 16]), expiry_s: Some(0) })
 }
 
 impl Signable for OwnerRequest {
@@ -42,6 +53,9 @@ pub enum Action {
     Pass(PassAction),
     /// Also for a title that is not published.
     ListAudiences,
+    CoProduction(CoProductionAction),
+    /// Returns the films of which the signer is a co-producer, whatever the request's `title_id`.
+    ListCoProductions,
 }
 
 impl Action {
@@ -52,7 +66,28 @@ impl Action {
                 | Self::ListAudiences
                 | Self::GetSummary
                 | Self::Pass(PassAction::List)
+                | Self::CoProduction(CoProductionAction::List)
+                | Self::ListCoProductions
         )
+    }
+
+    /// Returns false for what would outlast a co-producer's removal, or affect the owner's other films.
+    pub fn is_open_to_co_producers(&self) -> bool {
+        use CoProductionAction::{CreateScreener, List, RevokeScreener};
+        match self {
+            Self::Publish(publication) => {
+                publication.delegated.is_none() && publication.changes.details.trailer_of.is_none()
+            }
+            Self::CoProduction(action) => {
+                matches!(action, List | CreateScreener { .. } | RevokeScreener { .. })
+            }
+            Self::Unpublish
+            | Self::ListRentals
+            | Self::GetSummary
+            | Self::ListAudiences
+            | Self::ListCoProductions => true,
+            Self::CreateVouchers { .. } | Self::RevokeRental { .. } | Self::Pass(_) => false,
+        }
     }
 }
 

@@ -60,7 +60,7 @@ async fn fetch_owner(
     Ok(owner)
 }
 
-/// Returns the ID of a ticket that the title's owner has issued.
+/// Returns the ID of a ticket that the title's owner has issued, or a storefront for a co-producer.
 async fn verify_screener(
     storefront: &Storefront,
     title_id: TitleId,
@@ -76,7 +76,9 @@ async fn verify_screener(
         None => fetch_owner(storefront, title_id, ticket.clone()).await?,
     };
     match ticket.verify(owner, title_id, get_unix_seconds()) {
-        Ok(ticket) if ticket.get_delegate().is_none() => Ok(ticket.get_claims().id.to_string()),
+        Ok(verified) if verified.get_delegate().is_none() || ticket.is_delegated_screener() => {
+            Ok(verified.get_claims().id.to_string())
+        }
         _ => Err(ApiError::Forbidden("The ticket is not a screener of this title.".into())),
     }
 }

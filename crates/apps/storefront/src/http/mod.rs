@@ -2,6 +2,7 @@
 
 mod audience;
 mod browse;
+mod co_producers;
 mod devices;
 mod embedding;
 mod extract;

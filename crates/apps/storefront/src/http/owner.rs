@@ -1,17 +1,19 @@
-//! Signed requests from owners.
+//! Signed requests from owners and their co-producers.
 
 use std::time::Duration;
 
 use axum::{Json, body::Bytes, extract::State};
-use blindcast_format::{PublicKey, TitleId};
+use blindcast_format::{PublicKey, RentalId, TitleId};
 use blindcast_listing::{
-    Action, Amount, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, PassAction, Publication, Scope,
-    decode_request, detect_poster_type,
+    Action, Amount, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, Scope, decode_request,
+    detect_poster_type,
 };
+use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 
 use super::{
     browse::{TitleSummary, describe_title},
+    co_producers::{apply_co_production_action, describe_co_productions, describe_screeners},
     extract::SharedState,
     passes::apply_pass_action,
     showing::describe_showing,
@@ -36,28 +38,53 @@ pub(super) async fn handle_request(
 ) -> ApiResult<Json<Value>> {
     let signed = decode_request(&body).map_err(ApiError::Invalid)?;
     let request = signed.verify().map_err(|error| ApiError::Forbidden(error.to_string()))?.clone();
-    let OwnerRequest { storefront: addressee, created_at, nonce, title_id, action } = request;
+    let OwnerRequest { storefront: addressee, created_at, nonce, title_id, action, membership } =
+        request;
     if let skew_s @ CLOCK_TOLERANCE_S.. = created_at.abs_diff(get_unix_seconds()) {
         return Err(ApiError::Forbidden(format!("your clock is {skew_s} s off the storefront's")));
     }
     let signer = signed.get_signer();
+    let is_open = action.is_open_to_co_producers();
+    let has_title = !matches!(action, Action::ListCoProductions);
+    // Returns the revision on sale, and whether the signer is a co-producer.
     let authorize_request = move |store: &Store| {
         if addressee != store.signing_key.get_public_key() {
             return Err(ApiError::Forbidden("the request is for another storefront".into()));
         }
         let current = store.find_current_revision(title_id)?;
-        if store.find_audience_owner(title_id)?.is_some_and(|owner| owner != signer) {
-            return Err(ApiError::Forbidden("the title belongs to another owner".into()));
+        let refuse = |cause: &str| Err(ApiError::Forbidden(cause.into()));
+        if !has_title || store.find_audience_owner(title_id)?.is_none_or(|owner| owner == signer) {
+            Ok((current, false))
+        } else if store.find_share(title_id, signer)?.is_none() {
+            refuse("the title belongs to another owner")
+        } else if !is_open {
+            refuse("only the film's owner may do this, not a co-producer")
+        } else {
+            Ok((current, true))
         }
-        Ok(current)
     };
-    let current = storefront.database.transact(authorize_request).await?;
+    let (current, is_co_producer) = storefront.database.transact(authorize_request).await?;
+    let is_co_production_change =
+        matches!(action, Action::CoProduction(_)) && !action.is_read_only();
+    if let Some(current) = current.as_deref().filter(|_| is_co_producer || is_co_production_change)
+    {
+        if membership.get_signer() != signer {
+            return Err(ApiError::Forbidden(
+                "the request has another member's proof of membership".into(),
+            ));
+        }
+        storefront.refresh_co_producers(current, membership).await?;
+    }
+    let owner = current
+        .as_ref()
+        .filter(|_| is_co_producer)
+        .map_or(signer, |current| current.issuer.header.get_owner());
     let (mut is_restoration, mut scaled_posters) = (false, Vec::new());
     let mut denial = None;
     match (&action, &current) {
         (Action::Publish(publication), _) => {
             is_restoration =
-                check_publication(&storefront, signer, title_id, publication, current.as_deref())
+                check_publication(&storefront, owner, title_id, publication, current.as_deref())
                     .await?;
             if current.is_some() {
                 // The routers may have changes of its showing that a restore has lost.
@@ -67,15 +94,13 @@ pub(super) async fn handle_request(
                 scaled_posters = acquire_scaler().await.scale_poster(image.clone()).await?;
             }
         }
-        (Action::GetSummary, None) => {}
+        (Action::GetSummary, None) | (Action::ListCoProductions, _) => {}
         (Action::ListAudiences, _) => storefront.save_audience_counts().await?,
         (Action::GetSummary, Some(_)) => {
             denial = storefront.refresh_title(title_id, CHECK_VALIDITY).await?.denial;
         }
         (_, None) => return Err(ApiError::NotFound("title")),
-        (Action::ListRentals | Action::Pass(PassAction::List), Some(current)) => {
-            storefront.check_membership(current).await?
-        }
+        (_, Some(current)) if action.is_read_only() => storefront.check_membership(current).await?,
         (_, Some(current)) => storefront.check_owner(current).await?,
     }
     let revoked_id = match action {
@@ -90,15 +115,19 @@ pub(super) async fn handle_request(
             store.record_nonce(nonce)?;
         }
         let showing = store.find_showing(title_id)?.filter(|_| is_publication);
-        let reply = apply_action(&state, store, title_id, action.clone(), is_restoration)?;
+        let mut ids = Vec::new();
+        let request = (title_id, signer, action.clone());
+        let reply = apply_action(&state, store, request, is_restoration, &mut ids)?;
         store.add_scaled_posters(title_id, &scaled_posters)?;
         let marker = showing.map_or(Ok(None), |showing| store.find_showing_marker(showing.id))?;
-        Ok((reply, marker))
+        Ok((reply, marker, ids))
     };
-    let (mut reply, marker) = match is_publication {
+    let (mut reply, marker, ids) = match is_publication {
         true => storefront.database.transact_exclusively(apply_request).await?,
         false => storefront.database.transact(apply_request).await?,
     };
+    reply["is_co_producer"] = json!(is_co_producer);
+    try_join_all(ids.into_iter().map(|id| storefront.send_revocation(title_id, id))).await?;
     if let Some(denial) = denial {
         reply["denial"] = json!(denial);
     }
@@ -117,7 +146,7 @@ pub(super) async fn handle_request(
 /// Returns whether the publication replaces a revision that the routers no longer deliver.
 async fn check_publication(
     storefront: &Storefront,
-    signer: PublicKey,
+    owner: PublicKey,
     title_id: TitleId,
     publication: &Publication,
     current: Option<&Revision>,
@@ -131,7 +160,7 @@ async fn check_publication(
         .transpose()?;
     let revision = added.as_ref().or(current).ok_or(ApiError::NotFound("title"))?;
     let header = &revision.issuer.header;
-    if (header.get_owner(), header.get_title_id()) != (signer, title_id) {
+    if (header.get_owner(), header.get_title_id()) != (owner, title_id) {
         return Err(ApiError::Forbidden("only a title's owner may publish it".into()));
     }
     // Opening the revision also registers its delegation, but a stale router may accept it.
@@ -148,12 +177,13 @@ async fn check_publication(
     Ok(storefront.fetch_title_status(replaced).await?.denial.is_some_and(|denial| denial.is_final))
 }
 
+/// `router_ids` gets the IDs that the routers must record before the reply is sent.
 fn apply_action(
     storefront: &Storefront,
     store: &Store,
-    title_id: TitleId,
-    action: Action,
+    (title_id, signer, action): (TitleId, PublicKey, Action),
     is_restoration: bool,
+    router_ids: &mut Vec<RentalId>,
 ) -> ApiResult<Value> {
     Ok(match action {
         Action::Publish(publication) => {
@@ -209,17 +239,26 @@ fn apply_action(
         Action::ListRentals => {
             let refunds =
                 store.list_due_refunds(Some(title_id))?.into_iter().map(describe_due_refund);
-            let earnings =
-                store.list_earnings(Some(title_id), None)?.into_iter().map(describe_earnings);
+            let earnings = store.list_earnings(Some(title_id), None)?.into_iter();
+            let earnings = earnings.map(|earnings| describe_earnings(store, earnings, signer));
             json!({
                 "rentals": store.list_title_rentals(title_id)?,
                 "due_refunds": refunds.collect::<Vec<_>>(),
                 "returned_voucher_count": store.count_returned_vouchers(title_id)?,
                 "lost_intervals": store.list_lost_intervals()?,
-                "earnings": earnings.collect::<Vec<_>>(),
+                "earnings": earnings.collect::<ApiResult<Vec<_>>>()?,
             })
         }
-        Action::ListAudiences => json!({ "audiences": store.list_audiences(title_id)? }),
+        Action::ListAudiences => json!({
+            "audiences": store.list_audiences(title_id)?,
+            "screeners": describe_screeners(store, title_id, signer)?,
+        }),
+        Action::ListCoProductions => describe_co_productions(store, signer)?,
+        Action::CoProduction(action) => {
+            let reply;
+            (reply, *router_ids) = apply_co_production_action(store, title_id, signer, &action)?;
+            reply
+        }
         Action::Pass(action) => apply_pass_action(store, title_id, action)?,
         Action::RevokeRental { rental_id } => {
             store.repeat_revocation(title_id, rental_id)?;
@@ -258,14 +297,19 @@ fn describe_listing(store: &Store, title: &StoredTitle) -> ApiResult<Value> {
     Ok(listing)
 }
 
-fn describe_earnings(Earnings { month, currency, totals, .. }: Earnings) -> Value {
+/// `own_net` is the part of `member`.
+fn describe_earnings(store: &Store, earnings: Earnings, member: PublicKey) -> ApiResult<Value> {
+    let own_totals = store.divide_earnings(&earnings)?.remove(&member).unwrap_or_default();
+    let Earnings { month, currency, totals, .. } = earnings;
     let [gross, refunded, net] = totals.format_amounts(&currency);
-    json!({
+    let [.., own_net] = own_totals.format_amounts(&currency);
+    Ok(json!({
         "month": month,
         "currency": currency,
         "payment_count": totals.payment_count,
         "gross": gross,
         "refunded": refunded,
         "net": net,
-    })
+        "own_net": own_net,
+    }))
 }

@@ -5,7 +5,7 @@ use std::{net::IpAddr, time::Duration};
 use anyhow::{Context, bail, ensure};
 use blindcast_client::ClientConfig;
 use blindcast_format::{PublicKey, SigningKey, TitleId};
-use blindcast_listing::{Action, OwnerRequest, encode_request};
+use blindcast_listing::{Action, OwnerRequest, encode_request, prove_membership};
 use reqwest::{Certificate, Client, RequestBuilder, StatusCode, Url};
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -73,6 +73,7 @@ impl StorefrontClient {
             nonce: rand::random(),
             title_id,
             action,
+            membership: prove_membership(&self.signing_key, self.public_key),
         });
         let request = self.http.post(self.url.join("api/owner")?).body(encode_request(&request));
         self.runtime.block_on(fetch_json(request))

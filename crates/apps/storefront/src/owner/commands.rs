@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use blindcast_client::{ClientConfig, fetch_title};
 use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
@@ -37,7 +37,7 @@ pub struct TitleOptions {
     pub(super) title_id: TitleId,
     /// URL of the storefront [default: storefront_url in the client configuration]
     #[arg(long, value_name = "URL", env = URL_VARIABLE)]
-    storefront: Option<Url>,
+    pub(super) storefront: Option<Url>,
 }
 
 #[derive(Clone, clap::Args)]
@@ -135,9 +135,12 @@ fn attempt_publication(options: PublishOptions, config: &ClientConfig) -> anyhow
         .map(|path| read_poster(&path).with_context(|| format!("cannot use {path:?}")))
         .transpose()?;
     let TitleOptions { title_id, storefront } = options.title;
-    let issuer = fetch_title(config, title_id)?;
+    let issuer = fetch_title(config, title_id);
     let client = StorefrontClient::connect(config, storefront)?;
     let mut summary = client.send_action(title_id, Action::GetSummary)?;
+    // A co-producer knows no revision but the one on sale.
+    let issuer = if summary["is_co_producer"] == true { None } else { Some(issuer?) };
+    ensure!(issuer.is_some() || !options.latest, "only the film's owner may pass --latest");
     let (published_root, mut changes) =
         (summary["merkle_root"].take(), ListingChanges { windows, ..options.changes });
     // An owner who names offers after `unpublish` does not expect the withdrawn film or chapters back.
@@ -147,12 +150,14 @@ fn attempt_publication(options: PublishOptions, config: &ClientConfig) -> anyhow
             .offers
             .splice(..0, withdrawals.map(|text| text.parse().expect("the text is valid")));
     }
-    let is_latest_published = published_root == json!(issuer.header.get_root());
+    let is_latest_published =
+        issuer.as_ref().is_none_or(|issuer| published_root == json!(issuer.header.get_root()));
     // The storefront gets the key of a revision only when that revision goes on sale.
     let is_released = !is_latest_published && (options.latest || published_root.is_null());
     let owner = config.get_owner()?;
-    let delegated =
-        is_released.then(|| DelegatedTitle::create(owner, &issuer.header, client.public_key, None));
+    let delegated = issuer
+        .filter(|_| is_released)
+        .map(|issuer| DelegatedTitle::create(owner, &issuer.header, client.public_key, None));
     let base_version = summary["listing_version"].as_str().map(String::from);
     let publication = Box::new(Publication { base_version, delegated, changes, showing, poster });
     let mut json = client.send_action(title_id, Action::Publish(publication))?;
@@ -244,9 +249,14 @@ pub(crate) fn manage_rentals(
         rows.push(format_row([&rental["id"].to_string(), scope, source, end]));
     }
     for earnings in list_items(&json, "earnings") {
-        let [month, net, refunded, currency] = ["month", "net", "refunded", "currency"]
-            .map(|key| earnings[key].as_str().unwrap_or_default());
-        rows.push(format!("Earned in {month}: {net} {currency}, after refunds of {refunded}"));
+        let [month, net, own_net, refunded, currency] =
+            ["month", "net", "own_net", "refunded", "currency"]
+                .map(|key| earnings[key].as_str().unwrap_or_default());
+        let own_part =
+            if own_net == net { String::new() } else { format!("; your share is {own_net}") };
+        rows.push(format!(
+            "Earned in {month}: {net} {currency}, after refunds of {refunded}{own_part}"
+        ));
     }
     rows.extend(format_unsettled_items(&json));
     if let Some(count @ 1..) = json["returned_voucher_count"].as_u64() {

@@ -3,6 +3,7 @@
 pub(crate) mod audience;
 mod catalog_file;
 mod client;
+pub(crate) mod co_producers;
 pub(crate) mod commands;
 pub(crate) mod import;
 pub(crate) mod passes;

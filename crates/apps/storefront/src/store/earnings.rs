@@ -2,10 +2,13 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use blindcast_format::TitleId;
-use blindcast_listing::Amount;
+use blindcast_format::{PublicKey, TitleId};
+use blindcast_listing::{Amount, Share};
 
-use super::{transaction::Store, values::parse_column};
+use super::{
+    co_producers::select_co_producers, shares::divide_amount, transaction::Store,
+    values::parse_column,
+};
 use crate::{
     clock::{format_month, format_time, parse_month},
     error::{ApiError, ApiResult},
@@ -26,6 +29,16 @@ impl Totals {
         self.refunded += other.refunded;
     }
 
+    /// Returns a part for each of `weights`. Their amounts add up to these, and each counts all payments.
+    fn divide_totals(self, currency: &str, weights: &[u64]) -> Vec<Self> {
+        let divide = |amount: i64| {
+            let parts = divide_amount(Amount(amount.unsigned_abs()), currency, weights);
+            parts.into_iter().map(move |part| amount.signum() * part.0 as i64)
+        };
+        let parts = divide(self.gross).zip(divide(self.refunded));
+        parts.map(|(gross, refunded)| Self { gross, refunded, ..self }).collect()
+    }
+
     /// Returns the gross, refunded and net amounts. The last two may be negative.
     pub(crate) fn format_amounts(self, currency: &str) -> [String; 3] {
         [self.gross, self.refunded, self.gross - self.refunded].map(|amount| {
@@ -41,6 +54,8 @@ pub(crate) struct Earnings {
     pub(crate) month: String,
     pub(crate) currency: String,
     pub(crate) totals: Totals,
+    /// `totals` by the start of the latest change of co-producers before the payment, or 0.
+    periods: BTreeMap<u64, Totals>,
 }
 
 impl Store<'_> {
@@ -71,39 +86,73 @@ impl Store<'_> {
         let condition = if title_id.is_some() { "title_id = ?1" } else { "?1 IS NULL" };
         let sql = format!(
             "SELECT title_id, time_s / 86400 * 86400 AS day_s, currency,
+                coalesce((SELECT max(starts_at) FROM co_producer_changes AS changes
+                    WHERE changes.title_id = entries.title_id AND starts_at <= paid_at), 0) AS period_s,
                 count(*) FILTER (WHERE gross > 0) AS payment_count,
                 CAST(sum(gross) AS BIGINT) AS gross, CAST(sum(refunded) AS BIGINT) AS refunded
             FROM (
-                SELECT title_id, currency, paid_at AS time_s, amount AS gross, 0 AS refunded
+                SELECT title_id, currency, paid_at, paid_at AS time_s, amount AS gross, 0 AS refunded
                 FROM orders WHERE paid_at IS NOT NULL AND amount > 0 AND NOT is_test AND {condition}
                     AND (pass_id IS NULL OR parent_id IS NOT NULL)
                 UNION ALL
-                SELECT title_id, currency, max(paid_at, refunds.created_at), 0, refunds.amount
+                SELECT title_id, currency, paid_at, max(paid_at, refunds.created_at), 0, refunds.amount
                 FROM orders JOIN refunds ON id = order_id
                 WHERE paid_at IS NOT NULL AND NOT is_test AND {condition}
                 UNION ALL
-                SELECT title_id, currency,
+                SELECT title_id, currency, paid_at,
                     max(max(paid_at, failed_refunds.created_at), iif(sign < 0, failed_at, 0)),
                     0, sign * failed_refunds.amount
                 FROM orders JOIN failed_refunds ON id = order_id, (SELECT 1 AS sign UNION SELECT -1) AS signs
                 WHERE paid_at IS NOT NULL AND NOT is_test AND {condition}
-            ) AS entries WHERE time_s >= ?2 AND time_s < ?3 GROUP BY day_s, title_id, currency"
+            ) AS entries WHERE time_s >= ?2 AND time_s < ?3 GROUP BY day_s, title_id, currency, period_s"
         );
-        let mut months = BTreeMap::<_, Totals>::new();
+        let mut months = BTreeMap::<_, BTreeMap<u64, Totals>>::new();
         let parameters = (title_id.map(|id| id.to_string()), times_s.start, times_s.end);
         self.query_rows(&sql, parameters, |row| {
             let month = Reverse(format_month(row.get("day_s")?));
             let key = (month, parse_column(row, "title_id")?, row.get("currency")?);
-            months.entry(key).or_default().add_totals(Totals {
-                payment_count: row.get("payment_count")?,
-                gross: row.get("gross")?,
-                refunded: row.get("refunded")?,
-            });
+            months.entry(key).or_default().entry(row.get("period_s")?).or_default().add_totals(
+                Totals {
+                    payment_count: row.get("payment_count")?,
+                    gross: row.get("gross")?,
+                    refunded: row.get("refunded")?,
+                },
+            );
             Ok(())
         })?;
-        let earnings = months.into_iter().map(|((Reverse(month), title_id, currency), totals)| {
-            Earnings { title_id, month, currency, totals }
+        let earnings = months.into_iter().map(|((Reverse(month), title_id, currency), periods)| {
+            let mut totals = Totals::default();
+            periods.values().for_each(|period| totals.add_totals(*period));
+            Earnings { title_id, month, currency, totals, periods }
         });
         Ok(earnings.collect())
+    }
+
+    /// Returns the part of the owner and of each co-producer with a share. A refund is divided like its payment.
+    pub(crate) fn divide_earnings(
+        &self,
+        earnings: &Earnings,
+    ) -> ApiResult<BTreeMap<PublicKey, Totals>> {
+        let owner = self.get_title_owner(earnings.title_id)?;
+        let changes = match earnings.periods.last_key_value() {
+            Some((1.., _)) => self.list_co_producer_changes(earnings.title_id)?,
+            _ => Vec::new(),
+        };
+        let mut parts = BTreeMap::<_, Totals>::new();
+        for (period_s, totals) in &earnings.periods {
+            let count = changes.partition_point(|change| change.starts_at <= *period_s);
+            let shares = select_co_producers(&changes[..count]).into_iter().filter_map(|change| {
+                Some((change.member, u64::from(change.share.filter(|share| share.0 > 0)?.0)))
+            });
+            let (mut members, mut weights): (Vec<_>, Vec<_>) = shares.unzip();
+            members.push(owner);
+            weights.push(u64::from(Share::WHOLE.0).saturating_sub(weights.iter().sum()));
+            for (member, part) in
+                members.into_iter().zip(totals.divide_totals(&earnings.currency, &weights))
+            {
+                parts.entry(member).or_default().add_totals(part);
+            }
+        }
+        Ok(parts)
     }
 }

@@ -283,6 +283,9 @@ impl Store<'_> {
             }
         }
         self.apply_showing_markers(title_id, &new_ids)?;
+        if !new_ids.is_empty() {
+            self.apply_co_producer_markers(title_id, router_ids)?;
+        }
         Ok(&confirmed_ids - router_ids)
     }
 

@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 36] = [
+pub(super) const TABLES: [(&str, &str); 38] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -42,6 +42,8 @@ pub(super) const TABLES: [(&str, &str); 36] = [
     ("pass_films", "pass_id, position"),
     ("pass_vouchers", "code_hash"),
     ("refund_parts", "order_id, refund_key"),
+    ("co_producer_changes", "title_id, starts_at"),
+    ("screeners", "title_id, ticket_id"),
     ("receipt_addresses", "viewer"),
     ("sent_mails", "link_viewer"),
     ("positions", "viewer, title_id"),

@@ -7,9 +7,9 @@ use blindcast_authoring::summary::open_deliverable_title;
 use blindcast_format::{PublicKey, TitleId};
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{
-    Action, Audience, DetailChanges, ListingChanges, OwnerRequest, PassAction, PassTerms,
-    Publication, Scope, ShowingChange, Window, WindowChange, detect_poster_type, encode_request,
-    format_audience_csv,
+    Action, Audience, CoProductionAction, DetailChanges, ListingChanges, OwnerRequest, PassAction,
+    PassTerms, Publication, Scope, ShowingChange, Window, WindowChange, detect_poster_type,
+    encode_request, format_audience_csv, prove_membership,
 };
 use serde::Deserialize;
 use tsify::{Ts, Tsify};
@@ -46,6 +46,24 @@ pub enum StorefrontCommand {
     CreatePassVouchers {
         pass_id: String,
         count: u32,
+    },
+    ListCoProductions,
+    ListCoProducers,
+    SetCoProducer {
+        member: String,
+        name: String,
+        share: String,
+    },
+    RemoveCoProducer {
+        member: String,
+    },
+    CreateScreener {
+        label: String,
+        chapter: Option<usize>,
+        lifetime_s: Option<u32>,
+    },
+    RevokeScreener {
+        ticket_id: String,
     },
 }
 
@@ -163,10 +181,37 @@ impl Studio {
             StorefrontCommand::CreatePassVouchers { pass_id, count } => {
                 Action::Pass(PassAction::CreateVouchers { pass_id, count })
             }
+            StorefrontCommand::ListCoProductions => Action::ListCoProductions,
+            StorefrontCommand::ListCoProducers => Action::CoProduction(CoProductionAction::List),
+            StorefrontCommand::SetCoProducer { member, name, share } => {
+                Action::CoProduction(CoProductionAction::SetCoProducer {
+                    member: PublicKey::from_checked_text(&member)?,
+                    name: Some(name).filter(|name| !name.is_empty()),
+                    share: share.parse().map_err(anyhow::Error::msg)?,
+                })
+            }
+            StorefrontCommand::RemoveCoProducer { member } => {
+                let member = PublicKey::from_checked_text(&member)?;
+                Action::CoProduction(CoProductionAction::RemoveCoProducer { member })
+            }
+            StorefrontCommand::CreateScreener { label, chapter, lifetime_s } => {
+                Action::CoProduction(CoProductionAction::CreateScreener {
+                    label,
+                    chapter,
+                    lifetime_s,
+                })
+            }
+            StorefrontCommand::RevokeScreener { ticket_id } => {
+                Action::CoProduction(CoProductionAction::RevokeScreener {
+                    ticket_id: ticket_id.parse()?,
+                })
+            }
         };
         let (created_at, nonce) = (get_wall_time().to_unix_seconds(), generate_random_bytes());
-        let request = OwnerRequest { storefront, created_at, nonce, title_id, action };
-        Ok(encode_request(&self.owner.derive_signing_key().sign(request)))
+        let signing_key = self.owner.derive_signing_key();
+        let membership = prove_membership(&signing_key, storefront);
+        let request = OwnerRequest { storefront, created_at, nonce, title_id, action, membership };
+        Ok(encode_request(&signing_key.sign(request)))
     }
 }
 

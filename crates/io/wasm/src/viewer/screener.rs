@@ -11,6 +11,7 @@ impl Viewer {
     #[wasm_bindgen(js_name = findScreenerTicket)]
     pub fn find_screener_ticket(&self, link: &str) -> Option<String> {
         let ticket = link.parse::<Link>().ok()?.ticket;
-        ticket.get_unverified_rental_ids().is_none().then(|| encode_ticket(&ticket))
+        (ticket.get_unverified_rental_ids().is_none() || ticket.is_delegated_screener())
+            .then(|| encode_ticket(&ticket))
     }
 }

@@ -199,3 +199,26 @@ CREATE TABLE device_leases (
     renewed_at INTEGER NOT NULL,
     PRIMARY KEY (device, title_id)
 ) STRICT;
+
+-- See `co_producers.rs`. `share` is in hundredths of a percent, or NULL for a removal.
+CREATE TABLE co_producer_changes (
+    title_id TEXT NOT NULL,
+    starts_at INTEGER NOT NULL,
+    member TEXT NOT NULL,
+    name TEXT NOT NULL,
+    share INTEGER,
+    PRIMARY KEY (title_id, starts_at)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX co_producer_changes_by_member ON co_producer_changes (member);
+
+-- See `screeners.rs`. `content` is the label of its scope.
+CREATE TABLE screeners (
+    title_id TEXT NOT NULL,
+    ticket_id TEXT NOT NULL,
+    member TEXT NOT NULL,
+    label TEXT NOT NULL,
+    content TEXT NOT NULL,
+    created_at INTEGER NOT NULL,
+    link TEXT NOT NULL,
+    PRIMARY KEY (title_id, ticket_id)
+) STRICT;

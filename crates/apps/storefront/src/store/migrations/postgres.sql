@@ -282,6 +282,27 @@ CREATE TABLE refund_parts (
     PRIMARY KEY (order_id, refund_key)
 );
 
+CREATE TABLE co_producer_changes (
+    title_id TEXT COLLATE "C" NOT NULL,
+    starts_at BIGINT NOT NULL,
+    member TEXT COLLATE "C" NOT NULL,
+    name TEXT NOT NULL,
+    share BIGINT,
+    PRIMARY KEY (title_id, starts_at)
+);
+CREATE INDEX co_producer_changes_by_member ON co_producer_changes (member);
+
+CREATE TABLE screeners (
+    title_id TEXT COLLATE "C" NOT NULL,
+    ticket_id TEXT COLLATE "C" NOT NULL,
+    member TEXT COLLATE "C" NOT NULL,
+    label TEXT NOT NULL,
+    content TEXT NOT NULL,
+    created_at BIGINT NOT NULL,
+    link TEXT NOT NULL,
+    PRIMARY KEY (title_id, ticket_id)
+);
+
 CREATE TABLE receipt_addresses (
     viewer BYTEA PRIMARY KEY,
     address TEXT NOT NULL,

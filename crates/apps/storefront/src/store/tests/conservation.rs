@@ -8,10 +8,10 @@ use std::{
     ops::Range,
 };
 
-use blindcast_listing::{Scope, ShowingChange};
+use blindcast_listing::{Scope, Share, ShowingChange};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
-use super::{showings::create_schedule, *};
+use super::{co_producers::get_member, showings::create_schedule, *};
 use crate::{
     access::start_access,
     revision::{Revision, RevisionId},
@@ -112,6 +112,12 @@ struct History {
     is_outage_ended: bool,
     /// The offers of each new revision.
     offers: &'static str,
+    /// Separate from `rng`, so that co-producers alter no other step of a seed.
+    share_rng: StdRng,
+    /// The start of each change of a co-producer, its member's number and its share.
+    share_changes: Vec<(u64, u8, u16)>,
+    /// What the routers have recorded of those changes.
+    share_markers: BTreeSet<RentalId>,
 }
 
 impl History {
@@ -126,6 +132,9 @@ impl History {
             routers: Routers::default(),
             is_outage_ended: false,
             offers: "chapters=1",
+            share_rng: StdRng::seed_from_u64(!seed),
+            share_changes: Vec::new(),
+            share_markers: BTreeSet::new(),
         }
     }
 
@@ -518,7 +527,25 @@ impl History {
         assert_eq!(counts, (seat_count, ticket_count), "each ticket must have a seat of its own");
     }
 
+    /// Adds, changes or removes one of three co-producers. The storefront refuses some of these changes.
+    fn change_co_producer(&mut self) {
+        let number = self.share_rng.random_range(1..=3);
+        let share = self.share_rng.random_bool(0.7).then(|| self.share_rng.random_range(0..6000));
+        let change = |store: &Store| {
+            store.set_co_producer(TITLE_ID, get_member(number), None, share.map(Share))
+        };
+        let Ok(ids) = self.transact(change) else { return };
+        if !self.share_markers.is_superset(&BTreeSet::from_iter(ids.clone())) {
+            let previous_s = self.share_changes.last().map_or(0, |change| change.0);
+            self.share_changes.push((previous_s.max(self.now_s) + 1, number, share.unwrap_or(0)));
+            self.share_markers.extend(ids);
+        }
+    }
+
     fn run_step(&mut self) {
+        if self.share_rng.random_bool(0.06) {
+            self.change_co_producer();
+        }
         let [viewer, other] = [(); 2].map(|()| ViewerId([self.rng.random_range(0..6); 32]));
         let offer = parse_offer(SCOPES[self.rng.random_range(0..SCOPES.len())]);
         let is_on_sale = self.transact(|store| store.get_title(TITLE_ID)).unwrap().denial.is_none();
@@ -577,6 +604,7 @@ impl History {
     /// `saved_count` is the length of `ledger` at the backup.
     fn resume_after_restore(&mut self, saved_count: usize) {
         self.stop_storefront();
+        self.transact(|store| store.add_revocations(TITLE_ID, &self.share_markers)).unwrap();
         assert_eq!(self.transact(|store| store.list_lost_intervals()).unwrap().len(), 1);
         for (index, entry) in self.ledger.iter_mut().enumerate() {
             entry.is_unknown =
@@ -624,6 +652,28 @@ impl History {
         Ok(())
     }
 
+    /// Compares a co-producer's `part` with the exact one. Each period between changes rounds by under a cent.
+    fn check_share(&self, number: u8, part: Totals, times_s: &Range<u64>) {
+        let (mut exact, mut periods) = ([0.0; 2], BTreeSet::new());
+        for entry in self.ledger.iter().filter(|entry| !entry.is_unknown) {
+            let count = self.share_changes.partition_point(|change| change.0 <= entry.paid_at);
+            let change = self.share_changes[..count].iter().rfind(|change| change.1 == number);
+            let share = change.map_or(0.0, |change| f64::from(change.2) / 10_000.0);
+            let refunds = entry.refunds.iter().map(|refund| (1, refund.created_at, refund.amount));
+            for (index, time_s, amount) in refunds.chain([(0, entry.paid_at, entry.payment.amount)])
+            {
+                if share > 0.0 && times_s.contains(&time_s) {
+                    exact[index] += share * amount.0 as f64 / 1000.0;
+                    periods.insert(count);
+                }
+            }
+        }
+        for (text, exact) in part.format_amounts("EUR").iter().zip(exact) {
+            let error = (text.parse::<f64>().unwrap() - exact).abs();
+            assert!(error <= 0.01 * periods.len() as f64, "member {number} gets {text} of {exact}");
+        }
+    }
+
     /// Only Stripe tells the time of a payment or refund, so other providers have one sum.
     fn check_statement(&self, store: &Store) -> ApiResult<()> {
         let months = [(Some("1970-01"), 0..FEBRUARY_S), (Some("1970-02"), FEBRUARY_S..u64::MAX)];
@@ -636,8 +686,20 @@ impl History {
             let refunds = entries.flat_map(|entry| &entry.refunds);
             let refunds = refunds.filter(|refund| times_s.contains(&refund.created_at));
             let refunded = refunds.map(|refund| refund.amount.0).sum();
-            let mut totals = Totals::default();
-            store.list_earnings(None, month)?.iter().for_each(|row| totals.add_totals(row.totals));
+            let (mut totals, mut parts) = (Totals::default(), BTreeMap::<_, Totals>::new());
+            for row in store.list_earnings(None, month)? {
+                for (member, part) in store.divide_earnings(&row)? {
+                    totals.add_totals(part);
+                    parts.entry(member).or_default().add_totals(part);
+                }
+            }
+            for number in (1..=3).filter(|_| month.is_some()) {
+                self.check_share(
+                    number,
+                    parts.remove(&get_member(number)).unwrap_or_default(),
+                    &times_s,
+                );
+            }
             let expected = [gross, refunded].map(|sum| Amount(sum).format_number("EUR"));
             assert_eq!(totals.format_amounts("EUR")[..2], expected, "{month:?}");
         }

@@ -101,6 +101,15 @@ fn create_used_storefront() -> Fixture {
     let fixture = Fixture::create_in_sqlite();
     fixture.transact(|store| {
         store.set_poster(TITLE_ID, &[0, 1, 2])?;
+        let member = super::co_producers::get_member(1);
+        store.set_co_producer(
+            TITLE_ID,
+            member,
+            Some("Ana"),
+            Some(blindcast_listing::Share(1250)),
+        )?;
+        store.create_screener(TITLE_ID, member, "Jury", None, None)?;
+        store.set_co_producer(TITLE_ID, member, None, None)?;
         (0..600_u16).try_for_each(|index| {
             let viewer = ViewerId(*blake3::hash(&index.to_le_bytes()).as_bytes());
             store.settle_order(&store.create_order(viewer, &parse_offer("film"))?)

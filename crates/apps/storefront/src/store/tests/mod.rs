@@ -3,6 +3,7 @@
 mod audience;
 mod availability;
 mod backups;
+mod co_producers;
 mod conservation;
 mod credit;
 mod databases;

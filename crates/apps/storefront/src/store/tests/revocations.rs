@@ -12,14 +12,14 @@ use super::{
 
 impl Fixture {
     /// Confirms the queued revocations, and returns them.
-    fn send_revocations(&self) -> BTreeSet<RentalId> {
+    pub(super) fn send_revocations(&self) -> BTreeSet<RentalId> {
         let ids = BTreeSet::from_iter(self.list_pending_ids());
         ids.iter()
             .for_each(|&id| self.transact(|store| store.set_revocation_state(TITLE_ID, id, true)));
         ids
     }
 
-    fn merge_revocations(&self, router_ids: &BTreeSet<RentalId>) {
+    pub(super) fn merge_revocations(&self, router_ids: &BTreeSet<RentalId>) {
         self.transact(|store| store.merge_revocations(TITLE_ID, router_ids));
     }
 

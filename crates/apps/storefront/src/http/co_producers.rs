@@ -1,0 +1,88 @@
+//! The requests of co-producers, and of owners about them.
+
+use blindcast_format::{PublicKey, RentalId, TitleId};
+use blindcast_listing::{CoProductionAction, Share};
+use serde_json::{Value, json};
+
+use crate::{
+    error::ApiResult,
+    store::{Screener, Store},
+};
+
+/// Returns what Studio needs of each film that `member` co-produces.
+pub(super) fn describe_co_productions(store: &Store, member: PublicKey) -> ApiResult<Value> {
+    let describe_film = |(id, share): (TitleId, Share)| {
+        let title = store.get_title(id)?;
+        let revision = store.get_revision(title.revision_id)?;
+        let chapters = revision.metadata.chapters.iter().map(|each| json!({ "title": each.title }));
+        let subtitles = revision.metadata.tracks.iter().filter(|track| track.is_subtitle());
+        let tracks = subtitles
+            .map(|track| json!({ "name": track.name, "label": track.label, "kind": "subtitle" }));
+        Ok(json!({
+            "id": id,
+            "root": revision.issuer.header.get_root(),
+            "name": title.listing.name,
+            "owner": revision.issuer.header.get_owner().to_checked_text(),
+            "share": share.to_string(),
+            "chapters": Value::from_iter(chapters),
+            "tracks": Value::from_iter(tracks),
+        }))
+    };
+    let films = store.list_co_productions(member)?.into_iter().map(describe_film);
+    Ok(json!({ "films": films.collect::<ApiResult<Value>>()? }))
+}
+
+/// Only its creator gets a screener's link, because a member's removal revokes no other's.
+pub(super) fn describe_screeners(
+    store: &Store,
+    title_id: TitleId,
+    signer: PublicKey,
+) -> ApiResult<Value> {
+    let describe_screener = |Screener { member, label, content, link, is_revoked }| {
+        let claims = link.ticket.get_unverified_claims();
+        json!({
+            "ticket_id": claims.id.to_string(),
+            "member": member.to_checked_text(),
+            "label": label,
+            "content": content,
+            "expires_at": claims.expiry_s,
+            "is_revoked": is_revoked,
+            "link": (member == signer && !is_revoked).then(|| link.to_fragment()),
+        })
+    };
+    Ok(store.list_screeners(title_id)?.into_iter().map(describe_screener).collect())
+}
+
+/// Returns the reply, and the IDs that the routers must record before it is sent.
+pub(super) fn apply_co_production_action(
+    store: &Store,
+    title_id: TitleId,
+    signer: PublicKey,
+    action: &CoProductionAction,
+) -> ApiResult<(Value, Vec<RentalId>)> {
+    let mut reply = json!({});
+    let ids = match *action {
+        CoProductionAction::List => Vec::new(),
+        CoProductionAction::SetCoProducer { member, ref name, share } => {
+            store.set_co_producer(title_id, member, name.as_deref(), Some(share))?
+        }
+        CoProductionAction::RemoveCoProducer { member } => {
+            store.set_co_producer(title_id, member, None, None)?
+        }
+        CoProductionAction::CreateScreener { ref label, chapter, lifetime_s } => {
+            let id = store.create_screener(title_id, signer, label, chapter, lifetime_s)?;
+            reply["ticket_id"] = id.to_string().into();
+            Vec::new()
+        }
+        CoProductionAction::RevokeScreener { ticket_id } => {
+            vec![store.revoke_screener(title_id, ticket_id)?]
+        }
+    };
+    let co_producers = store.list_co_producers(title_id)?.into_iter().map(|change| {
+        let share = change.share.map(|share| share.to_string());
+        json!({ "member": change.member.to_checked_text(), "name": change.name, "share": share })
+    });
+    reply["co_producers"] = co_producers.collect();
+    reply["screeners"] = describe_screeners(store, title_id, signer)?;
+    Ok((reply, ids))
+}
