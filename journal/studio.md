@@ -82,3 +82,8 @@ The worker now requests a collection every 32 reads and every second. The whole 
 
 The margin to 512 MiB is small, and a 1080p film's decoder and encoders would probably exceed it. About 200 MiB grow with the number of
 frames: a film of the same length in 157 MB peaked at 354 MiB, of which 65 were wasm memory. Packet tables in typed arrays are the next step.
+
+## Repairs by the other program
+
+Studio and the command line now share the rules for subtitles, but a copied stream still differs in its timescale, decode times, sample description and
+rewritten parameter sets. One form for both would change the chunks of every copy that the command line has stored, and their encoders would still differ. It was not attempted.

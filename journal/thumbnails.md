@@ -36,3 +36,17 @@ every move. It now seeks where a mouse is pressed and where the drag ends, and r
 
 The seek after a thumbnail is usually faster, because the resting pointer has started to read its segment. A thumbnail
 needs at least one round trip, so a link with a much longer one misses 150 ms. [A later test](screens-test.md) measured a slower one.
+
+## Busy links
+
+A filled buffer now stops growing while the viewer browses. That did not help the benchmark, which hovers 1.5 s after each seek, while the buffer is still short.
+These are the median and maximum in ms of one run each, on a machine with a load of about 100:
+
+| | Thumbnail |
+| --- | --- |
+| 50 Mbit/s, 45 ms | 112, 292 |
+| 10 Mbit/s, 60 ms | 463, 2,778 |
+| The same without seeks, 20 s after a pause | 286, 2,028 |
+
+The outliers are not diagnosed, nor did we check that the paused player had stopped reading. A round trip and the link's full queue take 110 of the 150 ms,
+so a read on demand can hardly meet the target beside playback. Reading a coarse grid of thumbnails in advance could, at a cost in traffic for every viewer, and was not built.

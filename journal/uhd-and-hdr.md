@@ -89,3 +89,22 @@ only at a log level whose other messages would count as damage.
 Both versions yielded the same chunks. The gain is smaller than I expected, and the ratio of 1.2 is met only in the longer clip's CPU time.
 The short clip has a process for each second. The longer one's wall time includes storing its packs on a busy machine; that share was not measured.
 The AV1 decoder of ffmpeg 5 ignores `-skip_frame`, so AV1 gains nothing there, which a count of the passes had hidden.
+
+### Sources that are encoded
+
+The same checks now serve a source that cannot be copied, unless it is interlaced, has open GOPs, or its frames are repeated or dropped. A test shows that
+the chunks are those of the two passes. Each row is one run on four pinned cores of a machine with a load of about 100, as wall and CPU seconds.
+
+| | 80 s of 1080p H.264 with GOPs of 10 s, encoded | 32 s of 2160p H.264, copied |
+| --- | --- | --- |
+| Plain ffmpeg | 63, 236 | 28, 100 |
+| With the separate pass | 116, 285 | |
+| Without it | 114, 251 | 78, 128 and 83, 122 |
+| Also with the process count below, and the cluster on tmpfs | 99, 260 | 37, 119 |
+| With that count and the cluster on the shared disk | 234, 290 | |
+
+The single pass saves 12% of the CPU time and almost no wall time, which goes elsewhere. In the run of 83 s, the encoders ended after 36 s, of which 6 were analysis,
+and storing the packs on the busy disk took the other 47. A clip of 40 s had three spans for four cores, and more spans would change the chunks of stored films.
+
+We tried adding the spans of a last, partly filled round to the earlier rounds, with up to 1.5 processes per core. It has no run that isolates it, and was left out.
+ProRes and DNxHD have only keyframes, so their first pass decodes everything. The encoder would have to report each frame's colors to replace it.
