@@ -16,6 +16,7 @@ mod mpegts;
 mod options;
 mod package;
 mod picture;
+mod pool;
 mod probe;
 mod progress;
 mod renditions;

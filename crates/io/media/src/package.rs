@@ -20,6 +20,7 @@ use crate::{
     decode::decode_video,
     error::separate_copy_failure,
     input::Input,
+    pool::create_pool,
     progress::{ProgressCallback, ProgressTracker},
     renditions::choose_renditions,
     source::{Film, Source, check_track_count, read_headers},
@@ -27,9 +28,6 @@ use crate::{
     subtitles::{SubtitleTracks, add_embedded_tracks, read_files},
     video::{VideoEncoder, copy_video},
 };
-
-/// Concurrent encoder processes. One that encodes 1080p and its renditions takes about 500 MB.
-const MAX_PROCESS_COUNT: usize = 16;
 
 /// Before packaging version 3, a dub starts with its first sample. It still does in such a title if
 /// that moves it by at most this, which is one AAC frame, so that its chunks stay the same.
@@ -69,8 +67,7 @@ pub fn package_film(
     report_progress: &(dyn Fn(PackagingProgress) + Sync),
 ) -> Result<PackagedFilm, MediaError> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(core_count.min(MAX_PROCESS_COUNT));
-    let pool = pool.build().map_err(io::Error::other)?;
+    let pool = create_pool(core_count)?;
     let input = Input::open("film", path, work)?;
     let mut files = TrackFiles::read(options, work)?;
     let film = pool.install(|| package_source(input, options, &mut files, report_progress));

@@ -25,6 +25,7 @@ use crate::{
     decode::{DecodedVideo, find_decoder_error},
     ffmpeg::{Invocation, run_pipeline},
     picture::{Color, PictureFormat},
+    pool::{choose_process_count, create_pool},
     progress::ProgressTracker,
     source::{Film, VideoStream},
     spool::{SpooledTrack, TrackPart},
@@ -189,9 +190,11 @@ impl<'a> VideoEncoder<'a> {
         };
         let spans = self.list_spans(&segment_starts).into_iter();
         let spans = spans.flat_map(|span| self.split_long_span(span, &segment_starts, targets));
-        let spans = spans.collect::<Vec<_>>().into_par_iter().with_max_len(1);
+        let spans: Vec<_> = spans.collect();
+        let pool = create_pool(choose_process_count(spans.len(), rayon::current_num_threads()))?;
+        let spans = spans.into_par_iter().with_max_len(1);
         let mut tracks: Vec<Vec<_>> = targets.iter().map(|_| Vec::new()).collect();
-        for parts in spans.map(encode_span).collect::<Result<Vec<_>, _>>()? {
+        for parts in pool.install(|| spans.map(encode_span).collect::<Result<Vec<_>, _>>())? {
             tracks.iter_mut().zip(parts).for_each(|(track, part)| track.push(part));
         }
         tracks.into_iter().map(|parts| Ok(SpooledTrack::join_parts(parts, plan)?)).collect()
