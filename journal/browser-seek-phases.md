@@ -74,7 +74,7 @@ On that machine it, with the first six changes, left 1,615 at 1.5 Mbit/s. Closin
 - **BBR can stay at half of a slow link for seconds.** One traced seek of 2.5 s ran at a constant 80 KB/s with the link otherwise idle. It looks like BBR's policer mode, and a busy socket is never restarted.
 - **Near holders duplicate a push** (`near-holders-duplicate-a-push`). On loopback at a load average of 100, eight hovers received 0 to 83 KB over channels beside a push of 500 KB, and four on another page 250 to 350.
   The test of hovering had failed that way before these changes. The likely cause, which was not traced: a pushed path is forecast from its first late slice on, and a copy of a unit beyond the first 256 KB counts
-  as free, although a near router has sent everything before a cancellation arrives. Holding copies back for the push's announced duration is the first thing to simulate.
+  as free, although a near router has sent everything before a cancellation arrives. Copies now [wait for the deadline](channel-count-and-first-blocks.md#copies-of-a-paused-push).
 - **Seeks without renditions may have become slower.** Their ratios to the CDN were 1.06, 0.79 and 0.76, against 0.93, 0.69 and 0.73 on an idle machine. One pair of runs with the same 12 targets, at a load
   average of 100, had medians of 362 before and 398 after at 50 Mbit/s, and 625 and 648 at 20. Single seeks differed by 100 ms either way. The six targets between 1.1 and 1.75 s lost 59 ms on average, and the nine
   earlier ones 28. The suspect is the next read's overlap, which rose from one round trip to two for every lead under 1 s, and not only under 250 ms.

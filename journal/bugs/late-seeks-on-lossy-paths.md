@@ -79,3 +79,5 @@ The five are 83004669, 83006941, 83015069, 83023261 and 83029373, with 2.1 to 3.
 **With [the downlink's load](../downlink-load.md)** and the other changes of that time, on seeds 4101 to 4103 with 375 seeks: late seeks fell from 37 to 17 at 200 ms, and from 1 to 0 at 1% loss.
 At 2% loss they **rose from 12 to 29**, although seeds 1 and 2 had fallen from 20 to 10 of 275, and stalls rose from 42 to 48%. Without slowness from slices it had 37 late seeks and 39%, so that explains
 only the stalls. In the late seeks at 200 ms, both routers read the same six sessions of the holders, which also carry playback, and their fills request most units twice. Channels deliver from 1.4 s on.
+
+**At 2% loss the main cause was [one channel per holder in playback](../channel-count-and-first-blocks.md)**, which is fixed (`playback_opens_the_channels_that_a_lossy_path_needs`). That entry has what remains.
