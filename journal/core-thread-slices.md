@@ -46,13 +46,25 @@ full_index --directory /dev/shm --segment-count 240 --tab-count 6667 --archive-c
   --burst-duration-s 10 --bursts 800:6 --restart-archive-at-s 1 --cost-table costs.toml
 ```
 
-RESULTS
+| Version | Burst | Locate p50, p99, slowest in ms | Longest step in the burst | Longest at any time | Peak MiB |
+| --- | --- | --- | --- | --- | --- |
+| Old | Not reached in 3 minutes | | | 20,646 ms | Over 3,100 |
+| New, before the limit of 256 copies | Without the archive's restart | 5, 29, 55 | 11 ms | 56 ms | 989 |
+| New | With it | 9, 83, 116 | 11 ms | 56 ms | 1,008 |
+| New | No archive, and 1,000 viewers a second | 27, **133**, 186 | 18 ms | 66 ms | 971 |
+
+The new routers registered all tabs in 41 to 57 s. Two earlier runs restarted the archive in a second burst, and a third to nearly all of its viewers timed out. In the one with
+these slices, that burst spent about half of the thread on lanes, and under 5% on repair, when the overload began. At 2,000 viewers a second, eight cores are saturated by the viewers alone.
 
 The changes were measured only together, because the old version does not reach the measured period.
 
 ## What remains
 
-- While all tabs register at once, a few ticks take up to 56 ms. Their cause was not isolated.
+- Without an archive each router orders 2,550 copies a second, which takes 42% of its core thread, and the p99 misses its target of 100 ms. That is load, not one long step: 165 µs for each copy,
+  with its messages and its signed capability. A router of Navalia orders a sixth of that.
+- That rate is also the limit of 256 per tick, so this benchmark's churn has no margin. With packs of 16 MiB it is 340 Gbit/s per gateway, three times what 3,333 tabs of 30 Mbit/s can send. With packs of 2 MiB it would limit such a gateway.
+- While all tabs register at once, a few ticks take up to 66 ms. Their cause was not isolated.
 - One tab's registration and its spare replicas are still applied in one step, which is bounded by its 131,072 packs.
 - A change of the routers reads every task once, and the first complete view after a loss reads the pack table once.
 - An archive lists its packs again after each change of its gateway, and they are not backed meanwhile. Repair then starts third replicas for some seconds.
+  About 25 challenges failed during that listing, probably the archive's own, whose replies follow its inventory.

@@ -52,10 +52,24 @@ One seek was unreachable, with the switch. [The baseline](baseline-seek-and-repa
 | Strangers | 0 | adaptive | 6.64, 7.13, 7.48 | As before | 6.6 to 7.4 | 402, 428, 415 | | |
 
 The goals are for the file's 6 hours, which I halved to save time. Over 6 hours, seed 6101 meets both goals with two archives: 0.98 in place of 1.42, and 0.36 in place of 0.62.
-The other seeds and the switch were not run for that long. Why the later hours are cheaper was not traced. The build before these changes gives 1.40 and 0.61 in 3 hours.
+Why the later hours are cheaper was not traced. The build before these changes gives 1.40 and 0.61 in 3 hours.
 
 With four times the tabs, titles, viewers and servers' uplinks, fans beside two archives sent **1.64** GB per hour in the second of two hours, with a seek p99 of 336 ms, 9.4 Mbit/s from the
-archives and no loss (seed 6101). That cluster without an archive, and the night with `"full"` or without an archive, did not finish in the time available.
+archives and no loss (seed 6101). The night with `"full"` did not finish in the time available.
+
+These later runs, at 2844bc40, have the files' 6 hours, except that the large cluster has two. None lost a chunk or had a late seek. A run takes 15 to 60 minutes of a core, so most rows have one seed.
+
+| Tabs | Archives | `replication` | Seeds | GB per tab and hour | Goal | Seek p99, ms | Unreachable seeks | Archives' Mbit/s | Their share of viewing, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fans | 2 | adaptive | 701, 702 | 1.08, 1.05 | 1.3 | 332, 328 | 0 | 3.3, 2.8 | 0 |
+| Fans | 2 | demand | 701 to 703 | 0.37, 0.40, 0.40 | 0.5 | 305, 296, 293 | 0 | 7.6, 7.3, 7.0 | 13, 13, 12 |
+| Fans | 0 | adaptive | 701 | 2.85 | 3.2 | 392 | **1** | | |
+| Fans | 0 | `relies_on_returns` | 701 | 1.50 | 1.5 | 428 | **1** | | |
+| Night | 0 | adaptive | 701 | 2.92 | 4.1 | 462 | 72 | | |
+| Fans, four times the size | 0 | adaptive | 701 | 3.06 | 4.0 | 408 | **1** | | |
+| Strangers, one hour | 2 | demand | 701 | **1.74** | 1.3 | 328 | 0 | **24** | **20.8** |
+
+Version 0.3.0 had no unreachable seek with fans on three other seeds. Whether these three are chance was not examined. `churn-burst.toml` lost 7.4% at that commit.
 
 `returning-fans-nat.toml`, `split.toml`, `lossy.toml` and three seeds of `night-small.toml` lost nothing and had no late seek. Repair's p99 in `lossy.toml` was 53 s. None of 1,000 fresh seeds of the sweep failed.
 
