@@ -33,5 +33,5 @@ The alert rules were read against these figures, but no Prometheus evaluated the
 With `relies_on_returns`, each departure of an archive counted as a closed tab's replica of every pack. After two restarts, the loss of that archive
 would have left packs at two replicas without any offline one. Archives no longer count.
 
-A directory archive learns of a missing file only when it reads it, whereas a bucket is listed after the first failed read. With a large store, packs can
-therefore stay at two replicas for up to the scrub's 30 days while only one archive has them. That was not changed.
+A directory archive learned of a missing file only when it read it. With a large store, packs could therefore stay at two replicas for up to the scrub's
+30 days while only one archive had them. It now lists its store after the first failed read, as a bucket does.

@@ -4,7 +4,7 @@ mod support;
 
 use std::{
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::{Arc, Mutex},
     time::Instant,
@@ -192,6 +192,32 @@ fn title_in_a_silent_bucket_waits_for_its_archive() {
     assert!(download.0.wait().unwrap().success());
 }
 
+/// Returns the paths in ascending order.
+fn list_record_paths(store: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(store).unwrap().map(Result::unwrap);
+    let records =
+        entries.filter(|entry| parse_record_name(&entry.file_name().to_string_lossy()).is_some());
+    let mut paths = Vec::from_iter(records.map(|entry| entry.path()));
+    paths.sort();
+    paths
+}
+
+/// The scrub reads 1 MiB/s, so it would find the last missing record about 50 s after the first.
+#[test]
+fn first_missing_record_of_a_directory_archive_reveals_the_others() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = ["--routers=1", "--tabs=3", "--archive", directory.path().to_str().unwrap()];
+    let cluster = Cluster::start_with(&arguments, &[]);
+    fs::write(cluster.get_path("master.bin"), vec![1; 3 * FILE_LENGTH]).unwrap();
+    cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]);
+    let paths = Vec::from_iter(list_record_paths(directory.path()).into_iter().step_by(4));
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until("the archive has one of them again", || paths.iter().any(|path| path.exists()));
+    let start = Instant::now();
+    wait_until("the archive has every record again", || paths.iter().all(|path| path.exists()));
+    assert!(start.elapsed().as_secs() < 30, "the archive waited for its scrub");
+}
+
 #[test]
 fn running_archive_refills_a_bucket_that_lost_its_records() {
     let directory = tempfile::tempdir().unwrap();
@@ -206,10 +232,7 @@ fn running_archive_refills_a_bucket_that_lost_its_records() {
             scope.spawn(move || cluster.upload_file(&path, &["--raw"]));
         }
     });
-    let entries = fs::read_dir(directory.path().join("films/archive")).unwrap().map(Result::unwrap);
-    let records =
-        entries.filter(|entry| parse_record_name(&entry.file_name().to_string_lossy()).is_some());
-    let paths = Vec::from_iter(records.map(|entry| entry.path()));
+    let paths = list_record_paths(&directory.path().join("films/archive"));
     assert!(paths.len() >= 30, "{paths:?}");
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     wait_until("the bucket has every record again", || paths.iter().all(|path| path.exists()));

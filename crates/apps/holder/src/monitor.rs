@@ -20,7 +20,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Time after which a bucket that shows no object at all counts as erased.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// The pause after a listing of a bucket is this multiple of its duration, or `MIN_LISTING_DELAY`.
+/// The pause after a listing of an archive is this multiple of its duration, or `MIN_LISTING_DELAY`.
 const LISTING_DELAY_FACTOR: u32 = 20;
 const MIN_LISTING_DELAY: Duration = Duration::from_secs(10);
 
@@ -70,9 +70,9 @@ pub(crate) async fn monitor_store(
     }
 }
 
-/// Never returns. Lists a bucket after each new fault of a pack, and reports all missing records.
-/// The sampling scrub would take months to find them, and their challenges would keep the archive
-/// on probation, in which it gets no copies.
+/// Never returns. Lists an archive after each new fault of a pack, and reports all missing records.
+/// The scrub would take weeks or months to find them. Meanwhile they would replace replicas on tabs,
+/// and their challenges would keep the archive on probation, in which it gets no copies.
 pub(crate) async fn report_missing_records(tab: &Handle<Tab>, store: &PackStore) {
     let mut checked_fault_count = tab.call(|tab, _| tab.get_recorded_fault_count());
     loop {
@@ -96,7 +96,7 @@ pub(crate) async fn report_missing_records(tab: &Handle<Tab>, store: &PackStore)
                     tokio::task::yield_now().await;
                 }
             }
-            Err(error) => tracing::warn!(%error, "cannot list the bucket's records"),
+            Err(error) => tracing::warn!(%error, "cannot list the archive's records"),
         }
         sleep(MIN_LISTING_DELAY.max(LISTING_DELAY_FACTOR * start.elapsed())).await;
     }

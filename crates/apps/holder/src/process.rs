@@ -108,7 +108,7 @@ pub(crate) async fn run_node(
         let (tab, events) = blindcast_native::spawn(tab, driver_config.clone())?;
         let is_detached = tokio::select! {
             () = monitor_store(&tab, &store, &follower_fault, &health) => true,
-            () = report_missing_records(&tab, &store), if store.get_directory().is_none() => false,
+            () = report_missing_records(&tab, &store), if !is_volunteer => false,
             () = save_usage_periodically(&tab, &store), if is_volunteer => false,
             result = serve_store(tab.clone(), events, store.clone()) => result.map(|()| false)?,
             () = &mut termination => false,
