@@ -3,7 +3,7 @@
 ## Problem
 
 `blindcast bench scenarios/internet.toml` filled 32 cores during its premiere, so its tail partly measured the machine. The
-goal was a peak under 80% with the same workload and product. **It is missed: the peak is 87 to 96%.** The runs below gave 87 to 92%. Three
+goal was a peak under 80% with the same workload and product. **It is missed: the peak is [82 to 91%](#shared-wake-ups), and was 87 to 96%.** The runs below gave 87 to 92%. Three
 later pairs, with the seeds 201 to 203 at b7b6c8e7, gave 96, 91 and 95% against 95, 94 and 96% for 0.3.0, so the gain is within the noise.
 
 ## Profile
@@ -38,11 +38,18 @@ seeds, so the machine now adds no latency that three runs can show.
 wake-up of the receiver. In 8fa9c5a3 the sender instead sends all datagrams of a path at most every 8 ms, each with its remaining delay
 in a header, and the receiver holds them. The times of delivery are the same. I expected a third fewer wake-ups to save much. Four pairs
 of scaled-down runs on a loaded machine showed no difference, probably because a starved process batches anyway, and 2311ba47 reverted it. The runs above came
-later, and show 2.5 points in each pair. `git revert 2311ba47` restores it.
+later, and show 2.5 points in each pair.
+
+## Shared wake-ups
+
+A profile of the whole scenario on an idle machine gave the kernel 37% of the busy samples, most of all for waking and switching tasks. `memmove` had 8% and the allocator about 8%. With batches alone, a receiver
+still woke up every millisecond. So the batches are back, and a link with jitter now rounds its deliveries to times that are up to 4 ms apart and shared by its process. The mean delay stays the same.
+
+The peak was then 85, 91 and 82%, against 92, 95 and 95% for 0.3.0 in turns, and 89 to 91% at 617a82c0 with other seeds. The mean was 39 to 41%, against 43 to 45%. I expected a quarter less. Tabs peak at 13.3
+to 14.5 cores, and viewers at 11.5 to 13.2. The same commit opens more channels per holder, so the change's own gain was not measured.
 
 ## Not tried
 
 - Another allocator could save up to 10%, but the report's CPU and memory figures would no longer be the product's.
-- Coarser timers would save wake-ups, but change the delays that tabs measure.
 - Several tabs per process would share wake-ups, but a departure could no longer be a signal.
 - Fewer copies and allocations in the native driver and its DTLS library would help both the product and the runner.

@@ -90,3 +90,32 @@ No seek failed or was unreachable, no read was wrong, and no chunk was lost.
 - **The simulated stalls are not: every run breaks P4.** `sim` had 0.11% stalls, no late seek, a `quality_ratio` of 0.91 and a servers' share of 0.38. The baseline is also
   [better in `sim`](baseline-seek-and-repair.md), with a p99 of about 4,400, 0.6% stalls and a share of 0.33. The runners therefore probably differ on these links, but the shared CPU was not ruled out.
   Run one seed alone first, and compare `by_link` with that of `sim`.
+
+## At 18596123
+
+The same method with the seeds 501 / 502 / 503, which nothing was tuned on. The measured commit also had the change of 065c179c. No run was repeated or left out.
+
+| Load | Figure | `baseline-0.3.0` | 18596123 |
+| --- | --- | --- | --- |
+| Cold, 1,303 / 1,360 / 1,330 seeks | p50 | 389 / 362 / 347 | 366 / 348 / 334 |
+| | p99 | 806 / 769 / 756 | 762 / 741 / 720 |
+| | Playable p99 | 620 / 588 / 562 | 401 / 387 / 372 |
+| | Stalled, % | 0.34 / 0.00 / 0.00 | 0.01 / 0.02 / 0.01 |
+| Connected premiere viewers | p50 | 237 / 246 / 255 | 245 / 246 / 263 |
+| | p99 | 472 / 532 / 595 | **533 / 556 / 706** |
+| | Playable p99 | 409 / 462 / 436 | **533 / 500 / 483** |
+| | Stalled, % | 0.16 / 0.00 / 0.00 | 0.32 / 0.09 / 0.01 |
+| New premiere viewers | p50 | 747 / 693 / 855 | 591 / 561 / 676 |
+| | p99 | 1,170 / 1,222 / 1,599 | 1,024 / 950 / 1,086 |
+| | Playable p99 | 1,062 / 1,096 / 1,321 | 759 / 710 / 882 |
+| | Stalled, % | 0.21 / 0.00 / 0.00 | 0.14 / 0.08 / 0.01 |
+| All | Slowest | 1,383 / 1,335 / 1,630 | 1,080 / 1,037 / 1,147 |
+| Machine | Peak CPU use, % | 92 / 95 / 95 | 85 / 91 / 82 |
+| | Seconds that its CPUs waited for the host | 47 / 2 / 90 | 50 / 47 / 70 |
+
+No seek was late or failed, no read was wrong, and no chunk was lost. The first 50 s of waiting include the three runs of `slow-links.toml`, which are [in its entry](slow-link-stalls.md#on-real-processes).
+
+- **The stalls depend on the seed in both versions.** They are those of [viewers without UDP](slow-link-stalls.md#the-stalls-of-internettoml).
+- **Connected viewers are still slower in every seed.** In a run of 2844bc40 with seed 402, the 12 slowest took 820 to 1,035 ms. Each had its first slice by 175 ms, a router with a backlog of
+  370 to 990 ms, and at most two copied units. `sim` shows such a seek only with a downlink that drops packets. The likely cause, which was not traced: a lane loses its last packets and waits for
+  SCTP's timer, the routers refuse the copy, and no other lane may take the unit until 300 ms after a deadline that grows with the backlog.

@@ -54,7 +54,19 @@ Simulated with the dropping downlink, as means of seeds 1 and 2 in the first fiv
 | **And the capacity** | **0.18** | **0.901** | **2,482** |
 
 The blended rate buys quality and costs stalls, and the other three take those back. The seek p99 stayed between 1,446 and 1,484. With seeks that interrupt playback, stalls fell
-from 0.61 to 0.24% and the quality rose from 0.80 to 0.84. `mobile.toml` with renditions did not change.
+from 0.61 to 0.30% and the quality rose from 0.80 to 0.84. `mobile.toml` with renditions did not change.
+
+## On real processes
+
+The seeds 501 to 503 ran at once on 32 cores, which were up to 95% busy. The commit also has the backpressure and [other changes to channels](internet-after-speed-work.md#at-18596123), and the earlier
+figures are of other seeds, so this separates no gain. One run of the unchanged player with backpressure had 0.97%, so **the player's changes are not shown to reduce the stalls of `bench`.**
+
+| | p99 | Slowest | Stalled, % | On 4 Mbit/s | On 8 | `quality_ratio` | Servers' bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 617a82c0 | 1,538 / 1,513 / 1,506 | 3,467 | 1.39 / 1.24 / 1.10 | | | 0.82 to 0.83 | 0.62 to 0.67 |
+| 18596123 | 1,569 / 1,492 / 1,618 | 1,895 | **1.11** / 0.82 / 0.92 | 1.82 / 1.22 / 1.22 | 1.07 / 1.13 / 1.34 | 0.84 to 0.85 | 0.57 to 0.59 |
+
+Next, give `Bbr` the routers' pacing limit from shared code, and calibrate it with `tun_link`. Then trace the playback reads that wait for a channel's timer.
 
 ## What was not adopted
 
