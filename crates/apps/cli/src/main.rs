@@ -22,6 +22,11 @@ use crate::{
     runtime::{print_report, run_interruptibly, run_until_signal},
 };
 
+/// A storefront's threads free each other's buffers, which cost it a third of its time in the system's allocator
+/// (journal/storefront-load.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(version, about)]
 struct Arguments {

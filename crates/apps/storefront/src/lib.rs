@@ -15,6 +15,7 @@ mod maintenance;
 mod metrics;
 mod owner;
 mod payments;
+mod popular_titles;
 mod poster;
 mod reconciliation;
 mod release;

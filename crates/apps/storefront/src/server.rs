@@ -13,7 +13,7 @@ use blindcast_native::{listen_for_termination, parse_router_url};
 use reqwest::Url;
 
 use crate::{
-    http::{create_router, serve_connections},
+    http::{bind_listener, create_router, serve_connections},
     mail::{MailOptions, Mailer},
     maintenance::run_maintenance,
     metrics::Metrics,
@@ -126,6 +126,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         public_url: options.public_url,
         trusted_proxies: options.trusted_proxies,
         releases: Default::default(),
+        popular_titles: Default::default(),
         grace: options.grace,
         checkout_url: options.checkout_url,
         webhook_secret,
@@ -161,8 +162,7 @@ async fn serve_requests(
     web_directory: Option<PathBuf>,
 ) -> anyhow::Result<()> {
     let termination = listen_for_termination()?;
-    let listener = (tokio::net::TcpListener::bind(address).await)
-        .with_context(|| format!("cannot listen on {address}"))?;
+    let listener = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
     let public_key =
         storefront.database.transact(|store| Ok(store.signing_key.get_public_key().to_string()));
     let public_key = public_key.await.ok();

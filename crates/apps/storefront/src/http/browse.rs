@@ -1,12 +1,12 @@
 //! The public catalog.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use axum::{
     Json,
     extract::{Path, Query, State},
     http::header,
-    response::IntoResponse,
+    response::{IntoResponse, Response},
 };
 use axum_extra::extract::CookieJar;
 use blindcast_format::TitleId;
@@ -24,6 +24,7 @@ use crate::{
     access::issue_available_access,
     cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult},
+    popular_titles::Description,
     poster::PosterSize,
     state::Storefront,
     store::{Store, StoredTitle},
@@ -172,9 +173,16 @@ pub(super) async fn get_title(
     Path(title_id): Path<String>,
     ClientAddress(address): ClientAddress,
     jar: CookieJar,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
     let title_id = parse_id(&title_id, "title")?;
     storefront.check_title(title_id, CHECK_VALIDITY).await?;
+    let shared = fetch_shared_description(&storefront, title_id).await?;
+    if let Some(body) = shared.body.clone()
+        && storefront.list_unsaved_denials(title_id).is_empty()
+        && !storefront.is_blocked(&shared.title.listing, address)
+    {
+        return Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response());
+    }
     let database = storefront.database.clone();
     let read_title = database.read_rows(move |store| {
         let mut title = storefront.apply_unsaved_denial(store.get_title(title_id)?);
@@ -190,7 +198,29 @@ pub(super) async fn get_title(
         reply["is_blocked"] = json!(is_blocked);
         Ok(reply)
     });
-    read_title.await.map(Json)
+    Ok(Json(read_title.await?).into_response())
+}
+
+async fn fetch_shared_description(
+    storefront: &Arc<Storefront>,
+    title_id: TitleId,
+) -> ApiResult<Arc<Description>> {
+    let (start, state) = (Instant::now(), storefront.clone());
+    if let Some(description) = storefront.popular_titles.find_description(title_id, start) {
+        return Ok(description);
+    }
+    let read = storefront.database.read_rows(move |store| {
+        let title = store.get_title(title_id)?;
+        let reply = title.denial.is_none().then(|| describe_title(&state, store, &title));
+        let body = reply.transpose()?.map(|mut reply| {
+            reply["is_blocked"] = json!(false);
+            reply.to_string().into()
+        });
+        Ok(Arc::new(Description { title, body }))
+    });
+    let description = read.await?;
+    storefront.popular_titles.store_description(description.clone(), start);
+    Ok(description)
 }
 
 pub(super) fn describe_title(

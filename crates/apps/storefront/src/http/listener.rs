@@ -1,6 +1,7 @@
 //! The accept loop. Idle connections never keep a new one from being served.
 
 use std::{
+    net::SocketAddr,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
@@ -16,7 +17,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     task::{AbortHandle, JoinSet},
     time::{sleep, timeout},
 };
@@ -43,6 +44,15 @@ impl Connections {
     fn lock(&self) -> MutexGuard<'_, lru::LruCache<u64, AbortHandle>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// At a showing's start, a proxy opens thousands of connections at once. One that finds the backlog
+/// full waits a second for its next attempt.
+pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONNECTION_COUNT as u32)
 }
 
 fn configure_stream(stream: &TcpStream, write_timeout: Duration) -> std::io::Result<()> {

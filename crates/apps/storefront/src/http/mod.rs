@@ -33,7 +33,7 @@ use axum::{
 };
 use blindcast_listing::MAX_POSTER_LENGTH;
 use extract::SharedState;
-pub(crate) use listener::serve_connections;
+pub(crate) use listener::{bind_listener, serve_connections};
 use serde_json::{Value, json};
 pub(crate) use session::create_viewer;
 use tower_http::{services::ServeDir, timeout::TimeoutLayer};

@@ -114,19 +114,36 @@ async fn read_access(
         revision_id: query.revision,
         proof: query.ticket.as_deref().and_then(LinkProof::from_text),
     };
-    let describe = |starts_rentals| {
-        let unsaved_denials = storefront.list_unsaved_denials(title_id);
-        let issue = if starts_rentals { start_access } else { issue_available_access };
-        move |store: &Store| {
-            let access = issue(store, viewer, title_id, options, &unsaved_denials)?;
-            let is_waiting = !access.waits_s.is_empty();
-            let mut body = describe_access(store, viewer, title_id, access, has_link)?;
-            body["needs_device_lease"] =
-                json!(has_link && store.needs_device_lease(viewer, title_id)?);
-            Ok((body, is_waiting))
+    let unsaved_denials = storefront.list_unsaved_denials(title_id);
+    let describe = move |store: &Store, access| -> ApiResult<Value> {
+        let mut body = describe_access(store, viewer, title_id, access, has_link)?;
+        body["needs_device_lease"] = json!(has_link && store.needs_device_lease(viewer, title_id)?);
+        Ok(body)
+    };
+    let read_body = |can_start_rentals| {
+        let denials = unsaved_denials.clone();
+        storefront.database.read_rows(move |store| {
+            let access = issue_available_access(store, viewer, title_id, options, &denials)?;
+            let is_waiting = can_start_rentals && !access.waits_s.is_empty();
+            (!is_waiting).then(|| describe(store, access)).transpose()
+        })
+    };
+    let mut body = match read_body(has_link).await? {
+        Some(body) => body,
+        None => {
+            let denials = unsaved_denials.clone();
+            let start_rentals = storefront.database.transact(move |store| {
+                // A refused device starts nothing.
+                store.acquire_device_lease(viewer, title_id)?;
+                describe(store, start_access(store, viewer, title_id, options, &denials)?)
+            });
+            match start_rentals.await {
+                // On a full disk viewers still play, and a later link starts their rentals.
+                Err(ApiError::Storage(_)) => read_body(false).await?.unwrap_or_default(),
+                result => result?,
+            }
         }
     };
-    let (mut body, is_waiting) = storefront.database.read_rows(describe(false)).await?;
     if body["needs_device_lease"] == true {
         match storefront
             .database
@@ -135,13 +152,6 @@ async fn read_access(
         {
             Err(ApiError::Storage(_)) => {}
             result => result?,
-        }
-    }
-    if has_link && is_waiting {
-        match storefront.database.transact(describe(true)).await {
-            // On a full disk viewers still play, and a later link starts their rentals.
-            Err(ApiError::Storage(_)) => {}
-            result => body = result?.0,
         }
     }
     body["refusal"] = json!(query.refusal.map(|conflict| conflict.to_string()));

@@ -228,21 +228,24 @@ impl Store<'_> {
 
     /// Ends the rental `public_id`, if the database has it and the set has it or one of its markers.
     pub(super) fn apply_revocation(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<()> {
+        let sql =
+            "SELECT public_id FROM revocations WHERE title_id = ? AND public_id IN (?, ?, ?, ?)";
+        let ids = [|id| id, get_refund_marker, get_event_marker, get_replacement_marker]
+            .map(|convert_id: fn(RentalId) -> RentalId| convert_id(public_id).to_string());
+        let parameters = Vec::from_iter([title_id.to_string()].into_iter().chain(ids));
+        let revoked_ids: Vec<RentalId> =
+            self.query_rows(sql, parameters, |row| parse_column(row, "public_id"))?;
+        if revoked_ids.is_empty() {
+            return Ok(());
+        }
         let Some(rental_id) = self.find_rental_id(title_id, public_id)? else { return Ok(()) };
-        let is_refund_due = self.is_id_revoked(title_id, get_refund_marker(public_id))?;
-        let has_refund_event = self.is_id_revoked(title_id, get_event_marker(public_id))?;
+        let is_refund_due = revoked_ids.contains(&get_refund_marker(public_id));
+        let has_refund_event = revoked_ids.contains(&get_event_marker(public_id));
         // A restore may have lost the replacement marker before the routers had it.
         if has_refund_event && self.is_refund_reassigned(rental_id)? {
             self.queue_revocation(title_id, get_replacement_marker(public_id))?;
         }
         let is_replaced = self.is_id_revoked(title_id, get_replacement_marker(public_id))?;
-        if !is_refund_due
-            && !is_replaced
-            && !has_refund_event
-            && !self.is_id_revoked(title_id, public_id)?
-        {
-            return Ok(());
-        }
         // A rental that is revoked without a marker has lost nothing since, whatever a restore assumed.
         let sql = "SELECT is_revoked FROM rentals WHERE id = ?";
         let is_revoked: bool = self.query_value(sql, [rental_id])?;

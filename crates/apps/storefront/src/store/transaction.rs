@@ -95,7 +95,7 @@ pub(crate) struct Store<'a> {
     pub(crate) now_ms: u64,
     pub(crate) now_s: u64,
     pub(super) revision_cache: &'a RevisionCache,
-    /// The results of the reads since the last write. A repeated read costs no round trip.
+    /// The results of the reads since the last write to their tables. A repeated read costs no round trip.
     results: RefCell<QueryResults>,
     /// With the tag of the transaction's snapshot. `None` on SQLite, and after a write to the catalog.
     pub(super) catalog: RefCell<Option<(&'a CatalogCache, Arc<str>)>>,
@@ -122,7 +122,15 @@ impl<'a> Store<'a> {
     }
 
     fn invalidate_results(&self, write_sql: &str) {
-        self.results.borrow_mut().clear();
+        // A deletion can cascade to other tables.
+        let mut words = write_sql.split_whitespace();
+        let table = match words.next() {
+            Some("UPDATE") => words.next(),
+            Some("INSERT") => words.next().filter(|word| *word == "INTO").and(words.next()),
+            _ => None,
+        };
+        let is_unaffected = |sql: &str| table.is_some_and(|table| !sql.contains(table));
+        self.results.borrow_mut().retain(|(sql, _), _| is_unaffected(sql));
         self.catalog
             .borrow_mut()
             .take_if(|_| CATALOG_TABLES.iter().any(|table| write_sql.contains(table)));

@@ -31,7 +31,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// - A confirmed purchase is on disk, whatever the server's default is.
 /// - A sequential scan of a table that is still small would conflict with every write to it, and a
 ///   prepared statement would keep that plan when a premiere has filled the table.
-const SESSION_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off;
+/// - Planning costs more than most lookups, and each query has an index that suits all its arguments.
+const SESSION_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off; SET plan_cache_mode = force_generic_plan;
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
 
 type ConversionResult<T> = Result<T, Box<dyn Error + Sync + Send>>;

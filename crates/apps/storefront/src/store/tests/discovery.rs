@@ -1,8 +1,11 @@
 //! Filters and trailers.
 
+use std::time::Instant;
+
 use blindcast_listing::DetailChanges;
 
 use super::*;
+use crate::popular_titles::{Description, PopularTitles};
 
 const OTHER_ID: TitleId = TitleId([5; 16]);
 
@@ -63,4 +66,26 @@ fn only_a_films_owner_gives_it_a_trailer() {
     assert_eq!(fixture.filter_titles("", &[]), [TITLE_ID]);
     fixture.transact(|store| store.unlist_title(OTHER_ID));
     assert_eq!(fixture.transact(|store| store.find_trailer(TITLE_ID)), None);
+}
+
+#[test]
+fn description_is_shared_only_beyond_the_budget_of_reads_and_never_when_it_is_old() {
+    let (titles, start) = (PopularTitles::default(), Instant::now());
+    let fixture = Fixture::new();
+    let store_body = |body: &'static str, read_at| {
+        let title = fixture.transact(|store| store.get_title(TITLE_ID));
+        titles.store_description(Description { title, body: Some(body.into()) }.into(), read_at);
+    };
+    let find_body = |delay_ms| {
+        let description =
+            titles.find_description(TITLE_ID, start + Duration::from_millis(delay_ms));
+        description.and_then(|description| description.body.clone())
+    };
+    store_body("later", start + Duration::from_millis(1));
+    store_body("earlier", start);
+    let count_reads = |delay_ms| (0..100).filter(|_| find_body(delay_ms).is_none()).count();
+    assert_eq!([1, 51, 2000].map(count_reads), [40, 1, 100]);
+    store_body("latest", start + Duration::from_millis(2000));
+    store_body("earlier", start);
+    assert_eq!(find_body(2000), Some("latest".into()));
 }

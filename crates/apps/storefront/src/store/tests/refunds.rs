@@ -189,6 +189,7 @@ fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Sto
         public_url: None,
         trusted_proxies: Vec::new(),
         releases: Default::default(),
+        popular_titles: Default::default(),
         grace: None,
         checkout_url: None,
         webhook_secret: None,
