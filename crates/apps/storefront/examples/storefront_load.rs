@@ -22,6 +22,9 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Each page's own address comes first, and gets the title's ID.
 const PAGE_FILES: [&str; 4] = ["/?title=", "/main.js", "/style.css", "/api/branding"];
 const PLAYER_FILES: [&str; 6] = [

@@ -116,6 +116,7 @@ async fn create_offer_order(
     storefront.check_title(offer.title_id, Duration::ZERO).await?;
     let state = storefront.clone();
     let create_order = storefront.database.transact(move |store| {
+        store.prefetch_checkout(viewer, offer.title_id)?;
         store.refuse_television(viewer)?;
         let title = state.get_available_title(store, offer.title_id)?;
         state.check_territory(&title.listing, address)?;

@@ -123,6 +123,7 @@ async fn read_access(
     let read_body = |can_start_rentals| {
         let denials = unsaved_denials.clone();
         storefront.database.read_rows(move |store| {
+            store.prefetch_access(viewer, title_id, has_link)?;
             let access = issue_available_access(store, viewer, title_id, options, &denials)?;
             let is_waiting = can_start_rentals && !access.waits_s.is_empty();
             (!is_waiting).then(|| describe(store, access)).transpose()
@@ -133,6 +134,7 @@ async fn read_access(
         None => {
             let denials = unsaved_denials.clone();
             let start_rentals = storefront.database.transact(move |store| {
+                store.prefetch_access(viewer, title_id, has_link)?;
                 // A refused device starts nothing.
                 store.acquire_device_lease(viewer, title_id)?;
                 describe(store, start_access(store, viewer, title_id, options, &denials)?)

@@ -120,7 +120,7 @@ impl Store<'_> {
                 let sql = "UPDATE revisions SET available_at = ?1 WHERE id = ?2 AND available_at != ?1 AND EXISTS (
                     SELECT 1 FROM rentals
                     WHERE title_id = ?3 AND revision_id = ?2 AND expires_at > min(available_at, ?1))";
-                self.execute(sql, (question_s, revision_id, id.to_string())).map(drop)
+                self.send_write(sql, (question_s, revision_id, id.to_string()))
             }
         }
     }

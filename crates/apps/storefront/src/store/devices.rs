@@ -9,6 +9,11 @@ use crate::error::{ApiResult, Conflict};
 pub(super) const DEVICE_LEASE_S: u64 = 180;
 
 impl Store<'_> {
+    pub(super) fn count_aliases(&self, device: ViewerId) -> ApiResult<u64> {
+        let sql = "SELECT count(*) FROM viewer_aliases WHERE target = ?";
+        self.query_value(sql, [self.resolve_viewer(device)?.0])
+    }
+
     /// Returns false for a viewer who cannot exceed the limit, and so causes no write.
     pub(crate) fn needs_device_lease(
         &self,
@@ -20,8 +25,7 @@ impl Store<'_> {
         if rentals.iter().all(|rental| rental.source == "free" || !rental.has_device_limit) {
             return Ok(false);
         }
-        let sql = "SELECT count(*) FROM viewer_aliases WHERE target = ?";
-        let alias_count: u64 = self.query_value(sql, [self.resolve_viewer(device)?.0])?;
+        let alias_count = self.count_aliases(device)?;
         Ok(alias_count >= self.get_title(title_id)?.listing.details.get_device_limit())
     }
 

@@ -17,6 +17,7 @@ mod orders;
 mod passes;
 mod posters;
 mod postgres;
+mod prefetch;
 mod receipts;
 mod refunds;
 mod rentals;

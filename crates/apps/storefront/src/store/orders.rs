@@ -171,7 +171,7 @@ impl Store<'_> {
         payment: &Payment,
     ) -> ApiResult<()> {
         let OrderTerms { viewer, ref offer, rental_period_s, showing_id, .. } = *terms;
-        self.execute(
+        self.send_write(
             "INSERT INTO orders
                 (id, viewer, title_id, scope, revision_id, amount, currency, rental_period_s, created_at,
                     subtitle_sequence, showing_id, chapter_credit)
@@ -306,7 +306,7 @@ impl Store<'_> {
     pub(crate) fn set_payment_time(&self, order_id: &str, time_s: u64) -> ApiResult<()> {
         let sql = "UPDATE orders SET paid_at = ?2
             WHERE (id = ?1 OR intended_order_id = ?1 OR parent_id = ?1) AND paid_at > ?2";
-        self.execute(sql, (order_id, time_s)).map(drop)
+        self.send_write(sql, (order_id, time_s))
     }
 
     /// Lets the viewer pay again. The order still accepts its payment.
@@ -331,7 +331,7 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         let sql = "UPDATE orders SET session_id = coalesce(?, session_id),
             payment_intent = coalesce(?, payment_intent) WHERE id = ?";
-        self.execute(sql, (session_id, payment_intent, order_id)).map(drop)
+        self.send_write(sql, (session_id, payment_intent, order_id))
     }
 
     pub(crate) fn find_order(&self, order_id: &str) -> ApiResult<Option<Order>> {
@@ -369,7 +369,7 @@ impl Store<'_> {
         // An order that was canceled or has timed out cannot outlast its offer.
         let reason = (!is_pending && !self.is_still_offered(&order)?).then_some("unavailable");
         let sql = "UPDATE orders SET paid_at = ?, refund_reason = ? WHERE id = ?";
-        self.execute(sql, (self.now_s, reason, order_id))?;
+        self.send_write(sql, (self.now_s, reason, order_id))?;
         self.apply_refund_events(&order)?;
         let order = self.get_order(order_id)?;
         if reason.is_some() || order.refunded_at.is_some() || order.rental_id.is_some() {
@@ -442,7 +442,7 @@ impl Store<'_> {
             self.execute(sql, (order.subtitle_sequence, rental_id))?;
         }
         let sql = "UPDATE orders SET rental_id = ?, refund_reason = ? WHERE id = ?";
-        self.execute(sql, (rental_id, reason, &order.payment.order_id))?;
+        self.send_write(sql, (rental_id, reason, &order.payment.order_id))?;
         // A restore may have lost both the rental and its revocation.
         self.apply_revocation(offer.title_id, public_id)
     }

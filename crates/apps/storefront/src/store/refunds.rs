@@ -40,7 +40,7 @@ pub(crate) struct ListedRefund {
     pub(crate) share_id: Option<String>,
 }
 
-struct RefundEvent {
+pub(super) struct RefundEvent {
     amount: Option<Amount>,
     currency: Option<String>,
     created_at: u64,
@@ -97,22 +97,26 @@ impl Store<'_> {
         matched.map_or(Ok(()), |(order, refunds)| self.set_event_refunds(&order, refunds))
     }
 
-    /// Records the refunds of the order's wrong payments. Returns the order with its own refunds,
-    /// if it is paid and has an event.
-    pub(super) fn match_refund_events(
-        &self,
-        order_id: &str,
-    ) -> ApiResult<Option<(Order, Vec<Refund>)>> {
+    pub(super) fn list_refund_events(&self, order_id: &str) -> ApiResult<Vec<RefundEvent>> {
         // An event without a currency repeats one with the same amount that names it.
         let sql = "SELECT amount, currency, created_at FROM refund_events AS event
             WHERE order_id = ?1 AND (currency IS NOT NULL OR NOT EXISTS (
                 SELECT 1 FROM refund_events
                 WHERE order_id = ?1 AND amount = event.amount AND currency IS NOT NULL
             )) ORDER BY amount NULLS LAST, currency NULLS LAST";
-        let events = self.query_rows(sql, [order_id], |row| {
+        self.query_rows(sql, [order_id], |row| {
             let amount = row.get::<Option<u64>>(0)?.map(Amount);
             Ok(RefundEvent { amount, currency: row.get(1)?, created_at: row.get(2)? })
-        })?;
+        })
+    }
+
+    /// Records the refunds of the order's wrong payments. Returns the order with its own refunds,
+    /// if it is paid and has an event.
+    pub(super) fn match_refund_events(
+        &self,
+        order_id: &str,
+    ) -> ApiResult<Option<(Order, Vec<Refund>)>> {
+        let events = self.list_refund_events(order_id)?;
         if events.is_empty() {
             return Ok(None);
         }

@@ -255,7 +255,7 @@ impl Store<'_> {
                 extension_s = extension_s - min(?2, delay_s), delay_s = delay_s - min(?2, delay_s),
                 is_waiting = FALSE, loss_sequence = ?3, start_sequence = ?3
             WHERE public_id = ?1";
-        self.execute(sql, (public_id.to_string(), wait_s, self.get_next_loss_sequence()?)).map(drop)
+        self.send_write(sql, (public_id.to_string(), wait_s, self.get_next_loss_sequence()?))
     }
 
     /// Returns the ID of the newest rental, or 0.

@@ -89,7 +89,7 @@ impl Store<'_> {
         let mut index = 0;
         loop {
             let id = self.derive_rental_id(Origin::Order(order_id), index);
-            if !self.is_id_revoked(title_id, get_replacement_marker(id))? {
+            if !self.list_revoked_variants(title_id, id)?.contains(&get_replacement_marker(id)) {
                 return Ok(id);
             }
             index += 1;
@@ -226,15 +226,18 @@ impl Store<'_> {
         self.set_revocation_state(title_id, self.revoke_rental(title_id, rental_id)?, false)
     }
 
-    /// Ends the rental `public_id`, if the database has it and the set has it or one of its markers.
-    pub(super) fn apply_revocation(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<()> {
+    /// Returns those of `id` and its markers that the set has.
+    fn list_revoked_variants(&self, title_id: TitleId, id: RentalId) -> ApiResult<Vec<RentalId>> {
         let sql =
             "SELECT public_id FROM revocations WHERE title_id = ? AND public_id IN (?, ?, ?, ?)";
-        let ids = [|id| id, get_refund_marker, get_event_marker, get_replacement_marker]
-            .map(|convert_id: fn(RentalId) -> RentalId| convert_id(public_id).to_string());
-        let parameters = Vec::from_iter([title_id.to_string()].into_iter().chain(ids));
-        let revoked_ids: Vec<RentalId> =
-            self.query_rows(sql, parameters, |row| parse_column(row, "public_id"))?;
+        let ids = [id, get_refund_marker(id), get_event_marker(id), get_replacement_marker(id)];
+        let parameters = [title_id.to_string()].into_iter().chain(ids.map(|id| id.to_string()));
+        self.query_rows(sql, Vec::from_iter(parameters), |row| parse_column(row, "public_id"))
+    }
+
+    /// Ends the rental `public_id`, if the database has it and the set has it or one of its markers.
+    pub(super) fn apply_revocation(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<()> {
+        let revoked_ids = self.list_revoked_variants(title_id, public_id)?;
         if revoked_ids.is_empty() {
             return Ok(());
         }

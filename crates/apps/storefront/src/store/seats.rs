@@ -155,18 +155,17 @@ impl Store<'_> {
             return Ok(());
         }
         let sql = "UPDATE seats SET free_at = ?, order_id = ?, address = ? WHERE showing_id = ? AND number = ?";
-        self.execute(
+        self.send_write(
             sql,
             (self.now_s + HOLD_DURATION_S, order_id, hash.as_bytes(), showing_id, number),
         )
-        .map(drop)
     }
 
     pub(super) fn sell_seat(&self, seat: Seat, rental_id: u64) -> ApiResult<()> {
         let Some((showing_id, number)) = seat else { return Ok(()) };
         let sql = "UPDATE seats SET free_at = ?, order_id = NULL, address = NULL, rental_id = ?
             WHERE showing_id = ? AND number = ?";
-        self.execute(sql, (NEVER_S, rental_id, showing_id, number)).map(drop)
+        self.send_write(sql, (NEVER_S, rental_id, showing_id, number))
     }
 
     pub(super) fn release_hold(&self, order_id: &str) -> ApiResult<()> {

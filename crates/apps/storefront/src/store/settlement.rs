@@ -72,6 +72,7 @@ impl Store<'_> {
         if awaited_id.is_some() && awaited_id != recovery_id {
             return Err(ApiError::Busy);
         }
+        self.prefetch_settlement(&order)?;
         self.settle_order(payment)?;
         let mut refused = self.list_order_and_shares(&payment.order_id)?;
         refused.retain(|order| {

@@ -18,6 +18,7 @@ use rusqlite::types::FromSql;
 
 use super::{
     catalog_cache::{CATALOG_TABLES, CatalogCache},
+    postgres::Session,
     values::{Arguments, Parameters, Row, Value},
 };
 use crate::{
@@ -36,6 +37,16 @@ pub(super) trait Connection {
     fn execute(&self, sql: &str, arguments: &Arguments) -> ApiResult<usize>;
 
     fn query(&self, sql: &str, arguments: &Arguments) -> ApiResult<Vec<Row>>;
+
+    /// Like `execute`, but it may be sent with the next statement, which then returns its error.
+    fn send_write(&self, sql: &str, arguments: Arguments) -> ApiResult<()> {
+        self.execute(sql, &arguments).map(drop)
+    }
+
+    /// Returns the connection if its queries take round trips.
+    fn as_remote(&self) -> Option<&Session> {
+        None
+    }
 
     /// Returns a `record_index` that no rental has. Concurrent calls do not conflict.
     fn allocate_record_index(&self) -> ApiResult<u64>;
@@ -97,6 +108,8 @@ pub(crate) struct Store<'a> {
     pub(super) revision_cache: &'a RevisionCache,
     /// The results of the reads since the last write to their tables. A repeated read costs no round trip.
     results: RefCell<QueryResults>,
+    /// The queries that a running `prefetch_rows` has collected.
+    collected: RefCell<Option<Vec<(String, Arguments)>>>,
     /// With the tag of the transaction's snapshot. `None` on SQLite, and after a write to the catalog.
     pub(super) catalog: RefCell<Option<(&'a CatalogCache, Arc<str>)>>,
 }
@@ -117,20 +130,19 @@ impl<'a> Store<'a> {
             now_s: now_ms / 1000,
             revision_cache,
             results,
+            collected: RefCell::default(),
             catalog: RefCell::default(),
         }
     }
 
     fn invalidate_results(&self, write_sql: &str) {
-        // A deletion can cascade to other tables.
-        let mut words = write_sql.split_whitespace();
-        let table = match words.next() {
-            Some("UPDATE") => words.next(),
-            Some("INSERT") => words.next().filter(|word| *word == "INTO").and(words.next()),
-            _ => None,
-        };
-        let is_unaffected = |sql: &str| table.is_some_and(|table| !sql.contains(table));
-        self.results.borrow_mut().retain(|(sql, _), _| is_unaffected(sql));
+        assert!(self.collected.borrow().is_none(), "a prefetch must not write: {write_sql}");
+        // Any other statement affects all results: a deletion can cascade to other tables.
+        let rest = write_sql.strip_prefix("UPDATE ").or(write_sql.strip_prefix("INSERT INTO "));
+        let mut names =
+            rest.unwrap_or_default().split(|character: char| !matches!(character, 'a'..='z' | '_'));
+        let name = names.next().unwrap_or_default();
+        self.results.borrow_mut().retain(|(sql, _), _| !sql.contains(name));
         self.catalog
             .borrow_mut()
             .take_if(|_| CATALOG_TABLES.iter().any(|table| write_sql.contains(table)));
@@ -142,6 +154,25 @@ impl<'a> Store<'a> {
         self.connection.execute(sql, &parameters.into_arguments()?)
     }
 
+    /// Like `execute`, without a round trip of its own.
+    pub(super) fn send_write(&self, sql: &str, parameters: impl Parameters) -> ApiResult<()> {
+        self.invalidate_results(sql);
+        self.connection.send_write(sql, parameters.into_arguments()?)
+    }
+
+    /// Runs the queries of `read_rows` in one round trip, so that repeating them takes none. Within it,
+    /// each has no rows. A query whose arguments are wrong for that reason only goes unused.
+    pub(super) fn prefetch_rows(&self, read_rows: impl FnOnce()) -> ApiResult<()> {
+        let Some(session) = self.connection.as_remote() else { return Ok(()) };
+        self.collected.replace(Some(Vec::new()));
+        read_rows();
+        let queries = self.collected.take().unwrap_or_default();
+        for (rows, (sql, arguments)) in session.query_all(&queries)?.into_iter().zip(queries) {
+            self.results.borrow_mut().insert((sql, arguments.values), rows.into());
+        }
+        Ok(())
+    }
+
     fn fetch_rows(&self, sql: &str, arguments: Arguments) -> ApiResult<Arc<[Row]>> {
         if !sql.starts_with("SELECT") {
             self.invalidate_results(sql);
@@ -150,6 +181,12 @@ impl<'a> Store<'a> {
         let key = (sql.to_owned(), arguments.values.clone());
         if let Some(rows) = self.results.borrow().get(&key) {
             return Ok(rows.clone());
+        }
+        if let Some(queries) = &mut *self.collected.borrow_mut() {
+            if !queries.iter().any(|(text, other)| (text, &other.values) == (&key.0, &key.1)) {
+                queries.push((key.0, arguments));
+            }
+            return Ok(Arc::default());
         }
         let rows = Arc::from(self.connection.query(sql, &arguments)?);
         self.results.borrow_mut().insert(key, Arc::clone(&rows));
@@ -173,12 +210,15 @@ impl<'a> Store<'a> {
         convert_row: impl FnMut(&Row) -> ApiResult<T>,
     ) -> ApiResult<Vec<T>> {
         let (arguments, catalog) = (parameters.into_arguments()?, self.catalog.borrow().clone());
+        // Other transactions would share the empty result that a prefetch gives.
+        let collected = self.collected.take();
         let rows = match catalog {
             Some((cache, tag)) => cache.get_or_fetch((tag, sql, arguments.values.clone()), || {
                 self.fetch_rows(sql, arguments)
             }),
             None => self.fetch_rows(sql, arguments),
         };
+        self.collected.replace(collected);
         rows?.iter().map(convert_row).collect()
     }
 

@@ -228,7 +228,7 @@ impl Postgres {
             let is_reusable = match &result {
                 Ok(_) => true,
                 Err(ApiError::Storage(_)) => false,
-                Err(_) => session.run_batch("ROLLBACK").is_ok(),
+                Err(_) => session.roll_back().is_ok(),
             };
             self.lock_idle_connections().extend(is_reusable.then_some(connection));
             match result {

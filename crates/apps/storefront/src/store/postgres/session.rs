@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::HashMap, error::Error, sync::Arc, time::Duration};
 
 use bytes::BytesMut;
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join_all};
 use tokio::{runtime::Runtime, time::timeout};
 use tokio_postgres::{
     Client, SimpleQueryMessage, Statement,
@@ -132,6 +132,8 @@ pub(in crate::store) struct Session {
     /// Drives the connection during each call. `None` only in `drop`.
     runtime: Option<Runtime>,
     queries: RefCell<HashMap<(String, Vec<Type>), PreparedQuery>>,
+    /// They precede the next request.
+    unsent_writes: RefCell<Vec<(Statement, Vec<Value>)>>,
 }
 
 impl Drop for Session {
@@ -152,7 +154,12 @@ impl Session {
         let (client, connection) =
             wait_for(&runtime, connect_timeout, config.connect(tls.clone()))?;
         runtime.spawn(connection);
-        let session = Self { client, runtime: Some(runtime), queries: RefCell::default() };
+        let session = Self {
+            client,
+            runtime: Some(runtime),
+            queries: RefCell::default(),
+            unsent_writes: RefCell::default(),
+        };
         session.run_batch(SESSION_SETTINGS).map(|_| session)
     }
 
@@ -160,7 +167,35 @@ impl Session {
         &self,
         request: impl Future<Output = Result<T, tokio_postgres::Error>>,
     ) -> ApiResult<T> {
-        wait_for(self.runtime.as_ref().expect("the session is open"), QUERY_TIMEOUT, request)
+        let writes = self.unsent_writes.take();
+        let writes =
+            writes.iter().map(|(statement, values)| self.client.execute_raw(statement, values));
+        // The driver sends requests in the order in which they are first polled.
+        let requests = try_join(try_join_all(writes), request);
+        Ok(wait_for(self.runtime.as_ref().expect("the session is open"), QUERY_TIMEOUT, requests)?
+            .1)
+    }
+
+    pub(super) fn roll_back(&self) -> ApiResult<()> {
+        self.unsent_writes.take();
+        self.run_batch("ROLLBACK").map(drop)
+    }
+
+    /// Like `query` for each of `queries`, in one round trip.
+    pub(in crate::store) fn query_all(
+        &self,
+        queries: &[(impl AsRef<str>, impl std::borrow::Borrow<Arguments>)],
+    ) -> ApiResult<Vec<Vec<Row>>> {
+        let mut prepared = Vec::new();
+        for (sql, arguments) in queries {
+            let Arguments { values, types } = std::borrow::Borrow::borrow(arguments);
+            let values = Vec::from_iter(values.iter().map(|value| value as &(dyn ToSql + Sync)));
+            prepared.push((self.prepare_query(sql.as_ref(), types)?, values));
+        }
+        let requests =
+            prepared.iter().map(|((statement, _), values)| self.client.query(statement, values));
+        let results = self.wait_for(try_join_all(requests))?.into_iter().zip(&prepared);
+        results.map(|(rows, ((_, columns), _))| convert_rows(rows, columns)).collect()
     }
 
     /// Runs statements in one round trip. Returns the first value of the last row, if any.
@@ -175,7 +210,6 @@ impl Session {
     /// Like `run_batch` followed by `query`, in one round trip.
     pub(super) fn query_after_batch(&self, batch: &str, sql: &str) -> ApiResult<Vec<Row>> {
         let (statement, columns) = self.prepare_query(sql, &[])?;
-        // The driver sends requests in the order in which they are first polled.
         let requests =
             try_join(self.client.batch_execute(batch), self.client.query(&statement, &[]));
         convert_rows(self.wait_for(requests)?.1, &columns)
@@ -214,10 +248,18 @@ impl Connection for Session {
         Ok(self.wait_for(self.client.execute_raw(&statement, values))? as usize)
     }
 
-    fn query(&self, sql: &str, Arguments { values, types }: &Arguments) -> ApiResult<Vec<Row>> {
-        let (statement, columns) = self.prepare_query(sql, types)?;
-        let values = Vec::from_iter(values.iter().map(|value| value as &(dyn ToSql + Sync)));
-        convert_rows(self.wait_for(self.client.query(&statement, &values))?, &columns)
+    fn query(&self, sql: &str, arguments: &Arguments) -> ApiResult<Vec<Row>> {
+        Ok(self.query_all(&[(sql, arguments)])?.remove(0))
+    }
+
+    fn send_write(&self, sql: &str, Arguments { values, types }: Arguments) -> ApiResult<()> {
+        let (statement, _) = self.prepare_query(sql, &types)?;
+        self.unsent_writes.borrow_mut().push((statement, values));
+        Ok(())
+    }
+
+    fn as_remote(&self) -> Option<&Session> {
+        Some(self)
     }
 
     fn allocate_record_index(&self) -> ApiResult<u64> {

@@ -381,3 +381,32 @@ fn transactions_that_share_a_commit_return_after_it_and_fail_alone() {
         (0..8).for_each(|thread| drop(scope.spawn(move || run_thread(thread))))
     });
 }
+
+#[test]
+fn prefetch_changes_no_result_and_a_sent_write_precedes_the_next_read() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.transact(|store| store.merge_viewers(OTHER_VIEWER, VIEWER));
+    let sql = "UPDATE rentals SET is_revoked = TRUE WHERE viewer = ?";
+    for viewer in [VIEWER, OTHER_VIEWER] {
+        let result = fixture.database.transact_at(0, |store| -> ApiResult<()> {
+            store.prefetch_access(viewer, TITLE_ID, true)?;
+            assert_eq!(store.list_active_rentals(viewer, TITLE_ID)?.len(), 1);
+            store.send_write(sql, [VIEWER.0])?;
+            assert!(store.list_active_rentals(viewer, TITLE_ID)?.is_empty());
+            store.send_write("DELETE FROM viewer_aliases", ())?;
+            Err(ApiError::Busy)
+        });
+        assert_eq!(result, Err(ApiError::Busy));
+    }
+    // A write that fails beside the commit undoes the others.
+    let write_rows = |store: &Store| {
+        store.send_write(sql, [VIEWER.0])?;
+        store.send_write("UPDATE rentals SET source = 'unknown'", ())
+    };
+    assert!(matches!(fixture.database.transact_at(0, write_rows), Err(ApiError::Internal(_))));
+    assert_eq!(
+        fixture.transact(|store| store.list_active_rentals(OTHER_VIEWER, TITLE_ID)).len(),
+        1
+    );
+}
