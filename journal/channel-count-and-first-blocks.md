@@ -54,22 +54,33 @@ At 2% loss, variants without an effect differ by about 3 late seeks and 2 points
 
 | Rule | Without it | Result |
 | --- | --- | --- |
-| A relayed path resumes the rate of an earlier fetch | Duplicates under router pauses fall from 23 to 20% | Deleted |
-| Canceled bytes count as progress | No effect | Deleted |
-| A holder's channel times out sooner after a tail loss | No effect | Deleted |
-| A copy of a unit beyond a path's first 128 KB is free | No effect on latency. With the row above, and without the next rule, the crowd's duplicates fall from 3.3 to 1.9% | Deleted |
-| A priced request saves a fifth of its time | Duplicates at 200 ms rise from 6.8 to 7.4%, and in a unit test an idle router takes a cache's own unit | Only for first requests |
+| A relayed path resumes the rate of an earlier fetch | Duplicates under router pauses fall from 23 to 20% | Can go |
+| Canceled bytes count as progress | No effect | Can go |
+| A holder's channel times out sooner after a tail loss | No effect | Can go |
+| A copy of a unit beyond a path's first 128 KB is free | No effect on latency. With the row above, and without the next rule, the crowd's duplicates fall from 3.3 to 1.9% | Can go |
+| A priced request saves a fifth of its time | Duplicates at 200 ms rise from 6.8 to 7.4%, and in a unit test an idle router takes a cache's own unit | Needed |
 | The least weight of earlier deliveries, and the most growth of a latency | No effect | An exponential weight, and an idle path's sample |
 | The pacer's own allowance of 20 ms for late timers | Not measured | The pipeline's 25 ms |
-| An overdue unit is expected three times as late | The crowd's p99 rises from 813 to 882. No other scenario showed it | Kept |
-| A warm session's first request follows its advertised rate | Stalls of `mobile.toml` rise from about 4.2 to 6.8%, although lossy tabs gain | Kept |
-| A unit's wait at the downlink is not silence | Duplicates rise from 4.2 to 6.1% when scrubbing, and from 12 to 16% at 2% loss | Kept |
-| On a slow link, copies wait for a lag | Duplicates rise from 4.2 to 5.1% | Kept |
-| The earliest arrivals take the first units | The playable p99 at 2% loss rises from 1,644 to 1,886 | Kept |
+| An overdue unit is expected three times as late | The crowd's p99 rises from 813 to 882. No other scenario showed it | Needed |
+| A warm session's first request follows its advertised rate | Stalls of `mobile.toml` rise from about 4.2 to 6.8%, although lossy tabs gain | Needed |
+| A unit's wait at the downlink is not silence | Duplicates rise from 4.2 to 6.1% when scrubbing, and from 12 to 16% at 2% loss | Needed |
+| On a slow link, copies wait for a lag | Duplicates rise from 4.2 to 5.1% | Needed |
+| The earliest arrivals take the first units | The playable p99 at 2% loss rises from 1,644 to 1,886 | Needed |
 
-Without tests, `fetch` now has 2,523 lines and 26 constants, against 2,526 and 27 in 0.3.0. While copies still had to save a fifth of their time, three saved wide-area seeds (910461, 910845 and 25001437) narrowly broke P4
-after the deletions. Without that margin they pass. Of 171 fresh wide-area seeds, one then had a seek of 2,009 ms, against none before the deletions. Behind a restarted sole holder, 42 of 1,672 seeks were late and two failed,
-against 34 and none. Single ablations there left 44 to 48 of 2,926, against 44.
+**The deletions were reverted.** The commit "Delete the scheduler's rules that gain nothing" has them. With it, `fetch` had 2,523 lines and 26 constants without tests, against 2,600 and 30 without it, and 2,526 and 27 in 0.3.0.
+Three saved wide-area seeds (910461, 910845 and 25001437) first broke P4 narrowly, and passed once copies no longer had to save a fifth of their time. But rules that show no effect alone cost a little together:
+
+| Seeds that no choice used | Without the deletions | With them |
+| --- | --- | --- |
+| 2% loss: late seeks of 346; stalls | 5; 8.3% | 8; 10.2% |
+| `mobile.toml`: late seeks of 1,810; stalls | 5; 3.4% | 3; 4.2% |
+| `crowd.toml`: p99; duplicates | 886; 4.9% | 912; 2.1% |
+| Scrubbing: p99 | 1,746 | 1,708 |
+| `router-pauses.toml`: p99; duplicates | 1,472; 22% | 1,483; 24% |
+| A restarted sole holder: late seeks of 3,344 | 60 | 57 |
+| Wide-area sweep: seeds of 171 that break P4 | 0 | 1 |
+
+Most differences are within the noise, but the stalls of `mobile.toml` rose in every comparison. The likely cause is a relayed path that no longer resumes its rate. Keep that rule in the next attempt.
 The count of channels adds about 40 lines and 2 constants outside `fetch`.
 
 ## What remains

@@ -14,11 +14,17 @@ const SCTP_GROWTH: f64 = 1.5;
 /// Round trips over which the rate is averaged. Deliveries come in one burst per round trip.
 const AVERAGING_RTT_COUNT: f64 = 2.0;
 
+/// The least weight that earlier deliveries keep after a new one.
+const MIN_HISTORY_WEIGHT: f64 = 0.25;
+
 /// Slow start ends when the rate has not grown by this factor in `AVERAGING_RTT_COUNT` round trips.
 const MIN_SLOW_START_GROWTH: f64 = 1.25;
 
+/// The most by which one sample raises the latency, so that it forgets an old route.
+const MAX_LATENCY_GROWTH: f64 = 1.25;
+
 /// Seconds by which timers and event loops delay a message.
-pub(super) const SCHEDULING_DELAY_S: f64 = 0.025;
+const SCHEDULING_DELAY_S: f64 = 0.025;
 
 /// A browser's clock cannot measure a shorter duration.
 pub(super) const CLOCK_RESOLUTION: Duration = Duration::from_millis(1);
@@ -105,12 +111,13 @@ impl PathEstimator {
     /// delivery or, on an idle path, after that request.
     pub(super) fn record_delivery(&mut self, byte_count: f64, latency: Duration, gap: Duration) {
         let latency_s = latency.max(CLOCK_RESOLUTION).as_secs_f64();
-        // A request on an idle path has waited for no other, so it replaces the latency of an old route.
-        let lowest_s = self.latency_s.filter(|_| gap < latency);
-        self.latency_s = Some(latency_s.min(lowest_s.unwrap_or(f64::MAX)));
+        let growth = if gap >= latency { MAX_LATENCY_GROWTH } else { 1.0 };
+        self.latency_s =
+            Some(self.latency_s.map_or(latency_s, |lowest_s| latency_s.min(growth * lowest_s)));
         self.rtt_s = self.rtt_s.min(latency_s);
         let duration_s = gap.as_secs_f64().min(latency_s - self.rtt_s);
-        let weight = (-duration_s / (AVERAGING_RTT_COUNT * self.rtt_s)).exp();
+        let weight =
+            (1.0 - duration_s / (AVERAGING_RTT_COUNT * self.rtt_s)).max(MIN_HISTORY_WEIGHT);
         self.recent_bytes = weight * self.recent_bytes + byte_count;
         self.recent_duration_s = weight * self.recent_duration_s + duration_s;
         self.slow_start = self.slow_start.and_then(|(bytes_per_s, elapsed_s)| {
@@ -153,6 +160,12 @@ impl PathEstimator {
     /// Continues the measurements of an earlier fetch, with the round trip of `initial`.
     pub(super) fn resume_from(self, initial: Self) -> Self {
         Self { rtt_s: initial.rtt_s, ..self }
+    }
+
+    /// Keeps the measured rate only if it exceeds that of `initial`, and expects further growth.
+    pub(super) fn restart_from(self, initial: Self) -> Self {
+        let bytes_per_s = self.get_bytes_per_s().max(initial.get_bytes_per_s());
+        Self { recent_bytes: bytes_per_s * initial.recent_duration_s, ..initial }
     }
 }
 

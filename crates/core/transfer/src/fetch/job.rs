@@ -136,10 +136,8 @@ impl Job {
         self.units.is_complete()
     }
 
-    pub(super) fn is_path_on(&self, index: usize, connection: ConnectionId) -> bool {
-        self.paths
-            .get(index)
-            .is_some_and(|state| !state.is_failed && state.path.connection == connection)
+    pub(super) fn get_path(&self, path_index: usize) -> Option<&Path> {
+        self.paths.get(path_index).filter(|state| !state.is_failed).map(|state| &state.path)
     }
 
     pub(super) fn has_path(&self) -> bool {
@@ -147,7 +145,7 @@ impl Job {
     }
 
     pub(super) fn uses_connection(&self, connection: ConnectionId) -> bool {
-        (0..self.paths.len()).any(|index| self.is_path_on(index, connection))
+        self.paths.iter().any(|state| state.path.connection == connection && !state.is_failed)
     }
 
     pub(super) fn add_path(
@@ -226,10 +224,11 @@ impl Job {
         }
     }
 
-    /// Returns the direct paths that have delivered and still work.
-    pub(super) fn list_measured_paths(&self) -> impl Iterator<Item = &PathState> {
-        let direct = self.paths.iter().filter(|state| state.path.role == PathRole::Direct);
-        direct.filter(|state| !state.is_failed && state.delivered_bytes > 0)
+    /// Returns the paths that have delivered.
+    pub(super) fn list_estimators(&self) -> impl Iterator<Item = (&Path, PathEstimator)> {
+        let measured =
+            self.paths.iter().filter(|state| !state.is_failed && state.delivered_bytes > 0);
+        measured.map(|state| (&state.path, state.estimator))
     }
 
     pub(super) fn close_connection(&mut self, connection: ConnectionId) {
@@ -407,8 +406,9 @@ impl Job {
                 self.events.push(FetchEvent::SourceFailed { fetch, peer, pack, fault });
             }
         }
+        let is_used = |state: &&PathState| state.path.is_channel() && state.delivered_bytes > 0;
         let opened_at = self.started_at + self.report.first_channel_delay.unwrap_or_default();
-        let total_duration = (now - opened_at) * self.list_measured_paths().count() as u32;
+        let total_duration = (now - opened_at) * self.paths.iter().filter(is_used).count() as u32;
         self.report.channel_bytes_per_s =
             (1000 * self.report.direct_bytes).checked_div(total_duration.as_millis() as u64);
         self.events.push(FetchEvent::Completed { fetch: self.id, report: self.report });
@@ -440,7 +440,7 @@ impl Job {
                 state.clear_queue(&mut self.units);
             }
             state.update_downlink_wait(downlink, interleaved_bytes, busy_at);
-            state.check_probe_timeout(now, config.tolerance);
+            state.check_probe_timeout(now, now - self.progress_at, config.tolerance);
         }
         let requests = self.choose_requests(now, downlink, pacer, has_turn);
         self.send_requests(now, requests, outbox);
@@ -537,7 +537,10 @@ impl Job {
             idle_bytes: downlink.bytes_per_s * (now - self.started_at).as_secs_f64()
                 - (self.report.direct_bytes + self.report.relayed_bytes) as f64,
             slack_s: self.deadline.map_or(f64::MAX, |deadline| (deadline - now).as_secs_f64()),
-            late_at: if self.is_interactive { self.get_late_time() } else { Timestamp(u64::MAX) },
+            late_at: match self.is_interactive {
+                true => self.get_late_time(),
+                false => Timestamp(u64::MAX),
+            },
             max_bytes,
         });
         let first_paced_index = requests.iter().position(|request| {

@@ -28,7 +28,6 @@ use self::{
     estimator::PathEstimator,
     job::Job,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
-    path::PathState,
     spec::PATH_INDEX_BIT_COUNT,
 };
 
@@ -40,6 +39,9 @@ pub use self::{
 };
 pub use blindcast_protocol::transfer::SourceFault;
 
+/// Estimators that are kept for the paths of one connection: those to the holders of a few packs.
+const MAX_CONNECTION_PATH_COUNT: usize = 8;
+
 /// A push from one router may overtake the message of the other router that announces it.
 const MAX_EARLY_REPLY_COUNT: usize = 32;
 
@@ -48,8 +50,8 @@ const MAX_EARLY_REPLY_COUNT: usize = 32;
 pub struct Fetcher {
     jobs: FxHashMap<FetchId, Job>,
     timers: BTreeSet<(Timestamp, FetchId)>,
-    /// Of the direct path on each connection. A router's load and its sources change between fetches.
-    estimators: FxHashMap<ConnectionId, (ReadOrigin, PathEstimator)>,
+    /// The paths of each connection that delivered last, the latest first.
+    estimators: FxHashMap<ConnectionId, Vec<(ReadOrigin, PathEstimator)>>,
     events: VecDeque<FetchEvent>,
     /// `None` in routers and tabs, whose concurrent fetches are unrelated.
     pub(crate) downlink: Option<Downlink>,
@@ -126,7 +128,8 @@ impl Fetcher {
         let has_idle_sources = self.downlink.is_none() && job.priority == Priority::Seek;
         for path in paths {
             let known = self.estimators.get(&path.connection).filter(|_| !has_idle_sources);
-            let estimator = known.filter(|entry| entry.0 == path.origin).map(|entry| entry.1);
+            let mut known = known.into_iter().flatten();
+            let estimator = known.find(|(origin, _)| *origin == path.origin).map(|entry| entry.1);
             job.add_path(now, path, estimator);
         }
         self.advance(now, fetch, outbox);
@@ -184,8 +187,11 @@ impl Fetcher {
             self.downlink.as_mut().map(|downlink| downlink.replace_load(&mut job.load, 0.0));
             self.pacer.replace_outstanding(&mut job.repair_bytes, OutstandingBytes::default());
             job.get_pacer_entry().map(|entry| self.paced.remove(&entry));
-            for PathState { path, estimator, .. } in job.list_measured_paths() {
-                self.estimators.insert(path.connection, (path.origin, *estimator));
+            for (path, estimator) in job.list_estimators() {
+                let estimators = self.estimators.entry(path.connection).or_default();
+                estimators.retain(|entry| entry.0 != path.origin);
+                estimators.truncate(MAX_CONNECTION_PATH_COUNT - 1);
+                estimators.insert(0, (path.origin, estimator));
             }
             self.pushes.retain(|_, (pushed, _)| *pushed != fetch);
             self.timers.remove(&(job.tick_at, fetch));
@@ -251,8 +257,10 @@ impl Fetcher {
             }
             return;
         }
-        let job = self.jobs.get_mut(&fetch);
-        let Some(job) = job.filter(|job| job.is_path_on(path_index, connection)) else { return };
+        let Some(job) = self.jobs.get_mut(&fetch) else { return };
+        if job.get_path(path_index).is_none_or(|path| path.connection != connection) {
+            return;
+        }
         match reply {
             TransferMessage::Data { slice, .. } => {
                 job.handle_slice(now, path_index, slice, self.downlink.as_mut(), outbox);
@@ -312,9 +320,15 @@ impl Fetcher {
         outbox: &mut Outbox,
         update: impl Fn(&mut Job),
     ) {
-        let users = self.jobs.values().filter(|job| job.uses_connection(connection));
-        for fetch in BTreeSet::from_iter(users.map(|job| job.id)) {
-            self.jobs.entry(fetch).and_modify(&update);
+        let users = self.jobs.iter_mut().filter(|(_, job)| job.uses_connection(connection));
+        let mut fetches: Vec<FetchId> = users
+            .map(|(&fetch, job)| {
+                update(job);
+                fetch
+            })
+            .collect();
+        fetches.sort_unstable();
+        for fetch in fetches {
             self.advance(now, fetch, outbox);
         }
     }

@@ -8,11 +8,13 @@ use std::time::Duration;
 use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::Timestamp;
 
-use super::estimator::SCHEDULING_DELAY_S;
 use crate::store_reads::MAX_SEEK_DURATION;
 
 /// Units that fit in the relay window, unless they are single blocks.
 const MIN_WINDOW_UNIT_COUNT: u64 = 4;
+
+/// Unused rate that may be spent at once. It covers a timer that fires late.
+const BURST_DURATION: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Default)]
 struct TokenBucket {
@@ -24,8 +26,7 @@ struct TokenBucket {
 impl TokenBucket {
     fn charge(&mut self, now: Timestamp, byte_count: u32) {
         if let Some(bytes_per_s) = self.bytes_per_s {
-            // The rate that a late timer has left unused may be spent at once.
-            let earliest = Timestamp(now.0.saturating_sub((SCHEDULING_DELAY_S * 1e6) as u64));
+            let earliest = Timestamp(now.0.saturating_sub(BURST_DURATION.as_micros() as u64));
             let cost_s = f64::from(byte_count) / bytes_per_s.max(1) as f64;
             self.busy_until = self.busy_until.max(earliest) + Duration::from_secs_f64(cost_s);
         }

@@ -128,6 +128,8 @@ pub(super) struct PathState {
     pub(super) queue: VecDeque<UnitRequest>,
     pub(super) queued_bytes: u64,
     pub(super) delivered_bytes: u64,
+    /// Bytes of canceled requests that the server may have sent already. They count as progress.
+    canceled_bytes: u64,
     added_at: Timestamp,
     /// When the first request was sent.
     first_request_at: Option<Timestamp>,
@@ -153,8 +155,14 @@ impl PathState {
         previous: Option<PathEstimator>,
     ) -> Self {
         let initial = PathEstimator::new(path.rtt, path.bytes_per_s);
+        let estimator = match previous {
+            Some(previous) if path.role == PathRole::Direct => previous.resume_from(initial),
+            // A router's load and its sources change between fetches.
+            Some(previous) => previous.restart_from(initial),
+            None => initial,
+        };
         Self {
-            estimator: previous.map_or(initial, |previous| previous.resume_from(initial)),
+            estimator,
             path,
             request,
             is_pushed: false,
@@ -168,6 +176,7 @@ impl PathState {
             queue: VecDeque::new(),
             queued_bytes: 0,
             delivered_bytes: 0,
+            canceled_bytes: 0,
             added_at: now,
             first_request_at: None,
             progress_at: now,
@@ -271,10 +280,20 @@ impl PathState {
         self.delivered_bytes += byte_count as u64;
         self.is_suspect = false;
         self.end_start_delay(now);
-        let position = self.find_request(unit_index)?;
+        let Some(position) = self.find_request(unit_index) else {
+            if let Some(remaining_bytes) = self.canceled_bytes.checked_sub(byte_count as u64) {
+                self.canceled_bytes = remaining_bytes;
+                self.record_progress(now);
+            }
+            return None;
+        };
         let request = self.queue[position];
         // A push starts a round trip before its fetch.
-        let lead = self.path.rtt * u32::from(self.is_pushed && request.sent_at == self.added_at);
+        let lead = if self.is_pushed && request.sent_at == self.added_at {
+            self.path.rtt
+        } else {
+            Duration::ZERO
+        };
         let latency = now - request.sent_at + lead;
         self.estimator.record_delivery(byte_count as f64, latency, now - self.progress_at);
         if !units[unit_index].is_missing() {
@@ -297,28 +316,32 @@ impl PathState {
     pub(super) fn remove_request(&mut self, units: &mut Units, unit_index: usize) -> bool {
         let is_silent =
             self.is_timed_out || (self.path.peer.is_some() && self.delivered_bytes == 0);
-        let is_removed =
-            self.find_request(unit_index).is_some() && (!is_silent || self.queue.len() > 1);
-        self.remove_requests(units, |request| is_removed && request.unit_index == unit_index);
-        is_removed
+        let position = self.find_request(unit_index).filter(|_| !is_silent || self.queue.len() > 1);
+        let Some(request) = position.and_then(|position| self.queue.remove(position)) else {
+            return false;
+        };
+        self.queued_bytes -= u64::from(request.byte_count);
+        self.canceled_bytes += u64::from(request.byte_count);
+        units.remove_request(unit_index);
+        true
     }
 
     pub(super) fn clear_queue(&mut self, units: &mut Units) {
-        self.remove_requests(units, |_| true);
+        self.queue.drain(..).for_each(|request| units.remove_request(request.unit_index));
+        (self.queued_bytes, self.is_timed_out) = (0, false);
     }
 
     /// Removes the requests that a `Busy` reply refers to: the optional ones, or else all.
     pub(super) fn remove_refused(&mut self, units: &mut Units) {
         let has_optional = self.queue.iter().any(|request| request.is_optional);
-        self.remove_requests(units, |request| request.is_optional || !has_optional);
-    }
-
-    fn remove_requests(&mut self, units: &mut Units, is_removed: impl Fn(&UnitRequest) -> bool) {
-        for request in self.queue.iter().filter(|request| is_removed(request)) {
-            self.queued_bytes -= u64::from(request.byte_count);
-            units.remove_request(request.unit_index);
-        }
-        self.queue.retain(|request| !is_removed(request));
+        self.queue.retain(|request| {
+            let is_kept = has_optional && !request.is_optional;
+            if !is_kept {
+                self.queued_bytes -= u64::from(request.byte_count);
+                units.remove_request(request.unit_index);
+            }
+            is_kept
+        });
         self.is_timed_out &= !self.queue.is_empty();
     }
 
@@ -349,11 +372,25 @@ impl PathState {
 
     /// Applies the probe timeout: the next unit is late by its expected time or by the two round
     /// trips of a retransmission, by its wait at the downlink, and by `tolerance`.
-    pub(super) fn check_probe_timeout(&mut self, now: Timestamp, tolerance: Duration) {
-        let rtt = Duration::from_secs_f64(self.estimator.rtt_s);
-        let allowance = (self.expected_at - self.progress_at).max(2 * rtt) + self.downlink_wait;
-        let timeout_at = self.held_until.max(self.expected_at + allowance + tolerance);
-        self.is_timed_out |= !self.queue.is_empty() && timeout_at < now;
+    ///
+    /// A holder's channel that stops while all other paths are done has usually lost its last packets,
+    /// and waits for SCTP's timer. It gets no such allowance after `fetch_silence` of a round trip.
+    pub(super) fn check_probe_timeout(
+        &mut self,
+        now: Timestamp,
+        fetch_silence: Duration,
+        tolerance: Duration,
+    ) {
+        let late_at = self.expected_at + self.downlink_wait + tolerance;
+        if !self.queue.is_empty() && self.held_until.max(late_at) < now {
+            let rtt = Duration::from_secs_f64(self.estimator.rtt_s);
+            let is_tail_loss = self.path.is_channel()
+                && self.path.origin == ReadOrigin::Store
+                && self.delivered_bytes > 0
+                && fetch_silence > rtt + tolerance;
+            self.is_timed_out |=
+                is_tail_loss || late_at + (self.expected_at - self.progress_at).max(2 * rtt) < now;
+        }
     }
 
     fn forecast_sender(&self, overdue_s: f64) -> Forecast {

@@ -17,14 +17,14 @@ use super::{
     config::FetchConfig,
     downlink::{BUFFERED_BYTES, DownlinkLoad},
     estimator::Forecast,
-    path::{PathRole, PathState, UnitRequest},
+    path::{PathRole, PathState},
     units::{Unit, Units},
 };
 
 /// `Busy` replies after which a path gets only units that have no other path.
 const MAX_BUSY_COUNT: u32 = 2;
 
-/// Share of its time that a priced first request must save. Every priced one must save `FetchConfig::tolerance`.
+/// Share of its own time that a priced request must save, and at least `FetchConfig::tolerance`.
 const MARGIN_RATIO: f64 = 0.2;
 
 /// Multiple of its length so far for which an unexplained pause is expected to go on.
@@ -84,6 +84,8 @@ struct Outstanding<'a> {
     state: &'a PathState,
     /// Infinite if the request is presumed lost, and zero if nothing is known of its path yet.
     arrival_s: f64,
+    /// Its server may have sent it, so that a cancellation would come too late.
+    is_committed: bool,
 }
 
 struct Planner<'a> {
@@ -219,15 +221,20 @@ impl<'a> Planner<'a> {
                     || (slack_s == 0.0 && state.is_pushed && state.delivered_bytes == 0);
             let min_s =
                 f64::from(is_late) * SILENCE_WEIGHT * (now - state.progress_at).as_secs_f64();
-            for request @ &UnitRequest { unit_index, .. } in &state.queue {
+            for request in &state.queue {
                 byte_count += f64::from(request.byte_count);
                 let arrival_s = match (is_lost, is_forecast || is_late) {
                     (true, _) => f64::INFINITY,
                     (false, true) => forecast.predict_arrival_s(byte_count).max(min_s),
                     (false, false) => 0.0,
                 };
-                if self.input.units[unit_index].is_missing() {
-                    outstanding.push(Outstanding { unit_index, state, arrival_s });
+                if self.input.units[request.unit_index].is_missing() {
+                    outstanding.push(Outstanding {
+                        unit_index: request.unit_index,
+                        state,
+                        arrival_s,
+                        is_committed: byte_count <= BUFFERED_BYTES,
+                    });
                 }
             }
         }
@@ -316,7 +323,7 @@ impl<'a> Planner<'a> {
             requests.iter().filter(|request| request.state.path.shares_source(&state.path));
         arrival_s += shared.map(|request| request.state.get_overdue_s(now)).fold(0.0, f64::max);
         if is_hedge {
-            arrival_s = arrival_s.max(self.predict_downlink_s(byte_count, wait_s));
+            arrival_s = arrival_s.max(self.predict_downlink_s(byte_count, wait_s, requests));
         }
         let is_foreign = state.path.affinity.is_some() && !is_owner;
         // Only a request shows whether a cache is slow, and the servers of hot packs are often busy.
@@ -333,8 +340,7 @@ impl<'a> Planner<'a> {
         } else {
             return Some((arrival_s, arrival_s));
         };
-        let margin_ratio = if is_hedge { 0.0 } else { MARGIN_RATIO };
-        let margin_s = config.tolerance.as_secs_f64().max(margin_ratio * arrival_s);
+        let margin_s = config.tolerance.as_secs_f64().max(MARGIN_RATIO * arrival_s);
         Some((floor_s.max(arrival_s + margin_s), arrival_s))
     }
 
@@ -356,12 +362,15 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns the time in which the unused part of the downlink would carry a copy.
-    fn predict_downlink_s(&self, byte_count: f64, wait_s: f64) -> f64 {
+    fn predict_downlink_s(&self, byte_count: f64, wait_s: f64, requests: &[Outstanding]) -> f64 {
         let PlanInput { now, downlink, late_at, .. } = self.input;
         let spare_s = byte_count / (downlink.bytes_per_s - downlink.used_bytes_per_s).max(0.0);
         if downlink.is_slow {
             // A retransmission holds back a connection's slices, although the link stays busy.
             if self.input.idle_bytes < BUFFERED_BYTES { f64::INFINITY } else { spare_s }
+        } else if requests.iter().all(|request| !request.is_committed) {
+            // The copy cancels those requests, so it adds no bytes.
+            0.0
         } else if wait_s > (late_at - now).as_secs_f64() {
             // The rate may be only that of a slow path, so the copies are assumed to have a link of their
             // own. They raise the rate if that is true.
