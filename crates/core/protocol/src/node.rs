@@ -181,7 +181,7 @@ pub struct EgressRate {
     pub wire_bytes_per_s: u64,
     /// Repair also waits for this rate, so it gets only what the other messages leave of it.
     pub repair_bytes_per_s: u64,
-    /// Messages of this priority and lower wait for the rate. Control messages never wait.
+    /// Messages of this priority and lower wait for the rate. Unless it is theirs, control messages never wait.
     pub first_paced_priority: Priority,
     /// How far the priorities between those two may run ahead of the rate.
     pub max_lead: Duration,
@@ -212,17 +212,21 @@ impl EgressRate {
         }
     }
 
-    /// Returns a rate just below a server's uplink, so that queues form where priorities apply.
+    /// Returns a rate just below a server's uplink, so that queues form where priorities apply. Control messages
+    /// wait for it too. They can fill the uplink, which would then lose the routers' heartbeats.
     pub fn for_server(uplink_bytes_per_s: u64) -> Self {
-        Self::limit_all(uplink_bytes_per_s / 100 * 94)
+        Self {
+            first_paced_priority: Priority::Control,
+            ..Self::limit_all(uplink_bytes_per_s / 100 * 94)
+        }
     }
 
     /// Returns how far messages of `priority` may run ahead of the rate.
     pub fn get_lead(&self, priority: Priority) -> Duration {
         match priority {
+            _ if priority >= self.first_paced_priority => Duration::ZERO,
             Priority::Control => Self::UNLIMITED_LEAD,
-            _ if priority < self.first_paced_priority => self.max_lead,
-            _ => Duration::ZERO,
+            _ => self.max_lead,
         }
     }
 }

@@ -45,11 +45,13 @@ pub enum ConnectionKind {
 impl ConnectionKind {
     /// Estimates the bytes of the IP packets that carry a frame.
     pub fn estimate_wire_length(self, frame_length: usize) -> usize {
-        let (packet_payload_length, packet_overhead) = match self {
-            Self::WebSocket => (1448, 52),
-            Self::DataChannel => (1160, 78),
+        // The framing of WebSocket and TLS is a sixth of a short control message's packet.
+        let (frame_overhead, packet_payload_length, packet_overhead) = match self {
+            Self::WebSocket => (28, 1448, 52),
+            Self::DataChannel => (0, 1160, 78),
         };
-        frame_length + frame_length.div_ceil(packet_payload_length) * packet_overhead
+        let length = frame_length + frame_overhead;
+        length + length.div_ceil(packet_payload_length) * packet_overhead
     }
 }
 
@@ -407,6 +409,17 @@ impl<F: Frame> Multiplexer<F> {
         Some(self.pacer.as_ref()?.get_ready_time(Priority::ALL.into_iter().find(is_waiting)?))
     }
 
+    /// Returns the time from which the egress has room for the reply to a request, and for the signals and orders
+    /// that it causes: when no control message waits for the rate, and those have left the fills their share.
+    pub fn get_reply_time(&self) -> Timestamp {
+        let Some(pacer) = &self.pacer else { return Timestamp::default() };
+        let is_waiting = |priority: Priority| !self.schedules[priority as usize].is_empty();
+        let control_at =
+            is_waiting(Priority::Control).then(|| pacer.get_ready_time(Priority::Control));
+        let share_at = is_waiting(Priority::Fill).then(|| pacer.get_control_share_time());
+        control_at.max(share_at).unwrap_or_default()
+    }
+
     /// Returns the writable WebSocket that has the unsent message of the highest priority.
     fn find_waiting_websocket(&self) -> Option<(Priority, ConnectionId)> {
         let waiting = self.websockets.iter().filter_map(|&connection| {
@@ -457,12 +470,8 @@ impl<F: Frame> Multiplexer<F> {
         if is_finished {
             self.finish_closing(connection);
         } else {
-            schedule_connection(
-                &mut self.schedules,
-                connection,
-                state,
-                self.has_untrusted_connections,
-            );
+            // Only its first frame is preferred, so that a router's backlog does not delay all pongs.
+            schedule_connection(&mut self.schedules, connection, state, false);
         }
         Some(transmit)
     }

@@ -1,4 +1,4 @@
-//! Token buckets for a node's whole egress, and for the part of it that repair may fill.
+//! Token buckets for a node's whole egress, and for the parts of it that repair and control messages may fill.
 
 use std::time::Duration;
 
@@ -6,6 +6,11 @@ use blindcast_protocol::{EgressRate, Priority, Timestamp};
 
 /// Seconds of unused rate that are kept. Covers a timer that fires late, as browsers' timers do.
 const MAX_CREDIT_S: f64 = 0.005;
+
+/// The share of the rate beyond which control messages make requests wait for the fills, and the seconds over
+/// which it is averaged.
+const CONTROL_SHARE: f64 = 0.5;
+const CONTROL_WINDOW_S: f64 = 0.25;
 
 #[derive(Debug)]
 pub(crate) struct Pacer {
@@ -15,13 +20,22 @@ pub(crate) struct Pacer {
     credit: f64,
     /// The same at the rate of repair, whose debt is limited to `EgressRate::UNLIMITED_LEAD`.
     repair_credit: f64,
+    /// Seconds that control messages have left of `CONTROL_SHARE`, within `CONTROL_WINDOW_S` of zero.
+    control_credit_s: f64,
     update_time: Timestamp,
 }
 
 impl Pacer {
     pub(crate) fn new(now: Timestamp, rate: EgressRate) -> Self {
         let bytes_per_s = rate.wire_bytes_per_s.max(1) as f64;
-        Self { rate, bytes_per_s, credit: 0.0, repair_credit: 0.0, update_time: now }
+        Self {
+            rate,
+            bytes_per_s,
+            credit: 0.0,
+            repair_credit: 0.0,
+            control_credit_s: CONTROL_WINDOW_S,
+            update_time: now,
+        }
     }
 
     /// Carries the credit or debt of `previous` over, so that a rate change grants no burst.
@@ -40,6 +54,7 @@ impl Pacer {
             ((now - self.update_time).as_secs_f64(), self.get_repair_rate());
         self.repair_credit =
             (self.repair_credit + elapsed_s * repair_rate).min(repair_rate * MAX_CREDIT_S);
+        self.control_credit_s = (self.control_credit_s + elapsed_s).min(CONTROL_WINDOW_S);
         let earned = elapsed_s * self.bytes_per_s;
         self.credit = (self.credit + earned).min(self.bytes_per_s * MAX_CREDIT_S);
         self.update_time = now;
@@ -55,6 +70,10 @@ impl Pacer {
         if priority.is_repair() || self.repair_credit > -max_debt {
             self.repair_credit -= cost;
         }
+        if priority == Priority::Control {
+            let cost_s = cost / (CONTROL_SHARE * self.bytes_per_s);
+            self.control_credit_s = (self.control_credit_s - cost_s).max(-CONTROL_WINDOW_S);
+        }
         self.credit = match self.rate.get_lead(priority) {
             Duration::ZERO => self.credit - cost,
             lead @ EgressRate::UNLIMITED_LEAD => {
@@ -68,6 +87,11 @@ impl Pacer {
     pub(crate) fn get_ready_time(&self, priority: Priority) -> Timestamp {
         let delay_us = self.get_delay_s(priority).max(0.0) * 1e6;
         self.update_time + Duration::from_micros(delay_us as u64 + 1)
+    }
+
+    /// Returns the time from which control messages are within `CONTROL_SHARE`.
+    pub(crate) fn get_control_share_time(&self) -> Timestamp {
+        self.update_time + Duration::from_secs_f64((-self.control_credit_s).max(0.0))
     }
 
     fn get_delay_s(&self, priority: Priority) -> f64 {

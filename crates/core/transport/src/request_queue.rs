@@ -1,8 +1,9 @@
 //! The locate requests that a router has read and not yet handled (journal/ordered-overload.md).
 //!
-//! Reading a request is cheap, and answering it causes most of a router's other work. So while connections
-//! wait for their turns, requests wait here, and pings and sessions are not delayed. The request that is due
-//! first is next: a seek is due at once, and playback by its remaining buffer.
+//! Reading a request is cheap, and answering it causes most of a router's other work and control messages. So
+//! requests wait here while the core thread or the uplink is behind with that work, and pings, sessions and fills
+//! are not delayed (journal/overload-feedback.md). The request that is due first is next: a seek is due at once,
+//! and playback by its remaining buffer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +20,9 @@ use crate::FairQueue;
 /// Requests yield to a client network that has waited this long for its turn. One is still handled in
 /// each such interval, so that no flood of other messages stops them.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(5);
+
+/// The same interval while requests wait for the uplink.
+const MAX_UPLINK_DELAY: Duration = Duration::from_millis(100);
 
 /// Bytes of all requests. A further one is handled in its connection's turn.
 const MAX_TOTAL_SIZE: usize = 32 << 20;
@@ -74,9 +78,22 @@ impl RequestQueue {
         Some(input)
     }
 
-    /// Returns the next request and the time since its arrival, unless it yields to the next of `turns`.
-    pub fn pop_input(&mut self, now: Timestamp, turns: &FairQueue) -> Option<(Input, Duration)> {
-        if turns.get_turn_delay(now) >= MAX_TURN_DELAY && now - self.served_at < MAX_TURN_DELAY {
+    /// Returns when the next request may leave. `reply_at` is from `Multiplexer::get_reply_time`.
+    pub fn poll_timeout(&self, reply_at: Timestamp) -> Option<Timestamp> {
+        (!self.is_empty()).then(|| reply_at.min(self.served_at + MAX_UPLINK_DELAY))
+    }
+
+    /// Returns the next request and the time since its arrival, unless it waits for `reply_at` or yields to the next
+    /// of `turns`.
+    pub fn pop_input(
+        &mut self,
+        now: Timestamp,
+        reply_at: Timestamp,
+        turns: &FairQueue,
+    ) -> Option<(Input, Duration)> {
+        let is_yielding =
+            turns.get_turn_delay(now) >= MAX_TURN_DELAY && now - self.served_at < MAX_TURN_DELAY;
+        if is_yielding || now < self.poll_timeout(reply_at)? {
             return None;
         }
         loop {
@@ -138,7 +155,7 @@ mod tests {
     }
 
     fn drain_queue(queue: &mut RequestQueue, now: Timestamp, turns: &FairQueue) -> Vec<u64> {
-        let inputs = std::iter::from_fn(|| queue.pop_input(now, turns));
+        let inputs = std::iter::from_fn(|| queue.pop_input(now, now, turns));
         inputs.map(|(input, _)| input.get_connection().0).collect()
     }
 
@@ -158,6 +175,18 @@ mod tests {
         turns.pop(START + MAX_TURN_DELAY);
         turns.pop(START + MAX_TURN_DELAY);
         assert_eq!(drain_queue(&mut queue, START + MAX_TURN_DELAY, &turns), [1, 2]);
+    }
+
+    #[test]
+    fn requests_wait_for_the_uplink_but_do_not_stop() {
+        let (mut queue, turns) = (create_queue(&[0, 1]), FairQueue::default());
+        let reply_at = START + MAX_UPLINK_DELAY * 3 / 2;
+        for expected in [START + MAX_UPLINK_DELAY, reply_at] {
+            assert_eq!(queue.poll_timeout(reply_at), Some(expected));
+            assert!(queue.pop_input(Timestamp(expected.0 - 1), reply_at, &turns).is_none());
+            assert!(queue.pop_input(expected, reply_at, &turns).is_some());
+        }
+        assert_eq!(queue.poll_timeout(reply_at), None);
     }
 
     #[test]

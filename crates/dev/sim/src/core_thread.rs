@@ -44,6 +44,8 @@ pub(crate) struct CoreThread {
     range_connections: FxHashSet<ConnectionId>,
     fair_queue: FairQueue,
     requests: RequestQueue,
+    /// The latest `Multiplexer::get_reply_time`.
+    pub(crate) reply_at: Timestamp,
     /// In nanoseconds, because many costs are near the resolution of a `Timestamp`.
     busy_until_ns: u64,
     last_timeout: Option<Timestamp>,
@@ -99,9 +101,13 @@ impl CoreThread {
                 self.charge_work(now, Work::for_reception(&input), name);
                 let delay = self.fair_queue.get_last_wait();
                 self.requests.admit_input(now, delay, input).map(|input| (input, delay))
-            } else if let Some(request) = self.requests.pop_input(now, &self.fair_queue) {
+            } else if let Some(request) =
+                self.requests.pop_input(now, self.reply_at, &self.fair_queue)
+            {
                 Some(request)
-            } else if self.take_turn(now) || !self.requests.is_empty() {
+            } else if self.take_turn(now)
+                || self.requests.poll_timeout(self.reply_at).is_some_and(|time| time <= now)
+            {
                 None
             } else {
                 break;
@@ -165,10 +171,11 @@ impl CoreThread {
 
     /// Schedules a `Signal::CoreThreadTimer` for the next waiting input.
     pub(crate) fn arm_timer(&mut self, context: &mut Context<'_>) {
-        if !self.ready_inputs.is_empty() || !self.fair_queue.is_empty() || !self.requests.is_empty()
-        {
-            let time = self.get_idle_time();
-            self.timer.arm(context, time, || Signal::CoreThreadTimer);
+        let has_input = !self.ready_inputs.is_empty() || !self.fair_queue.is_empty();
+        let ready_at =
+            has_input.then(Timestamp::default).or(self.requests.poll_timeout(self.reply_at));
+        if let Some(time) = ready_at {
+            self.timer.arm(context, time.max(self.get_idle_time()), || Signal::CoreThreadTimer);
         }
     }
 

@@ -207,10 +207,13 @@ impl<A: Application> Host<A> {
                     thread.push_input(context.now, input);
                     continue;
                 }
-                (Some(thread), None) => thread.pop_input(context.now).map(|(input, delay)| {
-                    node.set_input_delay(delay);
-                    input
-                }),
+                (Some(thread), None) => {
+                    thread.reply_at = interface.get_reply_time();
+                    thread.pop_input(context.now).map(|(input, delay)| {
+                        node.set_input_delay(delay);
+                        input
+                    })
+                }
                 (None, input) => input,
             };
             let Some(mut input) = input else { break };

@@ -115,11 +115,14 @@ impl Network {
         }
     }
 
-    /// Returns the next request and its delay, unless it yields to a turn or the step's time is over.
+    /// Returns the next request and its delay, unless it still waits or the step's time is over.
     pub(crate) fn pop_request(&mut self) -> Option<(Input, Duration)> {
         let now = (!self.requests.is_empty()).then(Instant::now)?;
         let has_time = self.turns_share.has_time(now, MIN_TURNS_DURATION);
-        has_time.then(|| self.requests.pop_input(to_timestamp(now), &self.websockets.fair_queue))?
+        let reply_at = self.context.multiplexer.get_reply_time();
+        has_time.then(|| {
+            self.requests.pop_input(to_timestamp(now), reply_at, &self.websockets.fair_queue)
+        })?
     }
 
     pub(crate) fn apply_output(&mut self, output: Output) {
@@ -203,10 +206,7 @@ impl Network {
         {
             has_frames = self.transmit_batch(task);
         }
-        has_frames
-            || !self.context.inputs.is_empty()
-            || !self.requests.is_empty()
-            || self.websockets.has_waiting_connection()
+        has_frames || !self.context.inputs.is_empty() || self.websockets.has_waiting_connection()
     }
 
     /// Returns whether more frames may be ready.
@@ -252,6 +252,7 @@ impl Network {
         let ConnectionContext { multiplexer, outage, .. } = &self.context;
         find_earliest([
             multiplexer.poll_timeout().filter(|_| !outage.is_outbound_blocked),
+            self.requests.poll_timeout(multiplexer.get_reply_time()),
             self.websockets.get_deadline(),
             self.channels.get_deadline(&self.context),
         ])

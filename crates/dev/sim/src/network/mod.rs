@@ -226,6 +226,11 @@ impl Interface {
         self.multiplexer.get_sent_control_bytes()
     }
 
+    /// See `Multiplexer::get_reply_time`.
+    pub(crate) fn get_reply_time(&self) -> Timestamp {
+        self.multiplexer.get_reply_time()
+    }
+
     /// Returns the bytes of all IP packets that the host has sent.
     pub(crate) fn get_sent_bytes(&self) -> u64 {
         self.modem.uplink.get_total_length()

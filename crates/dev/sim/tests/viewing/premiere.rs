@@ -70,7 +70,7 @@ fn premiere_without_udp_that_overloads_the_router_spares_other_titles() {
 }
 
 /// Runs a premiere with `overrides` whose viewers without UDP need more than the routers' uplinks.
-fn assert_direct_viewers_play([connected_count, new_count]: [u32; 2], overrides: &[&str]) {
+fn run_relayed_premiere([connected_count, new_count]: [u32; 2], overrides: &[&str]) -> Report {
     let premiere = "kind='premiere',start_s=1,window_s=6,play_s=16,buffer_s=30,position_ratio=0.4";
     let loads = format!(
         "loads=[{{{premiere},viewer_count={connected_count}}},{{{premiere},viewer_count={new_count},cold_start=true}}]"
@@ -79,7 +79,11 @@ fn assert_direct_viewers_play([connected_count, new_count]: [u32; 2], overrides:
     let overrides = Vec::from_iter(common.iter().chain(overrides).map(ToString::to_string));
     let text = include_str!("../../../../../scenarios/population-internet.toml");
     let options = Options { thread_count: Some(1), ..Options::default() };
-    let report = simulate(&Scenario::parse(text, &overrides).unwrap(), options).unwrap();
+    simulate(&Scenario::parse(text, &overrides).unwrap(), options).unwrap()
+}
+
+fn assert_direct_viewers_play(viewer_counts: [u32; 2], overrides: &[&str]) {
+    let report = run_relayed_premiere(viewer_counts, overrides);
     let stall_ratio = report.loads[0].seek.as_ref().unwrap().by_link[0].stall_ratio;
     assert!(stall_ratio <= MAX_STALL_RATIO, "viewers with data channels stall: {report}");
 }
@@ -133,6 +137,23 @@ fn assert_new_channels_send_a_block(router_count: usize, reader_count: usize) {
     cluster.world.run_for(Duration::from_secs(3));
     let missing_counts = Vec::from_iter(deliveries.try_iter());
     assert!(missing_counts[0] > 0 && missing_counts.ends_with(&[0]), "{missing_counts:?}");
+}
+
+/// If control messages overfill the uplinks, the routers lose each other's heartbeats, and announce those changes
+/// to every session until the viewers have left. Playback then stalls for over 200%.
+#[test]
+fn control_messages_after_a_failover_do_not_sustain_an_overload() {
+    let overrides = [
+        "seed=33",
+        "routers.count=3",
+        "routers.uplink_mbit_s=7",
+        "tabs.count=700",
+        "faults=[{at_s=3,kind='pause_router',target='leader',duration_s=6}]",
+    ];
+    let report = run_relayed_premiere([400, 200], &overrides);
+    let figures = &report.loads[0].seek.as_ref().unwrap().by_link[0];
+    assert!(figures.figures.over_2s_count == 0 && figures.stall_ratio < 0.15, "{report}");
+    assert!(report.server.viewer_bytes_ratio < 0.3, "{report}");
 }
 
 #[test]

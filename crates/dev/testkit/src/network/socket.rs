@@ -2,13 +2,9 @@
 
 use blindcast_transport::{ConnectionKind, MAX_BUFFERED_LENGTH, socket::FAST_UNSENT_LENGTH};
 
-/// Bytes of WebSocket and TLS framing around each frame.
-const WEBSOCKET_OVERHEAD: usize = 28;
-
 /// Returns the bytes of the IP packets that carry a frame.
 pub fn get_wire_length(kind: ConnectionKind, frame_length: usize) -> u32 {
-    let overhead = if kind == ConnectionKind::WebSocket { WEBSOCKET_OVERHEAD } else { 0 };
-    kind.estimate_wire_length(frame_length + overhead) as u32
+    kind.estimate_wire_length(frame_length) as u32
 }
 
 /// Returns the unsent bytes from which the drivers give a socket no further frame.
