@@ -552,13 +552,13 @@ impl Job {
         requests
     }
 
-    /// Returns whether a direct path works or, unless a seek's handshake is overdue, may open.
+    /// Returns whether a direct path works or, unless the handshake of a seek or of its fill is overdue, may open.
     fn has_direct_path(&self, now: Timestamp) -> bool {
         self.paths.iter().any(|PathState { path, is_failed, .. }| {
             let is_overdue = path.expected_open_at.is_some_and(|open_at| open_at <= now);
             !is_failed
                 && path.role == PathRole::Direct
-                && !(is_overdue && self.priority == Priority::Seek)
+                && !(is_overdue && self.priority <= Priority::Seek)
         })
     }
 
