@@ -70,10 +70,100 @@ The cold stalls of the second row are not explained, and other commits lie betwe
 | No relay for a starved seek either | A viewer behind a symmetric NAT then read from one lane for up to 8 s. In the premiere below, 210 seeks were late against 151 |
 | A starved seek also locates again | The row 2 × 7 stalled for 85% |
 
+## Control messages
+
+With 3 × 7 Mbit/s, 600 viewers and the leader paused for 6 s in the burst, viewers still stalled for 235%, and no block was sent for 60 s. I guessed that late pongs made peers replace their sessions.
+A count of the sent bytes by message showed another loop. Control messages were not paced, so they overfilled the link. That lost the routers' heartbeats, and each change of the view sent a `Welcome`
+to every session, up to four times a second.
+
+The rule is now that **a request waits until the router has caught up with the work of earlier ones**, on the uplink as on the core thread:
+
+1. A server paces control messages too. Another router's first frame goes first.
+2. `RequestQueue` holds requests while control messages wait, and while those take over half of the uplink from waiting fills.
+3. The pacer counts the 28 bytes of WebSocket and TLS framing. Without them, paced short messages still overfilled the link, and the view still changed.
+
+Cells are the late seeks of 600 and the servers' share of the bytes, which exceeds 100% in a collapse. All rows have the third change, and runs ended 2 s after the measured period.
+
+| | 3 × 7 Mbit/s, seed 33 | 3 × 5 Mbit/s, 30 s of playback, seed 34 |
+| --- | --- | --- |
+| Neither pacing nor waiting requests | 162, 4,100% | 311, 5,300% |
+| Pacing alone | 111, 9% | 203, 2,300% |
+| Waiting requests alone | 26, 14% | 98, 78% |
+| Both, without the fills' half | 26, 12% | 33, 1,800% |
+| **Both** | 26, 7% | 42, 28% |
+
+In whole runs the first column stalls for 3 to 7% and the second for 27 to 31%. The viewers without UDP need more than those uplinks, and 13 and 32 of their seeks fail. Letting requests also wait for
+seeks' blocks saved those 13, but then 11% of all playback stalled, and 7 to 16% in runs that otherwise have none. `internet.toml` did not change beyond its noise in four seeds.
+
+The new timing made one seek of `busy-router-premiere.toml` take 2,025 ms. Its cache could not reach its parent, and a fill's reads stayed optional during an overdue handshake, so the router refused them
+again and again. They now end being optional, as a seek's do. Letting other lanes take over 300 ms sooner did not help.
+
+## Twice the audience
+
+An 18th of `premiere-30k.toml` with renditions and twice the audience: 4 routers of 167 Mbit/s with `cpu_factor = 6`, 2,222 tabs and 3,334 viewers, seed 102. Two causes:
+
+- **A small rendition's push was never declined.** The crowd asked for twice the uplink, so seeks waited a second for it, and sending them saturated the core thread. In a crowd it now has its price beyond 600 ms of backlog.
+- **A waiting viewer asked more.** Its buffer ran out, so each segment became a seek with a request, and so did each change of rendition. `RouterLoad::is_overloaded` now makes it play the eight segments of a reply first,
+  without moving up. Seeks get such replies too, unless control messages take a third of the uplink: at 7 Mbit/s the longer replies made 257 seeks late instead of 27.
+
+These runs ended 2 s after the measured period, which understates the stalls of the worse rows.
+
+| Variant | Over 2 s | New viewers' p99, stalls | Core thread saturated until |
+| --- | --- | --- | --- |
+| Before | 402 | 3,128, 21% | 35 s or later |
+| Longer-lived replies alone | 362 | 2,931, 6.1% | 28 s |
+| Declined pushes alone | 3 | 1,820, 11.6% | 31 s |
+| Both, but viewers move up | 15 | 1,842, 12.4% | 31 s |
+| Both, with short replies to seeks | 10 | 1,812, 3.1% | 24 s |
+| Both | 8 | 1,807, 0.5% | 17 s |
+
+The limits were then chosen on whole runs with titles of 150 s and the 500 ms of the next section, beside the file's own audience:
+
+| A crowd's small push has its price beyond | Twice the audience: late, p99, stalls | The file's: p50, p99, quality |
+| --- | --- | --- |
+| 200 ms of backlog | 8, 1,881, 1.5% | 514, 1,116, 0.88 |
+| 200 ms of seeks, or of backlog on a saturated core thread | 1, 1,657, 1.8% | 443, 1,104, 0.86 |
+| **600 ms of backlog** | 3, 1,722, 0.6% | 418, 1,019, 0.87 |
+
+In that last row no seek failed, the cold p99 is 769 ms, and the saturation ends at 22 s. **The cost** with the file's audience is the median, which was 333 ms, with a p99 of 1,059 and a quality of 0.90.
+
+What failed:
+
+- A limit of 200 ms on the seeks' backlog alone left 112 and 262 seeks late in two seeds.
+- Reporting an overload by the requests' whole wait fired as a short burst drained, and lowered the quality to 0.74 to 0.81. Only the wait beyond a request's slack counts.
+- Treating rebuffering as playback in the router raised the stalls from 0.8 to 1.7%.
+
+## Viewers without UDP
+
+**The surviving uplinks do not suffice.** In a third of `premiere-30k.toml` (12 routers of 333 Mbit/s), the nine routers can send 338 MB/s. In the 10 s after the burst they sent:
+
+| MB/s | |
+| --- | --- |
+| To viewers without UDP, of which 50 to another region's | 233 |
+| To all other peers: cold seeks, cold playback, and 12 of fills | 58 |
+| To other routers, mostly cold blocks on their second hop | 30 |
+| Control messages | 14 |
+
+So every uplink is full, and those viewers get just their bitrate, 233 MB/s. In the burst they also need 88 MB/s for their first 4 s, and they never make that up. Spreading them better therefore gained nothing:
+
+| Variant, in that third | Stalls without UDP, connected and new | Cold p99, stalls |
+| --- | --- | --- |
+| **Unchanged** | 15, 16% | 1,035, 0.26% |
+| Any router is offered by its predicted arrival, for each segment | 18, 18% | 1,024, 0.72% |
+| Playback counts 550 ms toward a push's price instead of 400 | 12, 13% | 1,520, 0.27% |
+| 500 ms | 13, 14% | 1,195, 0.24% |
+
+Rebuffering from offered servers instead of a push doubled the stalls in a smaller slice, probably by duplicates. The 500 ms would also lower the stalls of `internet.toml`'s connected viewers, from 0.69 to 0.03% with seed 402 and from 0.43 to 0.28%
+with seed 404, but were not adopted because of the cold p99. What is left to free is the cold blocks' second hop. Otherwise this audience needs renditions or an edge.
+
+The cold stalls of 0.91% above did not return in this third, which had 0.24 to 0.27% with the first rules. A smaller slice showed a rise from 0.26 to 0.56%, most of it on links without UDP.
+The likely cause is that promoted fills lengthen the seeks' backlog, beyond which cold playback loses its protection. That was not traced.
+
 ## What remains
 
-**Control messages alone can still sustain an overload.** With 3 × 7 Mbit/s, 600 viewers and the leader paused for 6 s in the burst, viewers stall for over 230% both before and after. Signals, new
-sessions and replies then exceed the uplinks for the whole run, and no block is sent. Late pongs probably make peers replace their sessions. Ordering the control messages is the next step.
+- Caches hedge late fills at an overloaded router, about 1,000 times a second, and pings and echoes take a fifth of its core thread. Tabs get no report of its load.
+- `Lanes::assign` takes time in proportion to a lane's caches. On real processes, a second burst of 400 viewers a second spent 45% of a saturated core thread there.
+- None of this was measured on real processes.
 
 ## The page's relayed start
 

@@ -306,7 +306,7 @@ pub struct Located {
     pub request: RequestId,
     /// In the order of the request.
     pub chunks: Vec<LocatedChunk>,
-    /// For the playback of a large audience: the same tracks of the following segments, segment
+    /// For the playback of a large audience, and its seeks at an overloaded router: the same tracks of the following segments, segment
     /// by segment. For `LOCATION_LIFETIME` the reader may play them without a further request.
     pub later_chunks: Vec<LocatedChunk>,
     /// Those of `chunks` first.
@@ -339,6 +339,8 @@ pub struct RouterLoad {
     pub backlog: Duration,
     /// The price of the uplink: the time from the start of a seek after which its bytes are worth relaying.
     pub relay_deadline: Duration,
+    /// Requests have been waiting. The reader then plays all of `Located::later_chunks` before it sends another.
+    pub is_overloaded: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

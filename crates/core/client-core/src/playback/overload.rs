@@ -26,6 +26,8 @@ pub(super) struct RouterPressure {
     updated_at: Timestamp,
     /// Whether routers carried most of the latest read that was not a seek's start.
     is_relayed: bool,
+    /// The latest reply had `RouterLoad::is_overloaded`. A better rendition would need a further request.
+    is_variant_held: bool,
 }
 
 impl RouterPressure {
@@ -36,8 +38,11 @@ impl RouterPressure {
             .max(self.delay.mul_f64((-elapsed.div_duration_f64(REPORT_MEMORY)).exp()));
     }
 
-    pub(super) fn record_read(&mut self, report: &ReadReport) {
-        self.is_relayed = report.relayed_bytes > report.direct_bytes;
+    pub(super) fn record_read(&mut self, report: &ReadReport, is_start: bool) {
+        self.is_variant_held = report.router.is_some_and(|(_, load)| load.is_overloaded);
+        if !is_start {
+            self.is_relayed = report.relayed_bytes > report.direct_bytes;
+        }
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -51,6 +56,9 @@ impl RouterPressure {
 
     /// Returns whether a variant of `peak_bit_s` may follow one of `previous_bit_s`.
     pub(super) fn allows_variant(&self, peak_bit_s: f64, previous_bit_s: f64) -> bool {
-        !(self.is_relayed && self.delay >= OVERLOAD_DELAY) || peak_bit_s < previous_bit_s
+        if self.is_relayed && self.delay >= OVERLOAD_DELAY {
+            return peak_bit_s < previous_bit_s;
+        }
+        !self.is_variant_held || peak_bit_s <= previous_bit_s
     }
 }

@@ -427,10 +427,9 @@ impl<W: ChunkWriter> Stream<W> {
                 load.state = LoadState::Waiting { until: Timestamp::default() };
                 break;
             }
+            self.adaptation.pressure.record_read(&report, load.segment == first_segment);
             if load.segment == first_segment {
                 self.events.push_back(StreamEvent::SeekCompleted(report));
-            } else {
-                self.adaptation.pressure.record_read(&report);
             }
             self.appended_variants.insert(load.segment, load.variant);
             self.loads.pop_front();

@@ -14,7 +14,7 @@ use blindcast_packaging::{
     layout::{SeekIndex, SegmentTable, reorder_segment},
     mp4::{Sample, TrackHeader, write_fragment_header, write_initialization},
 };
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{RouterId, Timestamp, locate::RouterLoad};
 use blindcast_title::{Chapter, Metadata, OpenTitle, Track, TrackKind};
 
 use super::*;
@@ -98,6 +98,7 @@ struct Source {
     router_delay: Duration,
     is_router_busy: bool,
     is_relayed: bool,
+    is_router_overloaded: bool,
     bit_s: f64,
     available_bits: f64,
     measured_bit_s: Option<f64>,
@@ -178,6 +179,13 @@ impl Source {
                     read,
                     chunks,
                     report: ReadReport {
+                        router: Some((
+                            RouterId(0),
+                            RouterLoad {
+                                is_overloaded: self.is_router_overloaded,
+                                ..RouterLoad::default()
+                            },
+                        )),
                         located: self.latency / 2,
                         first_slice: self.latency,
                         completed: now - started_at,
@@ -318,6 +326,7 @@ impl Player {
                 router_delay: Duration::ZERO,
                 is_router_busy: false,
                 is_relayed: false,
+                is_router_overloaded: false,
                 bit_s,
                 available_bits: 0.0,
                 measured_bit_s: None,

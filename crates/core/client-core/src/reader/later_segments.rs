@@ -34,6 +34,11 @@ impl LaterSegments {
         })
     }
 
+    /// Returns whether the router was overloaded, so that a further request would be late, and would prolong that.
+    pub(crate) fn is_binding(&self) -> bool {
+        self.located.load.is_overloaded
+    }
+
     /// Returns the reply for `positions`, if they are one of the later segments and it still applies.
     fn create_reply(&self, now: Timestamp, positions: &[ChunkPosition]) -> Option<Located> {
         let offset = positions.first()?.1.0.checked_sub(self.positions.first()?.1.0)?;
@@ -45,6 +50,9 @@ impl LaterSegments {
             || Located {
                 chunks: chunks.to_vec(),
                 later_chunks: Vec::new(),
+                pushes: Vec::new(),
+                channel_pushes: Vec::new(),
+                complete_lanes: Default::default(),
                 ..self.located.clone()
             },
         )
@@ -58,20 +66,26 @@ fn get_playback_priority(deadline: Duration) -> Priority {
 
 impl Reader {
     /// Starts the fetches of `read` from an earlier reply. Returns false if it needs a request, as it does
-    /// to replace a lane or to raise its priority.
+    /// to replace a lane, to raise its priority or to rebuffer, unless that reply is binding.
     pub(crate) fn try_start_located_read(&mut self, now: Timestamp, read: ReadId) -> bool {
         let Some(active) = self.reads.get_mut(&read) else { return false };
         let Some(title) = self.titles.get_mut(&active.root) else { return false };
         title.remove_failed_lanes(now, &self.endpoint);
-        let (Some(later), Some(header), ReadMode::Playback) =
-            (&title.later_segments, &title.header, active.options.mode)
-        else {
+        let (Some(later), Some(header)) = (&title.later_segments, &title.header) else {
             return false;
         };
+        let is_binding = later.is_binding();
+        if active.options.mode != ReadMode::Playback
+            && !(is_binding && active.options.is_continuation)
+        {
+            return false;
+        }
         let Some(mut located) = later.create_reply(now, &active.positions) else { return false };
         let (router, granted) = (later.router, located.capability.get_unverified().grant.priority);
         let priority = active.options.deadline.map_or(Priority::Playback, get_playback_priority);
-        if priority < granted || !self.endpoint.list_request_routers().contains(&router) {
+        if (priority < granted && !is_binding)
+            || !self.endpoint.list_request_routers().contains(&router)
+        {
             return false;
         }
         (active.max_priority, active.renew_at) = (priority, Some(now + RENEWAL_INTERVAL));

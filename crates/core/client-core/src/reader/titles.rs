@@ -68,7 +68,8 @@ impl Title {
                 || endpoint.list_connected_peers().all(|peer| peer != source.get_id())
         };
         if self.lanes.iter_mut().filter_map(|lane| lane.take_if(has_failed)).count() > 0 {
-            self.later_segments = None;
+            let has_lanes = self.lanes.iter().any(Option::is_some);
+            self.later_segments.take_if(|later| !(has_lanes && later.is_binding()));
         }
     }
 

@@ -174,6 +174,7 @@ impl Delivery {
             seek_backlog: budget.seek_uplink.get_backlog(now),
             backlog,
             relay_deadline: budget.get_relay_deadline(backlog),
+            is_overloaded: self.request_waits.is_overloaded(now),
         }
     }
 

@@ -38,7 +38,7 @@ const HALF_LOAD_BACKLOG: Duration = Duration::from_millis(40);
 pub(crate) const MAX_PUSH_BACKLOG: Duration = Duration::from_millis(200);
 
 /// Backlog at which the playback of viewers without another path starts to stall.
-const STALL_BACKLOG: Duration = Duration::from_millis(600);
+pub(crate) const STALL_BACKLOG: Duration = Duration::from_millis(600);
 
 /// The most of the playback that is due which counts toward a push's price. An overload that playback causes would
 /// otherwise deny the uplink to seeks whose holders are far away, and which need little of it.
@@ -50,6 +50,9 @@ const MAX_CROWD_BACKLOG: Duration = Duration::from_millis(60);
 
 /// The playback of cold packs may take this fraction of an overloaded uplink ahead of other playback.
 const PROTECTED_SHARE_DIVISOR: u64 = 3;
+
+/// Control messages are a heavy load beyond this fraction of the uplink.
+const CONTROL_SHARE_DIVISOR: u32 = 3;
 
 /// Weight of one seek in their mean length.
 const SEEK_LENGTH_WEIGHT: f64 = 1.0 / 32.0;
@@ -109,6 +112,8 @@ pub(crate) struct EgressBudget {
     mean_seek_bytes: Option<f64>,
     /// Since the router started.
     sent_control_bytes: u64,
+    /// When those would end on their share of the uplink. Only requests start such a backlog.
+    control_until: Timestamp,
 }
 
 impl EgressBudget {
@@ -128,6 +133,7 @@ impl EgressBudget {
             sent_bytes: 0.0,
             mean_seek_bytes: None,
             sent_control_bytes: 0,
+            control_until: Timestamp::default(),
         }
     }
 
@@ -186,6 +192,15 @@ impl EgressBudget {
         for uplink in [&mut self.uplink, &mut self.seek_uplink] {
             uplink.busy_until += duration;
         }
+        self.control_until += CONTROL_SHARE_DIVISOR * duration;
+    }
+
+    pub(crate) fn record_request(&mut self, now: Timestamp) {
+        self.control_until = self.control_until.clamp(now, now + MAX_BACKLOG);
+    }
+
+    pub(crate) fn is_control_heavy(&self, now: Timestamp) -> bool {
+        self.control_until - now > MAX_IDLE_BACKLOG
     }
 
     /// Returns whether to serve a reader of `priority` that has another path. A seek precedes playback,

@@ -138,8 +138,9 @@ impl Cache {
         self.viewers.retain(|(connection, _)| *connection != request.connection);
         let lifetime = if request.segment_count > 1 { LOCATION_LIFETIME } else { Duration::ZERO };
         self.viewers.push((request.connection, now + lifetime));
-        let duration = self.get_send_duration(byte_count) * request.segment_count;
-        self.busy_until = self.busy_until.max(now) + duration.div_f64(UPLINK_SHARE);
+        let duration = self.get_send_duration(byte_count);
+        self.busy_until =
+            self.busy_until.max(now) + (duration * request.segment_count).div_f64(UPLINK_SHARE);
         if request.is_seek {
             self.seeks_until = self.seeks_until.max(now) + duration;
         }

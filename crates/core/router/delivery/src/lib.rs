@@ -28,6 +28,7 @@ mod push_cost;
 mod range_endpoint;
 mod range_servers;
 mod relay;
+mod request_waits;
 mod scenes;
 mod session_warm_up;
 mod signaling;
@@ -50,8 +51,8 @@ use self::{
     access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
     crowds::Crowds, demand::DemandTracker, edges::JoinedEdge, lanes::Lanes,
     probe_targets::ProbeTargets, proofs::ProofCache, range_endpoint::RangeEndpoint,
-    range_servers::RangeServers, relay::Relay, session_warm_up::SessionWarmUp,
-    spillover::Spillover,
+    range_servers::RangeServers, relay::Relay, request_waits::RequestWaits,
+    session_warm_up::SessionWarmUp, spillover::Spillover,
 };
 
 pub use self::{
@@ -116,6 +117,7 @@ pub struct Delivery {
     range_endpoint: RangeEndpoint,
     range_servers: RangeServers,
     relay: Relay,
+    request_waits: RequestWaits,
     session_warm_up: SessionWarmUp,
     spillover: Spillover,
     sweep_at: Timestamp,
@@ -142,6 +144,7 @@ impl Delivery {
             range_endpoint: RangeEndpoint::new(config),
             range_servers: RangeServers::new(config.cluster_secret),
             relay: Relay::new(config),
+            request_waits: RequestWaits::default(),
             session_warm_up: SessionWarmUp::default(),
             spillover: Spillover::default(),
             sweep_at: Timestamp::default(),

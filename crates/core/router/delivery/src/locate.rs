@@ -48,6 +48,8 @@ impl Delivery {
         if locate.mode == ReadMode::Seek {
             self.spillover.record_seek(self.input_delay);
         }
+        self.request_waits.record_wait(context.now, self.input_delay.saturating_sub(locate.slack));
+        self.relay.budget.record_request(context.now);
         self.statistics.locate_count += 1;
         let mut located = match self.locate_chunks(context, connection, peer, &locate) {
             Ok(located) => located,
@@ -129,7 +131,11 @@ impl Delivery {
             && self.relay.budget.uplink.get_backlog(context.now) > MAX_PUSH_BACKLOG;
         let mode = if is_rebuffering { ReadMode::Playback } else { locate.mode };
         let (priority, buffer) = title.playhead.record_request(context.now, mode, &chunks);
-        let is_located_ahead = locate.mode == ReadMode::Playback
+        // A longer reply spares an overloaded core thread the next requests, but not if replies fill the uplink.
+        let is_seek_located_ahead = locate.mode == ReadMode::Seek
+            && self.request_waits.is_overloaded(context.now)
+            && !self.relay.budget.is_control_heavy(context.now);
+        let is_located_ahead = (locate.mode == ReadMode::Playback || is_seek_located_ahead)
             && chunks
                 .iter()
                 .all(|chunk| self.demand.has_large_audience(context.now, chunk.pack.serial));

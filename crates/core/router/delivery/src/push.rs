@@ -18,7 +18,7 @@ use blindcast_transfer::{Forecast, SendOrder, UNIT_BLOCK_COUNT, list_seek_units}
 
 use crate::{
     Delivery,
-    budget::{PAYLOAD_SHARE, Uplink},
+    budget::{PAYLOAD_SHARE, STALL_BACKLOG, Uplink},
     context::Context,
     holder_paths::REMOTE_PATH_DIVISOR,
     hot::{estimate_bytes_per_s, has_connected_lanes},
@@ -164,14 +164,9 @@ impl Delivery {
         let is_cached =
             unit_lists.iter().all(|(pack, units)| self.relay.proxy.has_cached(*pack, units));
         let senders = self.list_senders(context, locate, path, sources, is_cached, total_bytes);
-        let (routers, mut prefixes) = self.assign_units(
-            context.now,
-            locate,
-            path,
-            &senders,
-            &lengths,
-            self.crowds.has_crowd(located),
-        );
+        let is_in_crowd = self.crowds.has_crowd(located);
+        let (routers, mut prefixes) =
+            self.assign_units(context.now, locate, path, &senders, &lengths, is_in_crowd);
 
         let share = (f64::from(locate.urgent_percent.unwrap_or(0)) / 100.0).max(FIRST_FRAME_SHARE);
         let start_bytes =
@@ -190,14 +185,17 @@ impl Delivery {
             left.predict_arrival_s(total_bytes).total_cmp(&right.predict_arrival_s(total_bytes))
         });
         let mut pushed_count = routers.len();
-        // A small rendition costs a fraction of what its viewer reads next, so it is never declined.
+        // A small rendition costs a fraction of what its viewer reads next, so it is declined only once a crowd's
+        // seeks exceed the uplink even at that size.
         let title_bytes_per_s = context
             .catalog
             .get_revision(locate.root)
             .map_or(0, |revision| estimate_bytes_per_s(&revision));
         let is_small = total_bytes
             <= MAX_SMALL_SHARE * title_bytes_per_s as f64 * media_duration.as_secs_f64();
-        if let Some(peers) = peers.filter(|_| !is_small) {
+        let is_stalling = self.relay.budget.uplink.get_backlog(context.now) > STALL_BACKLOG;
+        let is_declinable = !is_small || (is_in_crowd && is_stalling);
+        if let Some(peers) = peers.filter(|_| is_declinable) {
             let factor = self.crowds.rank_seek(located, peers.predict_arrival_s(total_bytes));
             prefixes.iter_mut().for_each(|prefix| prefix.price *= factor);
             let (elapsed, start) = (locate.elapsed.min(MAX_READ_DEADLINE), prefixes[start_count]);

@@ -27,8 +27,18 @@ fn record_requests(
     receiver
 }
 
-/// Returns the requests of one viewer for the four segments after one that an audience has just played.
 fn count_playback_requests(audience_size: usize, interval: Duration) -> usize {
+    count_requests(audience_size, interval, ReadOptions::new(ReadMode::Playback), false)
+}
+
+/// Returns the requests of one viewer for the four segments after one that an audience has just played. It reads
+/// the last three with `options`, and each reply reports `is_overloaded`.
+fn count_requests(
+    audience_size: usize,
+    interval: Duration,
+    options: ReadOptions,
+    is_overloaded: bool,
+) -> usize {
     let mut cluster = Cluster::start_with_overrides(1, &["catalog.video_mbit_s=0.5".into()]);
     let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
     let viewers = Vec::from_iter(
@@ -40,9 +50,16 @@ fn count_playback_requests(audience_size: usize, interval: Duration) -> usize {
             .call(viewer, |reader, now| reader.read(now, root, &positions[..1], ReadMode::Seek));
     }
     let requests = record_requests(&mut cluster, viewers[0], true);
-    for &position in &positions[1..5] {
+    cluster.world.intercept_received(viewers[0].host, move |_, message| {
+        if let Message::Locate(LocateMessage::Located(located)) = message {
+            located.load.is_overloaded = is_overloaded;
+        }
+        true
+    });
+    for (index, &position) in positions[1..5].iter().enumerate() {
+        let options = if index == 0 { ReadOptions::new(ReadMode::Playback) } else { options };
         (cluster.world).call(viewers[0], |reader, now| {
-            reader.read(now, root, &[position], ReadMode::Playback)
+            reader.read_with_options(now, root, &[position], options)
         });
         cluster.finish_read(viewers[0], &[position]).unwrap();
         cluster.world.run_for(interval);
@@ -55,6 +72,14 @@ fn one_request_locates_several_segments_for_a_large_audience_until_it_expires() 
     assert_eq!(count_playback_requests(60, Duration::ZERO), 1);
     assert_eq!(count_playback_requests(60, Duration::from_secs(4)), 2);
     assert_eq!(count_playback_requests(3, Duration::ZERO), 4);
+}
+
+#[test]
+fn rebuffering_sends_an_overloaded_router_no_request_for_located_segments() {
+    let options = ReadOptions { is_continuation: true, ..ReadOptions::new(ReadMode::Seek) };
+    let actual = [false, true]
+        .map(|is_overloaded| count_requests(60, Duration::ZERO, options, is_overloaded));
+    assert_eq!(actual, [4, 1]);
 }
 
 #[test]

@@ -216,6 +216,18 @@ fn overloaded_router_lowers_the_quality_of_its_relayed_viewers_until_it_recovers
 }
 
 #[test]
+fn overdue_requests_keep_the_rendition_until_the_router_recovers() {
+    let mut player = create_player(20e6, 100);
+    player.source.is_router_overloaded = true;
+    player.seek_to(0, false);
+    play_for(&mut player, 4000);
+    assert_eq!(player.list_segment_tracks().last(), Some(&SMALL));
+    player.source.is_router_overloaded = false;
+    play_for(&mut player, 10_000);
+    assert_eq!(player.list_segment_tracks().last(), Some(&LARGE));
+}
+
+#[test]
 fn switches_up_only_when_the_larger_segment_fits_in_the_buffered_time() {
     for (bit_s, start_ms, expected_tracks) in [
         (1.2e6, 0, [SMALL, LARGE, LARGE]),
