@@ -145,6 +145,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Where a viewer's time goes in the storefront](storefront-load.md)
 - [Showings, seats and rentals that wait](showings.md)
 - [What a record of the storefront under faults showed](storefront-faults.md)
+- [Taking work off a viewer's path through the storefront](storefront-round-trips.md)
 - [No refund rests on a restored backup](restore-and-refunds.md)
 - [Outages without a leader](observed-outages.md)
 - [Filters, trailers and invitations to volunteer](discovery.md)

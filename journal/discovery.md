@@ -41,5 +41,5 @@ pinned cores of a machine with a load average near 90. Each figure is the median
 | `audience` with 200 screeners and 1,000 days | 68, 86 | 74, 82 |
 | `rentals`, which prints 10,000 | 212, 243 | 237, 306 |
 
-`rentals` misses the target of 200 ms, and has not been profiled. Without pinned cores, in an earlier run on SQLite, the search took 247 ms and `rentals` 354. Earnings and the
+`rentals` missed the target of 200 ms until [a change of the allocator](storefront-round-trips.md). Without pinned cores, in an earlier run on SQLite, the search took 247 ms and `rentals` 354. Earnings and the
 statement were not measured. With 30,000 addresses, the query of the receipts' job took 130 to 191 ms in SQLite, and it runs every 3 s.

@@ -80,7 +80,9 @@ SQLite is thus past its capacity at 500 viewers a second, and the spread between
 Opening the Media Source takes about 25 ms, so creating it before the key was not built. The decoders' start takes 110 ms. Twenty browsers that start theirs on
 the same few cores miss 500 ms, which says little about twenty devices.
 
-## What stands in the way
+## What stood in the way
+
+[The next round](storefront-round-trips.md) took up most of this.
 
 - Each statement costs about 60 µs on both sides, whatever it does. A payment has 25. Going much below that needs pipelined reads or stored procedures, and the rules
   would then be written twice or be asynchronous.
