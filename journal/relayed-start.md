@@ -34,7 +34,7 @@ With the premiere beside it, a spare share of 25% instead of 5% gained 41 ms at 
 
 ## With routers that have room
 
-The same load on routers of 4 Gbit/s, which push whole segments. Each row adds to the one above; other work landed between the first two.
+The same load on routers of 4 Gbit/s, which push whole segments. Each row adds to the one above; other changes lie between the first two.
 
 | Variant | Whole | Playable | Duplicates |
 | --- | --- | --- | --- |

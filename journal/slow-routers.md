@@ -30,4 +30,4 @@ Messages per second at one router of the [scaled scenario](region-failover.md#me
 | `Prefetch` | 370 to 630 | 340 | A cache is told of a scene once in 2 s |
 
 The last two together cut the new viewers' p99 with that failure from 6,510 to 5,130 ms, and the connected ones' from 4,280 to 2,630 (one seed). I did not measure the
-rule for offers alone: the bound on prefetches landed at the same time.
+rule for offers alone: the bound on prefetches was added at the same time.

@@ -19,7 +19,7 @@ the code before the fix had 5 late seeks.
 which are forecast as before.
 
 **Cost.** At most about 100 KB of the router's memory per cache, by estimate. The model alone raised the stalls of `announced-playback.toml` from 1.4
-to 2.3% (simulated, seeds 1 to 12), so it landed with [the change for playback](announced-playback-stalls-on-router-uplink.md).
+to 2.3% (simulated, seeds 1 to 12), so it was merged with [the change for playback](announced-playback-stalls-on-router-uplink.md).
 
 **Tests.** `seeks_to_cached_segments_do_not_wait_for_slowed_holders` (simulated) fails without the model, with seeks of 2.4 to 3.3 s.
 `model_evicts_the_same_units_as_the_cache` compares the model with the cache.
