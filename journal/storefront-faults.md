@@ -1,6 +1,6 @@
 # What a record of the storefront under faults showed
 
-A tester who had not written the storefront listed the manual's promises, and wrote
+A model that had not written the storefront listed the manual's promises, and wrote
 `tests/regressions/storefront/faults-break-promises.mjs`. About 700 viewers buy five titles through the nginx site, with a Stripe mock.
 Meanwhile instances, routers and PostgreSQL are killed, paused and cut off, one instance's clock is 200 s ahead, showings are moved and
 canceled, and a backup from before those changes is restored after their first start. A run has 13,000 to 20,000 requests.
