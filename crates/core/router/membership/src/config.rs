@@ -1,7 +1,5 @@
 //! Configuration of a router.
 
-use std::time::Duration;
-
 use blindcast_protocol::RouterId;
 use serde::{Deserialize, Serialize};
 
@@ -42,12 +40,6 @@ pub struct RouterConfig {
     pub scene_cache_bytes: usize,
     /// Random, except in simulations.
     pub seed: u64,
-    /// Silence after which another router is declared dead. It must exceed several round trips.
-    pub router_timeout: Duration,
-    /// Sessions of tabs and clients, standby sessions included.
-    pub max_session_count: usize,
-    /// Sustained rate of messages from one client; tabs may send more. Block data is not counted.
-    pub max_requests_per_s: u32,
     /// Whether the sessions of one client network share rate limits.
     pub has_address_limits: bool,
     pub replication: ReplicationMode,
@@ -72,9 +64,6 @@ impl RouterConfig {
             range_url: None,
             scene_cache_bytes: 256 << 20,
             seed,
-            router_timeout: Duration::from_millis(400),
-            max_session_count: 100_000,
-            max_requests_per_s: 2000,
             has_address_limits: true,
             replication: ReplicationMode::default(),
             relies_on_returns: false,

@@ -14,7 +14,7 @@ use blindcast_protocol::{
 use blindcast_transfer::{RelayBucket, SeekBucket, TokenBucket};
 use rustc_hash::FxHashMap;
 
-use crate::state::Network;
+use crate::{sessions::MAX_SESSION_COUNT, state::Network};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -111,7 +111,7 @@ impl Network {
     pub fn admit_early_open(&mut self, now: Timestamp, remote_ip: IpAddr) -> bool {
         self.cluster.is_some()
             && self.routers.catalog_freshness.describe_refusal().is_none()
-            && self.peer_connections.len() < self.config.max_session_count
+            && self.peer_connections.len() < MAX_SESSION_COUNT
             && self.spend_address_quota(remote_ip, |quota| quota.try_spend_locate(now))
     }
 

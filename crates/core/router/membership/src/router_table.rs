@@ -16,7 +16,10 @@ use crate::{
     majority::is_majority,
 };
 
-/// Added to `RouterConfig::router_timeout` per full 1,000 sessions, and again for each recent death
+/// Silence after which another router is declared dead. It must exceed several round trips.
+pub(crate) const BASE_ROUTER_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Added to [`BASE_ROUTER_TIMEOUT`] per full 1,000 sessions, and again for each recent death
 /// of a router. A busy router's heartbeats are late, and the failover of its peers would make the
 /// other routers late too (journal/real-machines.md).
 const ROUTER_TIMEOUT_STEP: Duration = Duration::from_millis(100);
@@ -74,8 +77,6 @@ impl Remote {
 
 pub struct RouterTable {
     own_id: RouterId,
-    /// See [`RouterConfig::router_timeout`].
-    base_timeout: Duration,
     pub(crate) remotes: BTreeMap<RouterId, Remote>,
     /// When another router was declared dead, and the number of sessions here at that time.
     recent_deaths: Vec<(Timestamp, usize)>,
@@ -91,7 +92,6 @@ impl RouterTable {
     pub(crate) fn new(config: &RouterConfig) -> Self {
         Self {
             own_id: config.id,
-            base_timeout: config.router_timeout,
             remotes: BTreeMap::new(),
             recent_deaths: Vec::new(),
             view: ClusterView { routers: Vec::new(), is_degraded: true },
@@ -248,8 +248,7 @@ impl RouterTable {
         let session_counts = self.recent_deaths.iter().map(|(_, session_count)| *session_count);
         let session_count = session_counts.fold(session_count, usize::max);
         let step_count = session_count / 1000 * (1 + self.recent_deaths.len());
-        let base = self.base_timeout;
-        (base + ROUTER_TIMEOUT_STEP * step_count as u32).min(MAX_ROUTER_TIMEOUT.max(base))
+        (BASE_ROUTER_TIMEOUT + ROUTER_TIMEOUT_STEP * step_count as u32).min(MAX_ROUTER_TIMEOUT)
     }
 
     /// Returns whether the view changed.

@@ -17,8 +17,15 @@ use crate::{
     freshness::CatalogFreshness,
     quotas::LOCATES_PER_S,
     redirects::RedirectBackoff,
+    router_table::BASE_ROUTER_TIMEOUT,
     state::{Connection, Network, NetworkEvent, Sender, Session},
 };
+
+/// Sessions of tabs and clients, standby sessions included.
+pub(crate) const MAX_SESSION_COUNT: usize = 100_000;
+
+/// Sustained rate of messages from one client; tabs may send more. Block data is not counted.
+const MAX_REQUESTS_PER_S: u32 = 2000;
 
 /// Seconds of its sustained rate that a session may send at once.
 const BURST_DURATION_S: f64 = 4.0;
@@ -90,11 +97,10 @@ impl Network {
         handshake_rtt: Duration,
         hello: &Signed<Hello>,
     ) {
-        if self.peer_connections.len() >= self.config.max_session_count {
-            let limit = self.config.max_session_count;
+        if self.peer_connections.len() >= MAX_SESSION_COUNT {
             return self.refuse_connection(
                 connection,
-                &format!("the router is at its limit of {limit} sessions"),
+                &format!("the router is at its limit of {MAX_SESSION_COUNT} sessions"),
             );
         }
         let role = match hello.verify() {
@@ -143,7 +149,7 @@ impl Network {
         let margin = self
             .routers
             .get_router_timeout(self.peer_connections.len())
-            .saturating_sub(self.config.router_timeout);
+            .saturating_sub(BASE_ROUTER_TIMEOUT);
         if !margin.is_zero() {
             self.send_control(connection, SessionMessage::ReplyMargin(margin));
         }
@@ -165,7 +171,7 @@ impl Network {
             session.delivered_at = now;
         } else {
             let factor = if session.role == Role::Tab { TAB_RATE_FACTOR } else { 1 };
-            let rate = f64::from(self.config.max_requests_per_s.saturating_mul(factor).max(1));
+            let rate = f64::from(MAX_REQUESTS_PER_S * factor);
             if !session.requests.try_spend(now, 1.0, rate, rate * BURST_DURATION_S) {
                 self.refuse_connection(
                     connection,
