@@ -406,8 +406,12 @@ test("an import publishes a spreadsheet's films, and resumes after a row has fai
     "été.mp4;Été;2,50;poster.jpg;fr=fr.srt;trailer.mp4",
   ];
   await writeFile(getPath("catalog.csv"), rows.join("\r\n"), "latin1");
-  const runImport = () =>
-    cluster.runCommand("import", getPath("catalog.csv"), "--encoding=windows-1252");
+  // The file has a bare name, as in the manual.
+  const runImport = async () => {
+    const options = "--json --config=client.toml import catalog.csv --encoding=windows-1252";
+    const { stdout } = await runProgram(BINARY, options.split(" "), { cwd: cluster.directory });
+    return JSON.parse(stdout);
+  };
   await assert.rejects(
     cluster.runCommand("import", getPath("catalog.csv")),
     /line 3 is not valid UTF-8.*--encoding/,

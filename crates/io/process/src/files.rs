@@ -25,11 +25,13 @@ pub fn write_file_with(
     write_content: impl FnOnce(&mut NamedTempFile) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let write = || {
+        // The parent of a bare file name is the empty path, which cannot be opened.
+        let path = std::path::absolute(path)?;
         let directory = path.parent().context("the path has no parent")?;
         let mut file = NamedTempFile::new_in(directory)?;
         write_content(&mut file)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(&path)?;
         anyhow::Ok(fs::File::open(directory)?.sync_all()?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))

@@ -47,6 +47,12 @@ pub(super) struct CatalogRow {
     pub(super) changes: ListingChanges,
 }
 
+impl CatalogRow {
+    fn list_videos(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.file].into_iter().chain(&self.trailer)
+    }
+}
+
 #[derive(clap::Args)]
 pub(super) struct CatalogOptions {
     /// CSV file with the columns file and price, and optionally name, poster, subtitles and others
@@ -97,11 +103,20 @@ fn parse_table(text: &str) -> anyhow::Result<Vec<(usize, Cells)>> {
         );
         columns.push(column);
     }
-    let mut rows = Vec::new();
-    for (record, number) in reader.records().zip(2..) {
+    let (mut rows, mut record, mut number) = (Vec::new(), csv::StringRecord::new(), 1);
+    while reader.read_record(&mut record)? {
+        // The reader skips blank lines, which a spreadsheet shows as rows.
+        let start = record.position().map_or(0, |position| position.byte() as usize - 1);
+        let source = &text[start..reader.position().byte() as usize];
+        let content = source.trim_start_matches(['\r', '\n']);
+        number += source[..source.len() - content.len()].replace("\r\n", "\n").len();
+        ensure!(
+            content.matches('"').count().is_multiple_of(2)
+                || !content.trim_end().contains(['\r', '\n']),
+            "row {number} has an unclosed quotation mark, so its cell includes the following rows"
+        );
         let mut cells = Cells::new();
-        for (index, text) in record?.iter().enumerate().filter(|(_, text)| !text.trim().is_empty())
-        {
+        for (index, text) in record.iter().enumerate().filter(|(_, text)| !text.trim().is_empty()) {
             let column = columns.get(index).copied().flatten();
             let column = column
                 .with_context(|| format!("row {number} has {text:?} in a column without a name"))?;
@@ -113,12 +128,12 @@ fn parse_table(text: &str) -> anyhow::Result<Vec<(usize, Cells)>> {
 }
 
 /// Accepts a decimal comma, and refuses what may be a thousands separator.
-fn normalize_price(text: &str, currency: &str) -> anyhow::Result<String> {
+fn normalize_price(text: &str, currency: Option<&str>) -> anyhow::Result<String> {
     let price = text.to_lowercase().replace(',', ".");
     let has_three_decimals =
         price.rsplit_once('.').is_some_and(|(_, fraction)| fraction.len() == 3);
     ensure!(
-        !has_three_decimals || get_decimal_count(currency) == Ok(3),
+        !has_three_decimals || currency.map(get_decimal_count) == Some(Ok(3)),
         "the price {text:?} is ambiguous: write it without a thousands separator"
     );
     Ok(price)
@@ -126,11 +141,11 @@ fn normalize_price(text: &str, currency: &str) -> anyhow::Result<String> {
 
 fn parse_changes(cells: &Cells) -> anyhow::Result<ListingChanges> {
     let get_cell = |column| cells.get(column).cloned();
-    let currency = get_cell("currency").unwrap_or("EUR".into()).to_ascii_uppercase();
+    let currency = get_cell("currency").map(|code| code.to_ascii_uppercase());
     let mut offers = Vec::new();
     for (column, scope) in [("price", "film"), ("chapter_price", "chapters")] {
         if let Some(text) = cells.get(column) {
-            let offer = format!("{scope}={}", normalize_price(text, &currency)?);
+            let offer = format!("{scope}={}", normalize_price(text, currency.as_deref())?);
             offers.push(offer.parse().map_err(anyhow::Error::msg)?);
         }
     }
@@ -141,7 +156,7 @@ fn parse_changes(cells: &Cells) -> anyhow::Result<ListingChanges> {
     });
     let changes = ListingChanges {
         offers,
-        currency: Some(currency),
+        currency,
         rental_period: rental_period.transpose()?,
         name: get_cell("name"),
         filmmaker: get_cell("filmmaker"),
@@ -208,12 +223,25 @@ pub(super) fn read_catalog(options: &CatalogOptions) -> anyhow::Result<Vec<Catal
     let path = &options.file;
     let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     ensure!(!bytes.starts_with(b"PK\x03\x04"), "{path:?} is a workbook: save it as CSV");
+    let table = parse_table(&decode_text(&bytes, options.encoding)?)?.into_iter();
+    let parsed_rows =
+        Vec::from_iter(table.map(|(number, cells)| (number, parse_row(options, number, cells))));
+    let mut counts_by_length = BTreeMap::<u64, usize>::new();
+    for file in parsed_rows.iter().flat_map(|(_, row)| row).flat_map(CatalogRow::list_videos) {
+        *counts_by_length.entry(fs::metadata(file)?.len()).or_default() += 1;
+    }
     let (mut rows, mut errors, mut first_rows) = (Vec::new(), Vec::new(), BTreeMap::new());
-    for (number, cells) in parse_table(&decode_text(&bytes, options.encoding)?)? {
+    for (number, row) in parsed_rows {
         let mut check_files = |row: CatalogRow| {
-            for file in [&row.file].into_iter().chain(&row.trailer) {
-                if let Some(first) = first_rows.insert(file.canonicalize()?, number) {
-                    bail!("row {first} also has {file:?}, and one file is one title");
+            for file in row.list_videos() {
+                // A title's ID follows from its content. Only files of one length can be equal.
+                let length = fs::metadata(file)?.len();
+                if counts_by_length.get(&length) == Some(&1) {
+                    continue;
+                }
+                let hash = blake3::Hasher::new().update_reader(fs::File::open(file)?)?.finalize();
+                if let Some(first) = first_rows.insert(*hash.as_bytes(), number) {
+                    bail!("row {first} also has {file:?} or a copy, and one file is one title");
                 }
             }
             check_film(&row.file, &row.package)?;
@@ -222,7 +250,7 @@ pub(super) fn read_catalog(options: &CatalogOptions) -> anyhow::Result<Vec<Catal
             }
             Ok(row)
         };
-        match parse_row(options, number, cells).and_then(&mut check_files) {
+        match row.and_then(&mut check_files) {
             Ok(row) => rows.push(row),
             Err(error) => errors.push(format!("row {number}: {error:#}")),
         }
@@ -258,10 +286,34 @@ mod tests {
     }
 
     #[test]
+    fn counts_blank_lines_as_rows() {
+        for terminator in ["\n", "\r\n", "\r"] {
+            let text =
+                "file,name\n\na,\"two\n\nlines\"\né,12\" reel\n\n\nc,é".replace('\n', terminator);
+            let rows = parse_table(&text).unwrap();
+            assert_eq!(Vec::from_iter(rows.iter().map(|(number, _)| *number)), [3, 4, 7]);
+        }
+    }
+
+    #[test]
+    fn refuses_a_quotation_mark_that_encloses_later_rows() {
+        let error = parse_table("file,name\na,A\nb,\"B\nc,C\n").unwrap_err().to_string();
+        assert!(error.starts_with("row 3 has an unclosed quotation mark"), "{error}");
+    }
+
+    #[test]
+    fn an_empty_currency_cell_keeps_the_published_currency() {
+        let changes = parse_changes(&Cells::from([("price", "400".into())])).unwrap();
+        assert_eq!(changes.currency, None);
+    }
+
+    #[test]
     fn names_every_invalid_row() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("catalog.csv");
-        fs::write(directory.path().join("a.mp4"), "film").unwrap();
+        for (name, content) in [("a.mp4", "film"), ("copy.mp4", "film"), ("other.mp4", "FILM")] {
+            fs::write(directory.path().join(name), content).unwrap();
+        }
         let rows = [
             ("a.mp4;3,50;;;", "a.mp4"),
             ("b.mp4;3;;;", "cannot open"),
@@ -271,6 +323,8 @@ mod tests {
             ("a.mp4;3;;noir;", "unknown genre"),
             ("a.mp4;3;;;a.mp4", "not a JPEG"),
             ("./a.mp4;free;;;", "row 2 also has"),
+            ("copy.mp4;free;;;", "row 9 also has"),
+            ("other.mp4;free;;;", "Invalid data"),
         ];
         fs::write(
             &path,
