@@ -144,6 +144,8 @@ test("the send rate shows a transfer, within the upload limit, and then returns 
   ]).finally(() => cluster.tabs.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
   // A sample may include the limiter's burst.
   assert.ok(Math.max(...rates) <= 6, `${rates} Mbit/s`);
+  // The file's 3 MB are a tenth of a minute at 4 Mbit/s.
+  await page.getByText(/It has delivered 0\.[1-9] minutes/).waitFor();
   await cluster.waitForReplication(title.title_id);
   await setLimit("Upload (Mbit/s)", "");
 });

@@ -51,7 +51,7 @@ impl Tab {
         let mut usage = self.volume.usage;
         usage.sent_bytes += self.volume.sent_bytes;
         usage.received_bytes += self.endpoint.get_totals().received_bytes;
-        usage.delivered_bytes += self.statistics.sent_bytes;
+        usage.delivered_bytes += self.endpoint.get_totals().served_bytes.iter().sum::<u64>();
         usage.copied_pack_count += self.statistics.copied_pack_count;
         usage.reconstructed_pack_count += self.statistics.reconstructed_pack_count;
         usage
