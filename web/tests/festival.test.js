@@ -435,6 +435,14 @@ test("an import publishes a spreadsheet's films, and resumes after a row has fai
   assert.equal((await runImport()).titles[1].title_id, titleId);
   await page.goto(cluster.urls.storefront);
   assert.deepEqual((await listFilms()).slice(-2), ["Second", "Summer"]);
+  // A row can return to its earlier subtitles.
+  for (const text of ["Bonsoir", "Bonjour"]) {
+    await generateSubtitles(cluster.directory, "fr", text);
+    await runImport();
+    const { link } = await cluster.runCommand("grant", titleId, "--track=subtitle:fr");
+    await cluster.runCommand("download", link, "--output", getPath(`${text}.vtt`));
+    assert.match(await readFile(getPath(`${text}.vtt`), "utf8"), new RegExp(text));
+  }
 });
 
 test("the dashboard of a live router names the published films", async () => {

@@ -16,7 +16,7 @@ use blindcast_authoring::{
     tracks::{StreamAssignment, resolve_file_name},
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
-use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
+use blindcast_format::{Fingerprint, MerkleRoot, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
 use blindcast_packaging::{PACKAGING_VERSION, UHD_VERSION};
@@ -73,16 +73,19 @@ struct Upload {
     download_subtitles: SubtitleDownloader,
 }
 
-/// Acts as `upload FILE` with the options of `package`, and returns the title's ID.
+/// Acts as `upload FILE` with the options of `package`, and returns the title's ID and the root of
+/// the revision that has these files.
 pub fn upload_film(
     config: &ClientConfig,
     file: &Path,
     package: PackageOptions,
+    revision_of: Option<TitleId>,
     download_subtitles: SubtitleDownloader,
-) -> anyhow::Result<TitleId> {
-    let options = UploadOptions { file: file.into(), package, ..Default::default() };
-    let mut report = upload_file(config, options, download_subtitles)?;
-    Ok(serde_json::from_value(report.json["title_id"].take())?)
+) -> anyhow::Result<(TitleId, MerkleRoot)> {
+    let options = UploadOptions { file: file.into(), package, revision_of, ..Default::default() };
+    let mut json = upload_file(config, options, download_subtitles)?.json;
+    let title_id = serde_json::from_value(json["title_id"].take())?;
+    Ok((title_id, serde_json::from_value(json["merkle_root"].take())?))
 }
 
 pub(crate) fn upload_file(

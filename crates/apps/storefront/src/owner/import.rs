@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use blindcast_client::{ClientConfig, SubtitleDownloader, upload_film};
+use blindcast_client::{ClientConfig, SubtitleDownloader, fetch_title, upload_film};
 use blindcast_format::TitleId;
 use blindcast_listing::{DetailChanges, ListingChanges};
 use blindcast_media::{PackageOptions, TrackFile};
@@ -40,7 +40,7 @@ struct Importer {
     /// The owner's and the storefront's keys. Steps that were done for others do not count.
     identity: String,
     progress_path: PathBuf,
-    /// The title of each finished step, by its kind and the hash of its inputs.
+    /// The title of each finished step, by its kind and the hash of its inputs, and of each saved revision.
     finished_steps: BTreeMap<String, TitleId>,
 }
 
@@ -56,7 +56,7 @@ impl Importer {
         &mut self,
         kind: &str,
         inputs: &str,
-        step: impl FnOnce(&Self) -> anyhow::Result<TitleId>,
+        step: impl FnOnce(&mut Self) -> anyhow::Result<TitleId>,
     ) -> anyhow::Result<TitleId> {
         let key =
             format!("{kind} {}", blake3::hash(format!("{} {inputs}", self.identity).as_bytes()));
@@ -74,6 +74,28 @@ impl Importer {
         write_file(&self.progress_path, &serde_json::to_vec(&self.finished_steps)?)
     }
 
+    fn upload_title(&mut self, file: &Path, package: &PackageOptions) -> anyhow::Result<TitleId> {
+        let upload = |revision_of| {
+            upload_film(&self.config, file, package.clone(), revision_of, self.download_subtitles)
+        };
+        let format_key = |root| format!("revision {root}");
+        let (title_id, mut root) = upload(None)?;
+        if package.subtitles.is_empty() {
+            return Ok(title_id);
+        }
+        let latest_root = fetch_title(&self.config, title_id)?.header.get_root();
+        // Files that an earlier revision has only confirm it. Replace only what an import has saved.
+        if root != latest_root {
+            if self.finished_steps.contains_key(&format_key(latest_root)) {
+                (_, root) = upload(Some(title_id))?;
+            } else {
+                eprintln!("A later revision keeps its subtitles; `edit {title_id}` replaces them.");
+            }
+        }
+        self.finished_steps.insert(format_key(root), title_id);
+        Ok(title_id)
+    }
+
     /// `description` must change with `changes`.
     fn import_title(
         &mut self,
@@ -85,9 +107,8 @@ impl Importer {
         for TrackFile { language, path } in &package.subtitles {
             inputs += &format!(" {language} {}", describe_file(path)?);
         }
-        let title_id = self.run_step("upload", &inputs, |importer| {
-            upload_film(&importer.config, file, package.clone(), importer.download_subtitles)
-        })?;
+        let title_id =
+            self.run_step("upload", &inputs, |importer| importer.upload_title(file, package))?;
         inputs +=
             &format!(" {description} {:?}", poster.map(|path| describe_file(path)).transpose()?);
         self.run_step("publish", &inputs, |importer| {
