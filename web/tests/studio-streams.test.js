@@ -127,9 +127,9 @@ test("a subtitle stream that Studio cannot read is named, and the others are kep
   );
   const documents = await downloadSubtitles(await findTitle("mixed"));
   assert.deepEqual(Object.keys(documents), ["subtitle:eng"]);
-  assert.match(
-    documents["subtitle:eng"],
-    /01\.000 --> 00:00:02\.000 line:0\n<v Ana>Hello\nagain\n$/,
+  assert.equal(
+    documents["subtitle:eng"].replace(/^NOTE .*\n\n/m, ""),
+    "WEBVTT\n\n00:00:01.000 --> 00:00:02.000 line:0\n<v Ana>Hello\nagain\n",
   );
 });
 
