@@ -155,6 +155,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Audience reports](audience.md)
 - [Territories and devices](territories-and-devices.md)
 - [Importing a catalog, and the subtitles and 5.1 sound of a file in Studio](importing.md)
+- [An independent test of importing, Studio's streams and films from earlier releases](moving-in-test.md)
 - [Connecting a TV](televisions.md)
 - [Embedding the player](embedding.md)
 - [Free subtitles](free-subtitles.md)
