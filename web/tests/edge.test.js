@@ -72,7 +72,9 @@ test("plays from an edge over HTTP/2, and seeks on when the edge is killed", asy
   const [tokenPath, certificatePath, keyPath] = ["token", "certificate.pem", "key.pem"].map(
     (name) => join(cluster.directory, name),
   );
-  const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=edge";
+  const request =
+    "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=edge " +
+    "-addext subjectAltName=IP:127.0.0.1";
   await runProgram("openssl", [...request.split(" "), "-out", certificatePath, "-keyout", keyPath]);
   const { token } = await cluster.runCommand("edges", "token", `https://${EDGE_ADDRESS}`);
   await writeFile(tokenPath, token);

@@ -13,15 +13,18 @@ fn list_edges(cluster: &Cluster) -> Vec<Value> {
     cluster.run_command(&["edges", "list"])["edges"].as_array().unwrap().clone()
 }
 
+fn write_certificate(cluster: &Cluster, host: &str) {
+    let certified = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+    fs::write(cluster.get_path("certificate.pem"), certified.cert.pem()).unwrap();
+    fs::write(cluster.get_path("key.pem"), certified.signing_key.serialize_pem()).unwrap();
+}
+
 #[test]
 fn plays_a_premiere_from_an_edge_over_tls_until_its_token_is_revoked() {
     let cluster = Cluster::start(1, 4);
     let (film, upload) = cluster.upload_film();
-    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    fs::write(cluster.get_path("certificate.pem"), certified.cert.pem()).unwrap();
-    fs::write(cluster.get_path("key.pem"), certified.signing_key.serialize_pem()).unwrap();
     let address = format!("127.0.0.1:{}", find_free_ports(1).unwrap()[0]);
-    let reply = cluster.run_command(&["edges", "token", &format!("https://{address}")]);
+    let reply = cluster.run_command(&["edges", "token", &format!("HTTPS://{address}/")]);
     let token = reply["token"].as_str().unwrap();
     fs::write(cluster.get_path("token"), format!("{token}\n")).unwrap();
     let router_url = cluster.routers[0].url.as_deref().unwrap();
@@ -38,6 +41,9 @@ fn plays_a_premiere_from_an_edge_over_tls_until_its_token_is_revoked() {
     let arguments =
         [&arguments[..], &["--certificate-file=certificate.pem", "--private-key-file=key.pem"]]
             .concat();
+    write_certificate(&cluster, "edge.example");
+    cluster.assert_failure(&arguments, &format!("is not valid for https://{address}"));
+    write_certificate(&cluster, "127.0.0.1");
     let mut edge =
         ChildGuard(cluster.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap());
     wait_until("the edge has joined", || list_edges(&cluster).len() == 1);
@@ -88,4 +94,30 @@ fn local_edge_is_monitored_and_answers_bad_requests_with_their_cause() {
     let metrics = read_metrics(token.as_str().unwrap()).text().unwrap();
     let expected = format!("blindcast_edge_uplink_bytes_per_s{{url=\"{url}\"}} 1250000000");
     assert!(metrics.contains(&expected), "{metrics}");
+}
+
+#[test]
+fn edge_logs_why_it_cannot_reach_a_router() {
+    let cluster = Cluster::start(1, 0);
+    let ports = find_free_ports(2).unwrap();
+    let (address, router_url) =
+        (format!("127.0.0.1:{}", ports[0]), format!("ws://127.0.0.1:{}", ports[1]));
+    let reply = cluster.run_command(&["edges", "token", &format!("http://{address}")]);
+    fs::write(cluster.get_path("token"), reply["token"].as_str().unwrap()).unwrap();
+    let arguments = [
+        "edge",
+        "--token-file=token",
+        "--uplink-mbit-s=1",
+        "--listen",
+        &address,
+        "--router",
+        &router_url,
+    ];
+    let log_path = cluster.get_path("edge.log");
+    let log = fs::File::create(&log_path).unwrap();
+    let _edge = ChildGuard(cluster.create_command(&arguments).stderr(log).spawn().unwrap());
+    wait_until("the log names the router", || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.contains("no router has admitted this edge") && log.contains(&router_url)
+    });
 }

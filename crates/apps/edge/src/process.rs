@@ -1,11 +1,11 @@
 //! The life cycle of an edge.
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{anyhow, ensure};
 use blindcast_format::{Signed, SigningKey};
 use blindcast_https::{
-    ConnectionLimiter, ConnectionLimits, RangeListener, TlsConfig, apply_file_limit,
+    ConnectionLimiter, ConnectionLimits, RangeListener, ReadinessCheck, TlsConfig, apply_file_limit,
 };
 use blindcast_native::{DriverConfig, Handle, get_time, has_several_cores};
 use blindcast_protocol::range::{EdgeClaims, ServerLoad};
@@ -14,7 +14,11 @@ use tokio::{
     runtime::{Builder, Runtime},
     sync::mpsc,
     task::JoinSet,
+    time::sleep,
 };
+
+/// Time between the warnings of an edge that no router has admitted, and before the first.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct EdgeOptions {
     pub router_urls: Vec<String>,
@@ -30,7 +34,7 @@ pub struct EdgeOptions {
 pub struct EdgeHandle {
     node: Handle<Edge>,
     events: mpsc::UnboundedReceiver<EdgeEvent>,
-    listener: JoinSet<Infallible>,
+    tasks: JoinSet<Infallible>,
 }
 
 /// Returns a runtime with a thread for each core.
@@ -53,6 +57,9 @@ pub fn start_edge(
         url.starts_with("https:") == options.tls.is_some(),
         "the token names {url}: expected --certificate-file for https://, and none for http://"
     );
+    if let Some(tls) = &options.tls {
+        tls.check_certificate(url)?;
+    }
     apply_file_limit(&mut options.limits);
     let limiter = Arc::new(ConnectionLimiter::new(options.limits));
     let range_listener = RangeListener::bind(address, options.tls, limiter)?;
@@ -67,10 +74,20 @@ pub fn start_edge(
         has_address_limits: options.limits.has_address_limits,
     };
     let (node, events) = blindcast_native::spawn(Edge::new(config, get_time()), driver_config)?;
-    let (mut listener, checked_node) = (JoinSet::new(), node.clone());
+    let (mut tasks, checked_node) = (JoinSet::new(), node.clone());
     let readiness = Arc::new(move || checked_node.call(|edge, _| edge.describe_unreadiness()));
-    listener.spawn(range_listener.serve(node.clone(), Some(readiness)));
-    Ok(EdgeHandle { node, events, listener })
+    tasks.spawn(log_unreadiness(readiness.clone()));
+    tasks.spawn(range_listener.serve(node.clone(), Some(readiness)));
+    Ok(EdgeHandle { node, events, tasks })
+}
+
+async fn log_unreadiness(describe_unreadiness: ReadinessCheck) -> Infallible {
+    loop {
+        sleep(WARNING_INTERVAL).await;
+        if let Some(cause) = describe_unreadiness() {
+            tracing::warn!("{cause}");
+        }
+    }
 }
 
 impl EdgeHandle {
@@ -83,7 +100,7 @@ impl EdgeHandle {
         loop {
             let event = tokio::select! {
                 event = self.events.recv() => event,
-                _ = self.listener.join_next() => None,
+                _ = self.tasks.join_next() => None,
             };
             match event {
                 Some(EdgeEvent::Joined { router }) => tracing::info!(router = router.0, "joined"),

@@ -6,20 +6,23 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use hyper::Uri;
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
         ServerConfig,
+        client::verify_server_name,
         crypto::aws_lc_rs::default_provider,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+        server::ParsedCertificate,
     },
 };
-use x509_cert::{Certificate, der::Decode};
+use x509_cert::{Certificate, der::Decode, time::Time};
 
 /// A renewed certificate is in use after at most this time, without a restart.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
@@ -29,6 +32,25 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
 pub struct TlsConfig {
     pub certificate_file: PathBuf,
     pub private_key_file: PathBuf,
+}
+
+impl TlsConfig {
+    /// Fails if the certificate has expired or does not name the host of `url`. Its issuer is not checked.
+    pub fn check_certificate(&self, url: &str) -> anyhow::Result<()> {
+        let (chain, expiry) = read_chain(&self.certificate_file)?;
+        let path = self.certificate_file.display();
+        ensure!(
+            SystemTime::UNIX_EPOCH + expiry.to_unix_duration() > SystemTime::now(),
+            "the certificate in {path} expired at {expiry}"
+        );
+        let uri: Uri = url.parse()?;
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        let describe_error = || format!("the certificate in {path} is not valid for {url}");
+        let name = ServerName::try_from(host).with_context(describe_error)?;
+        ParsedCertificate::try_from(&chain[0])
+            .and_then(|leaf| verify_server_name(&leaf, &name))
+            .with_context(describe_error)
+    }
 }
 
 pub struct ReloadingAcceptor {
@@ -72,15 +94,21 @@ fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Also returns the Unix time of the certificate's expiry.
-fn load_acceptor(config: &TlsConfig, protocols: &[&str]) -> anyhow::Result<(TlsAcceptor, u64)> {
-    let (chain_path, key_path) = (&config.certificate_file, &config.private_key_file);
-    let describe_error = || format!("invalid certificate file {}", chain_path.display());
-    let chain: Vec<_> = CertificateDer::pem_slice_iter(&read_file(chain_path)?)
+/// Returns a chain that is not empty, and the expiry of its first certificate.
+fn read_chain(path: &Path) -> anyhow::Result<(Vec<CertificateDer<'static>>, Time)> {
+    let describe_error = || format!("invalid certificate file {}", path.display());
+    let chain: Vec<_> = CertificateDer::pem_slice_iter(&read_file(path)?)
         .collect::<Result<_, _>>()
         .with_context(describe_error)?;
     let leaf = chain.first().and_then(|der| Certificate::from_der(der).ok());
     let expiry = leaf.with_context(describe_error)?.tbs_certificate().validity().not_after;
+    Ok((chain, expiry))
+}
+
+/// Also returns the Unix time of the certificate's expiry.
+fn load_acceptor(config: &TlsConfig, protocols: &[&str]) -> anyhow::Result<(TlsAcceptor, u64)> {
+    let (chain_path, key_path) = (&config.certificate_file, &config.private_key_file);
+    let (chain, expiry) = read_chain(chain_path)?;
     let key = PrivateKeyDer::from_pem_slice(&read_file(key_path)?)
         .with_context(|| format!("invalid private key file {}", key_path.display()))?;
     let mut server_config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
@@ -105,7 +133,8 @@ mod tests {
 
     /// Writes a new certificate, and returns a client that trusts no other.
     fn renew_certificate(config: &TlsConfig, expiry_year: i32) -> TlsConnector {
-        let mut parameters = rcgen::CertificateParams::new(["router".to_owned()]).unwrap();
+        let mut parameters =
+            rcgen::CertificateParams::new(["router", "::1"].map(str::to_owned)).unwrap();
         parameters.not_after = rcgen::date_time_ymd(expiry_year, 1, 1);
         let key = rcgen::KeyPair::generate().unwrap();
         let certificate = parameters.self_signed(&key).unwrap();
@@ -124,13 +153,30 @@ mod tests {
         tokio::join!(connection, acceptor.accept(server_end)).0.is_ok()
     }
 
+    fn create_config(directory: &Path) -> TlsConfig {
+        TlsConfig {
+            certificate_file: directory.join("certificate.pem"),
+            private_key_file: directory.join("key.pem"),
+        }
+    }
+
+    #[test]
+    fn check_refuses_a_certificate_that_has_expired_or_names_another_host() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = create_config(directory.path());
+        let get_error = |url| config.check_certificate(url).unwrap_err().to_string();
+        renew_certificate(&config, 2100);
+        config.check_certificate("https://router:8443").unwrap();
+        config.check_certificate("https://[::1]").unwrap();
+        assert!(get_error("https://ruoter").ends_with("is not valid for https://ruoter"));
+        renew_certificate(&config, 2020);
+        assert!(get_error("https://router").contains("expired at 2020-01-01"));
+    }
+
     #[tokio::test]
     async fn serves_a_renewed_certificate_once_both_files_match() {
         let directory = tempfile::tempdir().unwrap();
-        let config = TlsConfig {
-            certificate_file: directory.path().join("certificate.pem"),
-            private_key_file: directory.path().join("key.pem"),
-        };
+        let config = create_config(directory.path());
         let old_client = renew_certificate(&config, 2100);
         let old_key = std::fs::read(&config.private_key_file).unwrap();
         let mut tls = ReloadingAcceptor::new(config.clone(), &[]).unwrap();

@@ -30,10 +30,10 @@ pub fn parse_storefront_url(text: &str) -> Result<String, String> {
     parse_origin(converted.as_ref().map_or(text, Url::as_str), "storefront", ["http", "https"])
 }
 
-/// Checks the URL of a range endpoint, and returns it without a final slash.
+/// Checks the URL of a range endpoint, and returns it in lowercase and without a final slash.
 pub fn parse_range_url(text: &str) -> Result<String, String> {
     let origin = parse_origin(text, "range endpoint", ["https", "http"])?;
-    Ok(origin.trim_end_matches('/').to_owned())
+    Ok(origin.trim_end_matches('/').to_ascii_lowercase())
 }
 
 fn parse_origin(text: &str, role: &str, schemes: [&str; 2]) -> Result<String, String> {
