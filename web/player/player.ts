@@ -137,7 +137,7 @@ export class Player {
   #viewer?: Remote<Viewer>;
   #title?: TitleView;
   #playback?: Playback;
-  /** Until the first play or seek only routers are contacted, so relay-only mode can be chosen. */
+  /** Until the first play or seek only servers are contacted, so relay-only mode can be chosen. */
   #isActivated = reloadState?.isPlaying ?? false;
   #error?: string;
   /** Why the storefront has not renewed the link. */

@@ -46,7 +46,7 @@ pub(crate) struct LinkOptions {
     /// Connect to this router instead of those in the client configuration
     #[arg(long = "router", value_name = "URL", value_delimiter = ',', value_parser = parse_router_url)]
     router_urls: Vec<String>,
-    /// Read through routers only, so that no volunteer learns this machine's address
+    /// Read only from routers and edges, so that no volunteer learns this machine's address
     #[arg(long = "relay-only")]
     is_relay_only: bool,
 }
