@@ -72,6 +72,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Prefetching a premiere's scene](scene-prefetch.md)
 - [What routers send, and in which order](egress-scheduling.md)
 - [The range endpoint and edges](range-endpoint.md)
+- [An independent test of edges, the page's start and seeks](edges-and-seeks-test.md)
 - [WebTransport datagrams with forward error correction](webtransport.md)
 - [Routers under the full control load](router-load.md)
 - [Locating several segments per request](locating-ahead.md)
