@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
-import { runProgram } from "./support/fixture.js";
+import { BINARY, runProgram } from "./support/fixture.js";
 import { stopStorefront } from "./support/storefront.js";
 import { StripeMock } from "./support/stripe.js";
 import { waitUntil } from "./support/wait.js";
@@ -140,6 +140,23 @@ test("a restored storefront recovers the payments and refunds of the lost interv
   assert.equal((await listRentals()).lost_intervals.length, 1);
 });
 
+test("a restore keeps a film whose credit a lost refund has released", async () => {
+  const viewer = createViewer();
+  await stripe.sendEvent(COMPLETED, await viewer.submitPayment("chapter:1"));
+  const refunded = await viewer.submitPayment();
+  await stripe.sendEvent(COMPLETED, refunded);
+  const restoreBackup = await createBackup();
+  await stripe.sendRefundEvent(refunded, 400);
+  const kept = await viewer.submitPayment();
+  assert.equal(await stripe.sendEvent(COMPLETED, kept), 204);
+
+  await restoreBackup();
+  await waitForLedger();
+  const offers = (await viewer.fetchAccess()).entitlements.map(({ offer }) => offer);
+  assert.ok(offers.includes(`${titleId}:film`), `the viewer has only ${offers}`);
+  assert.deepEqual([kept.amount_total, stripe.sumRefunds(kept)], [400, 0]);
+});
+
 test("a refund that fails in a later month leaves its own month unchanged", async () => {
   const session = await createViewer().submitPayment();
   const created = Date.UTC(2020, 0, 15) / 1000;
@@ -219,6 +236,27 @@ test("a restore leaves a bank debit in the month of its success", async () => {
   const { earnings } = await listRentals();
   const getGross = (month) => earnings.find((row) => row.month === month)?.gross;
   assert.deepEqual(["2021-03", "2021-04"].map(getGross), [undefined, "500"]);
+});
+
+test("a restore divides a bank debit by the shares at its success", async () => {
+  const config = join(cluster.directory, "co-producer.toml");
+  const { stdout } = await runProgram(BINARY, ["--json", "--config", config, "keygen"]);
+  const key = JSON.parse(stdout).public_key;
+  const session = await createViewer().submitPayment("film", "unpaid");
+  const restoreBackup = await createBackup();
+  await cluster.runCommand("co-producer", "add", titleId, key, "--share=40");
+  // A share starts with the second after its change.
+  const created = Math.floor(Date.now() / 1000) + 1;
+  await sleep(1000);
+  const type = "checkout.session.async_payment_succeeded";
+  Object.assign(session, { payment_status: "paid", intentStatus: "succeeded" });
+  stripe.events.push({ id: "evt_1", type, created, data: { object: session } });
+  assert.equal(await stripe.sendEvent(type, session, { created }), 204);
+  await cluster.runCommand("co-producer", "remove", titleId, key);
+  await restoreBackup();
+  await waitForLedger();
+  const [{ net, own_net: ownNet }] = (await listRentals()).earnings;
+  assert.equal(net - ownNet, 200);
 });
 
 test("reconciliation repeats an old refund whose failure was not reported", async () => {

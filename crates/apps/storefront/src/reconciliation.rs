@@ -112,6 +112,14 @@ impl Storefront {
                 if matches!(lookup, Lookup::Recreated) || checkout.changed_at.is_none() {
                     self.update_refunds(stripe, payment.order_id.clone(), payment_intent).await?;
                 }
+                // A restore may have lost the refund that has released this order's credit.
+                if checkout.origin.as_ref().is_some_and(|(_, terms)| terms.credit.amount.0 > 0) {
+                    let order_id = payment.order_id.clone();
+                    let list_orders = move |store: &Store| store.list_competing_orders(&order_id);
+                    for (order_id, intent) in self.database.transact(list_orders).await? {
+                        self.update_refunds(stripe, order_id, &intent).await?;
+                    }
+                }
                 let changed_at = match checkout.changed_at {
                     None => self.estimate_payment_time(stripe, &checkout.session_id).await?,
                     time_s => time_s,
@@ -122,12 +130,11 @@ impl Storefront {
         }
     }
 
-    /// Returns the earliest time at which a payment without an event can have succeeded, so that
-    /// its late event does not move it. A bank debit succeeds days after its submission, but not
-    /// before the last reconciliation, which would have found it.
+    /// Returns the time of a payment without an event, which decides its month and its shares. A bank
+    /// debit succeeds days after its submission, at the time of the event that Stripe lists.
     ///
-    /// A restore can lose later reconciliations, whose months have been printed without the debit.
-    /// Its month is then read from Stripe.
+    /// Any other payment gets the earliest possible time, so that its late event does not move it: that
+    /// of its submission, but not before the last reconciliation, which would have found it.
     async fn estimate_payment_time(
         &self,
         stripe: &Stripe,
@@ -141,9 +148,6 @@ impl Storefront {
         else {
             return Ok(None);
         };
-        if !self.database.transact(move |store| store.has_lost_later_month(earliest_s)).await? {
-            return Ok(Some(earliest_s));
-        }
         Ok(stripe.fetch_success_time(session_id, earliest_s).await?.or(Some(earliest_s)))
     }
 

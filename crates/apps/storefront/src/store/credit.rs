@@ -119,6 +119,20 @@ impl Store<'_> {
         })
     }
 
+    /// Returns the ID and the payment intent of each other unrefunded order of the same Stripe mode that
+    /// credits one of the same chapters as `film_order_id`.
+    pub(crate) fn list_competing_orders(
+        &self,
+        film_order_id: &str,
+    ) -> ApiResult<Vec<(String, String)>> {
+        let sql = "SELECT DISTINCT orders.id, payment_intent FROM credits AS own
+            JOIN credits AS other ON other.chapter_order_id = own.chapter_order_id
+            JOIN orders ON orders.id = other.film_order_id
+            WHERE own.film_order_id = ?1 AND orders.id != ?1 AND payment_intent IS NOT NULL
+            AND refunded_at IS NULL AND is_test = (SELECT is_test FROM orders WHERE id = ?1)";
+        self.query_rows(sql, [film_order_id], |row| Ok((row.get(0)?, row.get(1)?)))
+    }
+
     /// Returns whether the chapters' payments still add up to the credit of the order `film`. One that a
     /// restore has lost is presumed to: recording its refunds repeats the check.
     pub(super) fn is_credit_covered(&self, film: &Order) -> ApiResult<bool> {

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::{heartbeat::HeartbeatFile, transaction::Store, upgrade::Upgrade};
 use crate::{
-    clock::{format_interval_start, format_month, get_unix_milliseconds},
+    clock::{format_interval_start, get_unix_milliseconds},
     error::ApiResult,
 };
 
@@ -99,13 +99,6 @@ impl Store<'_> {
             "SELECT coalesce(reconciled_at <= (SELECT max(end_at) FROM lost_intervals), FALSE)
             OR EXISTS (SELECT 1 FROM showings WHERE recovery_id IS NOT NULL) FROM clock";
         self.query_value(sql, ())
-    }
-
-    /// Returns whether a restore has lost changes of a later calendar month than that of `time_s`.
-    pub(crate) fn has_lost_later_month(&self, time_s: u64) -> ApiResult<bool> {
-        let is_later =
-            |interval: &LostInterval| format_month(interval.end_at) > format_month(time_s);
-        Ok(self.list_lost_intervals()?.iter().any(is_later))
     }
 
     /// Returns the time up to which the orders are known to include all that Stripe lists.
