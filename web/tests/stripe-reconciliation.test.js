@@ -238,25 +238,44 @@ test("a restore leaves a bank debit in the month of its success", async () => {
   assert.deepEqual(["2021-03", "2021-04"].map(getGross), [undefined, "500"]);
 });
 
-test("a restore divides a bank debit by the shares at its success", async () => {
-  const config = join(cluster.directory, "co-producer.toml");
+async function getCoProducerEarnings() {
+  const [{ net, own_net: ownNet }] = (await listRentals()).earnings;
+  return net - ownNet;
+}
+
+/**
+ * Gives a co-producer 40% between a payment's submission and its event of `type`, and restores a
+ * backup that lacks both. Returns that member's part of the payment before and after the restore.
+ */
+async function divideRestoredPayment(type) {
+  const config = join(cluster.directory, `${type}.toml`);
   const { stdout } = await runProgram(BINARY, ["--json", "--config", config, "keygen"]);
   const key = JSON.parse(stdout).public_key;
   const session = await createViewer().submitPayment("film", "unpaid");
   const restoreBackup = await createBackup();
+  const earlierParts = await getCoProducerEarnings();
   await cluster.runCommand("co-producer", "add", titleId, key, "--share=40");
-  // A share starts with the second after its change.
-  const created = Math.floor(Date.now() / 1000) + 1;
-  await sleep(1000);
-  const type = "checkout.session.async_payment_succeeded";
+  // A share starts with the second after its change, and after the start of the previous one.
+  await sleep(2000);
+  const created = Math.floor(Date.now() / 1000);
   Object.assign(session, { payment_status: "paid", intentStatus: "succeeded" });
-  stripe.events.push({ id: "evt_1", type, created, data: { object: session } });
+  stripe.events.push({ id: `evt_${session.id}`, type, created, data: { object: session } });
   assert.equal(await stripe.sendEvent(type, session, { created }), 204);
   await cluster.runCommand("co-producer", "remove", titleId, key);
+  const partsBefore = await getCoProducerEarnings();
   await restoreBackup();
   await waitForLedger();
-  const [{ net, own_net: ownNet }] = (await listRentals()).earnings;
-  assert.equal(net - ownNet, 200);
+  return [partsBefore, await getCoProducerEarnings()].map((parts) => parts - earlierParts);
+}
+
+test("a restore divides a bank debit by the shares at its success", async () => {
+  const parts = await divideRestoredPayment("checkout.session.async_payment_succeeded");
+  assert.deepEqual(parts, [200, 200]);
+});
+
+test("expected failure: restored-card-payment-has-earlier-shares", async () => {
+  // Both parts are 200 once the bug is fixed.
+  assert.deepEqual(await divideRestoredPayment(COMPLETED), [200, 0]);
 });
 
 test("reconciliation repeats an old refund whose failure was not reported", async () => {
