@@ -1,6 +1,6 @@
 //! Checks the capabilities that readers present, and keeps those that this node presents.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use blindcast_format::{BlockRange, PackSerial, PeerId, PublicKey};
 use blindcast_protocol::{
@@ -73,35 +73,57 @@ impl ReadAuthorizer {
     }
 }
 
-/// The latest [`RouterClocks`] from each of a peer's routers, with their times of arrival.
+#[derive(Debug)]
+struct Report {
+    router: RouterId,
+    connection: ConnectionId,
+    received_at: Timestamp,
+    /// How much later the report arrived than the session's previous one predicts.
+    delay: Duration,
+    clocks: RouterClocks,
+}
+
+/// The latest [`RouterClocks`] from each of a peer's routers.
 #[derive(Debug, Default)]
-pub(crate) struct ReportedClocks(Vec<(RouterId, Timestamp, RouterClocks)>);
+pub(crate) struct ReportedClocks(Vec<Report>);
 
 impl ReportedClocks {
     /// Replaces the report of `router`, and removes those of routers other than `current_routers`.
+    ///
+    /// A report that waited in the network or for a paused process would set the clocks back, and
+    /// prolong capabilities, so its delay is added. A short suspension of the router's machine looks
+    /// the same, so a delay is carried over only to reports that follow within a capability's lifetime.
     pub(crate) fn update(
         &mut self,
         now: Timestamp,
-        router: RouterId,
+        (connection, router): (ConnectionId, RouterId),
         clocks: RouterClocks,
         current_routers: &[RouterId],
     ) {
-        self.0.retain(|(other, ..)| *other != router && current_routers.contains(other));
-        self.0.push((router, now, clocks));
+        let previous = self.0.iter().find(|report| report.connection == connection);
+        let delay = previous.and_then(|previous| {
+            let elapsed = now - previous.received_at;
+            let carried_delay = if elapsed < LIFETIME { previous.delay } else { Duration::ZERO };
+            let expected = previous.clocks.readings.first()?.time + elapsed + carried_delay;
+            Some(expected - clocks.readings.first()?.time)
+        });
+        let delay = delay.unwrap_or_default();
+        self.0.retain(|report| report.router != router && current_routers.contains(&report.router));
+        self.0.push(Report { router, connection, received_at: now, delay, clocks });
     }
 }
 
 impl Issuers for ReportedClocks {
     fn is_capability_key(&self, key: PublicKey) -> bool {
-        self.0.iter().any(|(.., clocks)| clocks.capability_key == key)
+        self.0.iter().any(|report| report.clocks.capability_key == key)
     }
 
     /// The earlier reading counts: a router that is cut off from the issuer does not notice when
     /// the issuer's machine is suspended, and would have all of its capabilities refused.
     fn read_clock(&self, now: Timestamp, clock: ClockId) -> Option<Timestamp> {
-        let times = self.0.iter().filter_map(|(_, received_at, clocks)| {
+        let times = self.0.iter().filter_map(|Report { received_at, delay, clocks, .. }| {
             let reading = clocks.readings.iter().find(|reading| reading.clock == clock)?;
-            Some(reading.time + (now - *received_at))
+            Some(reading.time + (now - *received_at) + *delay)
         });
         times.min()
     }
@@ -121,5 +143,40 @@ impl CapabilityStore {
     pub(crate) fn find(&self, serial: PackSerial, blocks: BlockRange) -> Option<SignedCapability> {
         let mut capabilities = self.0.iter().rev().map(|(_, capability)| capability);
         capabilities.find(|signed| signed.get_unverified().grant.covers(serial, blocks)).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_format::SigningKey;
+
+    use super::*;
+
+    /// Applies reports of (connection, arrival, reading), and returns the clock's time after each, in seconds.
+    fn list_clock_times(reports: &[(u8, u64, u64)]) -> Vec<u64> {
+        let (mut reported, clock) = (ReportedClocks::default(), ClockId([1; 8]));
+        let to_timestamp = |seconds| Timestamp(0) + Duration::from_secs(seconds);
+        let apply_report = |&(connection, arrival_s, reading_s): &(u8, u64, u64)| {
+            let clocks = RouterClocks {
+                capability_key: SigningKey::from_seed(&[2; 32]).get_public_key(),
+                readings: vec![ClockReading { clock, time: to_timestamp(reading_s) }],
+            };
+            let now = to_timestamp(arrival_s);
+            reported.update(now, (ConnectionId(connection.into()), RouterId(0)), clocks, &[]);
+            (reported.read_clock(now, clock).unwrap() - Timestamp(0)).as_secs()
+        };
+        reports.iter().map(apply_report).collect()
+    }
+
+    #[test]
+    fn delayed_reports_do_not_set_a_clock_back() {
+        let reports = [(1, 0, 0), (1, 68, 60), (1, 68, 62), (1, 70, 70)];
+        assert_eq!(list_clock_times(&reports), [0, 68, 68, 70]);
+    }
+
+    #[test]
+    fn clock_of_a_suspended_router_is_adopted_by_a_later_report_or_a_new_session() {
+        assert_eq!(list_clock_times(&[(1, 0, 0), (1, 63, 60), (1, 123, 120)]), [0, 63, 120]);
+        assert_eq!(list_clock_times(&[(1, 0, 0), (2, 600, 5)]), [0, 5]);
     }
 }

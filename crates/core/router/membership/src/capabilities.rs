@@ -83,17 +83,22 @@ impl CapabilityIssuer {
         self.issue_capability(now, ReadGrant { peer, ranges, priority, is_forwardable: false })
     }
 
+    /// Readings that are up to `max_delay` old would prolong capabilities, so their delay is added.
     pub(crate) fn handle_clocks(
         &mut self,
         now: Timestamp,
         router: RouterId,
         clocks: &RouterClocks,
+        max_delay: Duration,
     ) {
         let Some((&reading, indirect)) = clocks.readings.split_first() else { return };
         let expected = self.read_clock(now, reading.clock);
+        let delay = expected.map_or(max_delay, |time| max_delay.min(time - reading.time));
+        let reading = reading.advance(delay);
+        let indirect = indirect.iter().map(|reading| reading.advance(delay)).collect();
         let previous = self.remote_clocks.insert(router, (reading, now));
         self.ended_clocks.extend(previous.filter(|(previous, _)| previous.clock != reading.clock));
-        self.indirect_clocks.insert(router, (indirect.to_vec(), now));
+        self.indirect_clocks.insert(router, (indirect, now));
         if expected
             .is_none_or(|time| (time - reading.time).max(reading.time - time) > MAX_CLOCK_ERROR)
         {
@@ -193,5 +198,42 @@ impl Network {
             self.send_direct_clocks(now);
         }
         connections.into_iter().for_each(|connection| self.send_clocks(now, connection));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::suspensions::Suspensions;
+
+    #[test]
+    fn reading_that_a_stall_has_delayed_does_not_set_a_clock_back() {
+        let to_timestamp = |seconds| Timestamp(0) + Duration::from_secs(seconds);
+        for is_clock_known in [true, false] {
+            let config = RouterConfig::new(RouterId(0), [1; 32], 1);
+            let mut issuer = CapabilityIssuer::new(&config, Timestamp(0));
+            let (mut suspensions, clock) = (Suspensions::default(), ClockId([2; 8]));
+            let mut apply_reading = |suspensions: &Suspensions, arrival_s, reading_s| {
+                let now = to_timestamp(arrival_s);
+                let readings = vec![ClockReading { clock, time: to_timestamp(reading_s) }];
+                let clocks = RouterClocks { capability_key: issuer.key.get_public_key(), readings };
+                issuer.handle_clocks(
+                    now,
+                    RouterId(1),
+                    &clocks,
+                    suspensions.get_max_input_delay(now),
+                );
+                (issuer.read_clock(now, clock).unwrap() - Timestamp(0)).as_secs()
+            };
+            if is_clock_known {
+                assert_eq!(apply_reading(&suspensions, 0, 0), 0);
+            }
+            suspensions.detect_stall(to_timestamp(25), to_timestamp(0));
+            assert_eq!(apply_reading(&suspensions, 25, 0), 25);
+            suspensions.detect_stall(to_timestamp(26), to_timestamp(25));
+            assert_eq!(apply_reading(&suspensions, 26, 1), 26);
+            // Without a stall, an earlier reading means that the sender's machine was suspended.
+            assert_eq!(apply_reading(&suspensions, 60, 30), 30);
+        }
     }
 }

@@ -269,7 +269,8 @@ impl Network {
                 self.handle_heartbeat(now, router, heartbeat);
             }
             (&Connection::Mesh(router), Message::Clocks(clocks)) => {
-                self.issuer.handle_clocks(now, router, &clocks)
+                let max_delay = self.suspensions.get_max_input_delay(now);
+                self.issuer.handle_clocks(now, router, &clocks, max_delay)
             }
             (Connection::Mesh(_), Message::Session(SessionMessage::Relay { heartbeat, .. })) => {
                 self.handle_relayed_heartbeat(now, connection, &heartbeat);

@@ -17,6 +17,8 @@ const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_millis(700);
 pub struct Suspensions {
     /// End of the latest period in which this process did not run.
     pub(crate) last_stall: Option<Timestamp>,
+    /// The longest stall since this process last recovered.
+    max_stall_duration: Duration,
     /// When the driver last had a backlog of unread messages from all sessions.
     last_overload: Option<Timestamp>,
     pub(crate) overload_count: u64,
@@ -46,6 +48,11 @@ impl Suspensions {
         self.last_stall.is_some_and(|end| now - end < STALL_RECOVERY_DURATION)
     }
 
+    /// Returns the time for which a stall may have delayed a message that is read at `now`.
+    pub(crate) fn get_max_input_delay(&self, now: Timestamp) -> Duration {
+        if self.is_recovering(now) { self.max_stall_duration } else { Duration::ZERO }
+    }
+
     /// Records a stall that ends at `now`, if there is one, and returns its duration.
     pub(crate) fn detect_stall(
         &mut self,
@@ -54,6 +61,7 @@ impl Suspensions {
     ) -> Option<Duration> {
         let gap = now - last_tick.max(self.last_stall.unwrap_or_default());
         (gap >= STALL_THRESHOLD).then(|| {
+            self.max_stall_duration = gap.max(self.get_max_input_delay(last_tick));
             self.last_stall = Some(now);
             self.suspended_duration += gap;
             gap

@@ -480,7 +480,7 @@ impl Endpoint {
                 self.events.extend(refusal.map(|reason| EndpointEvent::SessionRefused { reason }));
             }
             (Message::Clocks(clocks), Some(router)) => {
-                self.clocks.update(now, router, clocks, &self.list_routers());
+                self.clocks.update(now, (connection, router), clocks, &self.list_routers());
             }
             (Message::Transfer(message), _)
                 if router.is_some() || self.dialer.channels.record_traffic(now, connection) =>
