@@ -3,6 +3,7 @@
 mod adaptive;
 mod archive;
 mod audits;
+mod concurrent_evictions;
 mod concurrent_uploads;
 mod damage;
 mod deletion;
