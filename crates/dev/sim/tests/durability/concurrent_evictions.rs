@@ -1,7 +1,16 @@
 //! Evictions of one pack's second and third replicas that overlap, also during faults.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
+use blindcast_format::PackSerial;
+use blindcast_protocol::{
+    Message,
+    storage::{GatewayMessage, StorageMessage},
+};
 use blindcast_sim::{Control, WorldConfig};
 use blindcast_testkit::scenario::Direction;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -44,6 +53,25 @@ fn schedule_faults(cluster: &mut Cluster, random: &mut StdRng) {
     }
 }
 
+/// Returns the packs that a tab is asked to rehash, after which a decoded pack may evict their second replica.
+fn record_rehashes(cluster: &mut Cluster) -> Arc<Mutex<BTreeSet<PackSerial>>> {
+    let serials = Arc::new(Mutex::new(BTreeSet::new()));
+    for &tab in &cluster.tabs {
+        let serials = serials.clone();
+        cluster.world.intercept_received(tab, move |_, message| {
+            if let Message::Storage(StorageMessage::FromGateway(GatewayMessage::SignReceipt {
+                pack,
+                ..
+            })) = message
+            {
+                serials.lock().unwrap().insert(pack.serial);
+            }
+            true
+        });
+    }
+    serials
+}
+
 #[test]
 fn concurrent_evictions_keep_two_replicas_of_an_unarchived_pack() {
     let mut eviction_count = 0;
@@ -51,14 +79,16 @@ fn concurrent_evictions_keep_two_replicas_of_an_unarchived_pack() {
         let mut random = StdRng::seed_from_u64(seed);
         let mut cluster = start_cluster(seed, &mut random);
         schedule_faults(&mut cluster, &mut random);
+        let rehashed_serials = record_rehashes(&mut cluster);
         let mut previous_holders = cluster.list_holders();
         for _ in 0..800 {
             cluster.world.run_for(seconds(1) / 20);
             let holders = cluster.list_holders();
             for (serial, previous) in &previous_holders {
                 let count = holders.get(serial).map_or(0, Vec::len);
+                let min_count = 2 - usize::from(rehashed_serials.lock().unwrap().contains(serial));
                 assert!(
-                    count >= previous.len().min(2),
+                    count >= previous.len().min(min_count),
                     "seed={seed}: {serial:?} has {count} replicas"
                 );
                 eviction_count += usize::from(count < previous.len());
