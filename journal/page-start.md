@@ -70,6 +70,32 @@ The third above does not change, because the playback of its viewers without UDP
 | A probe before the click for a remembered choice | Not built. It would save returning viewers one round trip, and needs a third state between relay-only and direct |
 | Offers without candidates, which follow later | Not built. It would save the same round trip, but the lanes would not fit the NAT |
 
+## Full size
+
+31595bb4, simulated, on 32 idle cores. It precedes 1d937201 and 1b6a507b, which change an overloaded router's queues. The seeds are the first from 201 whose `segment_size_ratio` is 0.85 to 1.15. Cells are cold / connected / new viewers.
+No seek failed, and no completed run lost a chunk.
+
+| Scenario | Seed, size ratio | p99 | Over 2 s | Stalled, % |
+| --- | --- | --- | --- | --- |
+| `premiere-30k.toml` | 202, 1.06 | 1,081 / 869 / 1,456 | 0 / 2 / 0 | 1.27 / 0.60 / 0.59 |
+| | 203, 0.89 | 1,111 / 868 / 1,441 | 0 / 0 / 3 | 1.89 / 0.45 / 0.50 |
+| | 208, 1.14 | 1,068 / 864 / 1,506 | 0 / 1 / 0 | 0.74 / 0.19 / 0.16 |
+| `--set 'faults=[]'` | 202 | 926 / 597 / 1,204 | 0 | 0.11 / 0 / 0 |
+| `--set 'edges={count=4,uplink_mbit_s=10000}'` | 202 | 1,039 / 766 / 1,100 | 0 | 0.35 / 0.03 / 0.02 |
+| `--set 'catalog.rendition_mbit_s=[0.55,1.0,2.2]'` | 202 | 1,066 / 774 / 1,334 | 0 / 0 / 17 | 0.15 / 0.15 / 0.58 |
+| `premiere-full.toml`, 30,000 and 15,000 viewers | 202, 1.06 | 718 / 513 / 1,052 | 0 | 0 / 0.01 / 0.01 |
+| `navalia-short.toml` | 201, 1.12 | 678 / 506 / 932 | 0 | |
+
+With edges, servers carry 8.1% of the bytes. `navalia-short.toml` was stopped after its measured period, so its figures come from the log of seeks, and its stalls and durability are unknown.
+Twice the audience and real processes were not measured.
+
+- **Renditions are far worse than the third predicted**: 1,334 ms against 815 to 845, and against 1,063 with STUN from the first packet and seed 102. It is not traced. The reduced start without lanes is the first suspect,
+  because the second segment then needs new channels, and its late units compete with the pushes. Run it with `is_reduced` always false.
+- **Cold playback stalls for 0.7 to 1.9%**, against 0.2% at 06bfce67 and 0.9% with the [rules for an overload](overload-feedback.md). The seeds differ, and the cause is not known.
+- **In Navalia, mobile viewers without a whole push are last.** By link, new viewers' p99s are 659, 772, 1,016 on mobile links, and 733 without UDP. Routers send 70% of mobile viewers' bytes, and still 25% and 57% of those of
+  the two faster links. A mobile viewer's median is 642 ms and its first channel opens after 561, so 750 needs a whole push for nearly all of them.
+- **With edges, the failed region's mobile viewers are last** in the third: 250 ms for the header, 190 for the offers and the reply, 110 for the first slice, and 520 for the rest. A larger initial window on edges is the untried remedy.
+
 ## Cold quality with renditions
 
 `quality_ratio` is 0.64 for the cold load because that plays only three segments, and the first is the smallest rendition: (0.55 / 6 + 1 + 1) / 3 = 0.70 at most. Its median viewer has full quality after 2.2 s, which is the

@@ -98,6 +98,8 @@ The pacer's limit is 95%. The simulator models no time on disk for routers.
 
 ## What to try next
 
+The first three are now [built](page-start.md).
+
 1. The page's relayed start, which costs 1 s at the p99.
 2. A viewer connects to an edge beside its first request, which would save one of its eight or more round trips. Browsers need a `preconnect` for that.
 3. A new viewer's first router is random, so three in four pay a round trip for STUN. A hint from the storefront would save it.
