@@ -38,6 +38,9 @@ pub(crate) struct Network {
     /// The connections that the node has neither closed nor been told are closed.
     pub(crate) known_connections: FxHashSet<ConnectionId>,
     requests: RequestQueue,
+    /// The latest `transmit` left a reply time in the future. Each step handles requests before it transmits, and
+    /// starts when the next frame is allowed, so only `transmit` shows whether control messages still wait.
+    is_uplink_behind: bool,
     pub(crate) stun_delay: Duration,
     turns_share: TimeShare,
     transmit_share: TimeShare,
@@ -65,6 +68,7 @@ impl Network {
             ranges: RangeLinks::default(),
             known_connections: FxHashSet::default(),
             requests: RequestQueue::default(),
+            is_uplink_behind: false,
             stun_delay: Duration::ZERO,
             turns_share: TimeShare::default(),
             transmit_share: TimeShare::default(),
@@ -119,7 +123,7 @@ impl Network {
     pub(crate) fn pop_request(&mut self) -> Option<(Input, Duration)> {
         let now = (!self.requests.is_empty()).then(Instant::now)?;
         let has_time = self.turns_share.has_time(now, MIN_TURNS_DURATION);
-        let reply_at = self.context.multiplexer.get_reply_time();
+        let reply_at = Timestamp(if self.is_uplink_behind { u64::MAX } else { 0 });
         has_time.then(|| {
             self.requests.pop_input(to_timestamp(now), reply_at, &self.websockets.fair_queue)
         })?
@@ -206,6 +210,8 @@ impl Network {
         {
             has_frames = self.transmit_batch(task);
         }
+        self.is_uplink_behind =
+            !has_frames && self.context.multiplexer.get_reply_time() > self.context.now;
         has_frames || !self.context.inputs.is_empty() || self.websockets.has_waiting_connection()
     }
 
@@ -261,5 +267,52 @@ impl Network {
     pub(crate) fn is_finished(&self) -> bool {
         self.context.outage.is_outbound_blocked
             || (self.websockets.is_empty() && self.channels.is_idle(&self.context))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use blindcast_format::MerkleRoot;
+    use blindcast_protocol::{
+        EgressRate, Priority, RequestId,
+        locate::{Locate, LocateMessage, ReadMode},
+        session::SessionMessage,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn requests_wait_until_paced_control_messages_are_sent() {
+        let (mut network, connection) =
+            (Network::new(DriverConfig::default()).unwrap(), ConnectionId(1));
+        // Each frame is allowed before the clock's time, as in a step that the pacer's timer starts.
+        network.context.now = Timestamp(get_time().0 - 10_000_000);
+        network.apply_output(Output::SetEgressRate(EgressRate::for_server(1_000_000)));
+        network.add_connection(connection, ConnectionKind::DataChannel);
+        let padding = SessionMessage::Padding(vec![0; 100_000].into());
+        network.context.multiplexer.set_writable(connection, true);
+        network.context.multiplexer.send(connection, Priority::Control, padding.into());
+
+        let locate = Locate::new(RequestId(1), MerkleRoot([0; 32]), Vec::new(), ReadMode::Seek);
+        let message = LocateMessage::Locate(Box::new(locate)).into();
+        // A future arrival excludes the queue's own timeout, however slowly the test runs.
+        let arrived_at = get_time() + Duration::from_secs(3600);
+        let request = Input::Received { connection, message };
+        assert!(network.requests.admit_input(arrived_at, Duration::ZERO, request).is_none());
+
+        let task = &mut Context::from_waker(Waker::noop());
+        network.transmit(task);
+        let mut step_count = 0;
+        while let Some(ready_at) = network.context.multiplexer.poll_timeout() {
+            network.turns_share.start_step();
+            assert!(network.pop_request().is_none(), "request handled in step {step_count}");
+            network.context.now = ready_at;
+            network.transmit(task);
+            step_count += 1;
+        }
+        network.turns_share.start_step();
+        assert!(step_count > 1 && network.pop_request().is_some(), "step_count {step_count}");
     }
 }
