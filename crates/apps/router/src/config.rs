@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Secret;
 
+/// At a third of this rate, one paced frame delays a heartbeat for longer than the timeout of a router.
+const MIN_UPLINK_MBIT_S: f64 = 1.0;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RouterConfig {
@@ -195,7 +198,10 @@ impl RouterConfig {
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
         if let Some(rate) = self.uplink_mbit_s {
-            ensure!(rate.is_finite() && rate > 0.0, "uplink_mbit_s is {rate}: expected over 0");
+            ensure!(
+                rate.is_finite() && rate >= MIN_UPLINK_MBIT_S,
+                "uplink_mbit_s is {rate}: expected at least {MIN_UPLINK_MBIT_S}"
+            );
         }
         ensure!(self.listen_address.port() != 0, "listen_address must name a port other than 0");
         let Limits { max_connection_count, max_connection_count_per_address, .. } = self.limits;
@@ -280,6 +286,21 @@ pub(crate) fn load_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refuses_an_uplink_that_would_delay_heartbeats_beyond_their_timeout() {
+        let secret = "01".repeat(32);
+        let validate_uplink = |rate: f64| {
+            let text = format!(
+                "id = 0\nlisten_address = '127.0.0.1:1'\ncluster_secret = '{secret}'\n\
+                 data_directory = 'data'\nuplink_mbit_s = {rate:?}"
+            );
+            toml::from_str::<RouterConfig>(&text).unwrap().validate()
+        };
+        validate_uplink(1.0).unwrap();
+        let error = validate_uplink(0.3).unwrap_err().to_string();
+        assert_eq!(error, "uplink_mbit_s is 0.3: expected at least 1");
+    }
 
     #[test]
     fn refuses_empty_paths() {
