@@ -95,6 +95,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The failure of a region](region-failover.md)
 - [Caches and pushes for a crowd](crowd-caches.md)
 - [An overload that sustains itself](overload-feedback.md)
+- [A review of paced control messages](overload-review.md)
 - [Pacing a browser's data channels](browser-pacing.md)
 - [Rebalancing sessions](session-rebalancing.md)
 - [Heartbeats and denials through tabs](relayed-heartbeats.md)

@@ -48,6 +48,24 @@ fn crowd_waits_for_no_single_lane_and_leaves_the_uplink_to_cold_seeks() {
     assert!(cold.playable_p50_ms < 160.0, "{report}");
 }
 
+/// If the router pushes every seek in the small rendition, the median is about 830 ms.
+#[test]
+fn router_declines_small_pushes_that_exceed_its_uplink() {
+    let overrides = [
+        "routers.uplink_mbit_s=100",
+        "catalog.rendition_mbit_s=[0.55]",
+        "loads.1.cold_start=false",
+        "loads.1.open_before_s=2.1",
+        "loads.1.start_s=3",
+        "loads.1.window_s=0.3",
+    ];
+    let scenario =
+        Scenario::parse(include_str!("../crowd.toml"), &overrides.map(String::from)).unwrap();
+    let report = simulate(&scenario, Options::default()).unwrap();
+    let crowd = &report.loads[1].seek.as_ref().unwrap().figures;
+    assert!(crowd.over_2s_count == 0 && crowd.p50_ms < 640.0, "{report}");
+}
+
 /// If all playback takes turns, the other titles stall for 63%.
 #[test]
 fn premiere_without_udp_that_overloads_the_router_spares_other_titles() {

@@ -1,0 +1,50 @@
+# A review of paced control messages
+
+[The rules against an overload](overload-feedback.md#control-messages) had only been simulated. This review read them beside the native driver. It ran no real processes.
+
+## Findings
+
+| Question | Answer |
+| --- | --- |
+| Do requests wait for control messages in the native driver? | **They did not.** A step handles requests before it transmits, and the pacer's timer starts it just when the reply time has passed. The simulator transmits first. Only the fills' half had an effect, so without waiting fills the control queues could grow to their limits. The driver now decides after it has transmitted |
+| A rate that is too low | A heartbeat waits for the previous frame of 16 KiB, which below about 0.35 Mbit/s exceeds a router's timeout of 400 ms. `uplink_mbit_s` must now be at least 1. A higher rate that is far too low still delays pongs |
+| No rate | There is no pacer, and nothing waits |
+| Consensus | Raft, which also replicates revocations, uses HTTP outside of the pacer |
+| Heartbeats | Only a router connection's first frame is preferred. Behind over 16 KiB of control messages to the same router, a heartbeat waits for one turn of all waiting sessions per frame. Left as it is, because waiting requests shorten those turns |
+| Pongs and owners' replies | They take turns with the other connections. Owners' requests do not wait in `RequestQueue` |
+| Memory | `RequestQueue` has 32 MiB, and `Limits` bounds the unsent messages |
+| Starvation | While control messages alone fill the uplink, a router answers only ten locate requests a second |
+
+## Do the tests fail without their fixes?
+
+One build had a switch for each rule. Each of these passed with its rule and failed without it.
+
+| Test | Disabled |
+| --- | --- |
+| `requests_wait_for_the_uplink_but_do_not_stop` | The wait for the reply time |
+| `control_messages_after_a_failover_do_not_sustain_an_overload` | That wait, and the pacing of control messages |
+| `overdue_requests_keep_the_rendition_until_the_router_recovers` | `is_variant_held` |
+| `rebuffering_sends_an_overloaded_router_no_request_for_located_segments` | `is_binding` |
+| `overload_needs_many_late_requests_and_ends_without_them` | The report of an overload |
+| `seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` | Required fills after an overdue handshake |
+| `requests_wait_until_paced_control_messages_are_sent`, new | The native driver's fix |
+
+## Small pushes
+
+My first test for declined small pushes was `crowd.toml` with a rendition of 0.55 Mbit/s, and it gave the same report with and without the rule. A new viewer's reduced start [asks for no lanes](page-start.md),
+so the router has no alternative to its push. That is `small-starts-saturate-router-uplink`, and it is as bad without the reviewed rules.
+
+| Simulated crowd of 600, one router | Over 2 s | p50, p99 in ms |
+| --- | --- | --- |
+| New viewers, 100 Mbit/s, no rendition | 0 | 570, 1,041 |
+| With the rendition | **532** | 5,701, 6,588 |
+| The same at 200 Mbit/s | 0 | 769, 1,575 |
+| Connected viewers within 0.3 s, 100 Mbit/s, small pushes never declined | 0 | 832, 1,479 |
+| Declined, which is the new test | 0 | 450, 1,147 |
+
+An untried remedy: a reduced start waits for its offers and asks for lanes, as other starts do, if the backlog in `Opened` is beyond a stall.
+
+## `Lanes::assign`
+
+It is still linear in a lane's caches. The least loaded cache depends on the current time, and on the viewer's NAT and failed peers, so no single ordered index gives the same choices. `try_assign_holders` and
+`assign_parents` also read every cache. Nothing was changed or timed.
