@@ -153,6 +153,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Filters, trailers and invitations to volunteer](discovery.md)
 - [Passes, and credit for chapters](passes.md)
 - [Co-producers](co-producers.md)
+- [An independent test of credit, shares and restores](money-black-box-test.md)
 - [Receipts](receipts.md)
 - [Audience reports](audience.md)
 - [Territories and devices](territories-and-devices.md)
