@@ -54,3 +54,4 @@ conflict is real, and a campus has it too. Counting outside the transaction woul
   are in sequence: checkouts had a p99 of 786 ms where reads had 19. Recording a check that changes nothing should need no commit.
 - nginx takes 2.4 ms for a viewer and the generator 3. Neither was reduced: TLS handshakes and the player's 367 kB dominate.
 - An owner's `rentals` still runs on SQLite's writer, and delays purchases for its duration.
+- Nothing here has been measured on an idle machine. The first frame of 20 Chromiums was neither changed nor measured again; two on a busy machine took 341 and 477 ms.
