@@ -42,7 +42,18 @@ so the router has no alternative to its push. That is `small-starts-saturate-rou
 | Connected viewers within 0.3 s, 100 Mbit/s, small pushes never declined | 0 | 832, 1,479 |
 | Declined, which is the new test | 0 | 450, 1,147 |
 
-An untried remedy: a reduced start waits for its offers and asks for lanes, as other starts do, if the backlog in `Opened` is beyond a stall.
+The exception is deleted: at a busy router, every start waits for its offers and asks for lanes. Cells are simulated, before and after, and times are p50 / p99 in ms.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| That crowd at 100 Mbit/s, three seeds | 5,701-5,821 / 6,588-6,615, with 532 to 544 late | 512-533 / 1,138-1,196, with none late |
+| At 400 Mbit/s | 159 / 440 | 160 / 456 |
+| An eighth of `premiere-30k.toml` with renditions, seed 202: new viewers | 327 / 947 | **482 / 1,113** |
+| Its connected viewers | 160 / 743 | 150 / 599 |
+| Its cold seeks | 310 / 863 | 298 / 842 |
+
+So new viewers pay about 160 ms at a router that is busy but would have coped. We chose that over a collapse at a load which the same router carries without renditions. The versions also differ in
+other commits. Untried: waiting only if the backlog in `Opened` is beyond a stall, which would keep the exception.
 
 ## `Lanes::assign`
 

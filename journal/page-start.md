@@ -13,7 +13,7 @@ was reported. The runners' new viewers now always start as the page does on a fi
 | The storefront lists the live routers by site, and the page connects to one of each, and to at least two | The nearest answers after three round trips. STUN needs four, unless the random first router is near |
 | The probe and the offers start together at the click, also if a session exists | Offers used to wait for the probe. A page with a session did not probe at all, so it found blocked UDP only when its handshakes timed out |
 | At a busy router the request waits for both: one round trip, or two without UDP | No handshake can start sooner, and the lanes then fit the NAT |
-| A reduced rendition does not wait, and asks for no lanes | Routers always push it |
+| A reduced rendition does not wait, and asks for no lanes | Routers always push it. This rule was [deleted](overload-review.md#small-pushes) |
 | A router names its near edges with the header | Their two round trips of setup overlap the STUN request and the seek's request |
 | In a crowd, the price of a push falls with the eighth power of the seek's duration over the mean | See below |
 

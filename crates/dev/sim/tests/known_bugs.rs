@@ -66,19 +66,6 @@ fn premiere_on_a_busy_router_plays_without_stalls() {
     }
 }
 
-/// small-starts-saturate-router-uplink. The run without a rendition is the control.
-#[test]
-#[should_panic(expected = "seeks are late")]
-fn crowd_of_new_viewers_starts_a_small_rendition_in_time() {
-    for (renditions, message) in [("[]", "the control fails"), ("[0.55]", "seeks are late")] {
-        let overrides =
-            ["routers.uplink_mbit_s=100".into(), format!("catalog.rendition_mbit_s={renditions}")];
-        let report = run_scenario(include_str!("crowd.toml"), &overrides, Options::default());
-        let crowd = &report.loads[1].seek.as_ref().unwrap().figures;
-        assert_eq!(crowd.over_2s_count, 0, "{message}: {report}");
-    }
-}
-
 /// announced-playback-stalls-on-router-uplink. The run without the announcement is the control.
 #[test]
 #[should_panic(expected = "playback stalls with announced=true")]

@@ -159,8 +159,7 @@ impl Adaptation {
         // New channels take about twice as long as idle routers do for a seek.
         let min_lead = duration.min(2 * (DECODER_LEAD + latency + transfer));
         if lead < if self.pressure.is_busy() { min_lead.min(duration / 2) } else { min_lead } {
-            let options = PlaybackPolicy::plan_seek(offset, duration);
-            return ReadOptions { is_reduced: !is_best, ..options };
+            return PlaybackPolicy::plan_seek(offset, duration);
         }
         let max_transfer = predict_transfer(variant.get_peak_bit_s() * duration.as_secs_f64());
         let mut options = PlaybackPolicy::plan_read(lead, duration, max_transfer);

@@ -40,8 +40,7 @@ impl Reader {
             return self.fail_read(read, Denial::NotOpen.into());
         };
         active.locate_at = Some(now + RETRY_INTERVAL);
-        // A reduced seek leaves the choice of lanes to the next read instead.
-        if should_await_offers && !active.options.is_reduced {
+        if should_await_offers {
             return self.is_awaiting_offers = true;
         }
         let mut routers = self.endpoint.list_request_routers();

@@ -51,8 +51,6 @@ pub struct ReadOptions {
     pub bypasses_caches: bool,
     /// For a seek: it only continues playback whose buffer is empty, so it yields to other seeks at a busy router.
     pub is_continuation: bool,
-    /// For a seek: it is in a reduced rendition, which even a busy router pushes, so it waits for no offers.
-    pub is_reduced: bool,
 }
 
 impl ReadOptions {
@@ -64,7 +62,6 @@ impl ReadOptions {
             layout: None,
             bypasses_caches: false,
             is_continuation: false,
-            is_reduced: false,
         }
     }
 

@@ -174,14 +174,6 @@ fn page_reaches_its_own_site_and_has_offers_and_the_nat_a_round_trip_after_the_h
 }
 
 #[test]
-fn reduced_start_waits_for_no_offers() {
-    let options = ReadOptions { is_reduced: true, ..ReadOptions::new(ReadMode::Seek) };
-    let request = start_page(&mut Cluster::start(), AccessLink::new(100.0, RTT_MS), &[0], options);
-    assert!(request.round_trip_count < 3.5, "{}", request.round_trip_count);
-    assert_eq!(request.locate.lanes, []);
-}
-
-#[test]
 fn page_without_udp_asks_for_no_lanes() {
     let link = AccessLink { is_relay_only: true, ..AccessLink::new(100.0, RTT_MS) };
     let request = start_page(&mut Cluster::start(), link, &[0], ReadOptions::new(ReadMode::Seek));

@@ -66,6 +66,18 @@ fn router_declines_small_pushes_that_exceed_its_uplink() {
     assert!(crowd.over_2s_count == 0 && crowd.p50_ms < 640.0, "{report}");
 }
 
+/// If a start in a small rendition asks for no lanes, 532 of the 600 seeks are late.
+#[test]
+fn crowd_of_new_viewers_starts_in_time_with_and_without_a_small_rendition() {
+    for renditions in ["[]", "[0.55]"] {
+        let overrides =
+            ["routers.uplink_mbit_s=100".into(), format!("catalog.rendition_mbit_s={renditions}")];
+        let scenario = Scenario::parse(include_str!("../crowd.toml"), &overrides).unwrap();
+        let report = simulate(&scenario, Options::default()).unwrap();
+        assert_eq!(report.loads[1].seek.as_ref().unwrap().figures.over_2s_count, 0, "{report}");
+    }
+}
+
 /// If all playback takes turns, the other titles stall for 63%.
 #[test]
 fn premiere_without_udp_that_overloads_the_router_spares_other_titles() {
