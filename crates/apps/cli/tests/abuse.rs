@@ -75,13 +75,15 @@ impl Fixture {
         fixture.cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
         wait_for_tabs(0);
         let restart_tab = |tab: &Node| {
-            let child = tab.create_restart_command().arg(TAB_UPLINK_OPTION).spawn().unwrap();
-            let limit = Rlimit { current: Some(TAB_MEMORY_BYTES), maximum: Some(TAB_MEMORY_BYTES) };
-            prlimit(Some(Pid::from_child(&child)), Resource::Data, limit).unwrap();
-            ChildGuard(child)
+            ChildGuard(tab.create_restart_command().arg(TAB_UPLINK_OPTION).spawn().unwrap())
         };
-        let tabs = fixture.cluster.tabs.iter().map(restart_tab).collect();
+        let tabs = Vec::from_iter(fixture.cluster.tabs.iter().map(restart_tab));
         wait_for_tabs(REPLICA_COUNT);
+        // Until it has executed the tab's program, the process is `blindcast`, which reserves 1 GiB.
+        for tab in &tabs {
+            let limit = Rlimit { current: Some(TAB_MEMORY_BYTES), maximum: Some(TAB_MEMORY_BYTES) };
+            prlimit(Some(Pid::from_child(&tab.0)), Resource::Data, limit).unwrap();
+        }
         (fixture, tabs)
     }
 
