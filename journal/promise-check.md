@@ -403,3 +403,68 @@ These ran on `093e422`.
 | The new IPv6 test gives each volunteer its own home, and accepts any kind of NAT | Accepted. Another test checks the kind |
 | Capabilities; a home link's fill | Stricter |
 | All others | Renames, moves, adaptations to new interfaces, and the unit tests of the deleted downlink probe and window |
+
+## Eighth check, for 0.4.0
+
+This check was independent of the code, except that it made the fix below. It extended `check_history.py`, which now runs 3 routers with range
+endpoints, 2 edges, 8 tabs and 1 or 2 archives. The machine had 32 cores and a load average of 20 to 200.
+
+| Added | Check |
+| --- | --- |
+| Edges that are killed, paused, cut off from routers or viewers, or lose their token; blocked range ports; altered responses | P2 to P4 hold, without an exemption for these faults. An edge exits on `edges revoke`, and all return |
+| An announced film whose link is revoked, or which is deleted and uploaded again | New seeks are refused |
+| A proxy records viewers' range reads, and they are sent again every second for 70 s | None is served 30.5 s after it was recorded. About as many are served before that, so the requests are valid |
+| Half of the tabs close and return; `relies_on_returns` | Returning tabs keep their replicas. A pack has two replicas if two archives hold it or with that option, and otherwise three |
+
+All 24 falsified records were reported, three of them new. Not checked: TLS, browsers, `"demand"`, the third replica of a popular pack, and repeated reads at tabs.
+
+### Finding: delayed clock readings prolonged capabilities; fixed in `bc347684`
+
+The first run, with seed 7001, had 22 violations: both edges served a read for up to 52 s, against the stated 30. A node took a
+[clock reading](read-capabilities.md) that had waited in its socket for the current time. A router had resumed after 25 s just as the issuer was killed,
+so no later reading corrected it, and it passed the old one on. Without a fault the manual's bound held.
+
+| Paused while a reading arrives; one run each | Last served before the fix | After |
+| --- | --- | --- |
+| An edge, for 3 s | 31.8 s | 29.0 s |
+| An edge, for 8 s | 33.5 s | 29.8 s |
+| A router, for 28 s | 35.4 s | Not after the pause |
+
+Clocks cannot simply be kept from moving back, because that of a suspended machine really does, and all of its capabilities would be refused for good.
+A router therefore adds at most its own recent stall to a reading. A peer adds the delay that the session's previous report shows, and forgets it after a lifetime.
+A session's first report has nothing to be compared with, and a router does not correct a delay in the network; its next reading, a second later, does.
+
+### Runs after the fix
+
+No run lost data, gave wrong bytes or served a range read late; 8,257 late repetitions were refused. The first six used `5980c466` with the fix, and the others `1ca367f6`.
+
+| Seed | Seconds, archives and options | Events | Result |
+| --- | --- | --- | --- |
+| 84101 | 240, 1 | 2,896 | Holds |
+| 84102 | 240, 2, `relies_on_returns` | 4,852 | An archive did not return (1) |
+| 84103 | 240, 2, quotas of 40 MiB | 4,243 | The same, and one case of `known-w1-revoked-link-served` |
+| 84104 | 150, 2, only faults of routers and edges | 8,274 | Holds |
+| 84105 | 240, 2 | 6,116 | Holds |
+| 84106 | 200, 2, `relies_on_returns`, seven kinds of faults | 5,681 | Holds |
+| 84107 | 240, 1 | 3,882 | 4 of 246 seeks took 2.2 to 2.6 s (2) |
+| 84108 | 240, 2, quotas of 40 MiB | | Aborted, and not checked (3) |
+| 84109 | 240, 2, `relies_on_returns` | 3,398 | 4 of 208 seeks took 2.3 to 4.2 s (2) |
+
+1. The script had wiped it, and then rolled it back to the key that the routers had retired. It is refused, as documented, and `archives add` readmitted it in a
+   separate trial. The script now runs that command.
+2. **These miss P4, and the cause is unconfirmed.** They fell in a time when five clusters and a build ran at once, and the median time to open a link rose from 50 to about 180 ms, also in
+   the clusters of the earlier build. They were not repeated on idle cores.
+3. The script wiped an archive during a restore, which then awaited its key, as documented. The script no longer overlaps the two.
+
+### The deletion gate after `47c77803` and `d53a5986`
+
+Both stay. Every eviction still has the first holder of its coordinator's view as a witness, so the first in the secret order is never deleted. The slices
+delay totals and snapshots, but the gate relies on witnesses, nonces and the catalog.
+
+In simulation, 3 to 5 full tabs and 3 or 5 routers were paused, cut off and restarted for 0.1 to 7 s, with splits. No pack lost its last replica in over 2,600 seeds.
+Four seeds took a pack from two replicas to one. Two were traced to the documented eviction for a decoded pack, after a rehash; the other two did not recur on the
+traced build. Without the witnesses' refusal, 19 of 150 seeds went below two, which `concurrent_evictions.rs` now detects. Lying tabs and repeated messages were only reasoned about:
+
+- The refusal is kept in a gateway's memory, and depends on its view of the pack. If both tabs register anew within the 5 s, or both gateways see an archive that the
+  coordinators do not, two evictions could leave one replica. No seed showed it.
+- Two dishonest holders of three can now witness the honest one's eviction in two of the three orders, instead of one.
