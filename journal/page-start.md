@@ -90,7 +90,7 @@ With edges, servers carry 8.1% of the bytes. `navalia-short.toml` was stopped af
 Twice the audience and real processes were not measured.
 
 - **Renditions are far worse than the third predicted**: 1,334 ms against 815 to 845, and against 1,063 with STUN from the first packet and seed 102. It is not traced. The reduced start without lanes is the first suspect,
-  because the second segment then needs new channels, and its late units compete with the pushes. Run it with `is_reduced` always false.
+  because the second segment then needs new channels, and its late units compete with the pushes. That rule has since been [deleted](overload-review.md#small-pushes).
 - **Cold playback stalls for 0.7 to 1.9%**, against 0.2% at 06bfce67 and 0.9% with the [rules for an overload](overload-feedback.md). The seeds differ, and the cause is not known.
 - **In Navalia, mobile viewers without a whole push are last.** By link, new viewers' p99s are 659, 772, 1,016 on mobile links, and 733 without UDP. Routers send 70% of mobile viewers' bytes, and still 25% and 57% of those of
   the two faster links. A mobile viewer's median is 642 ms and its first channel opens after 561, so 750 needs a whole push for nearly all of them.
