@@ -192,3 +192,4 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The baseline of seeks and repair](baseline-seek-and-repair.md)
 - [`internet.toml` on real processes, after the speed work](internet-after-speed-work.md)
 - [The full premiere, after the speed work](premiere-after-speed-work.md)
+- [Simulations with the full catalog](full-catalog.md)

@@ -456,6 +456,10 @@ No run lost data, gave wrong bytes or served a range read late; 8,257 late repet
    the clusters of the earlier build. They were not repeated on idle cores.
 3. The script wiped an archive during a restore, which then awaited its key, as documented. The script no longer overlaps the two.
 
+A second reader found both exceptions too wide: no wipe overlapped any router's disk fault, and any archive was readmitted after any wipe. They now apply only to a restore, and
+to an archive that was itself wiped and then rolled back. Two new checks remain laxer than the manual: DU1 accepts two replicas whenever `relies_on_returns` is set, and
+`concurrent_evictions.rs` accepts one after any receipt for a decoded pack.
+
 ### The deletion gate after `47c77803` and `d53a5986`
 
 Both stay. Every eviction still has the first holder of its coordinator's view as a witness, so the first in the secret order is never deleted. The slices
