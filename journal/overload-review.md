@@ -55,6 +55,16 @@ The exception is deleted: at a busy router, every start waits for its offers and
 So new viewers pay about 160 ms at a router that is busy but would have coped. We chose that over a collapse at a load which the same router carries without renditions. The versions also differ in
 other commits. Untried: waiting only if the backlog in `Opened` is beyond a stall, which would keep the exception.
 
+At full size with renditions, the deletion alone gave these p99s for cold, connected and new viewers, with the late seeks in brackets. Stalls fell from up to 0.62% to 0.02%.
+
+| Seed | 9ae17141 | f7f9cfb4 |
+| --- | --- | --- |
+| 202 | 1,023 / 844 / 1,359 (15) | 802 / 651 / 1,063 (8) |
+| 203 | 967 / 738 / 1,033 (4) | 847 / 654 / 1,060 (0) |
+| 208 | 997 / 782 / 1,132 (6) | 821 / 668 / 1,056 (2) |
+
+Without renditions, f7f9cfb4 has 1,071 / 879 / 1,465 (3) with seed 202, and its cold playback stalls for 1.7%.
+
 ## `Lanes::assign`
 
 It is still linear in a lane's caches. The least loaded cache depends on the current time, and on the viewer's NAT and failed peers, so no single ordered index gives the same choices. `try_assign_holders` and

@@ -251,6 +251,8 @@ async function divideRestoredPayment(type) {
   const config = join(cluster.directory, `${type}.toml`);
   const { stdout } = await runProgram(BINARY, ["--json", "--config", config, "keygen"]);
   const key = JSON.parse(stdout).public_key;
+  // The share of an earlier call must have ended before the submission.
+  await sleep(2000);
   const session = await createViewer().submitPayment("film", "unpaid");
   const restoreBackup = await createBackup();
   const earlierParts = await getCoProducerEarnings();
