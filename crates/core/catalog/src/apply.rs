@@ -10,9 +10,9 @@ use crate::{
     history::COLLECTED_SERIAL_COUNT,
     hold_deleted_titles,
     schema::{
-        Archives, Clusters, FormerOwners, Members, OperatorDeletions, RemovedRouters,
-        RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns, Titles,
-        UncomparedArchives, UnknownSerials, UsedInvitations,
+        Archives, Clusters, FormerOwners, Members, OperatorDeletions, RedundantArchives,
+        RemovedRouters, RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns,
+        Titles, UncomparedArchives, UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
     table::{StorageResult, WriteTables},
@@ -173,6 +173,14 @@ impl<T: WriteTables> Transaction<'_, T> {
             Command::ExcludeArchive { key } => {
                 self.retire_archive(key)?;
                 self.exclude_node(CatalogNode::Archive(key))?;
+            }
+            Command::SetArchiveRedundancy { key, is_redundant } => {
+                self.read_archive(key)?;
+                match is_redundant {
+                    true => self.tables.insert::<RedundantArchives>(key, ())?,
+                    false => self.tables.remove::<RedundantArchives>(&key)?,
+                }
+                self.changes.push(Change::ArchivesChanged);
             }
             Command::AllowArchive { key } => {
                 let archive = self.read_archive(key)?;

@@ -280,6 +280,11 @@ pub enum Command {
     ExcludeArchive {
         key: PublicKey,
     },
+    /// Declares whether the archive's store alone may replace the replicas on tabs.
+    SetArchiveRedundancy {
+        key: PublicKey,
+        is_redundant: bool,
+    },
 }
 
 impl Command {

@@ -186,4 +186,6 @@ define_tables! {
     AwaitedRouters, awaited_routers: () => Vec<String>;
     /// The last URLs of the removed routers, from schema version 5 on. A restore keeps them.
     RemovedRouterUrls, removed_router_urls: RouterId => String;
+    /// The archives whose stores the operator has declared to survive the loss of any one disk.
+    RedundantArchives, redundant_archives: PublicKey => ();
 }

@@ -16,7 +16,7 @@ use blindcast_protocol::{
 use crate::{
     Archive, CatalogTime, Cluster, DeletedTitle, LivePack, LiveSerials, Member, PackStatus,
     RetentionHold, RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals,
-    conflicts::is_service_suspended,
+    conflicts::{is_deletion_suspended, is_service_suspended},
     credentials::{CredentialStatus, read_credential_status},
     notes::list_ticket_notes,
     rentals::{has_revoked_rental, list_revoked_rentals},
@@ -24,8 +24,9 @@ use crate::{
     schema::{
         Archives, Bookings, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials,
         FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
-        Reservations, RetainedPacks, RetentionHolds, RevisionNumber, RevisionNumbers, Revisions,
-        Revocations, RevokedTokens, Routers, Takedowns, Titles, Tombstones, UncomparedArchives,
+        RedundantArchives, Reservations, RetainedPacks, RetentionHolds, RevisionNumber,
+        RevisionNumbers, Revisions, Revocations, RevokedTokens, Routers, Takedowns, Titles,
+        Tombstones, UncomparedArchives,
     },
     serials::find_removal,
     table::{ReadTables, StorageResult, TableKey},
@@ -116,6 +117,11 @@ pub trait CatalogView: Send + Sync {
     fn get_archive(&self, key: PublicKey) -> Option<Archive>;
     /// Returns whether an archive is enrolled and not retired, and true after a storage failure.
     fn has_archive(&self) -> bool;
+    /// Returns the archives whose stores the operator has declared redundant.
+    fn list_redundant_archives(&self) -> Vec<PublicKey>;
+    /// Returns whether another copy may have commands that keep packs which this catalog has given
+    /// up, and true after a storage failure.
+    fn is_deletion_suspended(&self) -> bool;
     /// Returns the archives that must compare their logs before the catalog can be current, or
     /// `None` after a storage failure.
     fn list_uncompared_archives(&self) -> Option<Vec<PublicKey>>;
@@ -369,6 +375,15 @@ impl<S: TableSource> CatalogView for S {
     fn has_archive(&self) -> bool {
         let archives = self.read(|tables| tables.list_all::<Archives>());
         archives.is_none_or(|archives| archives.iter().any(|(_, archive)| !archive.is_retired))
+    }
+
+    fn list_redundant_archives(&self) -> Vec<PublicKey> {
+        let rows = self.read(|tables| tables.list_all::<RedundantArchives>());
+        rows.into_iter().flatten().map(|(key, ())| key).collect()
+    }
+
+    fn is_deletion_suspended(&self) -> bool {
+        self.read(is_deletion_suspended).unwrap_or(true)
     }
 
     fn list_uncompared_archives(&self) -> Option<Vec<PublicKey>> {

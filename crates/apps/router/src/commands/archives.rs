@@ -26,6 +26,13 @@ pub enum ArchivesCommand {
         #[arg(long)]
         force: bool,
     },
+    /// Declare that a node's store keeps several copies, so that it may become a film's only store
+    DeclareRedundant {
+        key: PublicKey,
+        /// Count it as one copy again
+        #[arg(long)]
+        undo: bool,
+    },
 }
 
 fn format_archive(archive: &ArchiveStatus, packs: &[ArchivePacks]) -> String {
@@ -98,6 +105,11 @@ impl ArchivesCommand {
             Self::Add { key } => (Command::AllowArchive { key }, "Readmitted", key),
             Self::Retire { key, force: true } => (Command::ExcludeArchive { key }, "Retired", key),
             Self::Retire { key, .. } => (Command::RetireArchive { key }, "Retired", key),
+            Self::DeclareRedundant { key, undo } => (
+                Command::SetArchiveRedundancy { key, is_redundant: !undo },
+                if undo { "Withdrew the redundancy of" } else { "Declared the redundancy of" },
+                key,
+            ),
             Self::List => {
                 let archives = client.list_archives().await?;
                 let packs = client.list_archive_packs().await?;
