@@ -12,7 +12,7 @@ use std::{
 use super::values::{Row, Value};
 use crate::error::ApiResult;
 
-/// Of `revisions`, the tag covers only the columns that the trigger in `migrations/postgres.sql` names.
+/// Of `revisions`, the tag covers only the columns that the trigger in `migrations/postgres/7.sql` names.
 pub(super) const CATALOG_TABLES: [&str; 6] =
     ["titles", "revisions", "showings", "scope_losses", "former_free_subtitles", "posters"];
 

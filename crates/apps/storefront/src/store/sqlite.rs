@@ -29,7 +29,7 @@ use crate::{
 pub(crate) const FILE_NAME: &str = "storefront.sqlite";
 
 /// Element `n` converts schema version `n` to `n + 1`.
-pub(super) const MIGRATIONS: [&str; 7] = [
+pub(super) const MIGRATIONS: [&str; 9] = [
     include_str!("migrations/1.sql"),
     include_str!("migrations/2.sql"),
     include_str!("migrations/3.sql"),
@@ -37,6 +37,8 @@ pub(super) const MIGRATIONS: [&str; 7] = [
     include_str!("migrations/5.sql"),
     include_str!("migrations/6.sql"),
     include_str!("migrations/7.sql"),
+    include_str!("migrations/8.sql"),
+    include_str!("migrations/9.sql"),
 ];
 
 pub(super) const SCHEMA_VERSION: usize = MIGRATIONS.len();

@@ -1,7 +1,7 @@
 //! One transaction, on which the other modules define their queries.
 //!
 //! Each query is written once, with SQLite's placeholders, in SQL that both databases accept.
-//! `migrations/postgres.sql` defines the scalar functions that only SQLite has built in.
+//! `migrations/postgres/7.sql` defines the scalar functions that only SQLite has built in.
 //!
 //! `title_id || ''` keeps a lookup off the title's index. PostgreSQL would choose that while the table
 //! is small, and each purchase would then read, and conflict with, all others.

@@ -142,7 +142,6 @@ fn begin_import(url: &DatabaseUrl) -> anyhow::Result<(Session, Option<Identity>)
         session.create_tables()?;
         return Ok((session, None));
     }
-    session.check_version()?;
     let identity = Identity::read_from(&session)?;
     let has_titles = session.run_batch("SELECT 1 FROM titles LIMIT 1")?.is_some();
     Ok((session, has_titles.then_some(identity)))

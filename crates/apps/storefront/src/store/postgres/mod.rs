@@ -3,6 +3,7 @@
 //! Transactions are serializable, and are repeated after a conflict. Each holds a shared lock, so
 //! one that keeps losing can take that lock exclusively, and then cannot lose again.
 
+mod schema;
 mod session;
 mod url;
 
@@ -13,6 +14,9 @@ use std::{
 };
 
 use anyhow::Context;
+#[cfg(test)]
+pub(super) use schema::POSTGRES_MIGRATIONS;
+use schema::check_version;
 pub(super) use session::Session;
 pub(super) use url::DatabaseUrl;
 
@@ -20,7 +24,6 @@ use super::{
     catalog_cache::CatalogCache,
     database::Locking,
     heartbeat::HeartbeatFile,
-    sqlite::SCHEMA_VERSION,
     transaction::{Connection, Identity, RevisionCache, Store},
     values::Parameters,
 };
@@ -36,17 +39,18 @@ const MAX_OPTIMISTIC_DURATION: Duration = Duration::from_secs(3);
 /// The upper bound of the random delay before a repetition, for each conflict so far.
 const RETRY_DELAY: Duration = Duration::from_millis(4);
 
-/// Advisory locks. Each instance's connections share the first, so a restore can tell that none runs.
+/// An advisory lock. Each instance's connections share it, so a restore can tell that none runs.
 pub(super) const INSTANCE_LOCK: &str =
     "hashtext('blindcast instances'), hashtext(current_schema())";
-const SCHEMA_LOCK: &str = "hashtext('blindcast schema'), hashtext(current_schema())";
 
 /// A paused or disconnected instance must not keep its locks, for which the others would wait.
 const INSTANCE_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s';
     SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 2; SET tcp_keepalives_count = 5";
 
 /// Takes the transaction's snapshot.
-const START_SQL: &str = "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint, catalog_tag FROM schema_version";
+const START_SQL: &str =
+    "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint, catalog_version, version
+    FROM schema_version";
 
 /// What a transaction reads when it begins.
 struct Start {
@@ -70,6 +74,8 @@ impl Session {
     fn read_start_after(&self, statements: &str) -> ApiResult<Start> {
         let row = self.query_after_batch(statements, START_SQL)?.pop();
         let row = row.ok_or_else(|| ApiError::Storage("it has no schema version".into()))?;
+        // Another release may have migrated the tables since this connection was opened.
+        check_version(row.get(2)?)?;
         Ok(Start { now_ms: row.get(0)?, catalog_tag: row.get(1)? })
     }
 
@@ -89,37 +95,6 @@ impl Session {
                 "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN EXCLUSIVE MODE"
             }
         })
-    }
-
-    /// Starts a transaction that no other creation of tables runs beside. Returns whether they exist.
-    pub(super) fn begin_schema_change(&self) -> ApiResult<bool> {
-        self.run_batch(&format!("BEGIN; SELECT pg_advisory_xact_lock({SCHEMA_LOCK})"))?;
-        self.has_tables()
-    }
-
-    fn has_tables(&self) -> ApiResult<bool> {
-        let sql = "SELECT 1 FROM pg_tables WHERE (schemaname, tablename) = (current_schema(), 'schema_version')";
-        Ok(self.run_batch(sql)?.is_some())
-    }
-
-    pub(super) fn create_tables(&self) -> ApiResult<()> {
-        self.run_batch(include_str!("../migrations/postgres.sql"))?;
-        self.execute("INSERT INTO schema_version VALUES (?)", &[SCHEMA_VERSION].into_arguments()?)
-            .map(drop)
-    }
-
-    pub(super) fn check_version(&self) -> ApiResult<()> {
-        if !self.has_tables()? {
-            let cause =
-                "it has no tables: run `blindcast storefront-restore`, or `storefront-move`";
-            return Err(ApiError::Storage(cause.into()));
-        }
-        match self.run_batch("SELECT version FROM schema_version")?.unwrap_or_default() {
-            version if version == SCHEMA_VERSION.to_string() => Ok(()),
-            version => Err(ApiError::Storage(format!(
-                "unsupported schema version {version}: expected {SCHEMA_VERSION}"
-            ))),
-        }
     }
 }
 
@@ -142,8 +117,9 @@ impl Postgres {
                 session.create_tables()?;
                 let seed = [rand::random::<[u8; 32]>()].into_arguments()?;
                 session.execute("INSERT INTO identity VALUES (?)", &seed)?;
-                session.run_batch("INSERT INTO clock DEFAULT VALUES; COMMIT")?;
+                session.run_batch("INSERT INTO clock DEFAULT VALUES")?;
             }
+            session.run_batch("COMMIT")?;
         }
         match postgres.connect() {
             Ok(connection) => postgres.lock_idle_connections().push(connection),
@@ -159,7 +135,7 @@ impl Postgres {
     ) -> anyhow::Result<T> {
         let read = || {
             let session = Session::connect(url)?;
-            session.check_version()?;
+            check_version(session.read_version()?)?;
             // The snapshot is what a crash at this time would leave, and waits for no writer.
             let Start { now_ms, .. } = session.read_start_after(
                 "SET enable_seqscan = on; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
@@ -180,7 +156,7 @@ impl Postgres {
         session.run_batch(&format!(
             "{INSTANCE_SETTINGS}; SELECT pg_advisory_lock_shared({INSTANCE_LOCK})"
         ))?;
-        session.check_version()?;
+        session.migrate_tables()?;
         let (identity, cache) = (Identity::read_from(&session)?, RevisionCache::default());
         if Store::new(&session, &identity, &cache, 0).is_behind_file(&self.heartbeat_file)? {
             session.run_batch("SET idle_in_transaction_session_timeout = '10min'")?;

@@ -29,7 +29,7 @@ impl TestSchema {
         Self::create().expect("run this test with scripts/with-postgres")
     }
 
-    fn run_batch(&self, sql: &str) {
+    pub(super) fn run_batch(&self, sql: &str) {
         Session::connect(&self.url.parse().unwrap()).unwrap().run_batch(sql).unwrap();
     }
 }

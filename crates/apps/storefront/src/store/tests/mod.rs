@@ -10,6 +10,7 @@ mod databases;
 mod devices;
 mod discovery;
 mod faults;
+mod migrations;
 mod outages;
 mod passes;
 mod payments;

@@ -1,0 +1,80 @@
+//! Upgrades of a PostgreSQL database in place.
+
+use super::{
+    super::{
+        postgres::{POSTGRES_MIGRATIONS, Session},
+        sqlite::SCHEMA_VERSION,
+    },
+    *,
+};
+
+/// Returns a database as 0.4.0 creates it, with one rental.
+fn create_version_7() -> TestSchema {
+    let schema = TestSchema::require();
+    schema.run_batch(&format!(
+        "{}; INSERT INTO schema_version VALUES (7); INSERT INTO identity VALUES (sha256('seed'));
+        INSERT INTO clock DEFAULT VALUES;
+        INSERT INTO rentals (viewer, title_id, scope, source, created_at, expires_at, revision_id, public_id)
+            VALUES (sha256('viewer'), '{TITLE_ID}', 'film', 'payment', 1, 2, 1, '{}')",
+        POSTGRES_MIGRATIONS[0],
+        RentalId([7; 16]),
+    ));
+    schema
+}
+
+fn get_options(schema: &TestSchema, data_dir: std::path::PathBuf) -> DatabaseOptions {
+    DatabaseOptions { data_dir, database_url: Some(schema.url.clone()) }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn concurrent_instances_migrate_once_and_stop_an_instance_of_the_previous_release() {
+    let (schema, directory) = (create_version_7(), tempfile::tempdir().unwrap());
+    let previous = Session::connect(&schema.url.parse().unwrap()).unwrap();
+    let start_sql = "SELECT catalog_tag FROM schema_version";
+    previous.run_batch(start_sql).unwrap();
+    let snapshot =
+        Database::read_snapshot(&get_options(&schema, directory.path().into()), |_| Ok(()));
+    assert!(format!("{:#}", snapshot.unwrap_err()).contains("start this release's storefront"));
+    std::thread::scope(|scope| {
+        for index in 0..6 {
+            let options = get_options(&schema, directory.path().join(index.to_string()));
+            // Half of the instances have run before.
+            if index % 2 == 0 {
+                std::fs::create_dir_all(options.data_dir.join("client-state")).unwrap();
+            }
+            scope.spawn(move || {
+                let database = Database::open(&options).unwrap();
+                let rentals = database.transact_at(0, |store| store.list_title_rentals(TITLE_ID));
+                assert_eq!(rentals.unwrap()[0].public_id, RentalId([7; 16]));
+            });
+        }
+    });
+    let version = previous.run_batch("SELECT version FROM schema_version");
+    assert_eq!(version, Ok(Some(SCHEMA_VERSION.to_string())));
+    assert!(previous.run_batch(start_sql).is_err());
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn running_instance_refuses_the_schema_of_a_later_release() {
+    let fixture = Fixture::create_empty(Some(TestSchema::require()));
+    fixture.schema.as_ref().unwrap().run_batch("UPDATE schema_version SET version = version + 1");
+    let error = fixture.database.transact_at(0, |_| Ok(())).unwrap_err().to_string();
+    assert!(error.contains("unsupported schema version"), "{error}");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn backup_replaces_a_database_of_the_previous_release() {
+    let (schema, source) = (create_version_7(), Fixture::create_in_sqlite());
+    source.pay_offer("film");
+    source.save_backup();
+    let options = get_options(&schema, source.get_path("restored"));
+    restore_database(&options, &source.get_path("backup")).unwrap();
+    let list_ids = |database: &Database| {
+        let rentals = database.transact_at(0, |store| store.list_title_rentals(TITLE_ID));
+        Vec::from_iter(rentals.unwrap().iter().map(|rental| rental.public_id))
+    };
+    assert_eq!(list_ids(&Database::open(&options).unwrap()), list_ids(&source.database));
+}
