@@ -173,9 +173,12 @@ pub(crate) fn issue_access(
         Ok(get_expiry(rental).saturating_add(grace_s))
     };
     let proof = options.proof.filter(|proof| proof.is_valid(store, viewer, title_id));
+    let showing = store.find_showing(title_id)?;
     let (mut usable_rentals, mut ended_rentals) = (Vec::new(), Vec::new());
     for rental in &rentals {
-        let is_playing = proof.is_some_and(|proof| proof.covers_rental(rental));
+        // The grace period of an earlier rental is no ticket.
+        let is_playing = proof.is_some_and(|proof| proof.covers_rental(rental))
+            && showing.as_ref().is_none_or(|showing| rental.showing_id == Some(showing.id));
         if rental.is_active(store.now_s) || (is_playing && store.now_s < get_link_expiry(rental)?) {
             usable_rentals.push(rental.clone());
         }
@@ -217,9 +220,7 @@ pub(crate) fn issue_access(
     let proof = (latest_id.zip(expiry_s))
         .map(|(id, expiry_s)| LinkProof::create(store, viewer, title_id, id, expiry_s));
     let (mut link, mut waiting_room) = (link.transpose()?, None);
-    if let Some(showing) =
-        store.find_showing(title_id)?.filter(|showing| !showing.has_started(store.now_s))
-    {
+    if let Some(showing) = showing.filter(|showing| !showing.has_started(store.now_s)) {
         started_waits_s.clear();
         waiting_room = link.take().map(|(link, revision_id)| {
             let sealed_link = showing.release_key.seal_link(&link);

@@ -90,8 +90,17 @@ impl Revision {
         get_cut(self) == get_cut(other)
     }
 
-    /// Returns whether a rental of `scope` in `rented` also unlocks `scope` in this revision.
-    pub(crate) fn accepts_rental(&self, rented: &Self, scope: &Scope) -> bool {
+    /// Returns whether a rental of `scope` in this revision has all that `other` has in that scope.
+    pub(crate) fn covers_revision(&self, other: &Self, scope: &Scope) -> bool {
+        match scope {
+            Scope::Film if self.chapter_sources != other.chapter_sources => false,
+            Scope::Film | Scope::Chapter(_) => self.preserves_rental(other, scope),
+            Scope::Subtitle(_) => other.accepts_rental(self, scope),
+        }
+    }
+
+    /// Returns whether `scope` means the same part of the film here as in `rented`.
+    fn accepts_rental(&self, rented: &Self, scope: &Scope) -> bool {
         match scope {
             Scope::Film => self.has_same_times(rented),
             Scope::Chapter(number) => {

@@ -16,6 +16,7 @@ mod player_policy;
 mod previews;
 mod receipts;
 mod rent;
+mod sale;
 mod session;
 mod showing;
 mod television;
@@ -96,10 +97,10 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
             put(devices::renew_lease).delete(devices::release_lease),
         )
         .route("/api/rentals", get(rent::list_rentals))
-        .route("/api/offers/{offer}/claim", post(rent::claim_offer))
+        .route("/api/offers/{offer}/claim", post(sale::claim_offer))
         .route(
             "/api/offers/{offer}/checkout",
-            get(payment::start_checkout).delete(payment::cancel_checkout),
+            get(sale::start_checkout).delete(sale::cancel_checkout),
         )
         .route("/api/webhooks/stripe", post(payment::handle_stripe_event))
         .route("/api/webhooks/payment", post(payment::handle_event))

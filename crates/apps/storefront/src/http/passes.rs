@@ -1,74 +1,28 @@
 //! Passes, for viewers and for their films' owners.
 
-use std::{net::IpAddr, sync::Arc};
-
 use axum::{
     Json,
     extract::{Path, Query, State},
 };
 use axum_extra::extract::CookieJar;
 use blindcast_format::TitleId;
-use blindcast_listing::{OfferId, PassAction};
-use futures_util::future::try_join_all;
+use blindcast_listing::PassAction;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
     browse::summarize_title,
-    extract::{SharedState, parse_id},
+    extract::SharedState,
     session::{ClientAddress, identify_viewer},
 };
 use crate::{
-    cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult, Conflict},
-    state::Storefront,
     store::{Pass, PassFilm, Store},
 };
 
-/// What the routes below `/api/offers/` sell. A pass's text form is `pass:ID`.
-#[derive(Clone)]
-pub(super) enum Product {
-    Offer(OfferId),
-    Pass(String),
-}
-
-fn parse_pass_id(text: &str) -> ApiResult<String> {
+pub(super) fn parse_pass_id(text: &str) -> ApiResult<String> {
     let is_valid = text.bytes().all(|byte| byte.is_ascii_hexdigit());
     is_valid.then(|| text.into()).ok_or(ApiError::NotFound("pass"))
-}
-
-impl Product {
-    pub(super) fn from_text(text: &str) -> ApiResult<Self> {
-        match text.strip_prefix("pass:") {
-            Some(id) => parse_pass_id(id).map(Self::Pass),
-            None => parse_id(text, "offer").map(Self::Offer),
-        }
-    }
-
-    pub(super) fn get_page_url(&self) -> String {
-        match self {
-            Self::Offer(offer) => format!("/?title={}", offer.title_id),
-            Self::Pass(id) => format!("/?pass={id}"),
-        }
-    }
-}
-
-/// Checks each film's territories and asks the routers about it, so that the pass is not sold without one.
-pub(super) async fn check_pass_films(
-    storefront: &Arc<Storefront>,
-    pass_id: &str,
-    address: IpAddr,
-) -> ApiResult<()> {
-    let (id, state) = (pass_id.to_owned(), storefront.clone());
-    let films = storefront
-        .database
-        .read_rows(move |store| {
-            state.check_pass_territories(store, &id, address)?;
-            store.list_pass_films(&id)
-        })
-        .await?;
-    let checks = films.iter().map(|film| storefront.check_title(film.title_id, CHECK_VALIDITY));
-    try_join_all(checks).await.map(drop)
 }
 
 fn describe_pass(Pass { id, terms, is_on_sale }: &Pass) -> Value {

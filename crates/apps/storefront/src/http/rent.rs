@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::{
     Json,
-    extract::{Path, Query, State, rejection::JsonRejection},
-    http::HeaderMap,
+    extract::{Path, Query, State},
 };
 use axum_extra::extract::CookieJar;
 use blindcast_format::TitleId;
@@ -16,8 +15,7 @@ use serde_json::{Value, json};
 use super::{
     browse::summarize_title,
     extract::{SharedState, parse_id},
-    passes::{Product, check_pass_films},
-    session::{ClientAddress, identify_buyer, identify_viewer},
+    session::identify_viewer,
     showing::describe_waiting_room,
 };
 use crate::{
@@ -30,47 +28,6 @@ use crate::{
 };
 
 type ViewerResponse = ApiResult<(CookieJar, Json<Value>)>;
-
-#[derive(Deserialize)]
-pub(super) struct Claim {
-    voucher: Option<String>,
-    /// The `terms` of the offer that the viewer saw.
-    terms: Option<String>,
-}
-
-/// Requires a JSON body, which a form on another site cannot send.
-pub(super) async fn claim_offer(
-    State(storefront): SharedState,
-    Path(offer): Path<String>,
-    ClientAddress(address): ClientAddress,
-    headers: HeaderMap,
-    claim: Result<Json<Claim>, JsonRejection>,
-) -> ViewerResponse {
-    let Json(Claim { voucher, terms }) = claim.map_err(ApiError::invalid)?;
-    let (product, (viewer, jar)) =
-        (Product::from_text(&offer)?, identify_buyer(&storefront, &headers)?);
-    let offer = match product {
-        Product::Offer(offer) => offer,
-        Product::Pass(id) => {
-            let code = voucher.ok_or(ApiError::PaymentRequired)?;
-            check_pass_films(&storefront, &id, address).await?;
-            let claim = storefront
-                .database
-                .transact(move |store| store.redeem_pass_voucher(viewer, &id, &code));
-            return claim.await.map(|()| (jar, Json(json!({}))));
-        }
-    };
-    let max_age = if voucher.is_some() { std::time::Duration::ZERO } else { CHECK_VALIDITY };
-    storefront.check_title(offer.title_id, max_age).await?;
-    let state = storefront.clone();
-    let claim = storefront.database.transact(move |store| {
-        let title = state.get_available_title(store, offer.title_id)?;
-        state.check_territory(&title.listing, address)?;
-        title.check_terms(&offer.scope, terms.as_deref())?;
-        store.claim_offer(viewer, &offer, voucher.as_deref())
-    });
-    claim.await.map(|()| (jar, Json(json!({}))))
-}
 
 #[derive(Deserialize)]
 pub(super) struct AccessQuery {
@@ -237,7 +194,7 @@ fn describe_access(
 ) -> ApiResult<Value> {
     let active_rentals = store.list_active_rentals(viewer, title_id)?;
     let current_id = store.get_title(title_id)?.revision_id;
-    let current_rentals = store.filter_complete_rentals(&active_rentals, current_id)?;
+    let current_rentals = store.filter_covering_rentals(&active_rentals, current_id)?;
     let (current, viewer) = (store.get_revision(current_id)?, store.resolve_viewer(viewer)?);
     let mut versions = Vec::new();
     for version in access.versions.iter().filter(|version| version.find_playable_rental().is_some())
@@ -245,7 +202,7 @@ fn describe_access(
         let playable = || version.rentals.iter().filter(|rental| rental.scope.is_playable());
         versions.push(json!({
             "revision": version.revision_id,
-            "is_on_sale": playable().all(|rental| version.revision.preserves_rental(&current, &rental.scope)),
+            "is_on_sale": playable().all(|rental| version.revision.covers_revision(&current, &rental.scope)),
             "rentals": playable().map(|rental| describe_rental(store, rental)).collect::<ApiResult<Vec<_>>>()?,
         }));
     }

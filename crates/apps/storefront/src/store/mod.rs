@@ -1,5 +1,6 @@
 //! The database, in SQLite or PostgreSQL. Each request is one transaction, which is on disk before it is answered.
 
+mod admission;
 mod audience;
 mod availability;
 mod catalog_cache;

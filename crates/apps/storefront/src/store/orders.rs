@@ -9,15 +9,15 @@ use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::{Amount, OfferId, Scope};
 
 use super::{
+    admission::{Sale, Tender},
     credit::{Credit, format_due_refund_sql},
-    seats::Seat,
     titles::StoredTitle,
     transaction::Store,
     values::parse_column,
     viewers::ViewerId,
 };
 use crate::{
-    error::{ApiError, ApiResult, Conflict},
+    error::{ApiError, ApiResult},
     revision::RevisionId,
 };
 
@@ -47,12 +47,14 @@ pub(crate) struct Order {
     pub(crate) is_test: bool,
     pub(super) revision_id: RevisionId,
     rental_period_s: u64,
-    showing_id: Option<u64>,
+    pub(super) showing_id: Option<u64>,
     subtitle_sequence: u64,
     pub(super) rental_id: Option<u64>,
     /// The credit that lowered the price when the checkout began.
     pub(super) chapter_credit: Amount,
     pub(crate) paid_at: Option<u64>,
+    /// It was neither canceled nor timed out at `paid_at`.
+    pub(super) was_pending: bool,
     pub(super) refunded_at: Option<u64>,
     pub(crate) refund_list_version: u64,
     /// Set in the order of a pass and in its shares. See [`super::shares`].
@@ -79,7 +81,12 @@ pub(crate) struct OrderTerms {
 
 impl Order {
     pub(super) fn from_row(row: &Row) -> ApiResult<Self> {
+        let timeout_s = row.get::<u64>("created_at")? + PENDING_DURATION_S;
+        let (session_id, paid_at): (Option<String>, _) =
+            (row.get("session_id")?, row.get("paid_at")?);
         Ok(Self {
+            was_pending: row.get::<u8>("is_canceled")? == 0
+                && (session_id.is_some() || paid_at < Some(timeout_s)),
             payment: Payment {
                 order_id: row.get("id")?,
                 amount: Amount(row.get("amount")?),
@@ -92,7 +99,7 @@ impl Order {
             refund_reason: row.get("refund_reason")?,
             intended_order_id: row.get("intended_order_id")?,
             viewer: ViewerId(row.get("viewer")?),
-            session_id: row.get("session_id")?,
+            session_id,
             is_test: row.get("is_test")?,
             revision_id: row.get("revision_id")?,
             rental_period_s: row.get("rental_period_s")?,
@@ -100,7 +107,7 @@ impl Order {
             subtitle_sequence: row.get("subtitle_sequence")?,
             rental_id: row.get("rental_id")?,
             chapter_credit: Amount(row.get("chapter_credit")?),
-            paid_at: row.get("paid_at")?,
+            paid_at,
             refunded_at: row.get("refunded_at")?,
             refund_list_version: row.get("refund_list_version")?,
             pass_id: row.get("pass_id")?,
@@ -131,11 +138,8 @@ impl Store<'_> {
         let (price, credit) = self.get_price_and_credit(viewer, &title, &offer.scope)?;
         let price = credit.reduce_price(price, &title.listing.currency);
         let amount = price.ok_or_else(|| ApiError::invalid("This offer is free."))?;
-        if !self.list_covering_rentals(viewer, offer, title.revision_id)?.is_empty() {
-            return Err(Conflict::AlreadyRented.into());
-        }
-        self.check_purchase(viewer, offer, title.revision_id)?;
-        let seat = self.find_offer_seat(&title, &offer.scope, None)?;
+        let (revision_id, tender) = (title.revision_id, Tender::Checkout);
+        let seat = self.admit_sale(Sale { viewer, offer, revision_id, pass: None, tender })?;
         let (payment, terms) = self.add_order(viewer, &title, &offer.scope, amount, credit)?;
         self.hold_seat(seat, &payment.order_id, address).map(|()| (payment, terms))
     }
@@ -238,20 +242,6 @@ impl Store<'_> {
         let title_ids =
             self.query_rows(sql, (TITLE_PREFIX_LENGTH, order_id), |row| parse_column(row, "id"))?;
         title_ids.into_iter().try_for_each(|id| self.revoke_unrecorded_rental(id, order_id))
-    }
-
-    /// Refuses money or a voucher for what a payment in progress includes, or what would not play.
-    pub(super) fn check_purchase(
-        &self,
-        viewer: ViewerId,
-        offer: &OfferId,
-        revision_id: RevisionId,
-    ) -> ApiResult<()> {
-        let orders = self.list_pending_orders(viewer, offer.title_id)?;
-        if orders.iter().any(|order| order.offer.scope.includes(&offer.scope)) {
-            return Err(Conflict::PaymentPending.into());
-        }
-        self.check_playability(viewer, offer, revision_id)
     }
 
     pub(crate) fn list_pending_orders(
@@ -361,57 +351,16 @@ impl Store<'_> {
         if order.paid_at.is_some() {
             return Ok(());
         }
-        if let Some(pass_id) = &order.pass_id {
-            return self.settle_pass_order(&order, pass_id);
+        if order.pass_id.is_some() {
+            return self.settle_pass_order(order_id);
         }
-        let pending = self.list_pending_orders(order.viewer, order.offer.title_id)?;
-        let is_pending = pending.iter().any(|other| other.payment.order_id == *order_id);
-        // An order that was canceled or has timed out cannot outlast its offer.
-        let reason = (!is_pending && !self.is_still_offered(&order)?).then_some("unavailable");
-        let sql = "UPDATE orders SET paid_at = ?, refund_reason = ? WHERE id = ?";
-        self.send_write(sql, (self.now_s, reason, order_id))?;
+        self.send_write("UPDATE orders SET paid_at = ? WHERE id = ?", (self.now_s, order_id))?;
         self.apply_refund_events(&order)?;
         let order = self.get_order(order_id)?;
-        if reason.is_some() || order.refunded_at.is_some() || order.rental_id.is_some() {
+        if order.refunded_at.is_some() || order.rental_id.is_some() {
             return self.release_hold(order_id);
         }
         self.fulfill_order(&order, self.find_order_rental_id(order.offer.title_id, order_id)?)
-    }
-
-    fn is_still_offered(
-        &self,
-        Order { offer, payment, chapter_credit, .. }: &Order,
-    ) -> ApiResult<bool> {
-        let title = self.get_title(offer.title_id)?;
-        let price = self.get_open_offer(&title, &offer.scope).ok().and_then(|offer| offer.price);
-        Ok(price == Some(Amount(payment.amount.0 + chapter_credit.0))
-            && title.listing.currency == payment.currency)
-    }
-
-    /// Returns the seat of a paid order's rental, or the reason for its refund.
-    fn admit_order(&self, order: &Order) -> ApiResult<Result<Seat, &'static str>> {
-        let Order { viewer, ref offer, revision_id, .. } = *order;
-        let title = self.get_title(offer.title_id)?;
-        let showing = order.showing_id.map(|id| self.find_showing_by_id(id)).transpose()?;
-        // A ticket that is paid after its showing has ended is an ordinary rental.
-        if showing.is_some_and(|showing| showing.is_none())
-            || title.showing.is_some()
-                && (matches!(offer.scope, Scope::Chapter(_)) || revision_id != title.revision_id)
-            || !self.is_revision_deliverable(offer.title_id, revision_id)?
-            || self.is_scope_lost(revision_id, &offer.scope)?
-        {
-            return Ok(Err("unavailable"));
-        }
-        if !self.list_covering_rentals(viewer, offer, revision_id)?.is_empty() {
-            return Ok(Err("duplicate"));
-        }
-        if !self.is_credit_covered(order)? {
-            return Ok(Err("unavailable"));
-        }
-        match self.find_offer_seat(&title, &offer.scope, Some(&order.payment.order_id)) {
-            Err(ApiError::Conflict(Conflict::SoldOut)) => Ok(Err("unavailable")),
-            seat => seat.map(Ok),
-        }
     }
 
     /// Returns the ID of a paid order's new rental, or the reason for its refund.
@@ -421,15 +370,19 @@ impl Store<'_> {
         public_id: RentalId,
     ) -> ApiResult<Result<u64, &'static str>> {
         let Order { viewer, ref offer, revision_id, rental_period_s, .. } = *order;
-        if let Some(pass_id) = &order.pass_id {
-            return self.add_share_rental(order, pass_id, public_id);
-        }
-        let seat = match self.admit_order(order)? {
+        let seat = match self.admit_payment(order)? {
             Ok(seat) => seat,
             Err(reason) => return self.release_hold(&order.payment.order_id).map(|()| Err(reason)),
         };
-        let id =
-            self.add_rental(viewer, offer, revision_id, "payment", rental_period_s, public_id)?;
+        let id = match &order.pass_id {
+            Some(pass_id) => {
+                let (pass, film) = (self.get_pass(pass_id)?, (offer.title_id, revision_id));
+                self.add_pass_rental(viewer, &pass, film, "payment", public_id)?
+            }
+            None => {
+                self.add_rental(viewer, offer, revision_id, "payment", rental_period_s, public_id)?
+            }
+        };
         self.sell_seat(seat, id).map(|()| Ok(id))
     }
 

@@ -4,6 +4,7 @@ use blindcast_format::{PublicKey, RentalId, TitleId};
 use blindcast_listing::{Amount, OfferId, PassTerms, Scope};
 
 use super::{
+    admission::Tender,
     revocations::Origin,
     shares::divide_amount,
     transaction::Store,
@@ -12,7 +13,7 @@ use super::{
     vouchers::{generate_voucher_code, hash_voucher_code},
 };
 use crate::{
-    error::{ApiError, ApiResult, Conflict},
+    error::{ApiError, ApiResult},
     revision::RevisionId,
 };
 
@@ -200,17 +201,6 @@ impl Store<'_> {
         (0..count).map(create_voucher).collect()
     }
 
-    /// Refuses money or a voucher for a pass that is not on sale, or that the viewer has or is paying for.
-    pub(super) fn check_pass_purchase(&self, viewer: ViewerId, pass: &Pass) -> ApiResult<()> {
-        if self.is_pass_held(viewer, &pass.id)? {
-            Err(Conflict::AlreadyRented.into())
-        } else if !self.list_pending_pass_orders(viewer, &pass.id)?.is_empty() {
-            Err(Conflict::PaymentPending.into())
-        } else {
-            pass.is_on_sale.then_some(()).ok_or(Conflict::NotOnSale.into())
-        }
-    }
-
     /// Repeating it has no further effect.
     pub(crate) fn redeem_pass_voucher(
         &self,
@@ -225,7 +215,7 @@ impl Store<'_> {
             None => return refuse("is not valid"),
             Some(true) if self.is_pass_held(viewer, pass_id)? => return Ok(()),
             Some(true) => return refuse("has already been used"),
-            Some(false) => self.check_pass_purchase(viewer, &pass)?,
+            Some(false) => self.admit_pass(viewer, &pass, Tender::Voucher)?,
         }
         for PassFilm { title_id, .. } in self.list_pass_films(pass_id)? {
             let origin = *blake3::keyed_hash(&code_hash, &title_id.0).as_bytes();

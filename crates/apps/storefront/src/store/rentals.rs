@@ -158,7 +158,7 @@ impl Store<'_> {
                 covering.push(rental);
             }
         }
-        self.filter_complete_rentals(&covering, revision_id)
+        self.filter_covering_rentals(&covering, revision_id)
     }
 
     /// Returns the viewer's active rental of exactly `offer` that expires last.

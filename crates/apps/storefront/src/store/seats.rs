@@ -54,14 +54,14 @@ impl Store<'_> {
         self.execute(sql, (showing.id, count, count - taken_count)).map(drop)
     }
 
-    /// Returns the seat that `order_id` holds or has held, or else a random free one.
+    /// Returns the showing's seat that `order_id` holds or has held, or else a random free one.
     fn find_seat(&self, showing: &Showing, order_id: Option<&str>) -> ApiResult<Seat> {
         let Some(count) = showing.seat_count else { return Ok(None) };
         let find_number =
             |sql: &str, parameters| self.query_rows(sql, parameters, |row| row.get(0));
-        let sql = "SELECT number FROM seats WHERE order_id = ?";
+        let sql = "SELECT number FROM seats WHERE order_id = ? AND showing_id + 0 = ?";
         let mut numbers = match order_id {
-            Some(order_id) => self.query_rows(sql, [order_id], |row| row.get(0))?,
+            Some(order_id) => self.query_rows(sql, (order_id, showing.id), |row| row.get(0))?,
             None => Vec::new(),
         };
         if numbers.is_empty() {

@@ -8,10 +8,10 @@
 
 use std::collections::BTreeMap;
 
-use blindcast_format::RentalId;
 use blindcast_listing::{Amount, OfferId, Scope, get_decimal_count};
 
 use super::{
+    admission::Tender,
     orders::{Order, OrderTerms, Payment, TITLE_PREFIX_LENGTH, generate_order_id},
     refunds::Refund,
     transaction::Store,
@@ -97,7 +97,7 @@ impl Store<'_> {
         pass_id: &str,
     ) -> ApiResult<(Payment, OrderTerms)> {
         let pass = self.get_pass(pass_id)?;
-        self.check_pass_purchase(viewer, &pass)?;
+        self.admit_pass(viewer, &pass, Tender::Checkout)?;
         let title = self.get_title(self.list_pass_films(pass_id)?[0].title_id)?;
         let terms = OrderTerms {
             viewer,
@@ -166,52 +166,19 @@ impl Store<'_> {
         self.query_value(sql, (self.resolve_viewer(viewer)?.0, pass_id))
     }
 
-    /// Settles an unpaid order of the pass `pass_id` whose amount has arrived.
-    pub(super) fn settle_pass_order(&self, order: &Order, pass_id: &str) -> ApiResult<()> {
-        let (order_id, pass) = (&order.payment.order_id, self.get_pass(pass_id)?);
-        let pending = self.list_pending_pass_orders(order.viewer, pass_id)?;
-        let is_pending = pending.iter().any(|other| other.payment.order_id == *order_id);
-        let reason = match self.is_pass_held(order.viewer, pass_id)? {
-            true => Some("duplicate"),
-            false => (!is_pending && !pass.is_on_sale).then_some("unavailable"),
-        };
-        let sql = "UPDATE orders SET paid_at = ?1, refund_reason = iif(id = ?2, NULL, ?3)
-            WHERE id = ?2 OR parent_id = ?2";
-        self.execute(sql, (self.now_s, order_id, reason))?;
+    /// Settles an unpaid order of a pass whose amount has arrived.
+    pub(super) fn settle_pass_order(&self, order_id: &str) -> ApiResult<()> {
+        let sql = "UPDATE orders SET paid_at = ?1 WHERE id = ?2 OR parent_id = ?2";
+        self.execute(sql, (self.now_s, order_id))?;
         self.apply_pass_events(order_id)?;
         for share in self.list_shares(order_id)? {
-            if reason.is_none() && share.refunded_at.is_none() && share.rental_id.is_none() {
+            if share.refunded_at.is_none() && share.rental_id.is_none() {
                 let id =
                     self.find_order_rental_id(share.offer.title_id, &share.payment.order_id)?;
                 self.fulfill_order(&share, id)?;
             }
         }
         Ok(())
-    }
-
-    /// Returns the ID of the share's new rental, or the reason for its refund.
-    pub(super) fn add_share_rental(
-        &self,
-        share: &Order,
-        pass_id: &str,
-        public_id: RentalId,
-    ) -> ApiResult<Result<u64, &'static str>> {
-        let (pass, title_id) = (self.get_pass(pass_id)?, share.offer.title_id);
-        if pass.terms.ends_at <= self.now_s
-            || self.find_showing(title_id)?.is_some()
-            || !self.is_revision_deliverable(title_id, share.revision_id)?
-            || self.is_scope_lost(share.revision_id, &Scope::Film)?
-        {
-            return Ok(Err("unavailable"));
-        }
-        self.add_pass_rental(
-            share.viewer,
-            &pass,
-            (title_id, share.revision_id),
-            "payment",
-            public_id,
-        )
-        .map(Ok)
     }
 
     /// Returns what has not been refunded of `order_id`, if that is a share.

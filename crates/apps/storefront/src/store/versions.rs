@@ -1,17 +1,17 @@
 //! The versions of a title that a viewer's rentals unlock. A link names one revision, so a viewer
 //! who has rented parts of two cuts has two versions.
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
-
-use blindcast_format::{
-    MAX_TICKET_RANGE_COUNT, MAX_TICKET_RENTAL_COUNT, RentalId, Ticket, TicketClaims, TicketId,
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
 };
+
+use blindcast_format::{MAX_TICKET_RANGE_COUNT, RentalId, Ticket, TicketClaims, TicketId};
 use blindcast_keys::{Grant, Link, LinkIssuer, TrackSelection};
 use blindcast_listing::{OfferId, Scope};
 
-use super::{
-    availability::DATA_LOSS_REASON, rentals::Rental, transaction::Store, viewers::ViewerId,
-};
+use super::{rentals::Rental, transaction::Store, viewers::ViewerId};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::{Revision, RevisionId},
@@ -79,46 +79,29 @@ impl Store<'_> {
         Ok(id == replaced_id || self.get_denial(id)?.is_none())
     }
 
-    /// Returns those of `rentals` that unlock their scope in the revision `revision_id`.
-    /// A rental of another revision that does not play is compensated, so it unlocks nothing.
-    /// Nor does a rental whose scope is lost in either revision.
-    fn filter_rentals(
+    /// Returns those of `rentals` that cover their scope in the revision `revision_id`: links unlock it
+    /// there, and it is not sold again. A rental of a lost scope is compensated, so it covers nothing.
+    /// Nor does one of another revision that does not play.
+    pub(crate) fn filter_covering_rentals(
         &self,
         rentals: &[Rental],
         revision_id: RevisionId,
     ) -> ApiResult<Vec<Rental>> {
         let revision = self.get_revision(revision_id)?;
-        let mut accepted = Vec::new();
+        let (mut results, mut covering) = (BTreeMap::new(), Vec::new());
         for rental in rentals {
-            if self.can_replace_revision(rental.revision_id, revision_id)?
-                && !self.is_scope_lost(rental.revision_id, &rental.scope)?
-                && !self.is_scope_lost(revision_id, &rental.scope)?
-                && revision.accepts_rental(&*self.get_revision(rental.revision_id)?, &rental.scope)
-            {
-                accepted.push(rental.clone());
-            }
+            let (rented_id, scope) = (rental.revision_id, &rental.scope);
+            let is_covering = match results.entry((rented_id, scope)) {
+                Entry::Occupied(entry) => *entry.get(),
+                Entry::Vacant(entry) => *entry.insert(
+                    self.can_replace_revision(rented_id, revision_id)?
+                        && !self.is_scope_lost(rented_id, scope)?
+                        && self.get_revision(rented_id)?.covers_revision(&revision, scope),
+                ),
+            };
+            covering.extend(is_covering.then(|| rental.clone()));
         }
-        Ok(accepted)
-    }
-
-    /// Returns those of `rentals` that have all that their scope has in the revision `revision_id`.
-    /// A rental of another revision that does not play has none of it, nor has one of a lost scope.
-    pub(crate) fn filter_complete_rentals(
-        &self,
-        rentals: &[Rental],
-        revision_id: RevisionId,
-    ) -> ApiResult<Vec<Rental>> {
-        let revision = self.get_revision(revision_id)?;
-        let mut complete = Vec::new();
-        for rental in rentals {
-            if self.can_replace_revision(rental.revision_id, revision_id)?
-                && !self.is_scope_lost(rental.revision_id, &rental.scope)?
-                && self.get_revision(rental.revision_id)?.preserves_rental(&revision, &rental.scope)
-            {
-                complete.push(rental.clone());
-            }
-        }
-        Ok(complete)
+        Ok(covering)
     }
 
     /// Returns the versions that `rentals` need. The one that was rented last comes first.
@@ -126,7 +109,11 @@ impl Store<'_> {
         let mut versions = Vec::new();
         for revision_id in rentals.iter().map(|rental| rental.revision_id).collect::<BTreeSet<_>>()
         {
-            let rentals = self.filter_rentals(rentals, revision_id)?;
+            let (mut rentals, lost) = (
+                self.filter_covering_rentals(rentals, revision_id)?,
+                self.list_lost_scopes(revision_id)?,
+            );
+            rentals.retain(|rental| !lost.contains(&rental.scope));
             let (revision, mut preserved) = (self.get_revision(revision_id)?, Vec::new());
             for rental in &rentals {
                 let rented = self.get_revision(rental.revision_id)?;
@@ -151,20 +138,14 @@ impl Store<'_> {
         Ok(versions.into_iter().map(|(version, _)| version).collect())
     }
 
-    /// Refuses an offer that the viewer could not play together with their rentals and pending orders.
+    /// Refuses an offer that the viewer could not play together with their active `rentals` and pending orders.
     pub(super) fn check_playability(
         &self,
         viewer: ViewerId,
         offer: &OfferId,
         revision_id: RevisionId,
+        mut rentals: Vec<Rental>,
     ) -> ApiResult<()> {
-        if self.is_scope_lost(revision_id, &offer.scope)? {
-            return Err(ApiError::Withdrawn(DATA_LOSS_REASON.into()));
-        }
-        let mut rentals = self.list_active_rentals(viewer, offer.title_id)?;
-        if rentals.len() >= MAX_TICKET_RENTAL_COUNT {
-            return Err(Conflict::TooManyRentals.into());
-        }
         let mut next_id = rentals.first().map_or(0, |newest| newest.id);
         let subtitle_sequence = self.get_subtitle_sequence()?;
         let mut create_rental = |offer: &OfferId, revision_id| {

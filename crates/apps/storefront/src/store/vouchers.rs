@@ -5,10 +5,14 @@ use blindcast_listing::{Amount, OfferId, Scope};
 use data_encoding::BASE32_NOPAD;
 
 use super::{
-    revocations::Origin, titles::StoredTitle, transaction::Store, values::parse_column,
+    admission::{Sale, Tender},
+    revocations::Origin,
+    titles::StoredTitle,
+    transaction::Store,
+    values::parse_column,
     viewers::ViewerId,
 };
-use crate::error::{ApiError, ApiResult, Conflict};
+use crate::error::{ApiError, ApiResult};
 
 /// Ignores case and separators, and reads digits that base 32 lacks as the letters they resemble.
 pub(super) fn hash_voucher_code(code: &str) -> [u8; 32] {
@@ -24,7 +28,7 @@ pub(super) fn generate_voucher_code() -> String {
 }
 
 impl Store<'_> {
-    /// Rents an offer that is free or wholly credited, or any offer with a voucher. Repeating a claim has no further effect.
+    /// Rents an offer that is free or wholly credited, or any other with a voucher. Repeating a claim has no further effect.
     /// Nor has a claim of free subtitles, which every rental includes.
     pub(crate) fn claim_offer(
         &self,
@@ -35,28 +39,27 @@ impl Store<'_> {
         let title = self.get_title(offer.title_id)?;
         let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
         let (price, credit) = self.get_price_and_credit(viewer, &title, &offer.scope)?;
-        match (credit.reduce_price(price, &title.listing.currency), voucher) {
-            (None, _) if !offer.scope.is_playable() => Ok(()),
-            (None, _) if self.find_active_rental(viewer, offer, revision_id)?.is_some() => Ok(()),
-            (None, _) => {
-                self.check_playability(viewer, offer, revision_id)?;
-                let origin = Origin::FreeOffer(self.resolve_viewer(viewer)?, offer);
-                let id = self.find_unused_rental_id(offer.title_id, origin)?;
-                let seat = self.find_offer_seat(&title, &offer.scope, None)?;
-                let source = if price.is_some() { "payment" } else { "free" };
-                let rental_id =
-                    self.add_rental(viewer, offer, revision_id, source, period_s, id)?;
-                if price.is_some() {
-                    let (payment, _) =
-                        self.add_order(viewer, &title, &offer.scope, Amount(0), credit)?;
-                    let sql = "UPDATE orders SET paid_at = ?, rental_id = ? WHERE id = ?";
-                    self.execute(sql, (self.now_s, rental_id, payment.order_id))?;
-                }
-                self.sell_seat(seat, rental_id)
-            }
-            (Some(_), Some(code)) => self.redeem_voucher(viewer, offer, code, &title),
-            (Some(_), None) => Err(ApiError::PaymentRequired),
+        if let Some(code) = voucher.filter(|_| price.is_some()) {
+            return self.redeem_voucher(viewer, offer, code, &title);
+        } else if credit.reduce_price(price, &title.listing.currency).is_some() {
+            return Err(ApiError::PaymentRequired);
+        } else if !offer.scope.is_playable()
+            || self.find_active_rental(viewer, offer, revision_id)?.is_some()
+        {
+            return Ok(());
         }
+        let (tender, source) =
+            if price.is_some() { (Tender::Credit, "payment") } else { (Tender::Free, "free") };
+        let seat = self.admit_sale(Sale { viewer, offer, revision_id, pass: None, tender })?;
+        let origin = Origin::FreeOffer(self.resolve_viewer(viewer)?, offer);
+        let id = self.find_unused_rental_id(offer.title_id, origin)?;
+        let rental_id = self.add_rental(viewer, offer, revision_id, source, period_s, id)?;
+        if price.is_some() {
+            let (payment, _) = self.add_order(viewer, &title, &offer.scope, Amount(0), credit)?;
+            let sql = "UPDATE orders SET paid_at = ?, rental_id = ? WHERE id = ?";
+            self.execute(sql, (self.now_s, rental_id, payment.order_id))?;
+        }
+        self.sell_seat(seat, rental_id)
     }
 
     fn redeem_voucher(
@@ -90,19 +93,12 @@ impl Store<'_> {
             Some((_, true, _)) => refuse("has already been used"),
             Some((_, false, _)) => {
                 let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
-                // A voucher extends a rental of the same offer, but would add nothing to a wider one or to a ticket.
-                let rentals = self.list_covering_rentals(viewer, offer, revision_id)?;
-                if rentals
-                    .iter()
-                    .any(|rental| rental.scope != offer.scope || title.showing.is_some())
-                {
-                    return Err(Conflict::AlreadyRented.into());
-                }
-                self.check_purchase(viewer, offer, revision_id)?;
+                let (pass, tender) = (None, Tender::Voucher);
+                let seat = self.admit_sale(Sale { viewer, offer, revision_id, pass, tender })?;
                 let id = self.find_unused_rental_id(offer.title_id, Origin::Voucher(&code_hash))?;
                 let rental_id =
                     self.add_rental(viewer, offer, revision_id, "voucher", period_s, id)?;
-                self.sell_seat(self.find_offer_seat(title, &offer.scope, None)?, rental_id)?;
+                self.sell_seat(seat, rental_id)?;
                 let sql =
                     "UPDATE vouchers SET rental_id = ?, is_returned = FALSE WHERE code_hash = ?";
                 self.execute(sql, (rental_id, code_hash)).map(drop)

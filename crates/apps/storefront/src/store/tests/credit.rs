@@ -226,3 +226,22 @@ fn recreated_film_keeps_its_credit_in_either_order_of_the_payments() {
         assert_eq!(fixture.get_film_price(2 * PERIOD_S), Some(3500));
     }
 }
+
+#[test]
+fn voucher_is_used_instead_of_a_credit_that_covers_the_film() {
+    let (fixture, _) = create_paid_chapters("2");
+    let refusal = fixture.claim_offer(0, VIEWER, "film", Some("WRONG"));
+    assert!(matches!(refusal, Err(ApiError::Forbidden(_))), "{refusal:?}");
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+    fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
+    assert_eq!(fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].source, "voucher");
+    assert_eq!(fixture.get_film_price(0), None, "the credit remains");
+}
+
+#[test]
+fn credit_is_not_spent_beside_a_pending_payment_for_the_film() {
+    let (fixture, _) = create_paid_chapters("1");
+    fixture.create_order("film").unwrap();
+    fixture.change_listing(change_offers("film=2")).unwrap();
+    assert_eq!(fixture.claim_offer(0, VIEWER, "film", None), Err(Conflict::PaymentPending.into()));
+}

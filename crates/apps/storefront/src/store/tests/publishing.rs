@@ -160,11 +160,9 @@ fn list_second_tracks(fixture: &Fixture) -> Vec<String> {
 #[test]
 fn each_rental_keeps_the_tracks_that_were_on_sale() {
     for track in ["audio:de", "video:240p"] {
-        for (first_scope, second_scope, expected) in [
-            ("chapter:2", "film", ["audio:fr", track]),
-            ("film", "subtitle:en", [track, "audio:fr"]),
-            ("film", "film", ["audio:fr", track]),
-        ] {
+        for (first_scope, second_scope, expected) in
+            [("chapter:2", "film", ["audio:fr", track]), ("film", "film", ["audio:fr", track])]
+        {
             let fixture = Fixture::new();
             publish_tracks(&fixture, 2, &["video", track], "chapters=1");
             fixture.pay_offer(first_scope);
@@ -172,6 +170,36 @@ fn each_rental_keeps_the_tracks_that_were_on_sale() {
             fixture.pay_offer(second_scope);
             assert_eq!(list_second_tracks(&fixture), expected);
         }
+    }
+}
+
+#[test]
+fn sales_and_links_agree_on_what_a_rental_covers_in_another_version() {
+    // The chapters' titles name their content. The rental has a dub that each new version lacks.
+    for (chapters, tracks, is_covered) in [
+        (["A", "B"], &["video", "subtitle:en"][..], true),
+        (["A", "B"], &["video", "audio:fr", "subtitle:en"], false),
+        (["A", "C"], &["video", "subtitle:en"], false),
+    ] {
+        let fixture = Fixture::new();
+        let publish = |chapters: [&str; 2], tracks, offers| {
+            fixture.transact(|store| {
+                let title = create_title_with(store.signing_key, 0, &chapters, tracks);
+                store.publish_title(TITLE_ID, Some(&title), change_offers(offers), false)
+            })
+        };
+        publish(["A", "B"], &["video", "audio:de"][..], "chapters=none");
+        fixture.pay_offer("film");
+        publish(chapters, tracks, "chapter:1=free subtitles=1");
+        let subtitles = fixture.create_order("subtitle:en");
+        assert_eq!(subtitles.err(), (!is_covered).then_some(Conflict::OtherVersion.into()));
+        fixture.claim_offer(0, VIEWER, "chapter:1", None).unwrap();
+        let film = fixture.create_order("film");
+        assert_eq!(film.err(), is_covered.then_some(Conflict::AlreadyRented.into()));
+        let options = AccessOptions { revision_id: Some(3), ..Default::default() };
+        let (link, revision_id) = fixture.get_access_with(0, options).link.unwrap();
+        assert_eq!(revision_id, 3);
+        assert_eq!(link.grant.allows(TrackIndex(0), SegmentIndex(1)), is_covered, "{tracks:?}");
     }
 }
 

@@ -514,3 +514,28 @@ fn restored_move_cancels_the_refund_of_a_ticket_that_seemed_to_have_expired() {
         (vec![], true)
     );
 }
+
+#[test]
+fn late_payment_for_an_ended_showing_takes_only_a_free_seat_of_the_next_one() {
+    let fixture = Fixture::create_with_showing(Some(3));
+    let payments = [0, 1, 2].map(|index| fixture.order_ticket(START_S - 1, index).unwrap());
+    let now_s = START_S + 100;
+    fixture.change_showing(now_s, create_schedule(Some(2 * START_S), Some(Some(2)))).unwrap();
+    fixture.settle_at(now_s, &fixture.order_ticket(now_s, 3).unwrap());
+    payments.iter().for_each(|payment| fixture.settle_at(now_s, payment));
+    assert_eq!(fixture.count_tickets(), 2);
+    assert_eq!(fixture.list_refund_reasons(), ["unavailable"; 2]);
+}
+
+#[test]
+fn grace_period_of_an_earlier_rental_is_no_ticket() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    let options = AccessOptions { proof: fixture.get_access(0).proof, ..Default::default() };
+    let now_s = PERIOD_S + 2;
+    assert!(fixture.get_access_with(now_s, options).link.is_some());
+    fixture.change_showing(now_s, create_schedule(Some(now_s + 15), None)).unwrap();
+    for now_s in [now_s, now_s + 15] {
+        assert_eq!(fixture.get_access_with(now_s, options).find_revision_id(), None);
+    }
+}
