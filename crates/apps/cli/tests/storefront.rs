@@ -549,20 +549,6 @@ fn leaderless_outage_of_one_title_extends_no_rental_of_another() {
 }
 
 #[test]
-fn records_how_long_an_outage_has_lasted_for_a_return_to_the_earlier_release() {
-    let cluster = Cluster::start(1, 3);
-    publish_free_film(&cluster);
-    let directory = &cluster.storefront.data_dir;
-    wait_until("a heartbeat is stored", || directory.join("heartbeat").exists());
-    cluster.routers[0].send_signal(Signal::KILL);
-    let expected_s = get_unix_seconds() + 15;
-    wait_until("the outage's time is recorded", || {
-        let text = std::fs::read_to_string(directory.join("outage-time-v1.json"));
-        text.is_ok_and(|text| text.trim().parse::<u64>().unwrap() >= expected_s)
-    });
-}
-
-#[test]
 fn lifts_a_takedown_while_its_database_refuses_writes() {
     let cluster = Cluster::start(1, 3);
     let (upload, viewer) = publish_free_film(&cluster);

@@ -80,12 +80,15 @@ fn convert_denial(denial: &Denial) -> Option<TitleDenial> {
         Denial::Revoked | Denial::Expired { .. } => {
             "its owner has ended the storefront's delegation".into()
         }
-        Denial::NotFound | Denial::TakenDown | Denial::Suspended | Denial::InvalidTicket(_) => {
-            denial.to_string()
-        }
+        Denial::Deleted
+        | Denial::NotFound
+        | Denial::TakenDown
+        | Denial::Suspended
+        | Denial::InvalidTicket(_) => denial.to_string(),
         _ => return None,
     };
-    let is_final = !matches!(denial, Denial::TakenDown | Denial::Suspended);
+    // A catalog that only lacks the title, as after a restore, may get it again.
+    let is_final = matches!(denial, Denial::Deleted | Denial::Revoked | Denial::Expired { .. });
     Some(TitleDenial { reason, is_final, scopes: None })
 }
 
@@ -233,24 +236,30 @@ impl Storefront {
         question: (Instant, u64),
         is_resuming: bool,
     ) -> ApiResult<()> {
+        let (is_answered, instance) = (error.is_none(), self.instance);
         let first_failure = {
             let mut status = self.lock_status();
-            status.first_failure = error.as_ref().map(|_| status.first_failure.unwrap_or(question));
+            let first_failure = status.first_failure.or(error.as_ref().map(|_| question));
+            status.first_failure = first_failure.filter(|_| !is_answered);
             status.router_error = error;
-            status.first_failure
+            first_failure
         };
-        match first_failure {
-            Some((start, start_s)) if start.elapsed() >= MIN_OUTAGE_DURATION => {
-                self.start_outage(start_s).await?;
-            }
-            None if is_resuming => {
-                let end_outage = |store: &Store| store.end_outage().map(|()| store.now_s);
-                let end_s = self.database.transact(end_outage).await?;
-                let mut status = self.lock_status();
-                status.is_outage_ended = true;
-                status.failed_reads.restart_runs(end_s);
-            }
-            _ => {}
+        // The silence lasts until this answer, so it may become an outage only now.
+        let outage = first_failure.filter(|(start, _)| start.elapsed() >= MIN_OUTAGE_DURATION);
+        if let Some((_, start_s)) = outage.filter(|_| !is_resuming) {
+            self.start_outage(start_s).await?;
+        }
+        if is_answered && (is_resuming || outage.is_some()) {
+            let confirmed_s = self.lock_status().confirmed_s;
+            let end_outage = move |store: &Store| {
+                // An instance that reaches no router would otherwise start the outage again.
+                store.record_service(instance, confirmed_s)?;
+                store.end_outage().map(|()| store.now_s)
+            };
+            let end_s = self.database.transact(end_outage).await?;
+            let mut status = self.lock_status();
+            status.is_outage_ended = true;
+            status.failed_reads.restart_runs(end_s);
         }
         Ok(())
     }
@@ -258,15 +267,12 @@ impl Storefront {
     async fn start_outage(&self, start_s: u64) -> ApiResult<()> {
         // If the write fails, the heartbeat's age still shows the outage.
         self.lock_status().is_outage_ended = false;
-        let (file, instance) = (self.database.get_heartbeat_file(), self.instance);
+        let instance = self.instance;
         let record = self.database.transact(move |store| {
             // Rentals lose nothing while another instance serves them.
             let other_s = store.get_other_service_time(instance)?;
             if other_s > start_s && store.now_s < other_s + MIN_OUTAGE_DURATION.as_secs() {
                 return Ok(());
-            }
-            if let Err(error) = file.record_outage_time(store.now_s) {
-                tracing::debug!("{error:#}");
             }
             store.start_outage(start_s.max(other_s))
         });
@@ -481,7 +487,7 @@ impl Storefront {
             let key = (title_id, revision_id);
             let has_failed = matches!(answer, Ok(Answer::Undelivered(_)) | Err(_));
             if let Ok(answer) = answer {
-                self.record_answer(key, answer, question).await?;
+                self.record_answer(key, answer, question, previous_start).await?;
             }
             result = result.and(self.record_read(key, has_failed).await);
         }
@@ -517,11 +523,13 @@ impl Storefront {
         record.await.map(|()| self.lock_status().failed_reads.mark_outage_saved(key))
     }
 
+    /// `previous_start` is when this process last asked about the title.
     async fn record_answer(
         &self,
         key: (TitleId, RevisionId),
         answer: Answer,
         (question_time, question_s): (Instant, u64),
+        previous_start: Option<Instant>,
     ) -> ApiResult<()> {
         match answer {
             Answer::Current(TitleStatus { denial, revoked_rentals }) => {
@@ -538,6 +546,11 @@ impl Storefront {
                         .as_ref()
                         .map(|ids| store.merge_revocations(key.0, ids))
                         .transpose()?;
+                    if denial.is_some() {
+                        let elapsed_s =
+                            previous_start.map_or(0, |time| time.elapsed().as_secs() + 1);
+                        store.count_confirmed_time(key.1, elapsed_s)?;
+                    }
                     store.record_check(key.0, key.1, denial.as_ref(), question_s)
                 });
                 // On a full disk viewers still play, and the next check repeats the write.

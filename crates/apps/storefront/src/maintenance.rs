@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     clock::{ClockLag, ClockSample, get_unix_seconds},
-    cluster::{CHECK_VALIDITY, MAX_CONCURRENT_REQUEST_COUNT, MIN_OUTAGE_DURATION},
+    cluster::{MAX_CONCURRENT_REQUEST_COUNT, MIN_OUTAGE_DURATION},
     error::{ApiError, ApiResult},
     poster::PosterSize,
     state::Storefront,
@@ -175,20 +175,6 @@ async fn scale_posters(storefront: &Storefront) {
     }
 }
 
-/// Checks the titles whose paid rentals have ended after `start_s`, and returns the next start.
-/// A later denial then refunds none that played to its end.
-async fn check_ended_rentals(storefront: &Storefront, start_s: Option<u64>) -> ApiResult<u64> {
-    let list_titles = (storefront.database).transact(move |store| {
-        Ok((
-            store
-                .list_titles_with_ended_rentals(start_s.unwrap_or(store.now_s.saturating_sub(2)))?,
-            store.now_s,
-        ))
-    });
-    let (title_ids, end_s) = list_titles.await?;
-    check_titles(storefront, title_ids).await.map(|()| end_s)
-}
-
 /// Asks the routers again, however recent their previous answers are.
 async fn check_titles(
     storefront: &Storefront,
@@ -314,7 +300,7 @@ async fn repeat_reconciliation(storefront: &Storefront) {
 /// Never returns.
 pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
     let (start, database) = (Instant::now(), &storefront.database);
-    let (mut cursor, mut expiry_cursor_s, mut last_read) = (None, None, start);
+    let (mut cursor, mut last_read) = (None, start);
     let mut announced = BTreeMap::new();
     tokio::join!(
         repeat_job("announcement", JOB_INTERVAL, async || announce_showings(
@@ -339,10 +325,6 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
         repeat_job("audience", AUDIENCE_INTERVAL, async || storefront.save_audience_counts().await),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
-        repeat_job("expiry", JOB_INTERVAL, async || {
-            expiry_cursor_s = Some(check_ended_rentals(&storefront, expiry_cursor_s).await?);
-            Ok(())
-        }),
         repeat_job("failed reads", JOB_INTERVAL, async || repeat_failed_reads(&storefront).await),
         repeat_job("rented titles", JOB_INTERVAL, async || check_rented_titles(&storefront).await),
         repeat_job("pruning", PRUNE_INTERVAL, async || {
@@ -359,9 +341,13 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             database.transact(prune_rows).await
         }),
         repeat_job("availability", JOB_INTERVAL, async || {
-            cursor = database.transact(move |store| store.find_next_title(cursor)).await?;
+            let find_next = move |store: &Store| match store.find_next_title(cursor)? {
+                None => store.find_next_title(None),
+                next => Ok(next),
+            };
+            cursor = database.read_rows(find_next).await?;
             let Some(title_id) = cursor else { return Ok(()) };
-            storefront.check_title(title_id, CHECK_VALIDITY).await
+            storefront.check_title(title_id, JOB_INTERVAL).await
         }),
     );
 }

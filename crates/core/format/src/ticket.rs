@@ -194,6 +194,14 @@ impl Ticket {
         self.get_unverified_claims().root
     }
 
+    /// Returns the signer and the title of a valid delegation to `delegate`, expired or not.
+    pub fn find_delegated_title(&self, delegate: PublicKey) -> Option<(PublicKey, TitleId)> {
+        let signed = self.delegation.as_ref()?;
+        let delegation =
+            signed.verify().ok().filter(|delegation| delegation.delegate == delegate)?;
+        Some((signed.get_signer(), delegation.title_id))
+    }
+
     /// Detects altered claims. It does not show that the signer may issue them.
     pub fn check_signature(&self) -> Result<(), SignatureError> {
         self.verify_claims().map(drop)

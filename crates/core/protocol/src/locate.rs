@@ -388,4 +388,7 @@ pub enum Denial {
     /// Only in the answer to `GetTicketStatus`. Unlike `Revoked`, it ends with `member add`.
     #[error("the operator has suspended its owner's membership")]
     Suspended,
+    /// Only in the answer to `GetTicketStatus`. Unlike `NotFound`, it rests on a record of the deletion.
+    #[error("the title has been deleted")]
+    Deleted,
 }

@@ -121,7 +121,11 @@ async fn read_access(
 fn describe_start(store: &Store, rental: &Rental, mut entry: Value) -> Value {
     let start_s = Some(rental.starts_at).filter(|time_s| *time_s > store.now_s + 1);
     entry["starts_by"] = json!(start_s.filter(|_| rental.is_waiting));
-    entry["starts_at"] = json!(start_s.filter(|_| rental.showing_id.is_some()));
+    entry["starts_at"] =
+        json!(start_s.filter(|_| rental.showing_id.is_some() && !rental.is_waiting));
+    if rental.has_owed_time {
+        entry["owed_s"] = json!(rental.expires_at - rental.starts_at);
+    }
     entry
 }
 

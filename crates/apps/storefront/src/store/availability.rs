@@ -5,13 +5,15 @@
 //!
 //! If only a part of a revision is unreadable, it has no denial, and each scope that needs that part
 //! has a row in `scope_losses`. A rental's loss lasts while its revision or its scope has one.
+//!
+//! The end of a loss repays it in time. Only [`super::evidence`] makes a refund due.
 
 use std::collections::BTreeSet;
 
 use blindcast_format::TitleId;
 use blindcast_listing::Scope;
 
-use super::{transaction::Store, values::parse_column};
+use super::{evidence::HAS_COMPLETE_HISTORY_SQL, transaction::Store, values::parse_column};
 use crate::{error::ApiResult, revision::RevisionId};
 
 /// The reason for unreadable data.
@@ -24,9 +26,17 @@ pub(super) const LOSS_START_SQL: &str = "SELECT min(denied_at) FROM (
         WHERE (revision_id, scope) = (rentals.revision_id, rentals.scope)
 ) AS losses";
 
-/// Whether a row of `rentals` that expires during a loss is extended at the end of that loss, instead
-/// of refunded. All rentals of a pass expire together, so one short outage would refund every sale.
-pub(super) const IS_RESUMABLE_SQL: &str = "(rentals.pass_id IS NOT NULL)";
+/// Seconds for which a rental that has ended during a loss keeps the lost time for its viewer.
+pub(super) const OWED_TIME_VALIDITY_S: u64 = 30 * 24 * 3600;
+
+/// Whether a row of `rentals` is only the owed time of a rental that has played. It then is no
+/// reason for a refund, and keeps the owner from nothing.
+pub(super) const OWED_TIME_SQL: &str = "(rentals.is_resumed AND rentals.is_waiting)";
+
+/// Selects the rentals of the title `?1`, the revision `?2` and the scope `?3`. A scope of NULL
+/// selects all that have no loss of their own.
+const IS_AFFECTED_SQL: &str = "title_id = ?1 AND revision_id = ?2 AND coalesce(scope = ?3,
+    scope NOT IN (SELECT scope FROM scope_losses WHERE revision_id = ?2))";
 
 /// Why a title does not play, by an answer that is known to be current.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +54,9 @@ impl Store<'_> {
         let sql = "SELECT id FROM revisions WHERE title_id = ?1 AND NOT is_deleted AND (id = ?2
             OR EXISTS (SELECT 1 FROM rentals
                 WHERE title_id = ?1 AND revision_id = revisions.id AND NOT is_revoked
-                AND expires_at > iif(denial IS NULL, min(available_at, ?3), ?3))
+                AND (expires_at > ?3 OR NOT is_interrupted)
+                AND expires_at > min(min(coalesce(revisions.denied_at, ?3), available_at), min(?3, coalesce(
+                    (SELECT min(denied_at) FROM scope_losses WHERE revision_id = revisions.id), ?3))))
             OR EXISTS (SELECT 1 FROM orders WHERE title_id = ?1 AND revision_id = revisions.id AND paid_at IS NULL)
             OR is_unconfirmed AND EXISTS (SELECT 1 FROM orders WHERE title_id = ?1 AND revision_id = revisions.id
                 AND refund_reason IS NOT NULL AND refunded_at IS NULL))
@@ -108,7 +120,10 @@ impl Store<'_> {
         if self.get_denial(revision_id)?.as_deref() != reason {
             tracing::info!(title_id = %id, revision_id, denial = reason, "a title's availability changed");
             self.start_loss(revision_id)?;
-            self.set_denial(id, revision_id, reason)?;
+            self.store_denial(id, revision_id, reason)?;
+        }
+        if denial.is_some() || scopes.is_some() {
+            self.confirm_loss(id, revision_id, denial.is_some_and(|denial| denial.is_final))?;
         }
         match denial {
             Some(denial) => {
@@ -143,10 +158,10 @@ impl Store<'_> {
                 FROM revisions WHERE id = ?1 RETURNING denied_at";
             let parameters = (revision_id, &scope, self.now_s);
             let start_s = self.query_value(sql, parameters)?;
-            self.set_unavailability_refunds(id, revision_id, Some(&scope), start_s, true)?;
+            self.mark_lost_rentals(id, revision_id, Some(&scope), start_s)?;
         }
         // The revision's loss ends first, so that no time is compensated for both it and a scope.
-        self.set_denial(id, revision_id, None)?;
+        self.store_denial(id, revision_id, None)?;
         for scope in previous.difference(scopes).map(Scope::to_string) {
             self.compensate_rentals(id, revision_id, Some(&scope), self.now_s)?;
             let sql = "DELETE FROM scope_losses WHERE revision_id = ? AND scope = ?";
@@ -177,8 +192,20 @@ impl Store<'_> {
         self.execute(sql, (self.now_s, revision_id)).map(drop)
     }
 
-    /// Starts or ends a denial of `revision_id`.
+    /// Records what a publication has shown: that the routers have deleted `revision_id`, with
+    /// `denial` as the reason, or else that they deliver it.
     pub(crate) fn set_denial(
+        &self,
+        id: TitleId,
+        revision_id: RevisionId,
+        denial: Option<&str>,
+    ) -> ApiResult<()> {
+        self.store_denial(id, revision_id, denial)?;
+        denial.map_or(Ok(()), |_| self.confirm_loss(id, revision_id, true))
+    }
+
+    /// Starts or ends a denial of `revision_id`.
+    fn store_denial(
         &self,
         id: TitleId,
         revision_id: RevisionId,
@@ -190,7 +217,7 @@ impl Store<'_> {
         self.update_title_denial(id)?;
         let Some(denied_at) = self.get_loss_start(revision_id, None)? else { return Ok(()) };
         if denial.is_some() {
-            return self.set_unavailability_refunds(id, revision_id, None, denied_at, true);
+            return self.mark_lost_rentals(id, revision_id, None, denied_at);
         }
         self.end_loss(id, revision_id, self.now_s)
     }
@@ -201,7 +228,7 @@ impl Store<'_> {
             WHERE revision_id = ?1 AND denied_at > ?2 RETURNING scope";
         if let Some(start_s) = self.get_loss_start(revision_id, None)? {
             for scope in self.query_rows(sql, (revision_id, start_s), |row| row.get::<String>(0))? {
-                self.set_unavailability_refunds(id, revision_id, Some(&scope), start_s, true)?;
+                self.mark_lost_rentals(id, revision_id, Some(&scope), start_s)?;
             }
         }
         self.compensate_rentals(id, revision_id, None, end_s)?;
@@ -234,63 +261,69 @@ impl Store<'_> {
         end_s: u64,
     ) -> ApiResult<()> {
         let Some(denied_at) = self.get_loss_start(revision_id, scope)? else { return Ok(()) };
-        self.set_unavailability_refunds(id, revision_id, scope, denied_at, true)?;
-        // Running and resumable rentals get back the time lost instead of a refund. A rental and its
-        // extensions lose what the first of them that still runs has lost since its start.
-        let is_extended = format!(
-            "title_id = ?3 AND NOT is_revoked AND expires_at > ?7
-            AND (expires_at > ?1 OR {IS_RESUMABLE_SQL})"
+        let (title_id, start_s) = (id.to_string(), denied_at.min(end_s));
+        self.mark_lost_rentals(id, revision_id, scope, start_s)?;
+        let sql = "DELETE FROM confirmed_losses WHERE revision_id = ?1 AND coalesce(scope = ?2,
+            scope NOT IN (SELECT scope FROM scope_losses WHERE revision_id = ?1))";
+        self.execute(sql, (revision_id, scope))?;
+        // A rental that can continue needs no refund, unless that has been requested.
+        let sql = format!(
+            "SELECT id FROM rentals WHERE {IS_AFFECTED_SQL} AND is_interrupted AND NOT is_revoked
+            AND expires_at > iif(pass_id IS NULL, ?5 + 0, ?4 + 0)"
         );
-        let sql = format!("UPDATE rentals SET expires_at = expires_at + lost_s,
-                starts_at = starts_at + iif(starts_at > ?1, lost_s, 0),
-                extension_s = extension_s + lost_s, delay_s = delay_s + iif(starts_at > ?1, lost_s, 0),
-                loss_sequence = ?6
+        let parameters = (&title_id, revision_id, scope, start_s, end_s);
+        self.withdraw_refunds(&self.query_rows(&sql, parameters, |row| row.get(0))?)?;
+        // A rental and its extensions lose what the first of them has lost. If all have ended, they
+        // wait for their next link, which those of a pass cannot do.
+        let is_repaid =
+            "title_id = ?1 AND NOT is_revoked AND NOT is_interrupted AND expires_at > ?4";
+        let delay_s = "iif(wait_s > 0, max(lost_s, ?5 - starts_at) + wait_s, iif(starts_at > start_s, lost_s, 0))";
+        let sql = format!(
+            "UPDATE rentals SET expires_at = expires_at + lost_s + wait_s, starts_at = starts_at + {delay_s},
+                extension_s = extension_s + lost_s + wait_s, delay_s = delay_s + {delay_s},
+                is_waiting = is_waiting OR wait_s > 0, loss_sequence = ?7,
+                is_resumed = is_resumed OR wait_s > 0 AND (starts_at <= ?4 OR NOT {HAS_COMPLETE_HISTORY_SQL})
             FROM (
-                SELECT first_id, max(0, ?1 - max(?2, start_s)) AS lost_s FROM (
+                SELECT first_id, start_s, max(0, ?5 - max(?4, start_s)) AS lost_s,
+                    iif(expiry_s <= ?5 AND pass_count = 0, ?6 + 0, 0) AS wait_s
+                FROM (
                     SELECT coalesce(first_rental_id, id) AS first_id, min(starts_at) AS start_s,
-                        revision_id, scope
-                    FROM rentals WHERE {is_extended}
-                    GROUP BY 1, revision_id, scope
-                ) AS chains WHERE revision_id = ?4 AND coalesce(scope = ?5,
-                    scope NOT IN (SELECT scope FROM scope_losses WHERE revision_id = ?4))
-            ) AS losses WHERE {is_extended} AND coalesce(first_rental_id, id) = first_id");
-        let (sequence, min_expiry_s) = (self.advance_loss_sequence()?, denied_at.min(end_s));
-        self.execute(
-            &sql,
-            (end_s, denied_at, id.to_string(), revision_id, scope, sequence, min_expiry_s),
-        )?;
-        self.set_unavailability_refunds(id, revision_id, scope, end_s, false)
+                        max(expires_at) AS expiry_s, count(pass_id) AS pass_count
+                    FROM rentals WHERE {is_repaid} AND {IS_AFFECTED_SQL} GROUP BY 1
+                ) AS chains
+            ) AS losses WHERE {is_repaid} AND coalesce(first_rental_id, id) = first_id"
+        );
+        let (validity_s, sequence) = (OWED_TIME_VALIDITY_S, self.advance_loss_sequence()?);
+        self.execute(&sql, (&title_id, revision_id, scope, start_s, end_s, validity_s, sequence))
+            .map(drop)
     }
 
-    /// Marks the payments of a revision's rentals that end after `start_s` as due for a refund, and
-    /// their vouchers as returned, or unmarks them. A `scope` of `None` selects all scopes that
-    /// have no loss of their own.
-    pub(super) fn set_unavailability_refunds(
+    /// Has the next heartbeat copy the rentals whose loss since `start_s` has started or ended. A
+    /// restore can undo a revocation, so that includes revoked ones.
+    fn mark_lost_rentals(
         &self,
         title_id: TitleId,
         revision_id: RevisionId,
         scope: Option<&str>,
         start_s: u64,
-        is_due: bool,
     ) -> ApiResult<()> {
-        let is_affected =
-            "title_id = ?2 AND revision_id = ?3 AND expires_at > ?5 AND coalesce(scope = ?4,
-            scope NOT IN (SELECT scope FROM scope_losses WHERE revision_id = ?3))";
-        let title_id = title_id.to_string();
-        for update in [
-            "orders SET refund_reason = iif(?1, 'unavailable', NULL) WHERE rental_id",
-            "vouchers SET is_returned = ?1 WHERE rental_id",
-            "rentals SET is_interrupted = ?1 WHERE id",
-        ] {
-            let sql = format!(
-                "UPDATE {update} IN (SELECT id FROM rentals WHERE {is_affected} AND NOT is_revoked)"
-            );
-            self.execute(&sql, (is_due, &title_id, revision_id, scope, start_s))?;
-        }
-        // A restore can undo a revocation, so the heartbeat file needs revoked rentals too.
-        let sql = format!("UPDATE rentals SET loss_sequence = ?1 WHERE {is_affected}");
+        let sql = format!(
+            "UPDATE rentals SET loss_sequence = ?5 WHERE {IS_AFFECTED_SQL} AND expires_at > ?4"
+        );
         let sequence = self.advance_loss_sequence()?;
-        self.execute(&sql, (sequence, &title_id, revision_id, scope, start_s)).map(drop)
+        self.execute(&sql, (title_id.to_string(), revision_id, scope, start_s, sequence)).map(drop)
+    }
+
+    /// Keeps the title's owed time until `OWED_TIME_VALIDITY_S` after a showing that ends at `end_s`.
+    pub(super) fn postpone_owed_time(&self, title_id: TitleId, end_s: u64) -> ApiResult<()> {
+        let sql = format!(
+            "UPDATE rentals SET starts_at = ?3, delay_s = delay_s + ?3 - starts_at,
+                expires_at = expires_at + ?3 - starts_at, extension_s = extension_s + ?3 - starts_at,
+                loss_sequence = ?4
+            WHERE title_id = ?1 AND {OWED_TIME_SQL} AND expires_at > ?2 AND starts_at < ?3"
+        );
+        let (start_s, sequence) = (end_s + OWED_TIME_VALIDITY_S, self.advance_loss_sequence()?);
+        self.execute(&sql, (title_id.to_string(), self.now_s, start_s, sequence)).map(drop)
     }
 
     /// Records that no rental has been usable since `start_s`.
@@ -326,7 +359,7 @@ impl Store<'_> {
             WHERE id = ?1 AND NOT has_read_outage";
         match self.execute(sql, (revision_id, start_s))? {
             0 => Ok(()),
-            _ => self.set_unavailability_refunds(id, revision_id, None, start_s, true),
+            _ => self.mark_lost_rentals(id, revision_id, None, start_s),
         }
     }
 
@@ -363,12 +396,5 @@ impl Store<'_> {
         let sql = "SELECT title_id FROM rentals INDEXED BY rentals_by_expiry
             WHERE expires_at > ? AND NOT is_revoked GROUP BY 1 ORDER BY min(expires_at)";
         self.query_rows(sql, [self.now_s], |row| parse_column(row, "title_id"))
-    }
-
-    /// Returns the titles of which a rental by payment or voucher has ended after `start_s`.
-    pub(crate) fn list_titles_with_ended_rentals(&self, start_s: u64) -> ApiResult<Vec<TitleId>> {
-        let sql = "SELECT DISTINCT title_id FROM rentals INDEXED BY rentals_by_expiry
-            WHERE expires_at > ? AND expires_at <= ? AND source != 'free' AND NOT is_revoked";
-        self.query_rows(sql, (start_s, self.now_s), |row| parse_column(row, "title_id"))
     }
 }

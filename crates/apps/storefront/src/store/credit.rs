@@ -8,7 +8,14 @@ use std::collections::BTreeMap;
 
 use blindcast_listing::{Amount, Scope};
 
-use super::{orders::Order, titles::StoredTitle, transaction::Store, viewers::ViewerId};
+use super::{
+    availability::LOSS_START_SQL,
+    evidence::{RefundEvidence, RefundSubject},
+    orders::Order,
+    titles::StoredTitle,
+    transaction::Store,
+    viewers::ViewerId,
+};
 use crate::error::ApiResult;
 
 /// Seconds after its purchase for which a chapter counts.
@@ -155,15 +162,20 @@ impl Store<'_> {
         Ok(remainders.iter().sum::<u64>() >= film.chapter_credit.0)
     }
 
-    /// Ends each running rental whose credit the refunds of `chapter_order_id` have left uncovered, with
+    /// Ends each rental with time left whose credit the refunds of `chapter_order_id` have left uncovered, with
     /// its own payment due a refund.
     pub(super) fn end_uncovered_rentals(&self, chapter_order_id: &str) -> ApiResult<()> {
-        let sql = "SELECT orders.* FROM credits JOIN orders ON orders.id = film_order_id
+        let sql = &format!(
+            "SELECT orders.* FROM credits JOIN orders ON orders.id = film_order_id
             JOIN rentals ON rentals.id = rental_id
-            WHERE chapter_order_id = ? AND NOT is_revoked AND expires_at > ?";
+            WHERE chapter_order_id = ?1 AND NOT is_revoked AND expires_at > coalesce(({LOSS_START_SQL}), ?2)"
+        );
         for film in self.query_rows(sql, (chapter_order_id, self.now_s), Order::from_row)? {
             if let (Some(rental_id), false) = (film.rental_id, self.is_credit_covered(&film)?) {
-                self.set_interruption(rental_id, true)?;
+                self.decide_refund(
+                    RefundSubject::Rentals(&[rental_id]),
+                    RefundEvidence::RefundedCredit,
+                )?;
                 self.revoke_rental(film.offer.title_id, rental_id)?;
             }
         }

@@ -17,8 +17,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use blindcast_process::files::{read_json, write_json};
-
 use super::{
     compensation::{Compensation, RentalRecord},
     transaction::Store,
@@ -26,10 +24,6 @@ use super::{
 use crate::error::{ApiError, ApiResult};
 
 const FILE_NAME: &str = "heartbeat";
-
-/// Has the latest time at which the storefront ran in an outage. After a return to the earlier
-/// release, nothing else tells that time from that release's service.
-const OUTAGE_FILE_NAME: &str = "outage-time-v1.json";
 
 /// Divides the length of a sector, so that a record is written completely or not at all.
 const RECORD_LENGTH: u64 = 64;
@@ -79,33 +73,32 @@ impl Heartbeat {
 
 impl RentalRecord {
     fn read_from(file: &File, index: u64) -> Option<Self> {
-        let [state, tag, extension_s, delay_s, denied_at, restored_at, restored @ ..] =
-            read_record::<8>(file, index)?;
+        let [state, tag, extension_s, delay_s, denied_at] = read_record(file, index)?;
+        // Earlier releases set the bit 2 for a refund that had no evidence.
         Some(Self {
             tag,
             total: Compensation { extension_s, delay_s },
-            is_interrupted: state & 2 != 0,
+            is_interrupted: state & 16 != 0,
+            is_waiting: state & 32 != 0,
+            is_resumed: state & 64 != 0,
             denied_at: (state & 4 != 0).then_some(denied_at),
             is_revoked: state & 8 != 0,
-            restored_at,
-            restored: Compensation { extension_s: restored[0], delay_s: restored[1] },
         })
     }
 
     fn write_to(&self, file: &File, index: u64) -> io::Result<()> {
         let state = 1
-            | u64::from(self.is_interrupted) << 1
             | u64::from(self.denied_at.is_some()) << 2
-            | u64::from(self.is_revoked) << 3;
+            | u64::from(self.is_revoked) << 3
+            | u64::from(self.is_interrupted) << 4
+            | u64::from(self.is_waiting) << 5
+            | u64::from(self.is_resumed) << 6;
         let record = [
             state,
             self.tag,
             self.total.extension_s,
             self.total.delay_s,
             self.denied_at.unwrap_or(0),
-            self.restored_at,
-            self.restored.extension_s,
-            self.restored.delay_s,
         ];
         write_record(file, index, record)
     }
@@ -138,22 +131,6 @@ pub(crate) struct HeartbeatFile(PathBuf);
 impl HeartbeatFile {
     pub(super) fn in_directory(directory: &Path) -> Self {
         Self(directory.join(FILE_NAME))
-    }
-
-    pub(super) fn exists(&self) -> bool {
-        self.0.exists()
-    }
-
-    pub(crate) fn record_outage_time(&self, time_s: u64) -> anyhow::Result<()> {
-        // The outage counts from the last heartbeat, which must not be that of an earlier period.
-        if self.read_heartbeat().is_none() {
-            return Ok(());
-        }
-        write_json(&self.0.with_file_name(OUTAGE_FILE_NAME), &time_s)
-    }
-
-    pub(super) fn read_outage_time_s(&self) -> u64 {
-        read_json(&self.0.with_file_name(OUTAGE_FILE_NAME)).unwrap_or(0)
     }
 
     fn read_heartbeat(&self) -> Option<Heartbeat> {
@@ -196,16 +173,29 @@ impl HeartbeatFile {
         heartbeat.write_to(&file).and(result)
     }
 
-    /// Renames the file to `heartbeat.N`. Returns the paths of all such files, oldest first.
-    fn rotate_file(&self) -> io::Result<Vec<PathBuf>> {
-        let get_path = |number: u64| self.0.with_extension(number.to_string());
-        let mut numbers = Vec::<u64>::new();
+    /// Like `read_heartbeat`, but reads the previous file if a restore has just renamed that.
+    fn read_latest_heartbeat(&self) -> Option<Heartbeat> {
+        self.read_heartbeat().or_else(|| {
+            let number = self.list_rotated_numbers().ok()?.pop()?;
+            Self(self.0.with_extension(number.to_string())).read_heartbeat()
+        })
+    }
+
+    fn list_rotated_numbers(&self) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::new();
         for entry in fs::read_dir(self.0.with_file_name("."))? {
             let path = entry?.path();
             let extension = path.extension().filter(|_| path.file_stem() == self.0.file_name());
             numbers.extend(extension.and_then(|text| text.to_str()?.parse::<u64>().ok()));
         }
         numbers.sort();
+        Ok(numbers)
+    }
+
+    /// Renames the file to `heartbeat.N`. Returns the paths of all such files, oldest first.
+    fn rotate_file(&self) -> io::Result<Vec<PathBuf>> {
+        let get_path = |number: u64| self.0.with_extension(number.to_string());
+        let mut numbers = self.list_rotated_numbers()?;
         if self.0.try_exists()? {
             let number = numbers.last().map_or(1, |last| last + 1);
             fs::rename(&self.0, get_path(number))?;
@@ -265,7 +255,7 @@ impl Store<'_> {
 
     /// Returns whether `file` has changes that the database lacks, as a restored copy does.
     pub(super) fn is_behind_file(&self, file: &HeartbeatFile) -> ApiResult<bool> {
-        let Some(heartbeat) = file.read_heartbeat() else { return Ok(false) };
+        let Some(heartbeat) = file.read_latest_heartbeat() else { return Ok(false) };
         let stored = self.read_clock()?;
         if heartbeat.restoration_id == stored.restoration_id {
             return Ok(heartbeat.loss_sequence > stored.loss_sequence);

@@ -11,6 +11,7 @@ use blindcast_listing::{Amount, OfferId, Scope};
 use super::{
     admission::{Sale, Tender},
     credit::{Credit, format_due_refund_sql},
+    evidence::{RefundEvidence, RefundSubject},
     titles::StoredTitle,
     transaction::Store,
     values::parse_column,
@@ -227,9 +228,10 @@ impl Store<'_> {
     ) -> ApiResult<bool> {
         let Some(title) = self.find_title(terms.offer.title_id)? else { return Ok(false) };
         self.insert_order(terms, title.revision_id, payment)?;
-        let sql = "UPDATE orders SET paid_at = ?, payment_intent = ?, refund_reason = 'unavailable'
-            WHERE id = ?";
-        self.execute(sql, (self.now_s, payment_intent, &payment.order_id)).map(|_| true)
+        let sql = "UPDATE orders SET paid_at = ?, payment_intent = ? WHERE id = ?";
+        self.execute(sql, (self.now_s, payment_intent, &payment.order_id))?;
+        let evidence = RefundEvidence::Refusal("unavailable");
+        self.decide_refund(RefundSubject::Order(&payment.order_id), evidence).map(|()| true)
     }
 
     /// Stops the links of a refunded order, if the database lacks that order.
@@ -389,13 +391,15 @@ impl Store<'_> {
     /// Adds the rental of a paid order, or makes its payment due for a refund.
     pub(super) fn fulfill_order(&self, order: &Order, public_id: RentalId) -> ApiResult<()> {
         let (offer, result) = (&order.offer, self.add_order_rental(order, public_id)?);
-        let (rental_id, reason) = (result.ok(), result.err());
+        let (order_id, rental_id) = (&order.payment.order_id, result.ok());
+        if let Err(reason) = result {
+            self.decide_refund(RefundSubject::Order(order_id), RefundEvidence::Refusal(reason))?;
+        }
         if rental_id.is_some() && order.subtitle_sequence != self.get_subtitle_sequence()? {
             let sql = "UPDATE rentals SET subtitle_sequence = ? WHERE id = ?";
             self.execute(sql, (order.subtitle_sequence, rental_id))?;
         }
-        let sql = "UPDATE orders SET rental_id = ?, refund_reason = ? WHERE id = ?";
-        self.send_write(sql, (rental_id, reason, &order.payment.order_id))?;
+        self.send_write("UPDATE orders SET rental_id = ? WHERE id = ?", (rental_id, order_id))?;
         // A restore may have lost both the rental and its revocation.
         self.apply_revocation(offer.title_id, public_id)
     }
@@ -406,13 +410,13 @@ impl Store<'_> {
         Payment { order_id, amount, currency }: &Payment,
     ) -> ApiResult<()> {
         let sql = "INSERT INTO orders (id, viewer, title_id, scope, revision_id, amount, currency,
-                rental_period_s, created_at, paid_at, payment_intent, refund_reason,
-                intended_order_id, is_test)
+                rental_period_s, created_at, paid_at, payment_intent, intended_order_id, is_test)
             SELECT ?1, viewer, title_id, scope, revision_id, ?2, upper(?3),
-                0, ?4, ?4, payment_intent, 'wrong amount', id, is_test
+                0, ?4, ?4, payment_intent, id, is_test
             FROM orders WHERE id = ?5 AND ?2 > 0 ON CONFLICT DO NOTHING";
         let id = generate_order_id(self.get_order_title(order_id)?);
-        self.execute(sql, (id, amount.0, currency, self.now_s, order_id))?;
+        self.execute(sql, (&id, amount.0, currency, self.now_s, order_id))?;
+        self.decide_refund(RefundSubject::Order(&id), RefundEvidence::Refusal("wrong amount"))?;
         self.cancel_order(order_id)
     }
 
@@ -436,8 +440,7 @@ impl Store<'_> {
         );
         let parameters = (title_id.map(|id| id.to_string()), self.now_s);
         let mut orders = self.query_rows(&sql, parameters, Order::from_row)?;
-        // The provider limits a refund to what remains of its payment, but knows no shares.
-        for Order { payment, .. } in orders.iter_mut().filter(|order| order.parent_id.is_some()) {
+        for Order { payment, .. } in &mut orders {
             payment.amount.0 -= self.sum_refunds(&payment.order_id)?.0;
         }
         Ok(orders)

@@ -6,16 +6,13 @@
 use blindcast_listing::Amount;
 
 use super::{
-    availability::{IS_RESUMABLE_SQL, LOSS_START_SQL},
     credit::format_due_refund_sql,
+    evidence::{RefundEvidence, RefundSubject},
     orders::Order,
     shares::{PassRefund, get_paid_order_id},
     transaction::Store,
 };
 use crate::error::ApiResult;
-
-/// Seconds for which a running rental's refund waits for its title's return.
-pub(super) const MAX_REFUND_DELAY_S: u64 = 30 * 24 * 3600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Refund {
@@ -280,9 +277,14 @@ impl Store<'_> {
         for order in self.list_payment_rows(order_id)?.iter().take(1) {
             let is_failed =
                 self.replace_refunds(order, refunds.clone())? && order.paid_at.is_some();
-            let sql = "UPDATE orders SET has_unsettled_refunds = ?,
-                refund_reason = coalesce(refund_reason, iif(?, 'failed refund', NULL)) WHERE id = ?";
-            self.execute(sql, (has_unsettled_refunds, is_failed, &order.payment.order_id))?;
+            let (sql, id) = (
+                "UPDATE orders SET has_unsettled_refunds = ? WHERE id = ?",
+                &order.payment.order_id,
+            );
+            self.execute(sql, (has_unsettled_refunds, id))?;
+            if is_failed {
+                self.decide_refund(RefundSubject::Order(id), RefundEvidence::FailedRefund)?;
+            }
             if let Some(rental_id) = order.rental_id.filter(|_| is_failed) {
                 let public_id = self.revoke_rental(order.offer.title_id, rental_id)?;
                 self.queue_refund_marker(order.offer.title_id, public_id)?;
@@ -291,25 +293,17 @@ impl Store<'_> {
         Ok(())
     }
 
-    /// Returns whether Stripe is to return the order's payment now.
-    ///
-    /// A running rental is usable again if its title returns, so its refund waits for that. One that
-    /// has not started waits for the length of its period, as if it had started with the loss.
-    /// A resumable rental that has expired waits for the end of an outage, but not of a denial.
-    /// After a restore, the refund of any rental that is not revoked waits for the routers' answer.
+    /// Returns whether Stripe is to return the order's payment now. After a restore, the refund of a
+    /// rental that is not revoked waits for the routers' answer.
     pub(crate) fn is_refund_sendable(&self, order_id: &str) -> ApiResult<bool> {
         let is_due = format_due_refund_sql("?2");
         let sql = format!(
             "SELECT count(*) > 0 FROM orders JOIN revisions ON revisions.id = orders.revision_id
             LEFT JOIN rentals ON rentals.id = rental_id
             WHERE orders.id = ?1 AND {is_due}
-            AND (rental_id IS NULL OR is_revoked OR (is_deleted OR NOT is_unconfirmed) AND (expires_at <= ?2
-                    AND NOT ({IS_RESUMABLE_SQL} AND denial IS NULL AND revisions.denied_at IS NOT NULL)
-                OR is_denial_final OR max(({LOSS_START_SQL}), rentals.created_at)
-                    + iif(is_waiting AND expires_at - starts_at < ?3, expires_at - starts_at, ?3) <= ?2))"
+            AND (rental_id IS NULL OR is_revoked OR is_deleted OR NOT is_unconfirmed)"
         );
-        let parameters = (order_id, self.now_s, MAX_REFUND_DELAY_S);
-        self.query_value(&sql, parameters)
+        self.query_value(&sql, (order_id, self.now_s))
     }
 
     /// Returns the order ID and payment intent of each Stripe payment whose refund is to be sent or

@@ -5,7 +5,9 @@ use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::{OfferId, Scope};
 use serde::Serialize;
 
-use super::{transaction::Store, values::parse_column, viewers::ViewerId};
+use super::{
+    availability::OWED_TIME_SQL, transaction::Store, values::parse_column, viewers::ViewerId,
+};
 use crate::{error::ApiResult, revision::RevisionId};
 
 /// Rentals in one listing for an owner or a viewer.
@@ -24,6 +26,9 @@ pub(crate) struct Rental {
     pub(crate) expires_at: u64,
     /// Until `starts_at`, its first link starts it.
     pub(crate) is_waiting: bool,
+    /// See [`OWED_TIME_SQL`].
+    #[serde(skip)]
+    pub(crate) has_owed_time: bool,
     #[serde(skip)]
     pub(crate) showing_id: Option<u64>,
     /// The pass that includes it. It then plays only from `starts_at`.
@@ -67,6 +72,7 @@ impl Rental {
             starts_at: row.get("starts_at")?,
             expires_at: row.get("expires_at")?,
             is_waiting: row.get("is_waiting")?,
+            has_owed_time: row.get("is_resumed")? && row.get("is_waiting")?,
             showing_id: row.get("showing_id")?,
             pass_id: row.get("pass_id")?,
             has_receipt: row.get("has_receipt")?,
@@ -101,7 +107,7 @@ impl Rental {
 
 impl Store<'_> {
     /// Returns the viewer's rentals of one title or of all, newest first. Those of one title omit
-    /// the passes that have not opened, so that no rule can issue their link.
+    /// the passes that have not opened, and owed time during a showing, so that no rule can issue their link.
     pub(crate) fn list_viewer_rentals(
         &self,
         viewer: ViewerId,
@@ -113,6 +119,11 @@ impl Store<'_> {
         let parameters = (viewer.0, title_id.map(|id| id.to_string()), MAX_LISTED_RENTAL_COUNT);
         let mut rentals = self.query_rows(sql, parameters, Rental::from_row)?;
         rentals.retain(|rental| title_id.is_none() || rental.has_opened(self.now_s));
+        if let Some(id) = title_id.filter(|_| rentals.iter().any(|rental| rental.has_owed_time))
+            && self.find_showing(id)?.is_some()
+        {
+            rentals.retain(|rental| !rental.has_owed_time);
+        }
         Ok(rentals)
     }
 
@@ -123,8 +134,10 @@ impl Store<'_> {
 
     /// Counts the active rentals that a payment or a voucher started.
     pub(crate) fn count_paid_rentals(&self, title_id: TitleId) -> ApiResult<u64> {
-        let sql = "SELECT count(*) FROM rentals
-            WHERE title_id = ? AND source != 'free' AND NOT is_revoked AND expires_at > ?";
+        let sql = &format!(
+            "SELECT count(*) FROM rentals WHERE title_id = ? AND source != 'free'
+            AND NOT is_revoked AND expires_at > ? AND NOT {OWED_TIME_SQL}"
+        );
         self.query_value(sql, (title_id.to_string(), self.now_s))
     }
 
@@ -251,10 +264,13 @@ impl Store<'_> {
     pub(crate) fn start_rental(&self, public_id: RentalId, wait_s: u64) -> ApiResult<()> {
         // A clock that is behind must not start it before its purchase. Concurrent starts would
         // conflict on the last page of the index of `id`.
-        let sql = "UPDATE rentals SET starts_at = starts_at - min(?2, delay_s), expires_at = expires_at - min(?2, delay_s),
-                extension_s = extension_s - min(?2, delay_s), delay_s = delay_s - min(?2, delay_s),
+        let shift_s = "min(?2, min(delay_s, extension_s))";
+        let sql = &format!(
+            "UPDATE rentals SET starts_at = starts_at - {shift_s}, expires_at = expires_at - {shift_s},
+                extension_s = extension_s - {shift_s}, delay_s = delay_s - {shift_s},
                 is_waiting = FALSE, loss_sequence = ?3, start_sequence = ?3
-            WHERE public_id = ?1";
+            WHERE public_id = ?1"
+        );
         self.send_write(sql, (public_id.to_string(), wait_s, self.get_next_loss_sequence()?))
     }
 

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::{heartbeat::HeartbeatFile, transaction::Store, upgrade::Upgrade};
+use super::{heartbeat::HeartbeatFile, transaction::Store};
 use crate::{
     clock::{format_interval_start, get_unix_milliseconds},
     error::ApiResult,
@@ -45,31 +45,19 @@ impl Store<'_> {
         self.query_value(sql, ())
     }
 
-    /// Does nothing unless the database is a backup, a copy that is older than `file`, or that of
-    /// an `upgrade`, and is opened for the first time.
-    pub(super) fn complete_restoration(
-        &self,
-        file: &HeartbeatFile,
-        upgrade: Option<&Upgrade>,
-    ) -> ApiResult<()> {
-        let backup_at: Option<u64> = self.query_value("SELECT backup_at FROM clock", ())?;
-        let is_repeated = upgrade.is_some_and(|upgrade| upgrade.is_repeated || file.exists());
-        let is_live = upgrade.is_some_and(|upgrade| upgrade.is_after_rollback);
-        let mut start_s = match backup_at {
+    /// Does nothing unless the database is a backup or a copy that is older than `file`, and is
+    /// opened for the first time.
+    pub(super) fn complete_restoration(&self, file: &HeartbeatFile) -> ApiResult<()> {
+        let start_s = match self.query_value("SELECT backup_at FROM clock", ())? {
             Some(time_s) => time_s,
-            None if is_repeated || self.is_behind_file(file)? => self.get_latest_change_time()?,
+            None if self.is_behind_file(file)? => self.get_latest_change_time()?,
             None => return Ok(()),
         };
         self.mark_unconfirmed_showings(self.get_latest_change_time()?)?;
-        let common_s = self.restore_compensations(file, start_s, is_live)?;
+        self.restore_compensations(file, start_s)?;
         self.recover_moves()?;
         self.start_seat_recovery()?;
         self.execute("UPDATE revisions SET is_unconfirmed = TRUE", ())?;
-        if is_repeated && backup_at.is_none() {
-            // The earlier release may have made changes after those that were lost.
-            start_s = common_s;
-        }
-        // A return to the earlier release restores a backup too.
         tracing::warn!(
             start = format_interval_start(start_s),
             end = crate::clock::format_time(self.now_s),

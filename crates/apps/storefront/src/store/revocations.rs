@@ -8,7 +8,12 @@ use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::OfferId;
 
 use super::{
-    orders::Order, rentals::Rental, transaction::Store, values::parse_column, viewers::ViewerId,
+    evidence::{RefundEvidence, RefundSubject},
+    orders::Order,
+    rentals::Rental,
+    transaction::Store,
+    values::parse_column,
+    viewers::ViewerId,
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -252,8 +257,13 @@ impl Store<'_> {
         // A rental that is revoked without a marker has lost nothing since, whatever a restore assumed.
         let sql = "SELECT is_revoked FROM rentals WHERE id = ?";
         let is_revoked: bool = self.query_value(sql, [rental_id])?;
-        if is_refund_due || !is_revoked {
-            self.set_interruption(rental_id, is_refund_due)?;
+        if is_refund_due {
+            self.decide_refund(
+                RefundSubject::Rentals(&[rental_id]),
+                RefundEvidence::RecordedDecision,
+            )?;
+        } else if !is_revoked {
+            self.withdraw_refunds(&[rental_id])?;
         }
         self.revoke_rental(title_id, rental_id)?;
         if !is_replaced {

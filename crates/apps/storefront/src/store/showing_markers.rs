@@ -53,16 +53,6 @@ impl Store<'_> {
             .try_for_each(|showing| self.execute(sql, [showing.id]).map(drop))
     }
 
-    /// Cancels the refunds of tickets that seemed to have expired while the storefront was down.
-    /// During a loss, its end does that.
-    fn resume_moved_tickets(&self, title_id: TitleId) -> ApiResult<()> {
-        let revision_id = self.get_title(title_id)?.revision_id;
-        match self.get_loss_start(revision_id, None)? {
-            Some(_) => Ok(()),
-            None => self.set_unavailability_refunds(title_id, revision_id, None, self.now_s, false),
-        }
-    }
-
     /// Repeats the latest change among `ids` that each showing lacks. That includes showings which
     /// seem to have ended, because their film would otherwise be on sale.
     pub(super) fn apply_showing_markers(
@@ -81,7 +71,6 @@ impl Store<'_> {
                     let start_s = payload % (1 << START_BIT_COUNT);
                     if start_s != showing.starts_at {
                         self.move_showing(&showing, start_s)?;
-                        self.resume_moved_tickets(title_id)?;
                     }
                     let sql = "UPDATE showings SET move_count = ? WHERE id = ?";
                     self.execute(sql, (payload >> START_BIT_COUNT, showing.id))?;

@@ -2,11 +2,13 @@
 //!
 //! While a title has a showing that has not started, it has no other rentals, and no link is issued.
 
-use blindcast_format::TitleId;
+use blindcast_format::{RentalId, TitleId};
 use blindcast_keys::ReleaseKey;
 use blindcast_listing::{Offer, Scope, ShowingChange};
 
 use super::{
+    availability::OWED_TIME_SQL,
+    evidence::{RefundEvidence, RefundSubject},
     titles::StoredTitle,
     transaction::Store,
     values::{Row, parse_column},
@@ -190,8 +192,10 @@ impl Store<'_> {
     }
 
     fn add_showing(&self, title: &StoredTitle, start_s: u64, time_zone: &str) -> ApiResult<()> {
-        let sql = "SELECT count(*), max(expires_at) FROM rentals
-            WHERE title_id = ? AND NOT is_revoked AND expires_at > ?";
+        let sql = &format!(
+            "SELECT count(*), max(expires_at) FROM rentals
+            WHERE title_id = ? AND NOT is_revoked AND expires_at > ? AND NOT {OWED_TIME_SQL}"
+        );
         let read_row = |row: &Row| Ok((row.get::<u64>(0)?, row.get(1)?));
         if let (count, Some(end_s)) =
             self.query_row(sql, (title.id.to_string(), self.now_s), read_row)?
@@ -208,7 +212,8 @@ impl Store<'_> {
         // JavaScript's numbers have 53 bits.
         let (id, key) = (rand::random::<u64>() >> 11, rand::random::<[u8; 32]>());
         let duration_s = self.get_duration_s(title.revision_id)?;
-        self.execute(sql, (id, title.id.to_string(), start_s, duration_s, time_zone, key)).map(drop)
+        self.execute(sql, (id, title.id.to_string(), start_s, duration_s, time_zone, key))?;
+        self.postpone_owed_time(title.id, start_s + duration_s)
     }
 
     fn get_duration_s(&self, revision_id: RevisionId) -> ApiResult<u64> {
@@ -219,14 +224,17 @@ impl Store<'_> {
     pub(super) fn move_showing(&self, showing: &Showing, start_s: u64) -> ApiResult<()> {
         let sql = "UPDATE showings SET starts_at = ?, release_key = ?, move_count = move_count + 1 WHERE id = ?";
         self.execute(sql, (start_s, rand::random::<[u8; 32]>(), showing.id))?;
-        // No ticket starts before its purchase, which is `delay_s` before its present start.
+        // No ticket starts before its purchase, which is `delay_s` before its present start. One that
+        // seemed to have ended during the downtime before a restore waits for the showing again.
         let sql = "UPDATE rentals SET starts_at = starts_at + max(?1 - starts_at, -delay_s),
                 expires_at = expires_at + max(?1 - starts_at, -delay_s),
                 extension_s = extension_s + max(?1 - starts_at, -delay_s),
-                delay_s = delay_s + max(?1 - starts_at, -delay_s), loss_sequence = ?2
+                delay_s = delay_s + max(?1 - starts_at, -delay_s), loss_sequence = ?2,
+                is_waiting = FALSE
             WHERE title_id = ?3 AND showing_id = ?4 AND NOT is_revoked";
         let sequence = self.advance_loss_sequence()?;
-        self.execute(sql, (start_s, sequence, showing.title_id.to_string(), showing.id)).map(drop)
+        self.execute(sql, (start_s, sequence, showing.title_id.to_string(), showing.id))?;
+        self.postpone_owed_time(showing.title_id, start_s + showing.duration_s)
     }
 
     /// Returns the showing whose tickets all move to a revision that is published now. Nobody has
@@ -257,6 +265,7 @@ impl Store<'_> {
         let sql = "SELECT showings.*, (
                 SELECT min(starts_at) FROM rentals WHERE title_id = showings.title_id
                 AND showing_id = showings.id AND NOT is_revoked AND starts_at - delay_s < showings.starts_at
+                AND NOT is_waiting AND NOT is_resumed
             ) AS ticket_start FROM showings WHERE NOT is_canceled";
         let rows = self.query_rows(sql, (), |row| {
             Ok((Showing::from_row(row)?, row.get::<Option<u64>>("ticket_start")?))
@@ -281,22 +290,14 @@ impl Store<'_> {
     /// Ends the showing's tickets of one scope or of all, with their refunds due and their vouchers returned.
     pub(super) fn refund_tickets(&self, showing: &Showing, scope: Option<&Scope>) -> ApiResult<()> {
         let (title_id, scope) = (showing.title_id.to_string(), scope.map(Scope::to_string));
-        let is_ticket =
-            "title_id = ?1 AND showing_id = ?2 AND NOT is_revoked AND coalesce(scope = ?3, TRUE)";
-        for update in
-            ["orders SET refund_reason = 'unavailable'", "vouchers SET is_returned = TRUE"]
-        {
-            let sql = format!(
-                "UPDATE {update} WHERE rental_id IN (SELECT id FROM rentals WHERE {is_ticket})"
-            );
-            self.execute(&sql, (&title_id, showing.id, &scope))?;
-        }
-        let sql = format!(
-            "UPDATE rentals SET is_revoked = TRUE, is_interrupted = TRUE, loss_sequence = ?4
-            WHERE {is_ticket} RETURNING public_id"
-        );
-        let parameters = (&title_id, showing.id, &scope, self.advance_loss_sequence()?);
-        let ids = self.query_rows(&sql, parameters, |row| parse_column(row, "public_id"))?;
+        let sql = "UPDATE rentals SET is_revoked = TRUE
+            WHERE title_id = ?1 AND showing_id = ?2 AND NOT is_revoked AND coalesce(scope = ?3, TRUE)
+            RETURNING id, public_id";
+        let rows = self.query_rows(sql, (&title_id, showing.id, &scope), |row| {
+            Ok((row.get::<u64>("id")?, parse_column::<RentalId>(row, "public_id")?))
+        })?;
+        let (rental_ids, ids): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        self.decide_refund(RefundSubject::Rentals(&rental_ids), RefundEvidence::Cancellation)?;
         self.queue_refunded_rentals(showing.title_id, &ids)
     }
 }

@@ -18,7 +18,6 @@ use super::{
     heartbeat::HeartbeatFile,
     sqlite_readers::Readers,
     transaction::{Connection, Identity, RevisionCache, Store},
-    upgrade::Upgrade,
     values::{Arguments, Row, Value, parse_column},
 };
 use crate::{
@@ -185,9 +184,6 @@ impl OpenFile {
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let version = read_version(&transaction)?;
         ensure!(is_new || version > 0, "the file has no tables; restore a backup");
-        let mut upgrade = ((1..HEARTBEAT_VERSION).contains(&version))
-            .then(|| Upgrade::inspect_database(&transaction, path, journal_mode == "wal"))
-            .transpose()?;
         MIGRATIONS[version..].iter().try_for_each(|sql| transaction.execute_batch(sql))?;
         if version == 0 {
             transaction.execute("INSERT INTO identity VALUES (?)", [rand::random::<[u8; 32]>()])?;
@@ -206,14 +202,8 @@ impl OpenFile {
         if version < HEARTBEAT_VERSION {
             store.mark_migrated_backup(version > 0 && journal_mode != "wal")?;
         }
-        if let Some(upgrade) = &mut upgrade {
-            upgrade.update_record(&store)?;
-        }
-        store.complete_restoration(&heartbeat_file, upgrade.as_ref())?;
+        store.complete_restoration(&heartbeat_file)?;
         transaction.commit()?;
-        if let Some(Err(error)) = upgrade.map(|upgrade| upgrade.save_record()) {
-            tracing::warn!(%error, "cannot record the upgrade");
-        }
         connection.execute_batch("PRAGMA journal_mode = WAL")?;
         Ok(Self { connection, identity, file_id, is_exclusive })
     }

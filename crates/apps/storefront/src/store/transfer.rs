@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 38] = [
+pub(super) const TABLES: [(&str, &str); 39] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -28,6 +28,7 @@ pub(super) const TABLES: [(&str, &str); 38] = [
     ("scaled_posters", "title_id, size"),
     ("former_free_subtitles", "sequence"),
     ("scope_losses", ""),
+    ("confirmed_losses", ""),
     ("showings", "id"),
     ("rentals", "id"),
     ("vouchers", "code_hash"),

@@ -9,7 +9,7 @@ use blindcast_format::{RentalId, SigningKey, Ticket, TicketId, TitleId, Verified
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
 use blindcast_protocol::health::TitleState;
 use blindcast_protocol::owner::{Holders, NewPack, Request, RequestError, RequestResult, Response};
-use blindcast_protocol::{Message, mesh::MeshMessage};
+use blindcast_protocol::{Message, locate::Denial, mesh::MeshMessage};
 use blindcast_sim::{AccessLink, Control};
 
 use crate::{Cluster, Film, TIMEOUT, TITLE};
@@ -139,6 +139,25 @@ fn revoked_rentals_are_listed_and_stop_only_their_delegates_tickets_that_may_cov
         };
         assert_eq!(Vec::from_iter(revoked_rentals.iter().map(|id| id.0[0])), expected_rentals);
     }
+}
+
+#[test]
+fn ticket_status_tells_a_deleted_title_from_one_that_the_catalog_lacks() {
+    let mut cluster = Cluster::start(6);
+    let header = cluster.upload_film(&Film::default()).revision.get_header().clone();
+    let issuer = cluster.create_delegate(&header, 5);
+    let fetch_denial = |cluster: &mut Cluster| {
+        let ticket = sign_rental_link(&issuer, &[]).ticket.into();
+        match cluster.send_request(&issuer.signing_key, Request::GetTicketStatus { ticket }) {
+            Err(RequestError::Denied(denial)) => denial,
+            result => panic!("{result:?}"),
+        }
+    };
+    assert_eq!(fetch_denial(&mut Cluster::start(6)), Denial::NotFound);
+    let owner = cluster.owner.derive_signing_key();
+    let updated = cluster.world.get_catalog().get_title(TITLE).unwrap().updated;
+    cluster.send_request(&owner, Request::DeleteTitleVersion { title: TITLE, updated }).unwrap();
+    assert_eq!(fetch_denial(&mut cluster), Denial::Deleted);
 }
 
 #[test]

@@ -162,7 +162,7 @@ impl Postgres {
             session.run_batch("SET idle_in_transaction_session_timeout = '10min'")?;
             let now_ms = session.begin_transaction(Locking::Exclusive)?.now_ms;
             let store = Store::new(&session, &identity, &cache, now_ms);
-            store.complete_restoration(&self.heartbeat_file, None)?;
+            store.complete_restoration(&self.heartbeat_file)?;
             session.run_batch(&format!("COMMIT; {INSTANCE_SETTINGS}"))?;
         }
         Ok(Instance { session, identity })

@@ -1,4 +1,7 @@
-use super::{super::refunds::MAX_REFUND_DELAY_S, *};
+use super::{
+    super::{availability::OWED_TIME_VALIDITY_S, evidence::MAX_UNAVAILABILITY_S},
+    *,
+};
 
 impl Fixture {
     /// `is_final` is `None` if the title plays.
@@ -9,8 +12,10 @@ impl Fixture {
             scopes: None,
         });
         let record = |store: &Store| {
-            let mut ids = store.list_revisions_in_use(TITLE_ID)?.into_iter();
-            ids.try_for_each(|id| store.record_check(TITLE_ID, id, denial.as_ref(), now_s))
+            store.list_revisions_in_use(TITLE_ID)?.into_iter().try_for_each(|id| {
+                store.count_confirmed_time(id, now_s)?;
+                store.record_check(TITLE_ID, id, denial.as_ref(), now_s)
+            })
         };
         self.database.transact_at(now_s, record).unwrap();
     }
@@ -19,16 +24,28 @@ impl Fixture {
         let rentals = self.transact(|store| store.list_title_rentals(TITLE_ID));
         rentals.iter().rev().map(|rental| rental.expires_at).collect()
     }
+
+    /// Returns the seconds that wait for the next link of each rental that has ended during a loss.
+    pub(super) fn list_owed_times(&self) -> Vec<u64> {
+        let sql = "SELECT iif(is_waiting AND delay_s >= ?, expires_at - starts_at, 0) FROM rentals ORDER BY id";
+        self.transact(|store| store.query_rows(sql, [OWED_TIME_VALIDITY_S], |row| row.get(0)))
+    }
+
+    pub(super) fn assert_no_refund(&self) {
+        assert_eq!(self.list_refund_reasons(), [""; 0]);
+    }
 }
 
 #[test]
 fn denial_counts_from_the_last_successful_check() {
-    for (check_s, refund_count) in [(10, 1), (PERIOD_S + 1, 0)] {
+    for (check_s, owed_s) in [(10, PERIOD_S - 9), (PERIOD_S + 1, 0)] {
         let fixture = Fixture::new();
         fixture.pay_offer("film");
         fixture.record_check(check_s, None);
         fixture.record_check(5 * PERIOD_S, Some(false));
-        assert_eq!(fixture.list_refund_reasons().len(), refund_count);
+        fixture.record_check(6 * PERIOD_S, None);
+        assert_eq!(fixture.list_owed_times(), [owed_s]);
+        fixture.assert_no_refund();
     }
     let fixture = Fixture::new();
     fixture.pay_offer("film");
@@ -39,8 +56,8 @@ fn denial_counts_from_the_last_successful_check() {
 }
 
 #[test]
-fn outage_of_the_routers_extends_or_refunds_a_rental_sold_during_it() {
-    for (end_s, expiry_s, refund_count) in [(71, 171, 0), (200, 151, 1)] {
+fn outage_of_the_routers_repays_a_rental_sold_during_it() {
+    for (end_s, expiry_s) in [(71, 171), (200, 300 + OWED_TIME_VALIDITY_S)] {
         let fixture = Fixture::new();
         let payment = fixture.create_order("film").unwrap();
         fixture.transact(|store| store.start_outage(10));
@@ -49,7 +66,7 @@ fn outage_of_the_routers_extends_or_refunds_a_rental_sold_during_it() {
             fixture.database.transact_at(end_s, |store| store.end_outage()).unwrap();
         }
         assert_eq!(fixture.list_expiries(), [expiry_s]);
-        assert_eq!(fixture.list_refund_reasons().len(), refund_count);
+        fixture.assert_no_refund();
     }
 }
 
@@ -59,7 +76,7 @@ fn refunded_period_does_not_also_extend_its_voucher() {
     fixture.pay_offer("film");
     let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
     fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
-    fixture.record_check(1, Some(false));
+    fixture.record_check(1, Some(true));
     fixture.record_check(PERIOD_S + 10, None);
     assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
     assert_eq!(fixture.list_expiries(), [PERIOD_S + 1, 2 * PERIOD_S + 10]);
@@ -69,16 +86,17 @@ fn refunded_period_does_not_also_extend_its_voucher() {
 fn refund_of_a_long_rental_waits_only_for_a_title_that_may_return() {
     for (is_final, expected) in [(true, [1, 1]), (false, [0, 1])] {
         let fixture = Fixture::new();
-        let rental_period = Some(Duration::from_secs(10 * MAX_REFUND_DELAY_S));
+        let rental_period = Some(Duration::from_secs(10 * MAX_UNAVAILABILITY_S));
         fixture.change_listing(ListingChanges { rental_period, ..Default::default() }).unwrap();
         let order_id = fixture.pay_offer("film").order_id;
         fixture.transact(|store| store.set_provider_ids(&order_id, Some("cs"), Some("pi")));
         fixture.record_check(0, Some(is_final));
         let count_refunds = |now_s| {
+            fixture.record_check(now_s, Some(is_final));
             let list_refunds = |store: &Store| store.list_automatic_refunds(false);
             fixture.database.transact_at(now_s, list_refunds).unwrap().len()
         };
-        assert_eq!([1, MAX_REFUND_DELAY_S].map(count_refunds), expected);
+        assert_eq!([MAX_UNAVAILABILITY_S - 1, MAX_UNAVAILABILITY_S].map(count_refunds), expected);
     }
 }
 
@@ -100,21 +118,22 @@ fn revocation_waits_for_a_suspended_delegation_and_belongs_to_its_rental() {
 #[test]
 fn refund_of_an_unstarted_rental_waits_for_the_length_of_its_period() {
     let fixture = Fixture::new();
-    let start_within = Some(Duration::from_secs(MAX_REFUND_DELAY_S));
+    let start_within = Some(Duration::from_secs(MAX_UNAVAILABILITY_S));
     fixture.change_listing(ListingChanges { start_within, ..Default::default() }).unwrap();
     let payment = fixture.pay_offer("film");
     fixture.record_check(500, None);
     fixture.record_check(501, Some(false));
     let is_sendable = |now_s| {
+        fixture.record_check(now_s, Some(false));
         let read = |store: &Store| store.is_refund_sendable(&payment.order_id);
         fixture.database.transact_at(now_s, read).unwrap()
     };
-    assert_eq!([499 + PERIOD_S, 500 + PERIOD_S].map(is_sendable), [false, true]);
+    assert_eq!([500 + PERIOD_S, 501 + PERIOD_S].map(is_sendable), [false, true]);
 }
 
 #[test]
 fn refund_delay_starts_no_earlier_than_the_rental() {
-    let (fixture, now_s) = (Fixture::new(), 2 * MAX_REFUND_DELAY_S);
+    let (fixture, now_s) = (Fixture::new(), 2 * MAX_UNAVAILABILITY_S);
     let payment = fixture.create_order("film").unwrap();
     fixture.database.transact_at(now_s, |store| store.settle_order(&payment)).unwrap();
     fixture.record_check(now_s + 1, Some(false));
@@ -136,7 +155,7 @@ fn publication_resumes_only_the_rentals_that_leave_a_lost_revision() {
         let fixture = Fixture::new();
         fixture.pay_offer("film");
         fixture.record_check(10, None);
-        fixture.record_check(20, Some(false));
+        fixture.record_check(20, Some(true));
         publish_cut(&fixture, 40, cut);
         assert_eq!(fixture.list_refund_reasons().len(), refund_count);
         assert_eq!(fixture.list_expiries(), [PERIOD_S + 1 + lost_s]);
@@ -149,7 +168,7 @@ fn loss_of_a_revision_affects_only_its_own_rentals() {
         let fixture = Fixture::new();
         fixture.pay_offer("film");
         publish_cut(&fixture, 0, 1);
-        let denial = TitleDenial { reason: "lost".into(), is_final: false, scopes: None };
+        let denial = TitleDenial { reason: "lost".into(), is_final: true, scopes: None };
         fixture.transact(|store| store.record_check(TITLE_ID, lost_id, Some(&denial), 0));
         assert_eq!(fixture.transact(|store| store.list_revisions_in_use(TITLE_ID)), [1, 2]);
         let access = fixture.database.transact_at(0, |store| {
@@ -177,7 +196,7 @@ fn renter_of_a_lost_revision_can_rent_the_one_on_sale() {
     };
     publish_tracks(&["video", "audio:de"]);
     fixture.pay_offer("film");
-    fixture.record_check(0, Some(false));
+    fixture.record_check(0, Some(true));
     assert_eq!(get_revision_id(), Err(ApiError::Withdrawn("denied".into())));
     publish_tracks(&["video"]);
     assert_eq!(get_revision_id(), Ok(None));
@@ -199,7 +218,7 @@ fn rental_of_a_lost_revision_unlocks_nothing_in_another() {
         };
         publish_tracks(&["video", "audio:de"]);
         fixture.pay_offer("film");
-        fixture.record_check(0, Some(false));
+        fixture.record_check(0, Some(true));
         publish_tracks(&["video"]);
         match scope {
             "chapter:2" => fixture.claim_offer(0, VIEWER, scope, None).unwrap(),
@@ -278,7 +297,7 @@ fn downtime_before_a_restore_counts_from_the_latest_heartbeat_that_survives() {
         fixture.pay_offer("film");
         fixture.record_heartbeat(10, Ok(()));
         fixture.save_backup();
-        fixture.record_check(20, has_denial.then_some(false));
+        fixture.record_check(20, has_denial.then_some(true));
         fixture.record_heartbeat(40, Ok(()));
         if is_directory_lost {
             std::fs::remove_dir_all(fixture.directory.path().join("data")).unwrap();
@@ -322,8 +341,8 @@ fn repeated_restore_compensates_each_outage_since_the_backup_once() {
 }
 
 #[test]
-fn backup_from_an_outage_refunds_only_a_rental_that_ended_in_it() {
-    for (end_s, expiry_s, refund_count) in [(30, PERIOD_S + 21, 0), (150, PERIOD_S + 1, 1)] {
+fn backup_from_an_outage_repays_it_once() {
+    for (end_s, expiry_s) in [(30, PERIOD_S + 21), (150, 241 + OWED_TIME_VALIDITY_S)] {
         let fixture = Fixture::new();
         fixture.pay_offer("film");
         fixture.record_heartbeat(10, Ok(()));
@@ -334,12 +353,12 @@ fn backup_from_an_outage_refunds_only_a_rental_that_ended_in_it() {
         let fixture = fixture.restore_backup();
         fixture.resume_service(201);
         assert_eq!(fixture.list_expiries(), [expiry_s]);
-        assert_eq!(fixture.list_refund_reasons().len(), refund_count);
+        fixture.assert_no_refund();
     }
 }
 
 #[test]
-fn restore_after_many_outages_refunds_a_rental_that_ended_in_the_first() {
+fn restore_after_many_outages_keeps_the_owed_time_of_the_first() {
     let fixture = Fixture::new();
     fixture.pay_offer("film");
     fixture.record_heartbeat(10, Ok(()));
@@ -348,7 +367,9 @@ fn restore_after_many_outages_refunds_a_rental_that_ended_in_the_first() {
     (10..41).for_each(|index| fixture.run_outage(100 * index, 100 * index + 10));
     let fixture = fixture.restore_backup();
     fixture.resume_service(4011);
-    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    assert_eq!(fixture.list_owed_times(), [PERIOD_S - 19]);
+    assert!(fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].has_owed_time);
+    fixture.assert_no_refund();
 }
 
 #[test]
@@ -455,21 +476,16 @@ impl Fixture {
         std::fs::copy(self.get_path(name), self.get_path("backup")).unwrap();
         self.restore_backup()
     }
-
-    fn list_interruptions(&self) -> Vec<bool> {
-        let sql = "SELECT is_interrupted FROM rentals ORDER BY id";
-        self.transact(|store| store.query_rows(sql, (), |row| row.get(0)))
-    }
 }
 
 #[test]
 fn restore_of_a_newer_backup_counts_the_service_of_each_rental_since_an_older_one() {
     // The first rental is in both backups, and the second only in the newer one.
-    for (is_directory_lost, end_s, expiries, interruptions) in [
-        (false, 80, [101 + 15, 120 + 65], [false; 2]),
-        (true, 80, [101 + 20, 120 + 70], [false; 2]),
-        (false, 200, [101 + 15, 120], [false, true]),
-        (true, 200, [101 + 20, 120], [false, true]),
+    for (is_directory_lost, end_s, expiries) in [
+        (false, 80, [101 + 15, 120 + 65]),
+        (true, 80, [101 + 30, 120 + 70]),
+        (false, 200, [101 + 15, 120 + 185]),
+        (true, 200, [101 + 30, 120 + 190]),
     ] {
         let mut fixture = Fixture::new();
         fixture.pay_offer("film");
@@ -488,15 +504,13 @@ fn restore_of_a_newer_backup_counts_the_service_of_each_rental_since_an_older_on
             fixture.record_heartbeat(end_s + 10, Ok(()));
         }
         assert_eq!(fixture.list_expiries(), expiries, "{is_directory_lost}, {end_s}");
-        assert_eq!(fixture.list_interruptions(), interruptions);
         assert!(fixture.list_refund_reasons().is_empty());
     }
 }
 
-/// While the data directory survives, exactly the rentals that did not play for their period are
-/// interrupted. Its loss may only add compensation.
+/// While the data directory survives, each rental plays for exactly its period. Its loss may only add time.
 #[test]
-fn any_sequence_of_restores_gives_each_rental_its_period_or_a_refund() {
+fn any_sequence_of_restores_gives_each_rental_its_period() {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
     let seed_count = std::env::var("SEED_COUNT").map_or(10, |text| text.parse().unwrap());
     // In seed 146, a denial starts while the restored database lacks a running rental.
@@ -511,7 +525,10 @@ fn any_sequence_of_restores_gives_each_rental_its_period_or_a_refund() {
             let duration_s = if step == 24 { 100 * PERIOD_S } else { rng.random_range(1..20) };
             for rental in fixture.transact(|store| store.list_title_rentals(TITLE_ID)) {
                 *played_s.entry(rental.id).or_default() +=
-                    duration_s.min(rental.expires_at.saturating_sub(now_s));
+                    match rental.get_wait_s(std::slice::from_ref(&rental), now_s) {
+                        0 => duration_s.min(rental.expires_at.saturating_sub(now_s)),
+                        _ => 0,
+                    };
             }
             now_s += duration_s;
             fixture.record_check(now_s, None);
@@ -538,13 +555,15 @@ fn any_sequence_of_restores_gives_each_rental_its_period_or_a_refund() {
             fixture.record_check(now_s, None);
         }
         let rentals = fixture.transact(|store| store.list_title_rentals(TITLE_ID));
-        for (rental, is_interrupted) in rentals.iter().rev().zip(fixture.list_interruptions()) {
-            let played_s = played_s[&rental.id];
-            let is_correct = match is_interrupted {
-                true => !is_exact || played_s < PERIOD_S,
-                false => played_s == PERIOD_S || (!is_exact && played_s > PERIOD_S),
-            };
-            assert!(is_correct, "seed {seed}: {rental:?} played {played_s} s, {is_interrupted}");
+        for rental in rentals {
+            let owed_s = rental.expires_at.saturating_sub(if rental.is_waiting {
+                rental.starts_at
+            } else {
+                now_s
+            });
+            let total_s = played_s[&rental.id] + owed_s;
+            let is_correct = total_s == PERIOD_S || (!is_exact && total_s > PERIOD_S);
+            assert!(is_correct, "seed {seed}: {total_s} s for {rental:?}");
         }
     }
 }
@@ -620,7 +639,7 @@ fn lost_segment_blocks_and_compensates_only_the_rentals_that_need_it() {
         fixture.record_check(10, None);
         fixture.record_lost_segments(20, &[lost_segment]);
         assert_eq!(fixture.list_unlocked(20), unlocked);
-        assert_eq!(fixture.list_refund_reasons().len(), usize::from(lost_s[2] > 0));
+        fixture.assert_no_refund();
         let claim = |scope| fixture.claim_offer(20, OTHER_VIEWER, scope, None);
         let order = |store: &Store| store.create_order(OTHER_VIEWER, &parse_offer("subtitle:fr"));
         assert_eq!(
@@ -647,7 +666,7 @@ fn loss_of_a_scope_overlaps_outages_and_denials_without_counting_twice() {
     fixture.record_lost_segments(20, &[(0, 0)]);
     fixture.run_outage(30, 40);
     assert_eq!(fixture.list_expiries(), [PERIOD_S + 21, PERIOD_S + 1]);
-    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    fixture.assert_no_refund();
     fixture.transact(|store| store.start_outage(50));
     fixture.record_check(60, None);
     fixture.database.transact_at(60, |store| store.end_outage()).unwrap();

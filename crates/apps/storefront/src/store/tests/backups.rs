@@ -240,32 +240,16 @@ fn rental_of_an_earlier_release_has_no_device_limit() {
 }
 
 #[test]
-fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_a_lost_interval() {
-    for change in ["none", "outage", "rental", "refund"] {
-        let (fixture, start_s) = Fixture::create_served_upgrade();
-        let now_s = start_s + 1000;
-        let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].public_id;
-        let apply_change = |store: &Store| match change {
-            "outage" => store.start_outage(start_s + 10).and_then(|()| store.end_outage()),
-            "rental" => store
-                .add_rental(VIEWER, &parse_offer("film"), 1, "voucher", 1, RentalId([1; 16]))
-                .map(drop),
-            "refund" => store.refund_order("2"),
-            _ => Ok(()),
-        };
-        fixture.database.transact_at(start_s + 30, apply_change).unwrap();
-        fixture.record_heartbeat(start_s + 30, Ok(()));
-        let fixture = fixture.repeat_upgrade();
-        fixture.resume_service(now_s);
-        // 0.2.0 has ended the short rental without its extension.
-        let outage_count = u64::from(change == "outage");
-        assert_eq!(fixture.list_refund_reasons().len() as u64, outage_count, "{change}");
-        assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + 20 * outage_count, "{change}");
-        let intervals = fixture.transact(|store| store.list_lost_intervals());
-        assert_eq!(intervals.len(), 1, "{change}");
-        fixture.transact(|store| store.repeat_revocation(TITLE_ID, 2));
-        assert!(fixture.is_link_revoked(&[upgraded_id]), "{change}");
-    }
+fn second_upgrade_repays_the_earlier_releases_time_and_names_a_lost_interval() {
+    let (fixture, start_s) = Fixture::create_served_upgrade();
+    let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].public_id;
+    let fixture = fixture.repeat_upgrade();
+    fixture.resume_service(start_s + 1000);
+    fixture.assert_no_refund();
+    assert_eq!((fixture.list_owed_times()[0], fixture.list_expiries()[1]), (90, start_s + 10_990));
+    assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), 1);
+    fixture.transact(|store| store.repeat_revocation(TITLE_ID, 2));
+    assert!(fixture.is_link_revoked(&[upgraded_id]));
 }
 
 #[test]
@@ -287,58 +271,6 @@ fn second_upgrade_names_lost_changes_that_affect_no_rental_and_follow_the_last_h
 }
 
 #[test]
-fn second_upgrade_keeps_the_losses_that_the_earlier_release_recorded() {
-    for is_lifted in [false, true] {
-        let (fixture, start_s) = Fixture::create_served_upgrade();
-        let takedown = match is_lifted {
-            true => "UPDATE rentals SET expires_at = expires_at + 950 WHERE id = 2".into(),
-            false => format!("UPDATE titles SET denial = 'taken down', denied_at = {start_s} + 50"),
-        };
-        fixture.convert_copy_to_backup(&format!(
-            "PRAGMA journal_mode = WAL; {takedown};
-            UPDATE orders SET refund_reason = 'unavailable' WHERE rental_id = 1"
-        ));
-        let fixture = fixture.restore_backup();
-        let now_s = crate::clock::get_unix_seconds();
-        fixture
-            .database
-            .transact_at(now_s, |store| store.record_check(TITLE_ID, 1, None, now_s))
-            .unwrap();
-        assert_eq!(fixture.list_refund_reasons(), ["unavailable"], "{is_lifted}");
-        let lost_s = if is_lifted { 950 } else { now_s - (start_s + 50) };
-        assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + lost_s, "{is_lifted}");
-    }
-}
-
-#[test]
-fn loss_that_is_open_at_a_return_to_the_earlier_release_is_compensated_up_to_it() {
-    for is_outage in [true, false] {
-        let (fixture, start_s) = Fixture::create_served_upgrade();
-        if is_outage {
-            fixture.database.get_heartbeat_file().record_outage_time(start_s + 200).unwrap();
-        } else {
-            let deny_title = |store: &Store| store.set_denial(TITLE_ID, 1, Some("taken down"));
-            fixture.database.transact_at(start_s + 10, deny_title).unwrap();
-            fixture.record_heartbeat(start_s + 200, Ok(()));
-        }
-        let fixture = fixture.repeat_upgrade();
-        assert_eq!(fixture.list_refund_reasons(), ["unavailable"], "{is_outage}");
-        assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + 190, "{is_outage}");
-    }
-}
-
-#[test]
-fn every_return_to_the_earlier_release_counts_as_service() {
-    let (fixture, start_s) = Fixture::create_served_upgrade();
-    let fixture = fixture.repeat_upgrade();
-    // No router has started in this attempt.
-    fixture.database.get_heartbeat_file().record_outage_time(start_s + 1000).unwrap();
-    let fixture = fixture.restore_backup();
-    fixture.resume_service(start_s + 1000);
-    assert_eq!(fixture.list_refund_reasons(), [""; 0]);
-}
-
-#[test]
 fn file_copy_from_before_the_upgrade_is_compensated_like_a_backup() {
     let (mut fixture, start_s) = Fixture::create_served_upgrade();
     let now_s = start_s + 1000;
@@ -347,13 +279,13 @@ fn file_copy_from_before_the_upgrade_is_compensated_like_a_backup() {
         assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), 1);
     }
     fixture.resume_service(now_s);
-    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    assert_eq!((fixture.list_refund_reasons(), fixture.list_owed_times()[0]), (vec![], 90));
     assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + 990);
 }
 
 #[test]
 fn lost_interval_of_a_second_upgrade_without_rentals_has_an_unknown_start() {
-    let fixture = Fixture::upgrade_database(crate::clock::get_unix_seconds() - 10);
+    let (fixture, _) = Fixture::create_served_upgrade();
     let sql = "PRAGMA journal_mode = WAL; DELETE FROM orders; DELETE FROM rentals";
     fixture.convert_copy_to_backup(sql);
     let intervals = fixture.restore_backup().transact(|store| store.list_lost_intervals());
@@ -374,7 +306,8 @@ fn migration_repairs_orphaned_purchases_and_a_denial_without_a_start() {
         .execute_batch(&format!("INSERT INTO viewer_aliases VALUES (x'{alias}', x'{viewer}')"))
         .unwrap();
     let fixture = Fixture::open_directory(directory);
-    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    // That release has not recorded whether the denial is final.
+    fixture.assert_no_refund();
     let later_s = crate::clock::get_unix_seconds() + 50;
     fixture.database.transact_at(later_s, |store| store.set_denial(TITLE_ID, 1, None)).unwrap();
     let rentals = fixture.transact(|store| store.list_viewer_rentals(VIEWER, None));
@@ -395,7 +328,7 @@ fn repeated_revocation_after_a_restore_ends_no_other_rental() {
         }
         lost_ids.push(fixture.transact(|store| store.get_latest_rental_id()));
         fixture.record_heartbeat(1, Ok(()));
-        assert_eq!(fs::metadata(fixture.get_path("data/heartbeat")).unwrap().len(), 2 * 64);
+        assert_eq!(fs::metadata(fixture.get_path("data/heartbeat")).unwrap().len().div_ceil(64), 2);
         fs::remove_dir_all(fixture.get_path("data")).unwrap();
         fixture = fixture.restore_backup();
     }

@@ -1,4 +1,5 @@
-//! Random histories, in which each payment must end as a rental, a refund or a due refund.
+//! Random histories, in which each payment must end as a rental, a refund or a due refund, and no
+//! refund may become due without evidence.
 //!
 //! Even seeds have a provider that only sends events. Odd ones have Stripe, whose lists and times
 //! the storefront can read.
@@ -32,10 +33,20 @@ struct Entry {
     refunds: Vec<Refund>,
     /// Seconds in which the viewer could get a link that plays the rental.
     played_s: u64,
+    /// Its value when the routers last said that they deliver the rental.
+    checked_played_s: u64,
     /// The owner has revoked the rental.
     is_revoked: bool,
     /// A restore has lost the order, and the operator has returned the payment by hand.
     is_unknown: bool,
+    /// Its event has been delivered at least once.
+    is_settled: bool,
+    /// When the routers first refused the rental while it ran, unless they have delivered it since.
+    refused_at: Option<u64>,
+    /// Its rental had ended when the routers first reported the deletion of its revision.
+    has_ended_before_deletion: bool,
+    /// Something has happened that justifies a refund.
+    has_evidence: bool,
 }
 
 impl Entry {
@@ -110,6 +121,7 @@ struct History {
     events: Vec<(usize, bool)>,
     routers: Routers,
     is_outage_ended: bool,
+    restored_at: u64,
     /// The offers of each new revision.
     offers: &'static str,
     /// Separate from `rng`, so that co-producers alter no other step of a seed.
@@ -131,6 +143,7 @@ impl History {
             events: Vec::new(),
             routers: Routers::default(),
             is_outage_ended: false,
+            restored_at: 0,
             offers: "chapters=1",
             share_rng: StdRng::seed_from_u64(!seed),
             share_changes: Vec::new(),
@@ -140,12 +153,25 @@ impl History {
 
     /// Delivers all events, lets all rentals end, and compares the database with the ledger.
     fn finish_and_check(&mut self) {
-        self.events.iter().for_each(|event| self.deliver_event(*event));
+        self.events.clone().into_iter().for_each(|event| self.deliver_event(event));
         self.routers =
             Routers { deletion_count: self.routers.deletion_count, ..Routers::default() };
         self.check_routers();
         self.transact(|store| self.check_credits(store)).unwrap();
-        self.advance_clock(50 * PERIOD_S);
+        // A showing ends, and then every viewer returns.
+        self.advance_clock(25 * PERIOD_S);
+        self.transact(|store| {
+            let mut rentals = store.list_title_rentals(TITLE_ID)?;
+            rentals.retain(|rental| {
+                let revision = store.get_revision(rental.revision_id).unwrap();
+                rental.is_waiting && self.routers.find_denial(&revision).is_none()
+            });
+            rentals.iter().try_for_each(|rental| {
+                store.start_rental(rental.public_id, rental.get_wait_s(&rentals, self.now_s))
+            })
+        })
+        .unwrap();
+        self.advance_clock(25 * PERIOD_S);
         self.transact(|store| self.check_payments(store)).unwrap();
         self.transact(|store| self.check_statement(store)).unwrap();
     }
@@ -154,8 +180,86 @@ impl History {
         self.fixture.database.transact_at(self.now_s, operation)
     }
 
-    fn deliver_event(&self, event: (usize, bool)) {
+    fn deliver_event(&mut self, event: (usize, bool)) {
         self.deliver_event_to(&self.fixture.database, event);
+        self.record_settlements(&[event]);
+    }
+
+    /// Takes a first settlement that has started no rental for a refusal.
+    fn record_settlements(&mut self, events: &[(usize, bool)]) {
+        for &(index, _) in events.iter().filter(|(_, is_refund)| !is_refund) {
+            let rental = self.transact(|store| self.ledger[index].find_rental(store)).unwrap();
+            let entry = &mut self.ledger[index];
+            entry.has_evidence |= !entry.is_settled && rental.is_none();
+            entry.is_settled = true;
+        }
+    }
+
+    /// Records the evidence in the routers' answers and in the owner's and the provider's actions, and
+    /// checks that every due refund has some.
+    fn check_evidence(&mut self) {
+        let read_entry = |store: &Store, entry: &Entry| {
+            let has_refunded_credit = self.ledger.iter().any(|chapter| {
+                entry.terms.credit.order_ids.contains(&chapter.payment.order_id)
+                    && (!chapter.refunds.is_empty() || chapter.has_evidence)
+            });
+            let Some(rental) = entry.find_rental(store)? else {
+                return Ok((None, false, has_refunded_credit));
+            };
+            let is_canceled = match rental.showing_id {
+                Some(id) => store.find_showing_by_id(id)?.is_none(),
+                None => false,
+            };
+            let revision = store.get_revision(rental.revision_id)?;
+            let is_running = self.now_s < rental.expires_at && !rental.has_owed_time;
+            let refused_at = match self.routers.is_down {
+                true => entry.refused_at,
+                false if self.routers.delivers_scope(&revision, &rental.scope) => None,
+                false => entry.refused_at.or(is_running.then_some(self.now_s)),
+            };
+            let is_deleted =
+                self.routers.find_denial(&revision).is_some_and(|denial| denial.is_final);
+            let is_lost = refused_at.is_some_and(|time_s| {
+                is_deleted || time_s < rental.starts_at && self.now_s >= time_s + PERIOD_S
+            });
+            let is_lost = is_lost || is_deleted && entry.checked_played_s == 0;
+            let has_ended = is_deleted && !self.routers.is_down && refused_at.is_none();
+            Ok((refused_at, has_ended, has_refunded_credit || is_canceled || is_lost))
+        };
+        let states: Vec<_> = self
+            .transact(|store| self.ledger.iter().map(|entry| read_entry(store, entry)).collect())
+            .unwrap();
+        for (entry, (refused_at, has_ended, has_evidence)) in self.ledger.iter_mut().zip(states) {
+            entry.has_ended_before_deletion |= has_ended;
+            if !self.routers.is_down && refused_at.is_none() && !has_ended {
+                entry.checked_played_s = entry.played_s;
+            }
+            (entry.refused_at, entry.has_evidence) =
+                (refused_at, entry.has_evidence || has_evidence);
+        }
+        for order in self.transact(|store| store.list_due_refunds(None)).unwrap() {
+            let entry = self.ledger.iter().find(|entry| {
+                entry.payment.order_id == order.payment.order_id
+                    && entry.payment.amount != WRONG_AMOUNT
+            });
+            let is_justified = entry.is_none_or(|entry| {
+                entry.has_evidence || !entry.is_settled || order.rental_id.is_none()
+            });
+            let describe = |store: &Store| {
+                let sql = "SELECT refund_evidence FROM orders WHERE id = ?";
+                let name: String = store.query_value(sql, [&order.payment.order_id])?;
+                Ok((
+                    name,
+                    store.now_s,
+                    entry.map(|entry| (entry.played_s, entry.find_rental(store))),
+                ))
+            };
+            assert!(
+                is_justified,
+                "a refund is due without evidence: {:?}",
+                self.transact(describe)
+            );
+        }
     }
 
     fn deliver_event_to(&self, database: &Database, (index, is_refund): (usize, bool)) {
@@ -217,8 +321,13 @@ impl History {
             paid_at: self.now_s,
             refunds: Vec::new(),
             played_s: 0,
+            checked_played_s: 0,
             is_revoked: false,
             is_unknown: false,
+            is_settled: false,
+            refused_at: None,
+            has_ended_before_deletion: false,
+            has_evidence: false,
         });
     }
 
@@ -290,7 +399,10 @@ impl History {
         for chapter in self.ledger.iter().filter(|entry| entry.payment.amount != WRONG_AMOUNT) {
             let mut running_count = 0;
             for film in self.list_crediting_entries(chapter) {
-                if film.find_rental(store)?.is_some_and(|rental| rental.is_active(self.now_s)) {
+                let rental = film.find_rental(store)?.filter(|rental| rental.is_active(self.now_s));
+                // A chapter's refund after the end of the film's rental takes no owed time.
+                let sql = "SELECT count(*) > 0 FROM rentals WHERE id = ? AND NOT is_resumed";
+                if store.query_value(sql, [rental.map(|rental| rental.id)])? {
                     let key = (&film.payment.order_id, film.terms.credit.amount);
                     *remainders.entry(key).or_default() += chapter.get_remainder();
                     running_count += 1;
@@ -356,6 +468,7 @@ impl History {
             }
             for id in store.list_revisions_in_use(TITLE_ID)? {
                 let denial = self.routers.find_denial(&*store.get_revision(id)?);
+                store.count_confirmed_time(id, store.now_s)?;
                 store.record_check(TITLE_ID, id, denial.as_ref(), store.now_s)?;
             }
             store.end_outage()
@@ -365,6 +478,7 @@ impl History {
             self.fixture.record_heartbeat(self.now_s, Ok(()));
         }
         self.is_outage_ended = !self.routers.is_down;
+        self.check_evidence();
     }
 
     /// Returns the times of the entry's rental, if the viewer gets a link that plays it, now or when it starts.
@@ -497,6 +611,7 @@ impl History {
                 });
             }
         });
+        self.record_settlements(&events);
     }
 
     /// Like `run_step`, with showings, concurrent instances, and rentals that wait for their first link.
@@ -603,6 +718,11 @@ impl History {
 
     /// `saved_count` is the length of `ledger` at the backup.
     fn resume_after_restore(&mut self, saved_count: usize) {
+        self.ledger.iter_mut().for_each(|entry| entry.refused_at = None);
+        // A restore reads the real clock.
+        self.restored_at = self.now_s;
+        let sql = "UPDATE lost_intervals SET end_at = ?";
+        self.transact(|store| store.execute(sql, [self.restored_at])).unwrap();
         self.stop_storefront();
         self.transact(|store| store.add_revocations(TITLE_ID, &self.share_markers)).unwrap();
         assert_eq!(self.transact(|store| store.list_lost_intervals()).unwrap().len(), 1);
@@ -614,12 +734,24 @@ impl History {
         }
     }
 
+    /// Returns the lost time of a rental that had ended when its revision was deleted.
+    fn count_unusable_time(&self, store: &Store, entry: &Entry) -> ApiResult<u64> {
+        let Some(rental) = entry.find_rental(store)? else { return Ok(0) };
+        let is_deleted =
+            self.routers.find_denial(&*store.get_revision(rental.revision_id)?).is_some();
+        // Only a restore leaves it unknown that a rental has never played.
+        let may_have_played = entry.played_s > 0 || entry.paid_at <= self.restored_at;
+        let is_unusable = (is_deleted || rental.is_revoked) && entry.has_ended_before_deletion;
+        Ok(if is_unusable && may_have_played { PERIOD_S } else { 0 })
+    }
+
     fn check_payments(&self, store: &Store) -> ApiResult<()> {
         let due = store.list_due_refunds(None)?;
         for entry @ Entry { payment, played_s, .. } in &self.ledger {
             let is_due = due.iter().any(|order| {
                 let id = order.intended_order_id.as_ref().unwrap_or(&order.payment.order_id);
-                (id, order.payment.amount) == (&payment.order_id, payment.amount)
+                *id == payment.order_id
+                    && order.intended_order_id.is_some() == (payment.amount == WRONG_AMOUNT)
             });
             let is_refunded = entry.get_remainder() == 0;
             assert!(!(is_due && is_refunded), "{payment:?} is refunded and due");
@@ -639,14 +771,19 @@ impl History {
                 is_transferred |= is_kept;
                 assert!(!(is_kept && is_due), "{payment:?} is due although it has paid for a film");
                 assert!(
-                    !is_kept || film.played_s >= PERIOD_S || film.is_revoked,
+                    !is_kept
+                        || film.played_s + self.count_unusable_time(store, film)? >= PERIOD_S
+                        || film.is_revoked,
                     "{:?}",
                     film.payment
                 );
             }
             if !(is_due || is_refunded || is_transferred || entry.is_revoked || entry.is_unknown) {
                 let rental = entry.find_rental(store)?;
-                assert!(*played_s >= PERIOD_S, "{payment:?} played {played_s} s as {rental:?}");
+                assert!(
+                    *played_s + self.count_unusable_time(store, entry)? >= PERIOD_S,
+                    "{payment:?} played {played_s} s as {rental:?}"
+                );
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ mod credit;
 mod databases;
 mod devices;
 mod discovery;
+mod evidence;
 mod faults;
 mod migrations;
 mod outages;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Instant};
 
 use blindcast_listing::Scope;
 
-use super::*;
+use super::{super::availability::OWED_TIME_VALIDITY_S, *};
 use crate::{
     cluster::{Answer, select_random_chunk},
     revision::RevisionId,
@@ -71,7 +71,7 @@ fn each_failed_read_is_repeated_until_it_succeeds_and_at_once_until_it_is_an_out
 
 #[test]
 fn outage_of_reads_compensates_only_the_rentals_of_its_revision() {
-    for (end_s, lost_s, refund_count) in [(40, 30, 0), (2 * PERIOD_S, 0, 1)] {
+    for (end_s, lost_s) in [(40, 30), (2 * PERIOD_S, 190 + OWED_TIME_VALIDITY_S)] {
         let fixture = Fixture::new();
         fixture.pay_offer("film");
         fixture
@@ -91,7 +91,7 @@ fn outage_of_reads_compensates_only_the_rentals_of_its_revision() {
                 .unwrap();
         }
         assert_eq!(fixture.list_expiries(), [PERIOD_S + 1, PERIOD_S + 1 + lost_s]);
-        assert_eq!(fixture.list_refund_reasons().len(), refund_count);
+        fixture.assert_no_refund();
     }
 }
 
@@ -209,9 +209,10 @@ fn failed_reads_do_not_shorten_a_loss_that_the_leader_confirms_later() {
         .database
         .transact_at(PERIOD_S + 30, |store| store.end_read_outage(1, store.now_s))
         .unwrap();
-    assert_eq!(fixture.list_refund_reasons(), [""; 0]);
+    assert_eq!(fixture.list_owed_times(), [0]);
     fixture.record_check(PERIOD_S + 31, Some(false));
-    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    fixture.record_check(PERIOD_S + 32, None);
+    assert_ne!(fixture.list_owed_times(), [0]);
 }
 
 /// Returns the segments that checks read of a film with one segment in each of two chapters.

@@ -227,25 +227,23 @@ fn restore_during_an_outage_of_reads_refunds_no_pass_that_has_ended_in_it() {
     let fixture = fixture.restore_backup();
     fixture.resume_service(END_S + 20);
     assert_eq!(fixture.count_sendable_refunds(END_S + 20), 0);
-    assert_eq!(fixture.transact(|store| store.list_unconfirmed_titles()), [TITLE_ID].into());
     fixture.record_check(END_S + 30, None);
     assert_eq!(fixture.list_refund_reasons().len(), 0);
     assert_eq!(fixture.list_expiries(), [END_S + 40]);
 }
 
 #[test]
-fn refund_of_an_expired_share_waits_for_an_outage_of_reads_but_not_for_a_denial() {
+fn share_that_has_ended_before_a_confirmed_denial_is_extended_and_not_refunded() {
     let (fixture, now_s) = (create_sold_pass(), END_S + 1);
-    let is_sendable = |store: &Store| {
-        store.is_refund_sendable(&store.list_due_refunds(None)?[0].payment.order_id)
-    };
     let start_outage = |store: &Store| {
         store.start_read_outage(TITLE_ID, store.get_title(TITLE_ID)?.revision_id, END_S - 10)
     };
+    fixture.record_check(END_S - 10, None);
     fixture.database.transact_at(now_s, start_outage).unwrap();
-    assert_eq!(fixture.database.transact_at(now_s, is_sendable), Ok(false));
-    fixture.record_check(now_s, Some(false));
-    assert_eq!(fixture.database.transact_at(now_s, is_sendable), Ok(true));
+    fixture.record_check(now_s, Some(true));
+    fixture.assert_no_refund();
+    fixture.record_check(now_s + 9, None);
+    assert_eq!(fixture.list_expiries(), [END_S + 20]);
 }
 
 /// A pass's payment in the provider's ledger.

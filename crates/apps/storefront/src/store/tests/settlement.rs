@@ -20,7 +20,7 @@ fn denial_in_a_backup_refunds_a_rental_only_after_the_routers_have_confirmed_it(
 fn denial_in_a_backup_refuses_no_payment() {
     let fixture = Fixture::new();
     let payment = fixture.create_order("film").unwrap();
-    fixture.record_check(10, Some(false));
+    fixture.record_check(10, Some(true));
     fixture.save_backup();
     let fixture = fixture.restore_backup();
     let settle = || fixture.database.transact_at(20, |store| store.settle_payment(&payment, None));
@@ -50,10 +50,10 @@ fn due_refund_has_its_earlier_revision_checked_after_a_restore() {
     let (fixture, now_s) = (Fixture::new(), 2 * PERIOD_S);
     fixture.pay_offer("film");
     fixture.publish_revision(1, ["A", "B"], "subtitle:fr", change_offers("chapters=none")).unwrap();
-    fixture.record_check(10, Some(false));
+    fixture.record_check(10, Some(true));
     fixture.save_backup();
     let fixture = fixture.restore_backup();
     assert_eq!(fixture.count_sendable_refunds(now_s), 0);
-    fixture.record_check(now_s, Some(false));
+    fixture.record_check(now_s, Some(true));
     assert_eq!(fixture.count_sendable_refunds(now_s), 1);
 }

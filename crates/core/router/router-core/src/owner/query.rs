@@ -251,8 +251,15 @@ pub(super) fn get_ticket_status(context: &Context, key: PublicKey, ticket: &Tick
     let (ticket, time) = (ticket.clone(), context.wall_time);
     let is_view_complete = context.storage.is_view_complete(context.now);
     Ok(Action::Query(Box::new(move |catalog| {
+        let is_deleted = || {
+            let title = ticket.find_delegated_title(key);
+            title.is_some_and(|(owner, title_id)| catalog.is_deleted_for(owner, title_id))
+        };
         let (revision, ticket) =
             catalog.check_ticket(time, &ticket).map_err(|error| match error {
+                AccessError::NotFound { .. } if is_deleted() => {
+                    RequestError::Denied(Denial::Deleted)
+                }
                 AccessError::Unavailable => RequestError::Unavailable(error.to_string()),
                 AccessError::Suspended => RequestError::Denied(Denial::Suspended),
                 error => RequestError::Denied(error.into()),

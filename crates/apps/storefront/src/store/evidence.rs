@@ -1,0 +1,150 @@
+//! The one decision that a refund is due, and the evidence that it needs (journal/refund-evidence.md).
+//!
+//! A refund cannot be undone. A gap in the records, one machine's clock and a database that lacks
+//! something are no evidence, so they are repaid in time. See [`super::availability`].
+
+use blindcast_format::TitleId;
+
+use super::{
+    availability::{LOSS_START_SQL, OWED_TIME_SQL},
+    transaction::Store,
+};
+use crate::{error::ApiResult, revision::RevisionId};
+
+/// Seconds of confirmed unavailability after which any rental is refunded.
+pub(super) const MAX_UNAVAILABILITY_S: u64 = 30 * 24 * 3600;
+
+/// Whether no restore can have lost a link of a row of `rentals`.
+pub(super) const HAS_COMPLETE_HISTORY_SQL: &str =
+    "iif(is_waiting, rentals.created_at, rentals.starts_at)
+    > (SELECT coalesce(max(end_at), -1) FROM lost_intervals)";
+
+/// Rentals in one statement.
+const BATCH_LENGTH: usize = 256;
+
+#[derive(Clone, Copy)]
+pub(super) enum RefundEvidence {
+    /// The payment's first settlement has refused it, for this reason.
+    Refusal(&'static str),
+    /// The owner has canceled the showing, or removed from it what the ticket is for.
+    Cancellation,
+    /// The routers' leader has confirmed the title's deletion or the end of its delegation.
+    Deletion,
+    /// The leader has confirmed a loss of [`MAX_UNAVAILABILITY_S`], or of an unplayed rental's whole period.
+    Unavailability,
+    /// The provider has refunded chapters that the film's price has credited.
+    RefundedCredit,
+    /// The provider has reported the failure of a refund.
+    FailedRefund,
+    /// A marker or a heartbeat file shows a decision that a restore has lost.
+    RecordedDecision,
+}
+
+impl RefundEvidence {
+    /// Returns the values of `orders.refund_reason` and `orders.refund_evidence`.
+    fn get_names(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Refusal(reason) => (reason, "refusal"),
+            Self::Cancellation => ("unavailable", "cancellation"),
+            Self::Deletion => ("unavailable", "deletion"),
+            Self::Unavailability => ("unavailable", "unavailability"),
+            Self::RefundedCredit => ("unavailable", "refunded credit"),
+            Self::FailedRefund => ("failed refund", "failed refund"),
+            Self::RecordedDecision => ("unavailable", "recorded decision"),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum RefundSubject<'a> {
+    Order(&'a str),
+    /// Whatever has paid for each.
+    Rentals(&'a [u64]),
+}
+
+impl Store<'_> {
+    /// Makes payments due a refund, and returns vouchers. The first evidence for a payment stays.
+    pub(super) fn decide_refund(
+        &self,
+        subject: RefundSubject,
+        evidence: RefundEvidence,
+    ) -> ApiResult<()> {
+        let (reason, name) = evidence.get_names();
+        let update = format!(
+            "UPDATE orders SET refund_reason = '{reason}', refund_evidence = '{name}'
+            WHERE refund_reason IS NULL AND"
+        );
+        match subject {
+            RefundSubject::Order(id) => self.execute(&format!("{update} id = ?"), [id]).map(drop),
+            RefundSubject::Rentals(ids) => self.update_refund_rows(ids, &update, true),
+        }
+    }
+
+    /// Undoes the decision for rentals that are not revoked, so that no refund has been requested.
+    pub(super) fn withdraw_refunds(&self, rental_ids: &[u64]) -> ApiResult<()> {
+        let update = "UPDATE orders SET refund_reason = NULL, refund_evidence = NULL WHERE";
+        self.update_refund_rows(rental_ids, update, false)
+    }
+
+    /// `order_update` lacks only its last condition.
+    fn update_refund_rows(&self, ids: &[u64], order_update: &str, is_due: bool) -> ApiResult<()> {
+        ids.chunks(BATCH_LENGTH).try_for_each(|ids| {
+            let list = vec!["?"; ids.len()].join(", ");
+            self.advance_loss_sequence()?;
+            for sql in [
+                format!("{order_update} rental_id IN ({list})"),
+                format!("UPDATE vouchers SET is_returned = {is_due} WHERE rental_id IN ({list})"),
+                format!(
+                    "UPDATE rentals SET is_interrupted = {is_due},
+                    loss_sequence = (SELECT loss_sequence FROM clock) WHERE id IN ({list})"
+                ),
+            ] {
+                self.execute(&sql, ids.to_vec())?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Adds the time since the leader's previous answer to the revision's confirmed losses. That is
+    /// at most `elapsed_s`, which is monotonic, so neither a step of the clock nor downtime counts.
+    pub(crate) fn count_confirmed_time(&self, id: RevisionId, elapsed_s: u64) -> ApiResult<()> {
+        let sql = "UPDATE confirmed_losses SET confirmed_at = ?2, started_at = min(started_at, ?2),
+            duration_s = duration_s + max(0, min(?2 - confirmed_at, ?3)) WHERE revision_id = ?1";
+        self.execute(sql, (id, self.now_s, elapsed_s)).map(drop)
+    }
+
+    /// Must follow the record of a denial or of lost scopes that the leader has confirmed. Only the
+    /// rentals that ran at the first such answer, or that have never played, can be refunded.
+    pub(super) fn confirm_loss(
+        &self,
+        title_id: TitleId,
+        revision_id: RevisionId,
+        is_deleted: bool,
+    ) -> ApiResult<()> {
+        let title_id = title_id.to_string();
+        let sql = format!(
+            "INSERT INTO confirmed_losses SELECT DISTINCT revision_id, scope, ?3 + 0, ?3 + 0, 0 FROM rentals
+            WHERE title_id = ?1 AND revision_id = ?2 AND expires_at > min(?3, ({LOSS_START_SQL}))
+            AND (EXISTS (SELECT 1 FROM revisions WHERE id = ?2 AND denial IS NOT NULL)
+                OR scope IN (SELECT scope FROM scope_losses WHERE revision_id = ?2))
+            ON CONFLICT DO NOTHING"
+        );
+        self.execute(&sql, (&title_id, revision_id, self.now_s))?;
+        let is_unplayed = format!(
+            "(NOT is_resumed AND starts_at > ({LOSS_START_SQL}) AND {HAS_COMPLETE_HISTORY_SQL})"
+        );
+        let sql = format!(
+            "SELECT id FROM confirmed_losses JOIN rentals USING (revision_id, scope)
+            WHERE title_id = ?1 AND revision_id = ?2 AND (expires_at > started_at OR {is_unplayed})
+            AND NOT is_revoked AND NOT is_interrupted AND NOT {OWED_TIME_SQL}
+            AND (?3 OR duration_s - max(0, created_at - started_at) >= ?4
+                OR NOT is_resumed AND starts_at > started_at AND {HAS_COMPLETE_HISTORY_SQL}
+                    AND duration_s >= expires_at - iif(is_waiting, starts_at, started_at))"
+        );
+        let parameters = (&title_id, revision_id, is_deleted, MAX_UNAVAILABILITY_S);
+        let ids = self.query_rows(&sql, parameters, |row| row.get(0))?;
+        let evidence =
+            if is_deleted { RefundEvidence::Deletion } else { RefundEvidence::Unavailability };
+        self.decide_refund(RefundSubject::Rentals(&ids), evidence)
+    }
+}
