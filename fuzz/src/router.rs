@@ -38,13 +38,21 @@ pub(crate) static REVISION: LazyLock<Arc<Revision>> = LazyLock::new(|| create_re
 fn create_seeds() -> Vec<Vec<u8>> {
     let status = TabStatus {
         standby: None,
-        capacity: Capacity { free_bytes: 1 << 30, slot_count: 1, send_limit: 1, excess_bytes: 0 },
+        capacity: Capacity {
+            free_bytes: 1 << 30,
+            slot_count: 1,
+            send_limit: 1,
+            excess_bytes: 0,
+            max_copy_bytes: None,
+            allows_eviction: true,
+        },
         quota_bytes: 1 << 30,
         max_uplink_kbit_s: None,
         max_downlink_kbit_s: None,
         saturated_downlink_kbit_s: None,
         connectivity: Connectivity::Direct,
         is_serving: true,
+        is_store_failing: false,
     };
     let registration = Message::from(TabMessage::Register(Box::new(Registration {
         proofs: Vec::new(),
@@ -52,7 +60,6 @@ fn create_seeds() -> Vec<Vec<u8>> {
         status,
         uplink_kbit_s: Some(1000),
         archive_token: None,
-        is_store_redundant: false,
         inventory: [PackSerial(0)].into_iter().collect(),
     })));
     let ticket = Box::new(create_ticket(&OWNER, &REVISION, TicketId(1)));

@@ -153,7 +153,6 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
             .then(|| DAY * REQUEST_COUNT_PER_SAMPLE / arguments.scrub_requests_per_day);
         config.archive = Some(ArchiveConfig {
             token,
-            is_store_redundant: directory.is_none(),
             daily_refill_bytes: arguments.daily_refill_gb.map(|gb| (gb * 1e9) as u64),
         });
         let mut follower =

@@ -54,6 +54,10 @@ pub(crate) fn describe_fault(
         },
         (unreadable_count > 0)
             .then(|| format!("{unreadable_count} packs are unreadable: {read_error}")),
+        tab.is_store_failing().then(|| {
+            "many samples fail, so the archive replaces no replica until all packs are checked"
+                .to_owned()
+        }),
         match tab.get_statistics().state {
             TabState::Connecting => Some("no router has accepted a session".to_owned()),
             TabState::Unregistered => Some(

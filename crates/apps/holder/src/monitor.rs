@@ -56,6 +56,7 @@ pub(crate) async fn monitor_store(
                 timeout(STORE_TIMEOUT, store.restore_cluster_file()).await.ok();
             }
             tab.call(|tab, now| {
+                tab.set_store_read_only(store.is_read_only());
                 tab.set_store_status(now, status.map_err(|error| error.to_string()))
             });
         }

@@ -91,8 +91,6 @@ pub struct TabLimits {
 pub struct ArchiveConfig {
     /// Derived from the cluster secret.
     pub token: [u8; 32],
-    /// The store keeps several copies itself, as a bucket does.
-    pub is_store_redundant: bool,
     /// Bytes that repair may read in 24 hours. Reads by viewers are neither counted nor limited.
     pub daily_refill_bytes: Option<u64>,
 }

@@ -180,7 +180,7 @@ impl Tab {
             (&Stage::Writing { is_reconstructed }, Ok(())) => {
                 self.copies.remove(&serial);
                 self.inventory.insert(pack);
-                self.deletion_nonces.record_replica(now, serial);
+                self.deletion_nonces.invalidate_nonces(now, serial);
                 self.statistics.reconstructed_pack_count += u64::from(is_reconstructed);
                 self.statistics.copied_pack_count += u64::from(!is_reconstructed);
                 self.send_to_gateway(TabMessage::Stored { serial, capacity: self.get_capacity() });

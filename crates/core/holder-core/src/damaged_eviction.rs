@@ -140,7 +140,7 @@ impl Tab {
         self.inventory.contains(pack)
             && !self.inventory.is_intact(pack)
             && !self.copies.contains_key(&pack.serial)
-            && !self.store_health.is_suspended()
+            && self.store_health.accepts_writes()
             && self.is_serving()
     }
 

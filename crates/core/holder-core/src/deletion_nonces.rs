@@ -14,17 +14,17 @@ use crate::inventory::Fault;
 const NONCE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// No nonce is issued for this long after the store has failed to delete a replica, or none for that
-/// pack if it was unreadable. It also bounds the time in which the store must report the failure.
-const FAILURE_DELAY: Duration = Duration::from_secs(600);
+/// pack if it was unreadable. An order to delete is remembered for as long.
+pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(600);
 
 pub(crate) struct DeletionNonces {
     /// Added to the time, so that the nonce of an earlier process is invalid.
     offset: u64,
-    /// Packs that became intact within a nonce's lifetime, oldest first.
-    new_replicas: VecDeque<(Timestamp, PackSerial)>,
+    /// The packs whose nonces were invalidated within a nonce's lifetime, oldest first.
+    invalidations: VecDeque<(Timestamp, PackSerial)>,
     /// The replicas that were recently deleted on evidence of others, oldest first.
     deletions: VecDeque<(Timestamp, PackSerial, Option<Fault>)>,
-    suspended_until: Timestamp,
+    suspended_until: Option<Timestamp>,
     /// The same per unreadable replica. Routers order its deletion again as soon as they can, so one
     /// undeletable record would otherwise suspend the tab forever.
     suspended_packs: BTreeMap<PackSerial, Timestamp>,
@@ -34,16 +34,26 @@ impl DeletionNonces {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             offset: seed.reverse_bits(),
-            new_replicas: VecDeque::new(),
+            invalidations: VecDeque::new(),
             deletions: VecDeque::new(),
-            suspended_until: Timestamp::default(),
+            suspended_until: None,
             suspended_packs: BTreeMap::new(),
         }
     }
 
     pub(crate) fn is_suspended(&self, now: Timestamp, serial: PackSerial) -> bool {
-        now < self.suspended_until
+        self.suspended_until.is_some()
             || self.suspended_packs.get(&serial).is_some_and(|end| now < *end)
+    }
+
+    /// Returns the end of the suspension for all packs.
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.suspended_until
+    }
+
+    /// Returns whether that suspension has just ended.
+    pub(crate) fn expire_suspension(&mut self, now: Timestamp) -> bool {
+        self.suspended_until.take_if(|end| *end <= now).is_some()
     }
 
     pub(crate) fn record_deletion(
@@ -67,7 +77,7 @@ impl DeletionNonces {
         self.suspended_packs.retain(|_, end| now < *end);
         match fault {
             Some(_) => _ = self.suspended_packs.insert(serial, now + FAILURE_DELAY),
-            None => self.suspended_until = now + FAILURE_DELAY,
+            None => self.suspended_until = Some(now + FAILURE_DELAY),
         }
         Some(fault)
     }
@@ -76,10 +86,11 @@ impl DeletionNonces {
         DeletionNonce(now.0.wrapping_add(self.offset))
     }
 
-    /// Invalidates the earlier nonces for `serial`, which were meant for its unreadable record.
-    pub(crate) fn record_replica(&mut self, now: Timestamp, serial: PackSerial) {
-        while self.new_replicas.pop_front_if(|(time, _)| now - *time > NONCE_LIFETIME).is_some() {}
-        self.new_replicas.push_back((now, serial));
+    /// Invalidates the earlier nonces for `serial`: they were meant for its unreadable record, or
+    /// another replica's deletion now relies on this one.
+    pub(crate) fn invalidate_nonces(&mut self, now: Timestamp, serial: PackSerial) {
+        while self.invalidations.pop_front_if(|(time, _)| now - *time > NONCE_LIFETIME).is_some() {}
+        self.invalidations.push_back((now, serial));
     }
 
     pub(crate) fn is_valid(
@@ -91,7 +102,7 @@ impl DeletionNonces {
         let issued_at = Timestamp(nonce.0.wrapping_sub(self.offset));
         issued_at <= now
             && now - issued_at <= NONCE_LIFETIME
-            && self.new_replicas.iter().all(|(time, other)| *other != serial || *time < issued_at)
+            && self.invalidations.iter().all(|(time, other)| *other != serial || *time < issued_at)
     }
 }
 
@@ -106,7 +117,7 @@ mod tests {
         assert!(nonces.is_valid(later, serial, nonce));
         assert!(!nonces.is_valid(later + NONCE_LIFETIME, serial, nonce));
         assert!(!DeletionNonces::new(2).is_valid(later, serial, nonce));
-        nonces.record_replica(later, serial);
+        nonces.invalidate_nonces(later, serial);
         assert!(!nonces.is_valid(later, serial, nonce));
         assert!(nonces.is_valid(later, PackSerial(8), nonce));
     }

@@ -26,6 +26,8 @@ pub(crate) enum ReadPurpose {
     /// Precedes a receipt.
     Verification,
     Scrub,
+    /// Tests how far an archive's damage extends.
+    Survey,
     /// Tests whether an unavailable pack is readable again.
     Retry,
     /// Tests whether a damaged replica has a block that the others lack.

@@ -24,6 +24,7 @@ mod scrub;
 mod statistics;
 pub mod store;
 mod store_health;
+mod survey;
 mod tab;
 mod usage;
 

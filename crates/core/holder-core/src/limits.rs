@@ -20,6 +20,17 @@ const MAX_EXCLUSIVE_BURST_LENGTH: u32 = 256 << 10;
 /// A burst is sent only if the rest of the daily volume is at least this multiple of its length.
 const MIN_VOLUME_PER_BURST: u64 = 20;
 
+/// One part in this many of the daily volume is kept for sending. A tab that spent all of it on copies
+/// would pause, and none of its replicas would count.
+const SENDING_RESERVE_DIVISOR: u64 = 10;
+
+/// Bytes that a tab may have to transfer for each that it stores: it passes a new pack on to two
+/// tabs and an archive.
+const COPY_TRAFFIC_FACTOR: u64 = 4;
+
+/// The gateway learns the remaining volume again when it has fallen by one part in this many.
+const VOLUME_REPORT_DIVISOR: u64 = 16;
+
 #[derive(Default)]
 pub(crate) struct VolumeMeter {
     /// The totals of earlier processes, and the current period.
@@ -28,6 +39,8 @@ pub(crate) struct VolumeMeter {
     /// Wire bytes of this process.
     pub(crate) sent_bytes: u64,
     pub(crate) is_limit_reached: bool,
+    /// The result of `get_copy_volume` in the latest status.
+    pub(crate) reported_bytes: Option<u64>,
 }
 
 impl Tab {
@@ -63,10 +76,19 @@ impl Tab {
         self.limits.daily_volume_bytes.map_or(u64::MAX, subtract_used)
     }
 
+    /// Returns the pack bytes that the tab can still receive and pass on today, if it has a limit.
+    pub(crate) fn get_copy_volume(&self) -> Option<u64> {
+        let reserved_bytes = self.limits.daily_volume_bytes? / SENDING_RESERVE_DIVISOR;
+        Some(self.get_remaining_volume().saturating_sub(reserved_bytes) / COPY_TRAFFIC_FACTOR)
+    }
+
     pub(crate) fn check_volume(&mut self, now: Timestamp) {
         let total_bytes = self.get_usage().get_total_bytes();
+        let is_report_due = (self.volume.reported_bytes).zip(self.get_copy_volume()).is_some_and(
+            |(bytes, current_bytes)| current_bytes < bytes - bytes / VOLUME_REPORT_DIVISOR,
+        );
         let VolumeMeter { usage, wall_time, .. } = &mut self.volume;
-        if wall_time.is_some_and(|time| usage.update_period(time, total_bytes)) {
+        if wall_time.is_some_and(|time| usage.update_period(time, total_bytes)) || is_report_due {
             self.report_status();
         }
         let is_limit_reached = self.get_remaining_volume() == 0;

@@ -71,6 +71,7 @@ impl Tab {
         if self.inventory.record_fault(serial, fault) {
             self.send_to_gateway(TabMessage::Unreadable { serial, error: fault.error });
             self.retries.next_read.get_or_insert(now + RETRY_DELAY);
+            self.start_survey(now);
         }
     }
 
@@ -109,7 +110,7 @@ impl Tab {
         (retries.previous, retries.next_read, retries.is_reading) =
             (Some(serial), Some(now + delay), false);
         if is_ok && self.inventory.mark_available(serial, blocks) {
-            self.deletion_nonces.record_replica(now, serial);
+            self.deletion_nonces.invalidate_nonces(now, serial);
             self.send_to_gateway(TabMessage::Available { serial });
         } else if is_ok {
             // The next read continues with this pack.

@@ -116,10 +116,6 @@ impl Tab {
             status,
             uplink_kbit_s: self.statistics.uplink_kbit_s,
             archive_token: self.archive.as_ref().map(|archive| archive.token),
-            is_store_redundant: self
-                .archive
-                .as_ref()
-                .is_some_and(|archive| archive.is_store_redundant),
             proofs: inventory
                 .iter()
                 .map(|serial| self.proofs.by_serial.get(serial).copied())
@@ -149,6 +145,7 @@ impl Tab {
 
     pub(crate) fn report_status(&mut self) {
         let status = self.get_status();
+        self.volume.reported_bytes = status.capacity.max_copy_bytes;
         self.send_to_gateway(TabMessage::Status(status));
     }
 
@@ -160,6 +157,9 @@ impl Tab {
             slot_count: self.receive_limit.count,
             send_limit: self.send_limit.get_count(self.get_usable_uplink()),
             excess_bytes: self.inventory.get_stored_bytes().saturating_sub(self.limits.quota_bytes),
+            max_copy_bytes: self.get_copy_volume(),
+            allows_eviction: self.store_health.accepts_writes()
+                && self.deletion_nonces.poll_timeout().is_none(),
         }
     }
 
@@ -188,6 +188,7 @@ impl Tab {
                 Some(false) => Connectivity::RelayOnly,
             },
             is_serving: self.is_serving(),
+            is_store_failing: self.is_store_failing(),
         }
     }
 }

@@ -29,6 +29,7 @@ pub(crate) struct StoreHealth {
     unavailable_cause: Option<String>,
     /// Pack bytes that fit on the volume, including the stored ones, if that is known.
     capacity_bytes: Option<u64>,
+    is_read_only: bool,
     write_failure: Option<WriteFailure>,
     overflow: Option<Overflow>,
 }
@@ -58,7 +59,11 @@ impl StoreHealth {
         self.write_failure.as_ref().map(|failure| failure.deadline)
     }
 
-    pub(crate) fn is_suspended(&self) -> bool {
+    pub(crate) fn accepts_writes(&self) -> bool {
+        !self.is_read_only && !self.is_suspended()
+    }
+
+    fn is_suspended(&self) -> bool {
         self.write_failure.as_ref().is_some_and(|failure| failure.is_suspended)
     }
 }
@@ -80,6 +85,13 @@ impl Tab {
         if was_serving != self.is_serving() {
             self.apply_serving_state(now);
         } else if offered_bytes != self.get_offered_bytes() {
+            self.report_status();
+        }
+    }
+
+    /// Reports whether the store's volume is read-only, so that no eviction can make space on it.
+    pub fn set_store_read_only(&mut self, is_read_only: bool) {
+        if std::mem::replace(&mut self.store_health.is_read_only, is_read_only) != is_read_only {
             self.report_status();
         }
     }
@@ -140,7 +152,7 @@ impl Tab {
             .flatten()
             .fold(self.limits.quota_bytes, u64::min))
         .saturating_sub(stored_bytes)
-        .min(self.get_remaining_volume())
+        .min(self.get_copy_volume().unwrap_or(u64::MAX))
     }
 
     /// Call it before the written pack is added to the inventory.

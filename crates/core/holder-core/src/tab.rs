@@ -32,6 +32,7 @@ use crate::{
     scrub::Scrub,
     store::decode_proofs,
     store_health::StoreHealth,
+    survey::Survey,
 };
 
 /// Maximum data channels of an archive, which serves every viewer whose pack is on no tab.
@@ -52,6 +53,7 @@ pub struct Tab {
     pub(crate) verifications: Verifications,
     pub(crate) evictions: Evictions,
     scrub: Scrub,
+    pub(crate) survey: Option<Survey>,
     pub(crate) decoding: Option<Decoding>,
     pub(crate) receive_limit: ReceiveLimit,
     pub(crate) send_limit: SendLimit,
@@ -99,6 +101,7 @@ impl Tab {
             cluster: config.cluster,
             is_cluster_lost: config.is_cluster_lost && inventory.get_pack_count() > 0,
             scrub: Scrub::new(now, &inventory, config.seed, config.scrub_sample_interval),
+            survey: None,
             inventory,
             proofs: Proofs {
                 by_serial: decode_proofs(&config.proofs).unwrap_or_default(),
@@ -213,6 +216,9 @@ impl Tab {
             ReadPurpose::Verification => {
                 self.continue_verification(now, blocks.end, slice.is_some());
             }
+            ReadPurpose::Survey => {
+                self.complete_survey_read(now, slice.is_some(), error.is_some());
+            }
             ReadPurpose::Scrub => {
                 self.events.extend(self.scrub.complete_read(now, &self.inventory, slice.is_some()));
             }
@@ -282,22 +288,25 @@ impl Tab {
         is_admitted
     }
 
-    /// Reports that the store could not carry out a `DeletePack`. A replica that gave way to others
-    /// returns to the inventory, because the evidence expires. A discard is repeated later.
+    /// Reports that the store could not carry out a `DeletePack`. Only a discard is repeated later.
+    /// Any other replica returns to the inventory, because the evidence for its deletion expires.
     pub fn fail_deletion(&mut self, now: Timestamp, pack: PackRef) {
         let serial = pack.serial;
-        if let Some(fault) = self.deletion_nonces.record_failure(now, serial)
-            && self.inventory.get(serial).is_none()
-        {
-            self.inventory.insert(pack);
-            match fault {
-                Some(fault) => self.record_fault(now, serial, fault),
-                None => self.send_to_gateway(TabMessage::DeletionRefused { serial }),
-            }
-            self.report_status();
-        } else if self.inventory.get(serial).is_none() {
-            self.failed_deletions.add_pack(now, pack);
+        let eviction = self.deletion_nonces.record_failure(now, serial);
+        if self.inventory.get(serial).is_some() {
+            return;
         }
+        if eviction.is_none() && self.failed_deletions.take_discard(now, serial) {
+            return self.failed_deletions.add_pack(now, pack);
+        }
+        self.inventory.insert(pack);
+        match eviction {
+            Some(None) => self.send_to_gateway(TabMessage::DeletionRefused { serial }),
+            Some(Some(fault)) => self.record_fault(now, serial, fault),
+            // The order is forgotten, and with it whether the replica was intact.
+            None => self.report_fault(now, serial, ReadError::Unavailable),
+        }
+        self.report_status();
     }
 
     pub(crate) fn delete_redundant_replica(&mut self, now: Timestamp, serial: PackSerial) {
@@ -307,7 +316,7 @@ impl Tab {
         self.delete_pack(serial);
     }
 
-    pub(crate) fn delete_pack(&mut self, serial: PackSerial) {
+    fn delete_pack(&mut self, serial: PackSerial) {
         self.events.extend(self.inventory.remove(serial).map(|pack| TabEvent::DeletePack { pack }));
         self.send_to_gateway(TabMessage::Dropped { serial, capacity: self.get_capacity() });
     }
@@ -401,7 +410,7 @@ impl Tab {
             }
             GatewayMessage::IssueDeletionNonce { serial, is_eviction, .. }
                 if self.deletion_nonces.is_suspended(now, serial)
-                    || (is_eviction && self.store_health.is_suspended()) => {}
+                    || (is_eviction && !self.store_health.accepts_writes()) => {}
             GatewayMessage::IssueDeletionNonce { request, .. } => {
                 self.send_to_gateway(TabMessage::DeletionNonce {
                     request,
@@ -421,7 +430,13 @@ impl Tab {
             }
             GatewayMessage::EvictDamaged(order) => self.handle_eviction_order(now, *order),
             GatewayMessage::PacksIdentified { .. } => {}
-            GatewayMessage::Discard { serial } => self.delete_pack(serial),
+            GatewayMessage::KeepReplica { serial } => {
+                self.deletion_nonces.invalidate_nonces(now, serial);
+            }
+            GatewayMessage::Discard { serial } => {
+                self.failed_deletions.record_discard(now, serial);
+                self.delete_pack(serial);
+            }
         }
     }
 }
@@ -438,7 +453,7 @@ impl Node for Tab {
     fn handle_timeout(&mut self, now: Timestamp) {
         self.endpoint.handle_timeout(now);
         self.check_orders(now);
-        if self.send_limit.renew_budget(now) {
+        if self.send_limit.renew_budget(now) | self.deletion_nonces.expire_suspension(now) {
             self.report_status();
         }
         self.retry_registration(now);
@@ -450,6 +465,7 @@ impl Node for Tab {
         self.check_volume(now);
         if self.is_serving() {
             self.events.extend(self.scrub.handle_timeout(now, &self.inventory));
+            self.continue_survey(now);
         }
         self.process_events(now);
     }
@@ -480,6 +496,8 @@ impl Node for Tab {
             self.send_limit.poll_timeout(),
             self.retries.poll_timeout(),
             self.failed_deletions.retry_at,
+            self.deletion_nonces.poll_timeout(),
+            self.survey.as_ref().and_then(Survey::poll_timeout).filter(|_| self.is_serving()),
             self.proofs.write_at,
             self.scrub.poll_timeout().filter(|_| self.is_serving()),
         ];

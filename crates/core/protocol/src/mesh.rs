@@ -192,8 +192,14 @@ pub struct TabRecord {
     pub is_direct: bool,
     pub nat: NatProfile,
     pub is_archive: bool,
-    /// See `Registration::is_store_redundant`.
+    /// The operator has declared that the archive's store survives the loss of any one disk.
     pub is_store_redundant: bool,
+    /// See `TabStatus::is_store_failing`.
+    pub is_store_failing: bool,
+    /// The tab needs the rest of its daily volume for the packs that no other holder can send.
+    pub is_volume_low: bool,
+    /// The longest pack that the tab could take after evictions. 0 if they would free nothing.
+    pub max_refill_length: u32,
     /// False while the tab is silent or paused.
     pub is_responsive: bool,
     /// False while the tab is on probation or `is_unverified`.
@@ -234,11 +240,33 @@ pub struct GatewayLoad {
     /// Counted tabs with `TabRecord::has_returned`.
     pub returned_tab_count: u32,
     pub median_quota_bytes: u64,
-    /// The largest quotas of single tabs, and the most free bytes, each in descending order.
+    /// The largest quotas of single tabs, in descending order.
     pub largest_quotas: [u64; REPLICA_COUNT],
-    pub largest_free_spaces: [u64; REPLICA_COUNT],
+    /// The sum of the tabs' `TabSpace::evictable_bytes`.
+    pub evictable_bytes: u64,
+    /// The tabs with the most free bytes, and those with the most evictable ones.
+    pub emptiest_tabs: [Option<TabSpace>; REPLICA_COUNT],
+    pub most_evictable_tabs: [Option<TabSpace>; REPLICA_COUNT],
     pub direct: Space,
     pub relay_only: Space,
+}
+
+impl GatewayLoad {
+    /// Returns `emptiest_tabs` and `most_evictable_tabs`, each tab once.
+    pub fn list_largest_spaces(&self) -> impl Iterator<Item = TabSpace> + Clone {
+        let others =
+            self.most_evictable_tabs.iter().filter(|tab| !self.emptiest_tabs.contains(tab));
+        self.emptiest_tabs.iter().chain(others).flatten().copied()
+    }
+}
+
+/// What an upload can use of one tab.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TabSpace {
+    pub tab: PeerId,
+    pub free_bytes: u64,
+    /// What the eviction of all replicas that give way to an upload would add to `free_bytes`.
+    pub evictable_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

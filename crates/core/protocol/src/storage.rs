@@ -167,6 +167,10 @@ pub enum GatewayMessage {
         serial: PackSerial,
         nonce: DeletionNonce,
     },
+    /// Invalidates the nonces for the replica, because another's deletion may rely on it.
+    KeepReplica {
+        serial: PackSerial,
+    },
     /// Deletes a pack whose deletion the catalog has logged.
     Discard {
         serial: PackSerial,
@@ -221,8 +225,6 @@ pub struct Registration {
     pub uplink_kbit_s: Option<u32>,
     /// Proves that the operator runs this node as an archive.
     pub archive_token: Option<[u8; 32]>,
-    /// The store keeps several copies itself, as a bucket does.
-    pub is_store_redundant: bool,
     pub inventory: Vec<PackSerial>,
     /// In the order of `inventory`. It may be shorter.
     pub proofs: Vec<Option<PlacementProof>>,
@@ -247,6 +249,8 @@ pub struct TabStatus {
     pub connectivity: Connectivity,
     /// False while the tab is paused or past its volume limit. It then keeps its packs, uncounted.
     pub is_serving: bool,
+    /// So many samples of an archive's store fail that its unread packs cannot be relied on.
+    pub is_store_failing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -259,6 +263,18 @@ pub struct Capacity {
     pub send_limit: u8,
     /// Stored bytes beyond the quota.
     pub excess_bytes: u64,
+    /// Pack bytes that its daily limit still lets the tab accept, if it has one. It bounds `free_bytes`.
+    pub max_copy_bytes: Option<u64>,
+    /// False while the store refuses writes or deletions.
+    pub allows_eviction: bool,
+}
+
+impl Capacity {
+    /// Returns the bytes by which evictions could raise `free_bytes`, at most.
+    pub fn get_reclaimable_bytes(&self) -> u64 {
+        let max_bytes = self.max_copy_bytes.unwrap_or(u64::MAX);
+        if self.allows_eviction { max_bytes.saturating_sub(self.free_bytes) } else { 0 }
+    }
 }
 
 /// Whether data channels to other tabs open.

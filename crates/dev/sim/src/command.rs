@@ -69,6 +69,10 @@ pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
             )?;
         }
         Command::Sweep { print: Some(seed), .. } => {
+            ensure!(
+                FaultProfile::from_seed(seed.into()).has_scenario(),
+                "seed {seed} has no scenario file; replay it with --first-seed {seed} --count 1"
+            );
             print_line(toml::to_string(&generate_scenario(seed.into()))?.trim_end())?
         }
         Command::Sweep { first_seed, count, profile, print: None } => {

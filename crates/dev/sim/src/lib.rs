@@ -15,6 +15,7 @@ mod network;
 mod scenario;
 mod signal;
 mod sweep;
+mod synthetic_upload;
 mod workers;
 mod world;
 
@@ -32,4 +33,5 @@ pub use signal::{Control, START_TIME};
 pub use sweep::{
     FaultProfile, SweepFailure, SweepReport, generate_scenario, list_problems, run_sweep,
 };
+pub use synthetic_upload::SYNTHETIC_PACK_LENGTH;
 pub use world::{NodeHandle, World};

@@ -229,6 +229,11 @@ impl World {
         self.inspect(host, |tab: &mut TabApplication| tab.prove_initial_packs(key));
     }
 
+    /// Makes a node that has not started read one block per `interval` in place of its scrub, as in a bucket.
+    pub fn sample_store(&mut self, host: ActorId, interval: Duration) {
+        self.inspect(host, |tab: &mut TabApplication| tab.scrub_sample_interval = Some(interval));
+    }
+
     /// Starts `count` empty honest tabs, numbered in the history by their hosts.
     pub fn start_tabs(
         &mut self,

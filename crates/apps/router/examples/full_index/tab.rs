@@ -104,6 +104,8 @@ impl LoadTab {
             slot_count: SLOT_COUNT,
             send_limit: SLOT_COUNT,
             excess_bytes: 0,
+            max_copy_bytes: None,
+            allows_eviction: true,
         }
     }
 
@@ -117,6 +119,7 @@ impl LoadTab {
             saturated_downlink_kbit_s: None,
             connectivity: Connectivity::Direct,
             is_serving: true,
+            is_store_failing: false,
         }
     }
 
@@ -129,7 +132,6 @@ impl LoadTab {
             status: self.get_status(),
             uplink_kbit_s: self.uplink_kbit_s,
             archive_token: self.archive_token,
-            is_store_redundant: false,
             inventory,
             proofs: Vec::new(),
         })));

@@ -6,13 +6,14 @@
 //! deleted, whatever the coordinators believe. The tab issues a nonce before the challenges and
 //! honors it only briefly, so a paused coordinator cannot act on old evidence.
 //!
-//! The second of an unarchived pack's three replicas may be deleted in place of the third, after both
-//! others pass. Such a pack's witnesses refuse their own deletion, so two of these cannot both succeed.
+//! A tab invalidates its own nonces for a pack before it is challenged as a witness. Of concurrent
+//! deletions that succeed, the witnesses of the one with the latest nonce therefore all remain. That
+//! lets the second of an unarchived pack's replicas be deleted too, after the first and the third pass.
 //!
 //! An archived pack may go below two replicas once an archive passes too. Its last replica needs
-//! whole-pack receipts from two archives or a bucket, and the replicas of a deleted title need one
-//! from any enrolled archive. Both also need a read barrier after the nonces, because an outdated
-//! catalog may lack an undeletion or the retirement of an archive.
+//! whole-pack receipts from all enrolled archives, and the replicas of a deleted title need one from
+//! any. Both also need a read barrier after the nonces, because an outdated catalog may lack an
+//! undeletion or the retirement of an archive.
 //!
 //! An unsaved pack may lose every replica, and its last one after the same barrier. Damaged replicas
 //! cannot pass a challenge, so a tab that evicts one collects the evidence itself.
@@ -26,7 +27,7 @@ use blindcast_protocol::{
     mesh::{DeletionCondition, Evidence, EvidenceKind, Exclusion, GatewayRequest, Risk, TabRecord},
     storage::{DeletionNonce, REPLICA_COUNT},
 };
-use blindcast_router_directory::{Directory, PackEntry, PackState, SCAN_INTERVAL, Scope};
+use blindcast_router_directory::{Directory, PackState, SCAN_INTERVAL, Scope};
 use blindcast_router_membership::RouterConfig;
 use rand::{RngExt, seq::IndexedRandom};
 use rustc_hash::FxHashMap;
@@ -65,6 +66,8 @@ struct Target {
 pub struct Plan {
     pub serial: PackSerial,
     pub targets: Vec<TabRecord>,
+    /// The holders of an unarchived pack that would normally give way before the target.
+    pub skipped_holders: Vec<TabRecord>,
     /// Tabs that must pass a challenge.
     tabs: Vec<PeerAddress>,
     /// Archives that must pass a challenge, and sign a receipt if no tab keeps the pack.
@@ -113,11 +116,12 @@ impl Deletion {
         let (serial, archives) = (self.pack.serial, &self.plan.archives);
         let is_status_expected = match (scope.catalog.get_pack(serial), self.cause) {
             (status, _) if self.plan.is_unsaved => {
-                matches!(status, PackStatus::Live(live) if !live.is_saved)
-                    && scope.is_catalog_current()
+                matches!(status, PackStatus::Live(live) if !live.is_saved) && scope.allows_erasure()
             }
             (PackStatus::Retained(_), Cause::Retention) => {
-                scope.catalog.get_retention_hold(serial) != Some(RetentionHold::AwaitsCollection)
+                scope.allows_erasure()
+                    && scope.catalog.get_retention_hold(serial)
+                        != Some(RetentionHold::AwaitsCollection)
                     && !(archives.is_empty() && scope.is_retention_required(serial))
             }
             (PackStatus::Live(_) | PackStatus::Retained(_), cause) => cause != Cause::Retention,
@@ -137,7 +141,7 @@ pub struct Deletions {
     pending: FxHashMap<DeletionKey, Deletion>,
     /// Each with the holder that was asked, and the stage that awaits its answer.
     requests: FxHashMap<RequestId, (DeletionKey, PeerId, Stage)>,
-    /// The tabs that have issued no nonce for an excluded replica, each until it is asked again. One
+    /// The tabs that have left a request for a nonce unanswered, each until it is asked again. One
     /// tab can have hundreds of the cheapest replicas, which would otherwise block all evictions.
     refusing_tabs: FxHashMap<PeerId, Timestamp>,
     has_queued_barrier: bool,
@@ -171,7 +175,7 @@ impl Deletions {
                 overdue.push(*key);
             }
             if let [Target { address, condition, nonce: None }] = deletion.targets[..]
-                && condition.exclusion.is_some()
+                && (condition.exclusion.is_some() || deletion.stage == Stage::Nonces)
                 && deletion.expiry + SCAN_INTERVAL <= scope.now + DELETION_TIMEOUT
             {
                 self.refusing_tabs.insert(address.id, deletion.expiry + DELETION_TIMEOUT);
@@ -189,7 +193,8 @@ impl Deletions {
         overdue.into_iter().for_each(|key| self.advance_deletion(scope, key));
     }
 
-    /// Starts to delete the corrupt and excess replicas of `serials`. Returns their number.
+    /// Starts to delete the corrupt and excess replicas of `serials`. Returns the number of those
+    /// that make space for copies.
     pub fn clean_up(&mut self, scope: &mut Scope, serials: &BTreeSet<PackSerial>) -> usize {
         let directory = &*scope.directory;
         let plan_cleanup = |&serial| {
@@ -206,7 +211,7 @@ impl Deletions {
             })
             .take(MAX_DELETION_COUNT)
             .collect();
-        let count = plans.len();
+        let count = plans.iter().filter(|plan| plan.targets[0].max_refill_length > 0).count();
         plans.into_iter().for_each(|plan| self.start_deletion(scope, plan, Cause::Cleanup));
         count
     }
@@ -220,7 +225,7 @@ impl Deletions {
                 && !deletion.plan.archives.is_empty()
         };
         if serials.is_empty()
-            || !scope.is_catalog_current()
+            || !scope.allows_erasure()
             || self.pending.values().any(awaits_receipt)
             || self.pending.keys().filter(|(_, tab)| tab.is_none()).count() >= MAX_DELETION_COUNT
         {
@@ -263,43 +268,55 @@ impl Deletions {
             true => vec![*scope.list_enrolled_holders(serial).choose(scope.random)?],
             false => Vec::new(),
         };
-        Some(Plan { serial, targets, tabs: Vec::new(), archives, is_unsaved: false })
+        Some(Plan {
+            serial,
+            targets,
+            skipped_holders: Vec::new(),
+            tabs: Vec::new(),
+            archives,
+            is_unsaved: false,
+        })
     }
 
-    /// Plans the deletion of the last counted replica that `is_target` accepts, if enough copies
-    /// precede it and it is not in progress. An unarchived pack may lose only its last, or the second of three.
-    pub fn plan_eviction(
-        &self,
-        scope: &Scope,
-        serial: PackSerial,
-        is_target: impl Fn(&TabRecord) -> bool,
-    ) -> Option<Plan> {
+    /// Plans the deletion of the counted replica at `index` of the secret order, if enough other
+    /// copies can be its witnesses and it is not in progress.
+    pub fn plan_eviction(&self, scope: &Scope, serial: PackSerial, index: usize) -> Option<Plan> {
         let entry = scope.directory.get_pack(serial);
         let is_unsaved = entry.state == PackState::Unsaved;
         let holders = self.order_holders(scope.directory, serial);
-        let index = holders.iter().rposition(|holder| is_target(holder))?;
-        if index + 1 < holders.len() && (is_unsaved || entry.health.archive_count == 0) {
-            let [first, second, third] = holders[..] else { return None };
-            let is_permitted = index == 1
-                && protects_witnesses(&entry)
-                && usize::from(entry.health.domain_count) == REPLICA_COUNT;
-            let plan =
-                self.plan_deletion(scope.directory, serial, second, 1).filter(|_| is_permitted)?;
-            return Some(Plan { tabs: vec![first.address, third.address], ..plan });
+        let plan = self.plan_deletion(
+            scope.directory,
+            serial,
+            holders.get(index)?,
+            index.min(REPLICA_COUNT),
+        )?;
+        let mut plan = Plan { is_unsaved, ..plan };
+        match (index, entry.health.archive_count) {
+            _ if is_unsaved => {}
+            (0, _) => {
+                let has_pack =
+                    |archive: &PeerAddress| scope.directory.is_holder(archive.id, serial);
+                plan.archives = scope
+                    .list_backing_archives()
+                    .filter(|archives| archives.iter().all(has_pack))?;
+            }
+            (1, 1..) => {
+                let is_sound = |archive: &PeerAddress| {
+                    scope
+                        .directory
+                        .get_tab(archive.id)
+                        .is_some_and(|node| !node.record.is_store_failing)
+                };
+                plan.archives =
+                    vec![scope.list_enrolled_holders(serial).into_iter().find(is_sound)?];
+            }
+            (1..REPLICA_COUNT, 0) => {
+                plan.skipped_holders = holders[index + 1..].iter().map(|holder| **holder).collect();
+                plan.tabs.extend(holders.get(2).filter(|_| index == 1).map(|third| third.address));
+            }
+            _ => {}
         }
-        let retained_count = index.min(REPLICA_COUNT);
-        let list_archives = || scope.list_enrolled_holders(serial);
-        let archives = match retained_count {
-            _ if is_unsaved => Vec::new(),
-            0 => scope.select_redundant_archives(list_archives())?,
-            1 if entry.health.archive_count > 0 => vec![*list_archives().first()?],
-            _ => Vec::new(),
-        };
-        Some(Plan {
-            archives,
-            is_unsaved,
-            ..self.plan_deletion(scope.directory, serial, holders[index], retained_count)?
-        })
+        Some(plan)
     }
 
     /// Plans the deletion of a replica that does not count, if its pack has enough that do.
@@ -314,13 +331,13 @@ impl Deletions {
         self.plan_deletion(directory, serial, target, retained_count)
     }
 
-    /// Returns whether `tab` has lately left the deletion of an excluded replica unanswered or refused.
+    /// Returns whether `tab` has lately left a deletion unanswered, or refused that of an excluded replica.
     pub fn is_refusing(&self, tab: PeerId) -> bool {
         self.refusing_tabs.contains_key(&tab)
     }
 
     /// Returns the counted holders in their secret order.
-    fn order_holders<'a>(
+    pub fn order_holders<'a>(
         &self,
         directory: &'a Directory,
         serial: PackSerial,
@@ -348,8 +365,14 @@ impl Deletions {
     ) -> Option<Plan> {
         let holders = self.order_holders(directory, serial);
         let tabs = holders.get(..retained_count)?.iter().map(|holder| holder.address).collect();
-        let plan =
-            Plan { serial, targets: vec![target], tabs, archives: Vec::new(), is_unsaved: false };
+        let plan = Plan {
+            serial,
+            targets: vec![target],
+            skipped_holders: Vec::new(),
+            tabs,
+            archives: Vec::new(),
+            is_unsaved: false,
+        };
         (!self.pending.contains_key(&(serial, Some(target.address.id)))).then_some(plan)
     }
 
@@ -485,11 +508,6 @@ impl Deletions {
 /// Returns whether a replica that is excluded for `reason` is deleted although no copy needs its space.
 pub fn needs_cleanup(holder: &TabRecord, reason: Exclusion) -> bool {
     !holder.is_archive && matches!(reason, Exclusion::Corrupt | Exclusion::OverQuota)
-}
-
-/// Returns whether a counted replica of the pack is kept while another's deletion may rely on it.
-pub fn protects_witnesses(entry: &PackEntry) -> bool {
-    entry.state == PackState::Saved && entry.health.archive_count == 0
 }
 
 /// Moves the first holder of each failure domain to the front, and otherwise keeps the order.

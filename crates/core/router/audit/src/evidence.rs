@@ -25,35 +25,19 @@ struct PendingRequest {
 pub struct EvidenceRequests {
     session: TabSession,
     pending: Vec<PendingRequest>,
-    /// When the tab replaced a registration that still counted.
-    moved_at: Option<Timestamp>,
-    /// The challenges that the tab has recently passed for other routers, oldest first.
-    passes: VecDeque<(Timestamp, PackSerial, EvidenceKind)>,
+    /// The receipts that other routers have recently requested, oldest first.
+    receipts: VecDeque<(Timestamp, PackSerial)>,
 }
 
 impl EvidenceRequests {
-    pub fn new(session: TabSession, moved_at: Option<Timestamp>) -> Self {
-        Self { session, pending: Vec::new(), moved_at, passes: VecDeque::new() }
-    }
-
-    /// Returns whether a deletion in progress may rely on the replica, through any gateway.
-    pub fn may_be_witness(&self, now: Timestamp, serial: PackSerial) -> bool {
-        self.moved_at.is_some_and(|time| now - time <= DELETION_TIMEOUT)
-            || self.list_recent_passes(now, serial).any(|kind| kind == EvidenceKind::Challenge)
+    pub fn new(session: TabSession) -> Self {
+        Self { session, pending: Vec::new(), receipts: VecDeque::new() }
     }
 
     pub fn has_recent_receipt(&self, now: Timestamp, serial: PackSerial) -> bool {
-        self.list_recent_passes(now, serial).any(|kind| kind != EvidenceKind::Challenge)
-    }
-
-    fn list_recent_passes(
-        &self,
-        now: Timestamp,
-        serial: PackSerial,
-    ) -> impl Iterator<Item = EvidenceKind> {
-        let recent =
-            self.passes.iter().rev().take_while(move |(time, ..)| now - *time <= DELETION_TIMEOUT);
-        recent.filter(move |(_, other, _)| *other == serial).map(|(.., kind)| *kind)
+        let mut recent =
+            self.receipts.iter().rev().take_while(|(time, _)| now - *time <= DELETION_TIMEOUT);
+        recent.any(|(_, other)| *other == serial)
     }
 
     /// Returns whether the tab has yet to answer this request, which its requester has repeated.
@@ -69,10 +53,11 @@ impl EvidenceRequests {
         pack: PackRef,
         kind: EvidenceKind,
     ) {
-        if !matches!(kind, EvidenceKind::DeletionNonce(_)) {
+        if matches!(kind, EvidenceKind::Receipt { .. }) {
             let now = scope.now;
-            while self.passes.pop_front_if(|(time, ..)| now - *time > DELETION_TIMEOUT).is_some() {}
-            self.passes.push_back((now, pack.serial, kind));
+            while self.receipts.pop_front_if(|(time, _)| now - *time > DELETION_TIMEOUT).is_some() {
+            }
+            self.receipts.push_back((now, pack.serial));
         }
         let request = scope.network.allocate_request();
         let (message, expected_receipt) = match (kind, scope.network.get_cluster_id()) {

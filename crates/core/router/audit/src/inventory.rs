@@ -199,7 +199,8 @@ impl Inventory {
     pub fn collect_replica(&self, scope: &mut Scope, serial: PackSerial) -> bool {
         let is_permitted = scope.directory.get_pack(serial).state == PackState::Absent
             && scope.is_catalog_current()
-            && matches!(scope.catalog.get_pack(serial), PackStatus::Removed);
+            && matches!(scope.catalog.get_pack(serial), PackStatus::Removed)
+            && scope.allows_erasure();
         if is_permitted {
             scope.statistics.collected_replica_count += 1;
             scope.send_to_tab(self.session, GatewayMessage::Discard { serial });

@@ -10,7 +10,7 @@ mod placement_key;
 
 pub use challenges::{Auditor, Challenge, Purpose, Verdict};
 pub use claim_budget::{CLAIM_BYTES, ClaimBudget};
-pub use deletion::{Cause, Deletions, MAX_DELETION_COUNT, Plan, needs_cleanup, protects_witnesses};
+pub use deletion::{Cause, Deletions, MAX_DELETION_COUNT, Plan, needs_cleanup};
 pub use evidence::{EvidenceRequests, Requester, send_evidence};
 pub use inventory::Inventory;
 pub use measurement::Measurement;

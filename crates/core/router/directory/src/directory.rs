@@ -70,8 +70,6 @@ pub struct Directory {
     packs: PackTable,
     /// The inverse of the tabs' `excluded_packs`.
     excluded_holders: FxHashMap<PackSerial, SmallVec<[TabIndex; 4]>>,
-    /// The sum of the tabs' excluded replicas for which `Exclusion::is_extra` is true.
-    extra_count: u64,
     /// Only of the keys of `excluded_holders`.
     failed_repairs: FailedRepairs,
     detached: FxHashSet<PeerId>,
@@ -206,11 +204,6 @@ impl Directory {
             || !(holders.is_empty() || self.failed_repairs.contains(serial, &holders))
     }
 
-    /// Returns whether any tab has a spare or unordered replica.
-    pub fn has_extra_replica(&self) -> bool {
-        self.extra_count > 0
-    }
-
     /// Returns the counted tabs that have a spare replica of the pack.
     pub fn list_spare_holders(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
         self.list_excluded(serial)
@@ -283,11 +276,6 @@ impl Directory {
             Source { is_fallback, ..create_source(record) }
         };
         holders.into_iter().map(describe_holder).chain(excluded).collect()
-    }
-
-    /// Returns whether a tab has a replica of any archived pack.
-    pub fn has_archived_replica(&self) -> bool {
-        self.packs.get_totals(PackState::Saved).archived_counts[1..] != [0; 4]
     }
 
     /// Returns the start of the snapshot of `router`, on which its later updates build.
@@ -474,9 +462,7 @@ impl Directory {
             _ => (None, tab.excluded_packs.remove(&serial)),
         };
         let count_spare = |reason| usize::from(reason == Some(Exclusion::Spare));
-        let count_extra = |reason: Option<_>| u64::from(reason.is_some_and(Exclusion::is_extra));
         tab.spare_count = tab.spare_count + count_spare(reason) - count_spare(previous);
-        self.extra_count = self.extra_count + count_extra(reason) - count_extra(previous);
         if reason.is_some() && previous.is_none() {
             self.excluded_holders.entry(serial).or_default().push(index);
         } else if reason.is_none()
@@ -545,6 +531,7 @@ impl Directory {
         tab.record = *record;
         let contribution = match (record.is_reliable(), record.is_archive) {
             (false, _) => Contribution::None,
+            (true, true) if record.is_store_failing => Contribution::FailingArchive,
             (true, true) => Contribution::Archive { is_store_redundant: record.is_store_redundant },
             (true, false) => Contribution::Replica { domain: record.domain },
         };
@@ -623,6 +610,9 @@ mod tests {
             nat: Default::default(),
             is_archive,
             is_store_redundant: false,
+            is_store_failing: false,
+            is_volume_low: false,
+            max_refill_length: 0,
             is_responsive: true,
             is_trusted: true,
             is_unverified: false,

@@ -53,6 +53,8 @@ pub(crate) enum Contribution {
     Archive {
         is_store_redundant: bool,
     },
+    /// An archive whose samples fail. It counts only for packs that have no other copy.
+    FailingArchive,
 }
 
 /// The copies of a pack that count: intact, and on responsive, trusted holders.
@@ -63,7 +65,7 @@ pub struct PackHealth {
     /// Distinct failure domains among those tabs, up to 3.
     pub domain_count: u8,
     pub archive_count: u8,
-    /// Two archives or a bucket have the pack, so it survives the loss of any one disk.
+    /// Two archives or a redundant one have the pack, so it survives the loss of any one disk.
     pub is_backed: bool,
     /// The replicas that the backup replaces under the `ReplicationMode`.
     pub waived_count: u8,
@@ -91,6 +93,10 @@ pub struct PackEntry {
 impl PackEntry {
     pub fn get_replica_count(&self) -> usize {
         self.health.replica_count.into()
+    }
+
+    pub fn get_length(&self) -> Option<u32> {
+        (self.length > 0).then_some(self.length)
     }
 }
 
@@ -124,8 +130,6 @@ pub struct PackTotals {
     pub shared_domain_count: u64,
     /// The part of `counts_by_replica_count` that an archive has.
     pub archived_counts: [u64; 5],
-    /// Packs that tabs and exactly one archive have.
-    pub single_archive_count: u64,
     /// Packs by the number of archives that have them. The last entry includes higher numbers.
     counts_by_archive_count: [u64; 8],
     /// The packs of known length that 0, 1, and more archives have.
@@ -155,9 +159,6 @@ impl PackTotals {
         add(&mut self.counts_by_replica_count[usize::from(health.replica_count.min(4))]);
         if health.archive_count > 0 {
             add(&mut self.archived_counts[usize::from(health.replica_count.min(4))]);
-        }
-        if health.archive_count == 1 && health.replica_count > 0 {
-            add(&mut self.single_archive_count);
         }
         let last_index = self.counts_by_archive_count.len() - 1;
         add(&mut self.counts_by_archive_count[usize::from(health.archive_count).min(last_index)]);
@@ -413,8 +414,10 @@ impl PackTable {
 /// Counts failure domains up to `REPLICA_COUNT`.
 fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
     let (mut health, mut domains) = (PackHealth::default(), [0; REPLICA_COUNT]);
+    let mut has_failing_archive = false;
     for contribution in holders {
         match contribution {
+            Contribution::FailingArchive => has_failing_archive = true,
             Contribution::None | Contribution::Departed => {}
             Contribution::Archive { is_store_redundant } => {
                 health.is_backed |= is_store_redundant || health.archive_count > 0;
@@ -429,6 +432,9 @@ fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
                 }
             }
         }
+    }
+    if health.replica_count == 0 {
+        health.archive_count = health.archive_count.max(has_failing_archive.into());
     }
     health
 }

@@ -23,7 +23,7 @@ pub const EVICTION_FACTOR: u64 = 4;
 /// archive again.
 pub const BACKED_REPLICA_COUNT: usize = 2;
 
-/// The `loss_weight` of a pack that one directory archive has. It exceeds any demand.
+/// The `loss_weight` of a pack that only one archive has. It exceeds any demand.
 const SINGLE_DISK_WEIGHT: f64 = 20.0;
 
 /// The `loss_weight` of a pack that no archive has. Its third replica outvalues all archived ones.
@@ -41,7 +41,7 @@ pub const ENDANGERED_RISK: Risk = Risk(LOST_RISK.0 / 10);
 /// A replica that an uploader waits for. It precedes third replicas, but evicts none.
 pub const UPLOAD_RISK: Risk = Risk(LOST_RISK.0 / 50);
 
-/// The first replica of a pack that one directory archive has. Lower risks cannot lose a pack
+/// The first replica of a pack that only one archive has. Lower risks cannot lose a pack
 /// unless both an archive and a tab fail.
 pub const SINGLE_DISK_RISK: Risk = create_risk(SINGLE_DISK_WEIGHT);
 

@@ -90,6 +90,12 @@ impl Scope<'_> {
         self.network.routers.get_catalog_freshness() == CatalogFreshness::Current
     }
 
+    /// Returns whether packs that the catalog has given up may be erased: no router or archive has,
+    /// or may have, commands that keep them.
+    pub fn allows_erasure(&self) -> bool {
+        self.is_catalog_current() && !self.catalog.is_deletion_suspended()
+    }
+
     /// Returns whether tabs keep the pack of a deleted title until an archive has it.
     pub fn is_retention_required(&self, serial: PackSerial) -> bool {
         self.catalog.has_archive() || self.catalog.get_retention_hold(serial).is_some()
@@ -101,18 +107,17 @@ impl Scope<'_> {
         archives.filter(|archive| self.directory.is_holder(archive.id, serial)).collect()
     }
 
-    /// Returns two of `archives`, or else a bucket: copies that survive the loss of one disk.
-    pub fn select_redundant_archives(
-        &self,
-        mut archives: Vec<PeerAddress>,
-    ) -> Option<Vec<PeerAddress>> {
-        archives.truncate(2);
-        (archives.len() == 2 || archives.iter().any(|archive| self.is_bucket(archive.id)))
-            .then_some(archives)
-    }
-
-    pub fn is_bucket(&self, archive: PeerId) -> bool {
-        self.directory.get_tab(archive).is_some_and(|node| node.record.is_store_redundant)
+    /// Returns all enrolled archives, if they survive the loss of any one disk and none is offline
+    /// or failing. Whoever has the archive token can enroll nodes, so no subset may replace the tabs.
+    pub fn list_backing_archives(&self) -> Option<Vec<PeerAddress>> {
+        let get_record = |archive: Option<PeerAddress>| {
+            Some(self.directory.get_tab(archive?.id)?.record)
+                .filter(|record| !record.is_store_failing)
+        };
+        let records: Vec<_> =
+            self.list_enrolled_archives().into_iter().map(get_record).collect::<Option<_>>()?;
+        (records.len() >= 2 || records.iter().any(|record| record.is_store_redundant))
+            .then(|| records.iter().map(|record| record.address).collect())
     }
 
     /// Returns the address of each enrolled archive, or `None` for one whose copies do not count.

@@ -80,7 +80,7 @@ pub struct CapacityStatistics {
     /// Three replicas of every saved or reserved pack, or two where a backup replaces the third.
     pub required_bytes: u64,
     /// Quota less the replicas that eviction keeps, and less the share that repair needs. It is at
-    /// most what fits on three distinct tabs. Uploads stop at 0.
+    /// most what fits on three distinct tabs within their daily limits. Uploads stop at 0.
     pub headroom_bytes: i64,
     /// Time until the headroom is 0 at the recent decline of its share of the quota, if any.
     pub exhaustion_s: Option<u64>,

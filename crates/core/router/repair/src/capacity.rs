@@ -2,10 +2,15 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use blindcast_protocol::{Timestamp, mesh::Space, storage::REPLICA_COUNT};
+use blindcast_protocol::{
+    Timestamp,
+    mesh::{GatewayLoad, Space, TabSpace},
+    storage::REPLICA_COUNT,
+};
+use blindcast_router_audit::Deletions;
 use blindcast_router_directory::{CapacityStatistics, LengthTotals, PackState, Scope};
 
-use crate::lost_packs::LostPacks;
+use crate::{evictable::SpaceModel, lost_packs::LostPacks};
 
 /// Bytes. Smaller packs are repaired sooner; see `journal/pack-length.md`.
 const MAX_RECOMMENDED_PACK_LENGTH: u64 = 16 << 20;
@@ -49,10 +54,12 @@ pub(crate) struct Capacity {
     pub(crate) is_catalog_too_large: bool,
     /// A tab has a replica that would give way to an upload.
     pub(crate) has_evictable_replica: bool,
-    /// Replicas remain on tabs because one directory archive has their packs' only other copy.
+    /// Replicas remain on tabs because one archive has their packs' only other copy.
     pub(crate) has_single_archive: bool,
-    /// An enrolled archive is online and stores its packs in a bucket.
-    pub(crate) has_bucket: bool,
+    /// See `SpaceModel::backing_archive_count`.
+    backing_archive_count: Option<usize>,
+    /// The total length of the catalog's packs at which the headroom would be 0.
+    pub(crate) max_total_bytes: u64,
     /// `None` while a router or an enrolled archive is missing, which may have any pack.
     pub(crate) lost_packs: Option<LostPacks>,
     length_cursor: usize,
@@ -71,7 +78,8 @@ impl Default for Capacity {
             is_catalog_too_large: false,
             has_evictable_replica: false,
             has_single_archive: false,
-            has_bucket: false,
+            backing_archive_count: None,
+            max_total_bytes: 0,
             lost_packs: None,
             length_cursor: 0,
             samples: VecDeque::new(),
@@ -80,6 +88,11 @@ impl Default for Capacity {
 }
 
 impl Capacity {
+    pub(crate) fn create_model<'a>(&self, deletions: &'a Deletions) -> SpaceModel<'a> {
+        let Self { backing_archive_count, mean_pack_length, .. } = *self;
+        SpaceModel { deletions, backing_archive_count, mean_pack_length }
+    }
+
     pub(crate) fn update(&mut self, scope: &Scope, is_view_complete: bool) {
         let spaces = scope.list_loads().flat_map(|load| [load.direct, load.relay_only]);
         let quota_bytes: u64 = spaces.clone().map(|space| space.quota_bytes).sum();
@@ -93,24 +106,17 @@ impl Capacity {
         let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64 - waived_bytes as u64;
         let enrolled = scope.list_enrolled_archives();
         let archives = Vec::from_iter(enrolled.iter().flatten());
-        self.has_bucket = archives.iter().any(|archive| scope.is_bucket(archive.id));
-        // Such packs keep their last replica, and those without one need space for it.
-        let (last_count, held_last_count) = match self.has_bucket {
-            true => (0, 0),
-            false => {
-                (saved.count_archived(1) - saved.count_archived(2), saved.single_archive_count)
-            }
-        };
-        self.has_single_archive = last_count > 0;
-        self.has_evictable_replica = saved.counts_by_replica_count[REPLICA_COUNT + 1] > 0
-            || saved.archived_counts[2..] != [0; 3]
-            || saved.archived_counts[1] > held_last_count;
-        // Archived packs make room for others.
+        self.backing_archive_count = scope.list_backing_archives().map(|archives| archives.len());
+        let evictable_bytes = scope.list_loads().map(|load| load.evictable_bytes).sum();
+        self.has_evictable_replica = evictable_bytes > 0;
+        // Archived packs make room for others. Those that are not backed keep their last replica,
+        // or need space for it.
         let archived_bytes = estimate_archived_bytes(scope, 1);
-        let last_bytes = match self.has_bucket {
-            true => 0,
-            false => archived_bytes - estimate_archived_bytes(scope, 2),
-        };
+        let backed_bytes = self
+            .backing_archive_count
+            .map_or(0, |count| estimate_archived_bytes(scope, count.min(2)));
+        let last_bytes = archived_bytes.saturating_sub(backed_bytes);
+        self.has_single_archive = last_bytes > 0;
         let lost_bytes = if is_view_complete && enrolled.len() == archives.len() {
             let packs = self.lost_packs.get_or_insert_with(|| LostPacks::new(scope.directory));
             packs.examine_stripes(scope);
@@ -122,19 +128,19 @@ impl Capacity {
         let replicated_bytes =
             totals.pack_bytes.saturating_sub(archived_bytes + lost_bytes) * REPLICA_COUNT as u64;
         let kept_bytes = replicated_bytes + last_bytes;
-        let quotas = scope.list_loads().map(|load| load.largest_quotas);
+        let quotas = scope.list_loads().flat_map(|load| load.largest_quotas);
         let placeable_quota_bytes = limit_to_distinct_tabs(quota_bytes, quotas);
-        let free_spaces = scope.list_loads().map(|load| load.largest_free_spaces);
-        let placeable_free_bytes = limit_to_distinct_tabs(free_bytes, free_spaces);
-        // Evictions add only the placeable quota that remains if all kept replicas are within it.
-        // One evicted replica makes space for at most one pack.
-        let evictable_bytes = quota_bytes.saturating_sub(free_bytes + kept_bytes);
-        let reclaimable_bytes = placeable_quota_bytes
-            .saturating_sub(placeable_free_bytes + kept_bytes)
-            .min(evictable_bytes * REPLICA_COUNT as u64);
+        let placeable_space_bytes = compute_placeable_space(
+            free_bytes,
+            evictable_bytes,
+            &Vec::from_iter(scope.list_loads().flat_map(GatewayLoad::list_largest_spaces)),
+        );
+        // The first two bounds include the packs that are reserved or lack replicas.
         let headroom_bytes = (usable_bytes as i64 - kept_bytes as i64)
             .min(subtract_reserve(placeable_quota_bytes).saturating_sub(replicated_bytes) as i64)
-            .min((placeable_free_bytes + reclaimable_bytes) as i64);
+            .min(subtract_reserve(placeable_space_bytes) as i64);
+        self.max_total_bytes =
+            totals.pack_bytes.saturating_add_signed(headroom_bytes / REPLICA_COUNT as i64);
         self.is_catalog_too_large = required_bytes > usable_bytes;
         let recommended_pack_length =
             recommend_pack_length(scope.list_loads().map(|load| load.median_quota_bytes));
@@ -249,9 +255,22 @@ fn compute_free_reserve(quota_bytes: u64, largest_quotas: LargestSizes) -> u64 {
 /// Returns the part of `total_bytes` that is used when fewer than `REPLICA_COUNT` tabs have space
 /// left, if all tabs fill at the same rate. Placement does not save small tabs for last, so no tab
 /// counts for more than the smallest of the `REPLICA_COUNT` largest.
-fn limit_to_distinct_tabs(total_bytes: u64, gateways: impl Iterator<Item = LargestSizes>) -> u64 {
-    let [larger @ .., max_size] = merge_largest(LargestSizes::default(), gateways.flatten());
+fn limit_to_distinct_tabs(total_bytes: u64, sizes: impl Iterator<Item = u64>) -> u64 {
+    let [larger @ .., max_size] = merge_largest(LargestSizes::default(), sizes);
     total_bytes.saturating_sub(larger.iter().map(|size| size - max_size).sum())
+}
+
+/// Returns the part of the tabs' `free_bytes` and `evictable_bytes` that holds replicas on distinct
+/// tabs. Nothing is evicted while enough tabs have free space, so evictions can be combined only with
+/// what remains of it. `largest` has at least the `REPLICA_COUNT` tabs with the most of each.
+fn compute_placeable_space(free_bytes: u64, evictable_bytes: u64, largest: &[TabSpace]) -> u64 {
+    let free_sizes = largest.iter().map(|tab| tab.free_bytes);
+    let [.., max_used_bytes] = merge_largest(LargestSizes::default(), free_sizes.clone());
+    let used_bytes = limit_to_distinct_tabs(free_bytes, free_sizes);
+    let remaining_sizes = largest
+        .iter()
+        .map(|tab| tab.evictable_bytes + tab.free_bytes.saturating_sub(max_used_bytes));
+    used_bytes + limit_to_distinct_tabs(free_bytes - used_bytes + evictable_bytes, remaining_sizes)
 }
 
 /// Returns the length of the saved packs that at least `archive_count` archives have, for an
@@ -295,6 +314,29 @@ mod tests {
     }
 
     #[test]
+    fn evictions_are_combined_only_with_the_free_space_that_remains() {
+        let cases: [(&[(u64, u64)], u64); 4] = [
+            (&[(30, 0), (30, 0), (30, 0), (0, 30), (0, 30)], 90),
+            (&[(30, 0), (30, 0), (0, 30)], 90),
+            (&[(50, 0), (10, 0), (10, 0), (0, 20), (0, 20)], 90),
+            (&[(0, 0), (0, 0), (0, 0), (0, 40), (0, 40)], 0),
+        ];
+        for (sizes, expected) in cases {
+            let tab = blindcast_format::PeerId([0; _]);
+            let tabs = Vec::from_iter(sizes.iter().map(|&(free_bytes, evictable_bytes)| {
+                TabSpace { tab, free_bytes, evictable_bytes }
+            }));
+            let (free_bytes, evictable_bytes) =
+                (sizes.iter().map(|size| size.0).sum(), sizes.iter().map(|size| size.1).sum());
+            assert_eq!(
+                compute_placeable_space(free_bytes, evictable_bytes, &tabs),
+                expected,
+                "{sizes:?}"
+            );
+        }
+    }
+
+    #[test]
     fn placeable_space_limits_each_tab_to_the_third_largest() {
         let cases: [(&[u64], u64); 7] = [
             (&[], 0),
@@ -307,7 +349,11 @@ mod tests {
         ];
         for (sizes, expected) in cases {
             let gateways = sizes.chunks(3).map(|tabs| merge_largest([0; _], tabs.iter().copied()));
-            assert_eq!(limit_to_distinct_tabs(sizes.iter().sum(), gateways), expected, "{sizes:?}");
+            assert_eq!(
+                limit_to_distinct_tabs(sizes.iter().sum(), gateways.flatten()),
+                expected,
+                "{sizes:?}"
+            );
         }
     }
 }

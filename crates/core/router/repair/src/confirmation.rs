@@ -9,7 +9,7 @@ use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
 use blindcast_protocol::{
     PeerAddress, RequestId, Timestamp,
-    mesh::{Evidence, EvidenceKind, GatewayRequest, Offer},
+    mesh::{Evidence, EvidenceKind, GatewayLoad, GatewayRequest, Offer},
     owner::Holders,
     signal::Source,
     storage::{REPLICA_COUNT, Receipt},
@@ -18,15 +18,11 @@ use blindcast_router_directory::{PackState, Scope};
 use blindcast_router_membership::DeadlineQueue;
 use rustc_hash::FxHashMap;
 
-use crate::{capacity::Capacity, sources::OFFER_LIFETIME};
+use crate::sources::OFFER_LIFETIME;
 
 /// Timeout of a pack's confirmation. It exceeds the timeout of the first copy from an uploader, for
 /// a pack of the recommended length.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(900);
-
-/// Time without space after which evictions are not expected to make any. Beside one directory
-/// archive, the evictable replicas may all be on tabs that the pack does not need.
-const EVICTION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Minimum time between the progress reports of one confirmation.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -77,10 +73,8 @@ struct Confirmation {
     holders: Holders,
     requests: Vec<ReceiptRequest>,
     started: Timestamp,
-    /// When there last were enough tabs and a source.
+    /// When there last were enough tabs, space and a source.
     last_feasible: Timestamp,
-    /// When the pack last had all of its replicas, or space for another.
-    last_space: Timestamp,
     last_report: Timestamp,
     /// The awaited archive's number of packs at the previous check.
     archive_pack_count: Option<usize>,
@@ -94,9 +88,6 @@ pub(crate) struct Confirmations {
     retries: DeadlineQueue<ConfirmationId>,
     results: VecDeque<(ConfirmationId, ConfirmationResult)>,
     pub(crate) progress_reports: Vec<ConfirmationId>,
-    /// The packs that have just failed with `NoSpace`, each with its `last_space` and the time of that
-    /// failure. The uploader repeats its request, which must not wait for evictions again.
-    refusals: FxHashMap<PackSerial, (Timestamp, Timestamp)>,
     last_id: u64,
 }
 
@@ -119,7 +110,6 @@ impl Confirmations {
             requests: Vec::new(),
             started: now,
             last_feasible: now,
-            last_space: self.refusals.get(&pack.serial).map_or(now, |(last_space, _)| *last_space),
             last_report: now,
             archive_pack_count: None,
         };
@@ -173,15 +163,10 @@ impl Confirmations {
         }
     }
 
-    pub(crate) fn handle_tick(&mut self, scope: &mut Scope, capacity: &Capacity) {
-        self.refusals.retain(|_, (_, time)| scope.now - *time < SHORTAGE_TIMEOUT);
+    pub(crate) fn handle_tick(&mut self, scope: &mut Scope) {
         while let Some(id) = self.retries.pop_expired(scope.now) {
             let Some(confirmation) = self.pending.get_mut(&id) else { continue };
-            if let Err(error) = confirmation.check_feasibility(scope, capacity) {
-                if error == ConfirmationError::NoSpace {
-                    self.refusals
-                        .insert(confirmation.pack.serial, (confirmation.last_space, scope.now));
-                }
+            if let Err(error) = confirmation.check_feasibility(scope) {
                 self.finish_confirmation(id, Err(error));
             } else {
                 self.progress_reports
@@ -292,11 +277,7 @@ impl Confirmation {
         is_due
     }
 
-    fn check_feasibility(
-        &mut self,
-        scope: &Scope,
-        capacity: &Capacity,
-    ) -> Result<(), ConfirmationError> {
+    fn check_feasibility(&mut self, scope: &Scope) -> Result<(), ConfirmationError> {
         let serial = self.pack.serial;
         let replica_count = scope.directory.get_pack(serial).get_replica_count();
         if matches!(scope.catalog.get_pack(serial), PackStatus::Retained(_) | PackStatus::Removed) {
@@ -313,13 +294,6 @@ impl Confirmation {
         let archives = self.list_archives(scope);
         let is_archived =
             archives.iter().any(|archive| scope.directory.is_holder(archive.id, serial));
-        if replica_count >= REPLICA_COUNT || count_open_tabs(scope, self.pack) > replica_count {
-            self.last_space = scope.now;
-        }
-        let is_eviction_expected = match scope.now - self.last_space < EVICTION_TIMEOUT {
-            true => capacity.has_evictable_replica || scope.directory.has_extra_replica(),
-            false => capacity.has_evictable_replica && !capacity.has_single_archive,
-        };
         let shortage = if is_archived {
             self.last_feasible = scope.now;
             return Ok(());
@@ -329,7 +303,7 @@ impl Confirmation {
             ConfirmationError::TooFewTabs { tab_count }
         } else if replica_count == 0 && self.uploader.is_none() {
             ConfirmationError::NoReplica
-        } else if self.last_space < scope.now && !is_eviction_expected {
+        } else if replica_count < REPLICA_COUNT && !has_upload_space(scope, self.pack) {
             ConfirmationError::NoSpace
         } else {
             self.last_feasible = scope.now;
@@ -339,9 +313,10 @@ impl Confirmation {
     }
 }
 
-/// Estimates the number of tabs that have space for `pack`, its holders included.
-fn count_open_tabs(scope: &Scope, pack: PackRef) -> usize {
-    let spaces = scope.list_loads().flat_map(|load| [load.direct, load.relay_only]);
-    let fitting = spaces.filter(|space| space.emptiest_tabs[0].1 >= pack.length.into());
-    fitting.map(|space| space.open_tab_count.max(1) as usize).sum()
+/// Returns whether a further tab has space for `pack`, or replicas that give way to it.
+fn has_upload_space(scope: &Scope, pack: PackRef) -> bool {
+    scope.list_loads().flat_map(GatewayLoad::list_largest_spaces).any(|space| {
+        space.free_bytes + space.evictable_bytes >= pack.length.into()
+            && !scope.directory.is_holder(space.tab, pack.serial)
+    })
 }

@@ -1,27 +1,27 @@
 //! Chooses the replicas that give way to more valuable copies, or to the reserve of free space.
 //!
-//! A replica is worth the risk of its pack without it. The gate in `audit` decides whether it is deleted.
+//! `evictable` says what each replica is worth. The gate in `audit` decides whether it is deleted.
 
-use std::{cell::OnceCell, collections::VecDeque, time::Duration};
+use std::{cell::OnceCell, cmp::Reverse, collections::VecDeque, time::Duration};
 
-use blindcast_catalog::PackStatus;
-use blindcast_format::{PackRef, PackSerial};
+use blindcast_format::PackSerial;
 use blindcast_protocol::{
     Timestamp,
     mesh::{Exclusion, GatewayRequest, Risk, TabRecord},
     storage::REPLICA_COUNT,
 };
-use blindcast_router_audit::{Cause, Deletions, MAX_DELETION_COUNT, Plan, needs_cleanup};
+use blindcast_router_audit::{Cause, Deletions, MAX_DELETION_COUNT, Plan};
 use blindcast_router_directory::{
-    ENDANGERED_RISK, EVICTION_FACTOR, PARTITION_COUNT, PackState, RESERVE_RISK, SINGLE_DISK_RISK,
-    Scope, UPLOAD_RISK, create_source,
+    ENDANGERED_RISK, PARTITION_COUNT, PackState, RESERVE_RISK, SINGLE_DISK_RISK, Scope,
+    UPLOAD_RISK, create_source,
 };
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
 
 use crate::{
     capacity::Capacity,
-    coordinator::{Coordinator, SpaceRequest},
+    coordinator::{Coordinator, SpaceRequest, WaitingCopy},
+    evictable::{Position, SpaceModel, is_outvalued},
     sources::{count_corrupt_replicas, is_lost},
 };
 
@@ -37,15 +37,16 @@ const UNARCHIVED_EVICTION_DELAY: Duration = Duration::from_secs(3);
 /// An item with its value.
 type Valued<T> = (Risk, T);
 
-/// The pack of a copy that needs space, or `None` for the reserve.
-type Request = Valued<Option<PackRef>>;
+/// A copy that needs space, or `None` for the reserve.
+type Request = Valued<Option<WaitingCopy>>;
 
 /// A replica that may give way.
 struct Candidate {
     serial: PackSerial,
-    /// The holder of a replica that does not count. The gate chooses among the counted ones.
-    excluded_holder: Option<TabRecord>,
-    /// The plan that depends on no request. Hundreds of requests may try one candidate.
+    position: Position,
+    /// The holder of an excluded replica, and the reason. The gate knows that of a counted one.
+    exclusion: Option<(TabRecord, Exclusion)>,
+    /// Hundreds of requests may try one candidate.
     plan: OnceCell<Option<Plan>>,
 }
 
@@ -66,8 +67,7 @@ impl Evictor {
         deletion_count: usize,
     ) {
         let mut requests = self.list_requests(scope, coordinator, capacity, deletion_count);
-        let has_evictable = capacity.has_evictable_replica || scope.directory.has_extra_replica();
-        requests.retain(|(risk, _)| has_evictable || *risk > UPLOAD_RISK);
+        requests.retain(|(risk, _)| capacity.has_evictable_replica || *risk > UPLOAD_RISK);
         if requests.is_empty() {
             return;
         }
@@ -77,48 +77,41 @@ impl Evictor {
         let (mut evicted_serials, mut last_count) = (FxHashSet::default(), 0);
         // Several evictions of short packs rarely meet on one tab, and a last replica cannot wait for that.
         let urgent_packs = requests.iter().filter(|(risk, _)| *risk > UPLOAD_RISK);
-        let urgent_length = urgent_packs.filter_map(|(_, pack)| Some(pack.as_ref()?.length)).max();
+        let urgent_length =
+            urgent_packs.filter_map(|(_, copy)| Some(copy.as_ref()?.pack.length)).max();
         // With few packs, the last holders of this coordinator's may all be of no use.
         for is_exhaustive in [false, true] {
+            let max_risk = requests.iter().map(|(risk, _)| *risk).max().unwrap_or_default();
             let sample = sample_packs(scope, is_exhaustive || urgent_length.is_some()).into_iter();
             let is_spared = |serial: &PackSerial| {
-                evicted_serials.contains(serial)
-                    || (scope.directory.get_pack(*serial).state != PackState::Unsaved
-                        && (coordinator.is_pinned(*serial) || leased_serials.contains(serial)))
+                scope.directory.get_pack(*serial).state != PackState::Unsaved
+                    && (coordinator.is_pinned(*serial) || leased_serials.contains(serial))
             };
-            let candidates = (sample.filter(|serial| !is_spared(serial))).filter_map(|serial| {
-                find_candidate(scope, coordinator, capacity, deletions, serial)
+            let model = capacity.create_model(deletions);
+            let candidates = (sample.filter(|serial| !is_spared(serial))).flat_map(|serial| {
+                list_candidates(scope, coordinator, model, serial, is_exhaustive)
             });
-            let mut candidates = Vec::from_iter(candidates);
-            // Among values of one magnitude, space is of most use on the tabs that are likely to stay.
-            candidates.sort_by_cached_key(|(value, candidate)| {
-                let holder = candidate.excluded_holder.as_ref();
-                let arrival = holder.and_then(|holder| scope.directory.get_arrival_time(holder));
-                let get_length =
-                    || Some(scope.catalog.get_pack(candidate.serial).to_pack_ref()?.length);
-                let missing_bytes =
-                    urgent_length.map(|length| length.saturating_sub(get_length().unwrap_or(0)));
-                // Lengths that differ by less than a quarter count as equal.
-                let shortness =
-                    missing_bytes.zip(urgent_length).map(|(missing, length)| 4 * missing / length);
-                (value.0.checked_ilog10(), shortness, arrival, *value)
-            });
+            let mut candidates =
+                Vec::from_iter(candidates.filter(|(value, _)| is_outvalued(*value, max_risk)));
+            candidates
+                .sort_by_cached_key(|candidate| rank_candidate(scope, candidate, urgent_length));
             let plan_eviction = |request: &Request, candidate: &Candidate| {
-                plan_eviction(scope, deletions, request, candidate, is_exhaustive)
+                plan_eviction(scope, deletions, request, candidate)
+                    .filter(|plan| evicted_serials.insert(plan.serial))
             };
-            for ((waiting_risk, waiting_pack), plan) in
+            for ((waiting_risk, waiting_copy), plan) in
                 select_evictions(&mut requests, candidates, plan_eviction)
             {
                 last_count += usize::from(plan.is_last());
                 if !plan.is_last() || last_count <= MAX_LAST_EVICTION_COUNT {
-                    evicted_serials.insert(plan.serial);
-                    let cause = waiting_pack.map_or(Cause::Cleanup, |waiting_pack| {
-                        Cause::Eviction { waiting_pack, waiting_risk }
+                    let cause = waiting_copy.map_or(Cause::Cleanup, |copy| Cause::Eviction {
+                        waiting_pack: copy.pack,
+                        waiting_risk,
                     });
                     deletions.start_deletion(scope, plan, cause);
                 }
             }
-            requests.retain(|(_, pack)| pack.is_some());
+            requests.retain(|(_, copy)| copy.is_some());
             requests.truncate(MAX_LAST_EVICTION_COUNT);
             // Another coordinator would copy its pack again, unless that is beyond its target.
             let minor_requests = requests.iter_mut().filter(|(risk, _)| *risk < SINGLE_DISK_RISK);
@@ -127,7 +120,7 @@ impl Evictor {
                 return;
             }
         }
-        let requests = requests.into_iter().filter_map(|(risk, pack)| Some((risk, pack?)));
+        let requests = requests.into_iter().filter_map(|(risk, copy)| Some((risk, copy?)));
         evict_damaged_replicas(scope, requests.collect());
     }
 
@@ -140,14 +133,14 @@ impl Evictor {
         deletion_count: usize,
     ) -> Vec<Request> {
         let (now, copies) = (scope.now, coordinator.space.take_requests(scope.now));
-        let has_shortage = copies.first().is_some_and(|(risk, _)| *risk > UPLOAD_RISK);
+        let has_shortage = copies.iter().any(|(risk, _)| *risk > UPLOAD_RISK);
         self.shortage_start = self.shortage_start.or(has_shortage.then_some(now));
         let is_due = self.shortage_start.take_if(|start| now - *start >= UNARCHIVED_EVICTION_DELAY);
         let max_risk = if is_due.is_some() { Risk(u64::MAX) } else { UPLOAD_RISK };
         let router_count = scope.partitions.get_router_count().max(1);
         // The loads show an eviction up to two scans later.
         let reserve_count = (capacity.reserve_deficit_count as usize).div_ceil(2 * router_count);
-        let copies = copies.into_iter().map(|(risk, pack)| (risk.min(max_risk), Some(pack)));
+        let copies = copies.into_iter().map(|(risk, copy)| (risk.min(max_risk), Some(copy)));
         let requests = copies.chain(std::iter::repeat_n((RESERVE_RISK, None), reserve_count));
         // A tab refills at most about one replica per scan.
         let max_count = (scope.directory.get_tab_count() / router_count)
@@ -158,83 +151,85 @@ impl Evictor {
     }
 }
 
-/// Returns the least valuable replica of the pack, unless the gate would never delete it.
-fn find_candidate(
-    scope: &Scope,
-    coordinator: &Coordinator,
-    capacity: &Capacity,
-    deletions: &Deletions,
+/// Returns the pack's excluded replicas, and its last counted one or, if `is_exhaustive`, all of those.
+fn list_candidates<'a>(
+    scope: &'a Scope,
+    coordinator: &'a Coordinator,
+    model: SpaceModel<'a>,
     serial: PackSerial,
-) -> Option<Valued<Candidate>> {
-    let directory = &*scope.directory;
-    let entry = directory.get_pack(serial);
-    let (replica_count, is_unsaved) =
-        (entry.get_replica_count(), entry.state == PackState::Unsaved);
-    let excluded = directory.list_excluded(serial).filter(|(holder, reason)| {
-        holder.is_responsive
-            && !holder.is_archive
-            && !needs_cleanup(holder, *reason)
-            && !deletions.is_refusing(holder.address.id)
+    is_exhaustive: bool,
+) -> impl Iterator<Item = Valued<Candidate>> {
+    let replica_count = scope.directory.get_pack(serial).get_replica_count();
+    let first_index = if is_exhaustive { 0 } else { replica_count.saturating_sub(1) };
+    let excluded = (model.list_excluded_holders(scope, serial))
+        .map(|(holder, reason)| (Position::Excluded, Some((*holder, reason))));
+    let counted = (first_index..replica_count).map(|index| (Position::Counted(index), None));
+    excluded.chain(counted).filter_map(move |(position, exclusion)| {
+        let mut value = model.value_replica(scope, serial, position)?;
+        if exclusion.is_none() {
+            value = value.max(coordinator.space.get_backfill_risk(serial));
+        }
+        Some((value, Candidate { serial, position, exclusion, plan: OnceCell::new() }))
+    })
+}
+
+/// Returns the key by which candidates give way. `urgent_length` is that of the longest endangered pack.
+fn rank_candidate(
+    scope: &Scope,
+    (value, candidate): &Valued<Candidate>,
+    urgent_length: Option<u32>,
+) -> impl Ord + use<> {
+    let (directory, serial) = (&*scope.directory, candidate.serial);
+    // Lengths that differ by less than a quarter count as equal.
+    let shortness = urgent_length.map(|urgent_length| {
+        let length = scope.catalog.get_pack(serial).to_pack_ref().map_or(0, |pack| pack.length);
+        4 * urgent_length.saturating_sub(length) / urgent_length
     });
-    let excluded = Vec::from_iter(excluded);
-    let first_excluded = excluded.iter().min_by_key(|(holder, reason)| {
-        (*reason == Exclusion::Spare, !holder.is_direct, directory.get_arrival_time(holder))
-    });
-    if let Some((&holder, _)) = first_excluded.copied()
-        && replica_count >= directory.get_sufficient_count(serial)
-    {
-        let value = directory.compute_risk(serial, replica_count + excluded.len() - 1);
-        return Some((
-            value,
-            Candidate { serial, excluded_holder: Some(holder), plan: OnceCell::new() },
-        ));
-    }
-    let value = match (replica_count, entry.health.archive_count) {
-        // The sample may predate a departure.
-        (0, _) => return None,
-        // The uploader would have to send the pack again.
-        (1, 0) if is_unsaved => UPLOAD_RISK,
-        // Less than a saved pack's third replica, and too much to give way to another upload.
-        _ if is_unsaved => Risk(UPLOAD_RISK.0 / 3 + u64::from(replica_count < REPLICA_COUNT)),
-        (1, 0) => return None,
-        (1, 1) if !capacity.has_bucket => return None,
-        // No viewer reads a parity pack.
-        (2, 0) if is_parity(scope, serial) => Risk(ENDANGERED_RISK.0 - 1),
-        _ => directory.compute_risk(serial, replica_count - 1),
+    // A replica that is not the last in the order needs more evidence.
+    let later_count = match candidate.position {
+        Position::Counted(index) => directory.get_pack(serial).get_replica_count() - index - 1,
+        Position::Excluded => 0,
     };
-    let value = value.max(coordinator.space.get_backfill_risk(serial));
-    Some((value, Candidate { serial, excluded_holder: None, plan: OnceCell::new() }))
+    // A spare replica counts in place of an evicted one without a copy.
+    let is_replaced = directory.list_spare_holders(serial).next().is_some()
+        && candidate.exclusion.is_none_or(|(_, reason)| reason != Exclusion::Spare);
+    // Among values of one magnitude, space is of most use on the tabs that are likely to stay.
+    let arrival = candidate.exclusion.and_then(|(holder, _)| directory.get_arrival_time(&holder));
+    (value.0.checked_ilog10(), later_count, shortness, Reverse(is_replaced), arrival, *value)
 }
 
-fn is_parity(scope: &Scope, serial: PackSerial) -> bool {
-    matches!(scope.catalog.get_pack(serial), PackStatus::Live(live) if live.is_parity)
-}
-
-/// Returns the plan to evict `candidate` from a tab whose space `request` can use. The search
-/// `is_exhaustive` if an archived pack may lose another replica than its last, which needs more evidence.
+/// Returns the plan to evict `candidate`, if `request` can use the space on its tab.
 fn plan_eviction(
     scope: &Scope,
     deletions: &Deletions,
     request: &Request,
-    candidate: &Candidate,
-    is_exhaustive: bool,
+    Candidate { serial, position, exclusion, plan }: &Candidate,
 ) -> Option<Plan> {
-    let is_target = |target: &TabRecord| is_useful(scope, request, target);
-    let Candidate { serial, excluded_holder, plan } = candidate;
-    if excluded_holder.is_none() && is_exhaustive && request.0 >= SINGLE_DISK_RISK {
-        return deletions.plan_eviction(scope, *serial, is_target);
-    }
-    let plan = plan.get_or_init(|| match excluded_holder {
-        Some(holder) => deletions.plan_excluded_eviction(scope.directory, *serial, holder),
-        None => deletions.plan_eviction(scope, *serial, |_| true),
+    let plan = plan.get_or_init(|| match *position {
+        Position::Counted(index) => deletions.plan_eviction(scope, *serial, index),
+        Position::Excluded => {
+            deletions.plan_excluded_eviction(scope.directory, *serial, &exclusion.as_ref()?.0)
+        }
     });
-    plan.as_ref().filter(|plan| plan.targets.iter().all(is_target)).cloned()
+    let is_target = |target: &TabRecord| {
+        is_useful(scope, request, target) && !deletions.is_refusing(target.address.id)
+    };
+    // Nothing that a holder merely states or refuses lets it be skipped, or two dishonest holders
+    // could have the honest one's replica evicted.
+    let is_skippable =
+        |holder: &TabRecord| request.1.is_some_and(|copy| copy.is_redundant_on(scope, holder));
+    (plan.as_ref())
+        .filter(|plan| {
+            plan.targets.iter().all(is_target) && plan.skipped_holders.iter().all(is_skippable)
+        })
+        .cloned()
 }
 
 /// Returns whether `request` could use space on `target`. Routers relay no copy of an archived pack
 /// while space is short.
-fn is_useful(scope: &Scope, &(risk, waiting): &Request, target: &TabRecord) -> bool {
-    waiting.is_none_or(|pack| !scope.directory.is_holder(target.address.id, pack.serial))
+fn is_useful(scope: &Scope, &(risk, copy): &Request, target: &TabRecord) -> bool {
+    target.max_refill_length >= copy.map_or(1, |copy| copy.pack.length)
+        && copy.is_none_or(|copy| !copy.is_redundant_on(scope, target))
         && (target.is_direct || risk >= SINGLE_DISK_RISK)
 }
 
@@ -247,7 +242,8 @@ fn evict_damaged_replicas(scope: &mut Scope, requests: Vec<SpaceRequest>) {
             && usize::from(count_corrupt_replicas(directory, *serial)) >= REPLICA_COUNT
     }));
     serials.shuffle(scope.random);
-    let requests = requests.into_iter().filter(|(risk, _)| *risk >= ENDANGERED_RISK);
+    let requests =
+        requests.into_iter().filter(|(risk, copy)| *risk >= ENDANGERED_RISK && !copy.needs_domain);
     for (request, serial) in requests.zip(serials) {
         let corrupt = (scope.directory.list_excluded(serial))
             .filter(|(holder, reason)| holder.is_reliable() && *reason == Exclusion::Corrupt);
@@ -257,7 +253,7 @@ fn evict_damaged_replicas(scope: &mut Scope, requests: Vec<SpaceRequest>) {
             holder.is_counted() && is_useful(scope, &(request.0, Some(request.1)), holder)
         };
         let target = holders.extract_if(.., is_target).next();
-        let (pack, waiting_pack) = (scope.catalog.get_pack(serial).to_pack_ref(), request.1);
+        let (pack, waiting_pack) = (scope.catalog.get_pack(serial).to_pack_ref(), request.1.pack);
         if let (Some(TabRecord { address, .. }), [first, second, ..], Some(pack)) =
             (target, &holders[..], pack)
         {
@@ -293,12 +289,12 @@ fn sample_packs(scope: &mut Scope, allows_foreign: bool) -> Vec<PackSerial> {
 fn select_evictions<W: Copy, T, P>(
     waiting: &mut Vec<Valued<W>>,
     candidates: Vec<Valued<T>>,
-    plan: impl Fn(&Valued<W>, &T) -> Option<P>,
+    mut plan: impl FnMut(&Valued<W>, &T) -> Option<P>,
 ) -> Vec<(Valued<W>, P)> {
     let (mut candidates, mut selected) = (VecDeque::from(candidates), Vec::new());
     waiting.retain(|request| {
         let cheaper = (candidates.iter().enumerate())
-            .filter(|(_, (value, _))| request.0.0 >= EVICTION_FACTOR * value.0);
+            .filter(|(_, (value, _))| is_outvalued(*value, request.0));
         let mut plans =
             cheaper.filter_map(|(index, (_, replica))| Some((index, plan(request, replica)?)));
         let Some((index, plan)) = plans.next() else { return true };

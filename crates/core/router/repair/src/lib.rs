@@ -9,6 +9,7 @@ mod confirmation;
 mod coordinator;
 mod decoding_queue;
 mod duration;
+mod evictable;
 mod eviction;
 mod gateway;
 mod lost_packs;

@@ -230,6 +230,11 @@ impl Storage {
         self.capacity.statistics
     }
 
+    /// Returns the total length of the catalog's packs up to which uploads are admitted.
+    pub fn get_max_total_bytes(&self) -> u64 {
+        self.capacity.max_total_bytes
+    }
+
     /// Returns whether a shortage of tabs or space is real, and not an effect of failed routers or stores.
     pub fn is_view_complete(&self, now: Timestamp) -> bool {
         // Tabs whose stores fail reads return when they pass challenges again.
@@ -467,7 +472,7 @@ impl Storage {
         let is_scan_due = scope.now >= self.next_scan;
         if is_scan_due {
             self.next_scan = scope.now + SCAN_INTERVAL;
-            self.gateway.scan_tabs(scope, self.capacity.mean_pack_length);
+            self.gateway.scan_tabs(scope, self.capacity.create_model(&self.deletions));
         }
         let load = self.gateway.compute_load(scope);
         let is_established = self.synchronization.is_established();
@@ -476,7 +481,7 @@ impl Storage {
         self.capacity.update(scope, self.synchronization.is_view_complete(scope.now));
         let allows_repair = self.synchronization.allows_repair();
         self.coordinator.handle_tick(scope, allows_repair, &self.capacity);
-        self.confirmations.handle_tick(scope, &self.capacity);
+        self.confirmations.handle_tick(scope);
         self.deletions.handle_tick(scope);
         if allows_repair {
             self.deletions.delete_retained(scope, &mut self.coordinator.retained);

@@ -129,6 +129,8 @@ pub(crate) struct TabApplication {
     pub(crate) archive_index: usize,
     pub(crate) has_large_units: bool,
     pub(crate) download_bytes_per_s: Option<u64>,
+    /// See `TabConfig::scrub_sample_interval`.
+    pub(crate) scrub_sample_interval: Option<Duration>,
     /// Entries of the catalog log that an archive node has.
     stored_entry_count: usize,
     archive_token: [u8; 32],
@@ -163,6 +165,7 @@ impl TabApplication {
             stored_entry_count: 0,
             has_large_units: false,
             download_bytes_per_s: None,
+            scrub_sample_interval: None,
             archive_token,
             pool,
             cluster: None,
@@ -326,6 +329,7 @@ impl Application for TabApplication {
             inventory: self.list_packs(),
             damaged_packs: self.list_damaged_packs(),
             proofs: self.proofs.clone(),
+            scrub_sample_interval: self.scrub_sample_interval,
             archive: self.specification.index.is_none().then_some(archive),
             ..TabConfig::new(
                 self.router_urls.to_vec(),

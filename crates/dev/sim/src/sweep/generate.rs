@@ -33,6 +33,7 @@ const FAULT_GAP_S: Range<f64> = 6.0..25.0;
 /// Seconds before a fault in which a seek may start and still be in progress when it begins.
 const IN_FLIGHT_S: f64 = 2.0;
 
+/// Panics unless [`FaultProfile::has_scenario`] holds for the profile of `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
     let rng = &mut create_rng(seed, "sweep", &[]);
     let profile = FaultProfile::from_seed(seed);
@@ -56,6 +57,11 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     };
     match profile {
         FaultProfile::RacingUploads | FaultProfile::QuorumLoss => {}
+        FaultProfile::SpareReplicas
+        | FaultProfile::Households
+        | FaultProfile::DailyLimits
+        | FaultProfile::ReadOnlyStore
+        | FaultProfile::DamagedArchive => panic!("seed {seed} has no scenario"),
         FaultProfile::LateCollection => {
             (upload.device_count, upload.abort_ratio, upload.title_count) = (2, 0.6, 3);
             upload.stagger_s = LEASE_DURATION.as_secs_f64() + rng.random_range(-1.0..2.0);

@@ -5,6 +5,7 @@
 mod environment;
 mod generate;
 mod profile;
+mod space;
 
 use std::{collections::BTreeMap, fmt};
 
@@ -31,15 +32,22 @@ pub struct SweepFailure {
     pub problems: Vec<String>,
 }
 
+/// The result of one seed.
+#[derive(Default)]
+struct SeedOutcome {
+    problems: Vec<String>,
+    seek_count: usize,
+    occurrences: Vec<(&'static str, bool)>,
+}
+
 /// Runs the scenario of each seed, on all cores.
 pub fn run_sweep(seeds: impl IntoIterator<Item = u64>) -> SweepReport {
-    let results: Vec<_> =
+    let outcomes: Vec<_> =
         Vec::from_iter(seeds).into_par_iter().map(|seed| (seed, run_seed(seed))).collect();
-    let mut sweep = SweepReport { seed_count: results.len(), ..SweepReport::default() };
-    for (seed, result) in results {
-        let problems = result.as_ref().map_or_else(|error| vec![error.clone()], list_problems);
-        sweep.seek_count += result.as_ref().map_or(0, |report| report.seek.figures.count);
-        for (name, has_occurred) in result.iter().flat_map(list_occurrences) {
+    let mut sweep = SweepReport { seed_count: outcomes.len(), ..SweepReport::default() };
+    for (seed, SeedOutcome { problems, seek_count, occurrences }) in outcomes {
+        sweep.seek_count += seek_count;
+        for (name, has_occurred) in occurrences {
             *sweep.coverage.entry(name).or_default() += usize::from(has_occurred);
         }
         if !problems.is_empty() {
@@ -53,7 +61,17 @@ pub fn run_sweep(seeds: impl IntoIterator<Item = u64>) -> SweepReport {
     sweep
 }
 
-fn run_seed(seed: u64) -> Result<Report, String> {
+fn run_seed(seed: u64) -> SeedOutcome {
+    let run = || match FaultProfile::from_seed(seed).has_scenario() {
+        true => run_scenario(seed).map_err(|error| format!("{error:#}")),
+        false => Ok(space::run_space_seed(seed)),
+    };
+    std::panic::catch_unwind(run)
+        .unwrap_or_else(|_| Err("the simulation panicked; standard error has the message".into()))
+        .unwrap_or_else(|error| SeedOutcome { problems: vec![error], ..SeedOutcome::default() })
+}
+
+fn run_scenario(seed: u64) -> anyhow::Result<SeedOutcome> {
     let options = Options {
         has_large_units: false,
         thread_count: Some(1),
@@ -61,10 +79,12 @@ fn run_seed(seed: u64) -> Result<Report, String> {
         reuploads_titles: FaultProfile::from_seed(seed) == FaultProfile::Reupload,
         prints_progress: false,
     };
-    match std::panic::catch_unwind(|| simulate(&generate_scenario(seed), options)) {
-        Ok(result) => result.map_err(|error| format!("{error:#}")),
-        Err(_) => Err("the simulation panicked; standard error has the message".into()),
-    }
+    let report = simulate(&generate_scenario(seed), options)?;
+    Ok(SeedOutcome {
+        problems: list_problems(&report),
+        seek_count: report.seek.figures.count,
+        occurrences: list_occurrences(&report).into(),
+    })
 }
 
 /// Returns the violations and errors that fail a seed.
@@ -113,6 +133,10 @@ impl fmt::Display for SweepReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for SweepFailure { seed, profile, problems } in &self.failures {
             writeln!(formatter, "seed {seed} ({profile:?}): {}", problems.join("; "))?;
+            if !profile.has_scenario() {
+                writeln!(formatter, "  replay: blindcast sweep --first-seed {seed} --count 1")?;
+                continue;
+            }
             let option = if *profile == FaultProfile::Reupload { " --reupload" } else { "" };
             writeln!(
                 formatter,

@@ -56,6 +56,16 @@ pub enum FaultProfile {
     FullReplication,
     /// Edges relieve slow routers, send wrong proofs and are killed, while tabs close.
     Edges,
+    /// Tabs return with spare replicas beside full ones.
+    SpareReplicas,
+    /// The same, and one household has most of the free space.
+    Households,
+    /// Some tabs of a nearly full cluster are near their daily limits.
+    DailyLimits,
+    /// The volume of one tab of a nearly full cluster becomes read-only.
+    ReadOnlyStore,
+    /// One of two archives, which are only sampled, loses the content of its records.
+    DamagedArchive,
 }
 
 impl FaultProfile {
@@ -80,11 +90,25 @@ impl FaultProfile {
     ];
 
     /// The cycles that replace [`Self::CYCLE`], each with its first seed, in ascending order.
-    pub const LATER_CYCLES: [(u64, &[Self]); 3] = [
+    pub const LATER_CYCLES: [(u64, &[Self]); 4] = [
         (4_000_000_000, &[Self::Undeletion, Self::CutLink, Self::DownloadLimits]),
         (4_200_000_000, &[Self::ReturningTabs, Self::LyingReturns, Self::DestroyedArchive]),
         (4_250_000_000, &[Self::FullReplication, Self::Edges]),
+        (4_280_000_000, &Self::SPACE_CYCLE),
     ];
+
+    /// The profiles that size their uploads by the reported headroom, and so have no scenario file.
+    pub const SPACE_CYCLE: [Self; 5] = [
+        Self::SpareReplicas,
+        Self::Households,
+        Self::DailyLimits,
+        Self::ReadOnlyStore,
+        Self::DamagedArchive,
+    ];
+
+    pub fn has_scenario(self) -> bool {
+        !Self::SPACE_CYCLE.contains(&self)
+    }
 
     pub fn from_seed(seed: u64) -> Self {
         if let Some((start, cycle)) = Self::LATER_CYCLES.iter().rfind(|(start, _)| *start <= seed) {

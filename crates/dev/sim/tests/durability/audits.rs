@@ -202,7 +202,6 @@ fn repeat_registration(
                     status,
                     uplink_kbit_s: Some(u32::MAX),
                     archive_token: None,
-                    is_store_redundant: false,
                     inventory: inventory.clone(),
                     proofs: Vec::new(),
                 }));

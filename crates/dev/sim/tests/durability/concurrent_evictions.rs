@@ -1,15 +1,15 @@
 //! Evictions of one pack's second and third replicas that overlap, also during faults.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use blindcast_format::PackSerial;
 use blindcast_protocol::{
-    Message,
-    storage::{GatewayMessage, StorageMessage},
+    Message, Timestamp,
+    storage::{GatewayMessage, StorageMessage, TabMessage},
 };
 use blindcast_sim::{Control, WorldConfig};
 use blindcast_testkit::scenario::Direction;
@@ -53,48 +53,73 @@ fn schedule_faults(cluster: &mut Cluster, random: &mut StdRng) {
     }
 }
 
-/// Returns the packs that a tab is asked to rehash, after which a decoded pack may evict their second replica.
-fn record_rehashes(cluster: &mut Cluster) -> Arc<Mutex<BTreeSet<PackSerial>>> {
-    let serials = Arc::new(Mutex::new(BTreeSet::new()));
+/// Returns when each pack's holder was last asked to rehash it.
+fn record_rehashes(cluster: &mut Cluster) -> Arc<Mutex<BTreeMap<PackSerial, Timestamp>>> {
+    let times = Arc::new(Mutex::new(BTreeMap::new()));
     for &tab in &cluster.tabs {
-        let serials = serials.clone();
-        cluster.world.intercept_received(tab, move |_, message| {
+        let times = times.clone();
+        cluster.world.intercept_received(tab, move |now, message| {
             if let Message::Storage(StorageMessage::FromGateway(GatewayMessage::SignReceipt {
                 pack,
                 ..
             })) = message
             {
-                serials.lock().unwrap().insert(pack.serial);
+                times.lock().unwrap().insert(pack.serial, now);
             }
             true
         });
     }
-    serials
+    times
+}
+
+/// Returns the number of evictions. A second replica may give way only within a nonce's lifetime
+/// after the first was rehashed, and only to a pack that has been decoded.
+fn check_evictions(seed: u64) -> usize {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut cluster = start_cluster(seed, &mut random);
+    schedule_faults(&mut cluster, &mut random);
+    let rehash_times = record_rehashes(&mut cluster);
+    let (mut previous_holders, mut eviction_count) = (cluster.list_holders(), 0);
+    let decoding_time = record_decodings(&mut cluster);
+    for _ in 0..800 {
+        cluster.world.run_for(seconds(1) / 20);
+        let (now, holders) = (cluster.world.get_time(), cluster.list_holders());
+        for (serial, previous) in &previous_holders {
+            let count = holders.get(serial).map_or(0, Vec::len);
+            let is_for_decoded_pack =
+                rehash_times.lock().unwrap().get(serial).is_some_and(|time| {
+                    now - *time <= seconds(5) + seconds(1) / 20
+                        && decoding_time.lock().unwrap().is_some_and(|start| start <= *time)
+                });
+            assert!(
+                count >= previous.len().min(2 - usize::from(is_for_decoded_pack)),
+                "seed={seed}: {serial:?} has {count} replicas"
+            );
+            eviction_count += usize::from(count < previous.len());
+        }
+        previous_holders = holders;
+    }
+    eviction_count
+}
+
+/// Returns when a tab first reported a decoded part.
+fn record_decodings(cluster: &mut Cluster) -> Arc<Mutex<Option<Timestamp>>> {
+    let time = Arc::new(Mutex::new(None));
+    for &tab in &cluster.tabs {
+        let time = time.clone();
+        cluster.world.intercept_sent(tab, move |now, message| {
+            if let Message::Storage(StorageMessage::FromTab(TabMessage::Decoding { .. })) = message
+            {
+                time.lock().unwrap().get_or_insert(now);
+            }
+            true
+        });
+    }
+    time
 }
 
 #[test]
 fn concurrent_evictions_keep_two_replicas_of_an_unarchived_pack() {
-    let mut eviction_count = 0;
-    for seed in 0..32 {
-        let mut random = StdRng::seed_from_u64(seed);
-        let mut cluster = start_cluster(seed, &mut random);
-        schedule_faults(&mut cluster, &mut random);
-        let rehashed_serials = record_rehashes(&mut cluster);
-        let mut previous_holders = cluster.list_holders();
-        for _ in 0..800 {
-            cluster.world.run_for(seconds(1) / 20);
-            let holders = cluster.list_holders();
-            for (serial, previous) in &previous_holders {
-                let count = holders.get(serial).map_or(0, Vec::len);
-                let min_count = 2 - usize::from(rehashed_serials.lock().unwrap().contains(serial));
-                assert!(
-                    count >= previous.len().min(min_count),
-                    "seed={seed}: {serial:?} has {count} replicas"
-                );
-                eviction_count += usize::from(count < previous.len());
-            }
-            previous_holders = holders;
-        }
-    }
+    let eviction_count: usize = (0..32).map(check_evictions).sum();
     assert!(eviction_count > 100, "eviction_count={eviction_count}");
 }

@@ -8,25 +8,18 @@ use std::{
 
 use blindcast_catalog::{CatalogView, Command, MemoryCatalog, preload_revision};
 use blindcast_client_core::owner::{
-    OwnerClientConfig, Source, SourceSegment, SourceTrack, UploadConfig, UploadError, UploadEvent,
-    Uploader,
+    OwnerClientConfig, UploadConfig, UploadError, UploadEvent, Uploader,
 };
 use blindcast_format::{
-    Fingerprint, PackRef, PackSerial, PublicKey, Revision, SegmentIndex, StripeGeometry, TitleId,
-    TrackIndex,
+    Fingerprint, PackRef, PackSerial, PublicKey, Revision, StripeGeometry, TitleId,
 };
 use blindcast_keys::RootSecret;
 use blindcast_router_core::{PackHealth, RepairStatistics, RouterStatistics};
+pub(crate) use blindcast_sim::SYNTHETIC_PACK_LENGTH as PACK_LENGTH;
 use blindcast_sim::{
     AccessLink, ActorId, Control, NodeHandle, TabSpecification, World, WorldConfig, model_revision,
 };
 use blindcast_testkit::{Plan, Scenario, plan::Behavior};
-
-/// Bytes. Each segment fills one pack.
-const SEGMENT_LENGTH: u32 = 100_000;
-
-/// Bytes that any pack of this fixture occupies at most.
-pub(crate) const PACK_LENGTH: u64 = 101_000;
 
 pub(crate) const LARGE_QUOTA_BYTES: u64 = 1000 * PACK_LENGTH;
 
@@ -148,6 +141,13 @@ impl Cluster {
         self.start_seeded_archive(get_link(), seed)
     }
 
+    /// Like `start_enrolled_archive`, but the node reads only one block per `interval`, as in a bucket.
+    pub(crate) fn start_sampled_archive(&mut self, seed: u8, interval: Duration) -> ActorId {
+        let archive = self.start_enrolled_archive(seed);
+        self.world.sample_store(archive, interval);
+        archive
+    }
+
     /// Starts an archive node that has the preloaded packs.
     pub(crate) fn start_archive(&mut self, access_link: AccessLink) -> ActorId {
         self.start_seeded_archive(access_link, 255)
@@ -211,21 +211,7 @@ impl Cluster {
             ..UploadConfig::new(client, get_owner(), TitleId([title; 16]), Fingerprint::default())
         };
         modify_config(&mut config);
-        self.world.spawn(
-            get_link(),
-            move |now| Uploader::new(config.clone(), now),
-            move |uploader, now, event| {
-                match event {
-                    UploadEvent::SourceRequired => {
-                        uploader.set_source(now, create_source(pack_count))
-                    }
-                    UploadEvent::Job(job) => uploader.complete_job(now, job.run()),
-                    UploadEvent::PackAcknowledged { .. } => {}
-                    UploadEvent::Finished(_) => return Some(event),
-                }
-                None
-            },
-        )
+        self.world.start_synthetic_upload(get_link(), config, pack_count)
     }
 
     pub(crate) fn wait_for_upload(
@@ -380,25 +366,4 @@ pub(crate) fn derive_archive_key(seed: u8) -> PublicKey {
 
 pub(crate) fn get_owner() -> RootSecret {
     RootSecret::from_bytes([7; 32])
-}
-
-fn create_source(segment_count: u32) -> Source {
-    let create_segment =
-        |index| SourceSegment { start_ms: index * 2000, duration_ms: 2000, length: SEGMENT_LENGTH };
-    let track = SourceTrack {
-        name: "video".to_owned(),
-        initialization: Vec::new(),
-        range_lengths: vec![segment_count],
-        segments: (0..segment_count).map(create_segment).collect(),
-    };
-    let read_segment = |_: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
-        buffer.fill(segment.0 as u8);
-        Ok(())
-    };
-    Source {
-        metadata: Vec::new(),
-        cut: Vec::new(),
-        tracks: vec![track],
-        reader: Arc::new(read_segment),
-    }
 }

@@ -3,20 +3,7 @@
 use blindcast_format::StripeGeometry;
 use blindcast_sim::{Options, generate_scenario, list_problems, simulate};
 
-use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, seconds};
-
-/// headroom-is-low-on-unequal-tabs. Evictions could free the whole small tab.
-#[test]
-#[should_panic(expected = "NoSpaceWithSingleArchive")]
-fn upload_that_fits_beside_two_large_tabs_is_saved() {
-    let mut cluster = Cluster::start(3, 3, LARGE_QUOTA_BYTES);
-    cluster.start_enrolled_archive(200);
-    cluster.save_title(1, 200);
-    cluster.close_tabs(&[cluster.tabs[0]]);
-    cluster.add_tabs(1, 30 * PACK_LENGTH);
-    cluster.world.run_for(seconds(60));
-    cluster.save_title(2, 10);
-}
+use crate::fixture::{Cluster, PACK_LENGTH, seconds};
 
 /// optional-parity-is-not-reclaimed
 #[test]

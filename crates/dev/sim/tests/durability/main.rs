@@ -20,6 +20,8 @@ mod relay_only;
 mod repair;
 mod retention;
 mod returns;
+mod single_store;
 mod slow_destinations;
 mod slow_tabs;
+mod space;
 mod volunteers;

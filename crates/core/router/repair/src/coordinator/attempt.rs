@@ -4,6 +4,7 @@ use blindcast_format::PackSerial;
 use blindcast_protocol::{
     capability::RENEWAL_INTERVAL,
     mesh::{Destination, GatewayRequest, Placement, TaskId, TransferKey},
+    signal::Source,
     storage::CopySources,
 };
 use blindcast_router_directory::{LOST_RISK, Scope, UPLOAD_RISK};
@@ -112,7 +113,8 @@ impl Coordinator {
         let allows_missing_blocks = is_fallback_only(&sources)
             && !(self.space.is_low && task.corrupt_count >= 2)
             && needs_partial_copy(scope, id.serial);
-        let risk = compute_space_risk(scope, id.serial, task);
+        let adds_domain = matches!(destination, Some(Destination::AnyTab(filter)) if !filter.allows_shared_domain);
+        let risk = compute_space_risk(scope, id.serial, task, adds_domain);
         if let Some(Destination::AnyTab(_)) = destination {
             self.space.record_copy(scope, &self.scheduler, id.serial, risk);
         }
@@ -154,6 +156,15 @@ impl Coordinator {
             }
         }
         if let CopySources::Holders(holders) = sources {
+            let is_volume_low = |holder: &Source| {
+                scope.directory.get_tab(holder.get_id()).is_some_and(|tab| tab.record.is_volume_low)
+            };
+            // A tab that reaches its daily limit pauses, and all of its replicas must be replaced.
+            if task.failure_count == 0
+                && holders.iter().any(|holder| !holder.is_fallback && !is_volume_low(holder))
+            {
+                holders.retain(|holder| !is_volume_low(holder));
+            }
             let mut busy = Vec::new();
             holders.retain(|holder| {
                 let key = TransferKey {

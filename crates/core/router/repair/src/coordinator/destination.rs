@@ -80,7 +80,9 @@ impl DestinationPolicy<'_> {
             }
             Some(_) => {}
         }
-        let is_endangered = compute_space_risk(scope, pack.serial, task) >= ENDANGERED_RISK;
+        let adds_domain = filter.is_some_and(|filter| !filter.allows_shared_domain);
+        let is_endangered =
+            compute_space_risk(scope, pack.serial, task, adds_domain) >= ENDANGERED_RISK;
         let filter = filter.filter(|_| is_endangered || !self.space.is_reserved);
         filter.map(Destination::AnyTab).ok_or(Obstacle::Infeasible)
     }
@@ -122,7 +124,7 @@ impl DestinationPolicy<'_> {
         }
         self.space.request_space(scope, pack, task, ENDANGERED_RISK);
         // A gateway relays few copies at a time, so both kinds of tab take turns.
-        let is_endangered = compute_space_risk(scope, pack.serial, task) >= ENDANGERED_RISK;
+        let is_endangered = compute_space_risk(scope, pack.serial, task, false) >= ENDANGERED_RISK;
         if (is_slow || is_endangered)
             && relay_duration.is_some_and(|relay_duration| relay_duration <= duration)
             && mix_bits(scope.now.0 ^ pack.serial.0) & 1 == 0
@@ -132,7 +134,6 @@ impl DestinationPolicy<'_> {
         let saved = scope.directory.get_packs().get_totals(PackState::Saved);
         let can_evict = task.lacks_replica
             && (self.space.has_evictable_replica
-                || scope.directory.has_extra_replica()
                 || (is_endangered && saved.counts_by_replica_count[REPLICA_COUNT] > 0));
         if can_evict && is_worth_waiting(predict_eviction(scope, pack, filter)) {
             task.rejection_count = 0;

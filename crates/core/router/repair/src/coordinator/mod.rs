@@ -24,7 +24,7 @@ use blindcast_router_directory::{
     Directory, ENDANGERED_RISK, LOST_RISK, PackState, SCAN_INTERVAL, Scope, UPLOAD_RISK,
 };
 
-pub(crate) use self::space::SpaceRequest;
+pub(crate) use self::space::{SpaceRequest, WaitingCopy};
 use self::{
     assessment::{assess_task, is_task_possible, update_task},
     destination::choose_spare_holder,

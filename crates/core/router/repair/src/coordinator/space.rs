@@ -4,9 +4,13 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial};
-use blindcast_protocol::{Timestamp, mesh::Risk};
+use blindcast_protocol::{
+    Timestamp,
+    mesh::{Risk, TabRecord},
+};
 use blindcast_router_directory::{
     ENDANGERED_RISK, EVICTION_FACTOR, LOST_RISK, PackState, SINGLE_DISK_RISK, Scope, UPLOAD_RISK,
+    mix_bits,
 };
 
 use crate::{capacity::Capacity, queue::Task, scheduler::GatewayScheduler};
@@ -15,14 +19,29 @@ use crate::{capacity::Capacity, queue::Task, scheduler::GatewayScheduler};
 const BACKFILL_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// A copy that needs an eviction.
-pub(crate) type SpaceRequest = (Risk, PackRef);
+#[derive(Clone, Copy)]
+pub(crate) struct WaitingCopy {
+    pub(crate) pack: PackRef,
+    /// It is of use only in a further failure domain.
+    pub(crate) needs_domain: bool,
+}
+
+impl WaitingCopy {
+    /// Returns whether the copy would add nothing on `tab`.
+    pub(crate) fn is_redundant_on(&self, scope: &Scope, tab: &TabRecord) -> bool {
+        scope.directory.is_holder(tab.address.id, self.pack.serial)
+            || (self.needs_domain && scope.directory.has_replica_in(self.pack.serial, tab.domain))
+    }
+}
+
+pub(crate) type SpaceRequest = (Risk, WaitingCopy);
 
 #[derive(Default)]
 pub(crate) struct SpaceDemand {
     /// The copies that have found no space since the last scan.
     pub(super) requests: BTreeMap<PackSerial, SpaceRequest>,
     /// The most valuable request since the start of the previous scan, and that of the current one.
-    first_requests: [Option<SpaceRequest>; 2],
+    first_requests: [Option<(Risk, PackRef)>; 2],
     /// The packs that took a gap which a longer one could not use, each with an expiry and that one's risk.
     backfills: BTreeMap<PackSerial, (Timestamp, Risk)>,
     /// The free space is kept for packs with under two replicas.
@@ -40,12 +59,17 @@ impl SpaceDemand {
         self.has_evictable_replica = capacity.has_evictable_replica;
     }
 
-    /// Returns the requests since the previous call, the most valuable first.
+    /// Returns the requests since the previous call, the most valuable first. Those that need only a
+    /// domain follow the uploads, which they would otherwise starve if no other domain can make space.
     pub(crate) fn take_requests(&mut self, now: Timestamp) -> Vec<SpaceRequest> {
         self.first_requests = [self.first_requests[1], None];
         self.backfills.retain(|_, (expiry, _)| *expiry > now);
         let mut requests = Vec::from_iter(std::mem::take(&mut self.requests).into_values());
-        requests.sort_by_key(|(risk, _)| Reverse(*risk));
+        requests.sort_by_key(|(risk, copy)| {
+            let priority = if copy.needs_domain { risk.0.min(UPLOAD_RISK.0 - 1) } else { risk.0 };
+            // A scan serves only some, so endangered packs take turns in case no eviction helps those.
+            (Reverse(priority), (*risk > UPLOAD_RISK).then(|| mix_bits(now.0 ^ copy.pack.serial.0)))
+        });
         requests
     }
 
@@ -62,11 +86,14 @@ impl SpaceDemand {
         task: &Task,
         max_risk: Risk,
     ) {
-        if task.rank.is_for_tab && task.lacks_replica {
-            let request = (compute_space_risk(scope, pack.serial, task).min(max_risk), pack);
-            self.requests.insert(pack.serial, request);
+        let is_confined = task.health.replica_count >= 2 && task.get_risk() >= ENDANGERED_RISK;
+        let needs_domain =
+            (is_confined || !task.lacks_replica) && has_full_tab_elsewhere(scope, pack.serial);
+        if task.rank.is_for_tab && (task.lacks_replica || needs_domain) {
+            let risk = compute_space_risk(scope, pack.serial, task, needs_domain).min(max_risk);
+            self.requests.insert(pack.serial, (risk, WaitingCopy { pack, needs_domain }));
             // No backfill may keep space from a copy that prevents a loss.
-            let request = Some(request).filter(|(risk, _)| *risk < SINGLE_DISK_RISK);
+            let request = (risk < SINGLE_DISK_RISK && !needs_domain).then_some((risk, pack));
             self.first_requests = self.first_requests.map(|first| first.max(request));
         }
     }
@@ -88,13 +115,25 @@ impl SpaceDemand {
     }
 }
 
+/// Returns whether an eviction could make space in a failure domain that lacks the pack.
+fn has_full_tab_elsewhere(scope: &Scope, serial: PackSerial) -> bool {
+    let spaces = scope.list_loads().flat_map(|load| [&load.direct, &load.relay_only]);
+    let mut tabs = spaces.flat_map(|space| space.fastest_full_tabs.iter().flatten());
+    tabs.any(|tab| !scope.directory.has_replica_in(serial, tab.domain))
+}
+
 /// Returns what the task's copy is worth in the competition for space. That is less than its rank
-/// where the copy may be futile, or adds only a failure domain.
-pub(super) fn compute_space_risk(scope: &Scope, serial: PackSerial, task: &Task) -> Risk {
+/// where the copy may be futile, or is a third replica unless it `adds_domain`.
+pub(super) fn compute_space_risk(
+    scope: &Scope,
+    serial: PackSerial,
+    task: &Task,
+    adds_domain: bool,
+) -> Risk {
     let is_data =
         || matches!(scope.catalog.get_pack(serial), PackStatus::Live(live) if !live.is_parity);
     let max_risk = if scope.directory.get_pack(serial).state == PackState::Retained
-        || task.health.replica_count >= 2
+        || (task.health.replica_count >= 2 && !adds_domain)
     {
         UPLOAD_RISK
     } else if task.is_decoded && is_data() {

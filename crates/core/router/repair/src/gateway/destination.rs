@@ -6,8 +6,8 @@ use blindcast_format::{MAX_PACK_LENGTH, PeerId};
 use blindcast_protocol::{
     Timestamp,
     mesh::{
-        Destination, GatewayLoad, Placement, PlacementOutcome, Receiver, Risk, TabFilter, TaskId,
-        TransferKey,
+        Destination, GatewayLoad, Placement, PlacementOutcome, Receiver, Risk, TabFilter, TabSpace,
+        TaskId, TransferKey,
     },
     storage::{CopySources, REPLICA_COUNT},
 };
@@ -21,6 +21,7 @@ use super::{
 use crate::{
     capacity::merge_largest,
     duration::DURATION_TOLERANCE,
+    evictable::SpaceModel,
     placement::{Candidate, HolderSet, UplinkProfile},
     pool::{Pool, SAMPLE_COUNT},
 };
@@ -36,6 +37,10 @@ const MAX_BACKLOG_PER_TAB: u64 = 8;
 
 /// Time for which evicted space is kept for copies like the one that caused the eviction.
 const RESERVATION_DURATION: Duration = Duration::from_secs(10);
+
+/// Replicas that one scan examines for the headroom, and the least of one tab.
+const SPACE_SAMPLE_COUNT: usize = 2048;
+const MIN_TAB_SAMPLE_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Destinations {
@@ -78,6 +83,11 @@ impl Destinations {
         self.reservations.entry(peer).or_default().push((now + RESERVATION_DURATION, risk));
     }
 
+    /// Returns the number of recent evictions on `peer` whose space no copy has taken.
+    pub(super) fn count_reservations(&self, peer: PeerId) -> u64 {
+        self.reservations.get(&peer).map_or(0, |reservations| reservations.len() as u64)
+    }
+
     pub(super) fn get_load(&self, tabs: &Tabs) -> GatewayLoad {
         GatewayLoad { tab_count: tabs.len() as u32, ..self.load }
     }
@@ -93,13 +103,16 @@ impl Destinations {
         open_tabs.map(count_placements).sum::<u32>().min(MAX_CREDIT) + 1
     }
 
-    pub(super) fn scan_tabs(&mut self, scope: &Scope, tabs: &Tabs, mean_pack_length: u32) {
+    pub(super) fn scan_tabs(&mut self, scope: &Scope, tabs: &Tabs, model: SpaceModel) {
+        let mean_pack_length = model.mean_pack_length;
         let (mut load, mut quotas, mut uplinks) = (GatewayLoad::default(), Vec::new(), Vec::new());
         let volunteers = tabs.values().filter(|tab| !tab.record.is_archive);
         self.visits
             .record_presence(SCAN_INTERVAL, volunteers.map(|tab| scope.now - tab.arrived_at));
         let can_relay = self.can_relay_copy(scope.now, tabs, true);
-        for tab in tabs.values().filter(|tab| tab.record.is_counted()) {
+        let counted_tabs = Vec::from_iter(tabs.values().filter(|tab| tab.record.is_counted()));
+        let evictable_sizes = estimate_evictable_sizes(scope, &counted_tabs, model);
+        for (tab, evictable_bytes) in counted_tabs.into_iter().zip(evictable_sizes) {
             let space = if tab.record.is_direct { &mut load.direct } else { &mut load.relay_only };
             // A quota that neither free space nor packs account for would make space seem short.
             let entry = scope.directory.get_tab(tab.session.peer);
@@ -114,7 +127,14 @@ impl Destinations {
             space.quota_bytes += quota_bytes;
             space.free_bytes += free_bytes;
             load.largest_quotas = merge_largest(load.largest_quotas, [quota_bytes]);
-            load.largest_free_spaces = merge_largest(load.largest_free_spaces, [free_bytes]);
+            let capacity = &tab.status.capacity;
+            let evictable_bytes = (evictable_bytes.saturating_sub(capacity.excess_bytes))
+                .min(capacity.get_reclaimable_bytes())
+                .min(quota_bytes.saturating_sub(free_bytes));
+            load.evictable_bytes += evictable_bytes;
+            let tab_space = TabSpace { tab: tab.session.peer, free_bytes, evictable_bytes };
+            record_tab_space(&mut load.emptiest_tabs, tab_space, |tab| tab.free_bytes);
+            record_tab_space(&mut load.most_evictable_tabs, tab_space, |tab| tab.evictable_bytes);
             record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
             let mut receiver = tab.describe_receiver(scope.now);
             receiver.has_free_slot &= tab.record.is_direct || can_relay;
@@ -123,7 +143,10 @@ impl Destinations {
                 let is_full = tab.free_bytes < mean_pack_length.into();
                 (is_full, duration(tab), !tab.has_free_slot, Reverse(tab.free_bytes))
             });
-            if held_count > 0 && free_bytes < MAX_PACK_LENGTH.into() {
+            if held_count > 0
+                && tab.record.max_refill_length > 0
+                && free_bytes < MAX_PACK_LENGTH.into()
+            {
                 record_receiver(&mut space.fastest_full_tabs, receiver, |tab| {
                     (duration(tab), tab.free_bytes)
                 });
@@ -265,6 +288,28 @@ impl Destinations {
     }
 }
 
+/// Returns the bytes on each of `tabs` that give way to an upload. Of many tabs only some are
+/// examined, and the others get their mean per replica.
+fn estimate_evictable_sizes(scope: &Scope, tabs: &[&LocalTab], model: SpaceModel) -> Vec<u64> {
+    let sample_count = (SPACE_SAMPLE_COUNT / tabs.len().max(1)).max(MIN_TAB_SAMPLE_COUNT);
+    let step = (tabs.len() * sample_count).div_ceil(SPACE_SAMPLE_COUNT);
+    let (mut sampled_bytes, mut sampled_count) = (0, 0);
+    let estimates = Vec::from_iter(tabs.iter().enumerate().map(|(index, tab)| {
+        let entry = scope.directory.get_tab(tab.session.peer)?;
+        let held_count = (entry.packs.len() + entry.excluded_packs.len()) as u64;
+        let byte_count =
+            (index % step == 0).then(|| model.estimate_evictable_bytes(scope, entry, sample_count));
+        sampled_bytes += byte_count.unwrap_or(0);
+        sampled_count += byte_count.map_or(0, |_| held_count);
+        Some((byte_count, held_count))
+    }));
+    let mean_bytes = sampled_bytes / sampled_count.max(1);
+    let get_size = |(byte_count, held_count): (Option<u64>, u64)| {
+        byte_count.unwrap_or(mean_bytes * held_count)
+    };
+    estimates.into_iter().map(|estimate| estimate.map_or(0, get_size)).collect()
+}
+
 /// Returns whether `tab` has a free transfer for one more pack from an uploader. It becomes that
 /// pack's only source, so it must not receive such packs faster than it sends them.
 fn can_forward_replica(directory: &Directory, tab: &LocalTab) -> bool {
@@ -285,6 +330,18 @@ fn create_candidate(tab: &LocalTab, departure_ratio: f32) -> Candidate {
         departure_ratio,
         fill_ratio: 1.0 - free_ratio.min(1.0),
         load_ratio: tab.orders.get_count() as f32 / tab.get_slot_count() as f32,
+    }
+}
+
+/// Keeps `largest` the tabs with the highest sizes, in descending order.
+fn record_tab_space(
+    largest: &mut [Option<TabSpace>; REPLICA_COUNT],
+    tab: TabSpace,
+    get_size: fn(&TabSpace) -> u64,
+) {
+    if largest[REPLICA_COUNT - 1].is_none_or(|last| get_size(&tab) > get_size(&last)) {
+        largest[REPLICA_COUNT - 1] = Some(tab);
+        largest.sort_by_key(|tab| Reverse(tab.as_ref().map(get_size)));
     }
 }
 

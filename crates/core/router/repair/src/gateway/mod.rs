@@ -32,8 +32,9 @@ use self::{
     destination::Destinations,
     orders::{Slowdown, send_outcome},
     reconstruction::Reconstructions,
-    tab::{LocalTab, Tabs, derive_domain},
+    tab::{LocalTab, Tabs, derive_domain, is_declared_redundant},
 };
+use crate::evictable::SpaceModel;
 
 /// Tabs whose uplinks are measured at a time.
 const MAX_MEASUREMENT_COUNT: usize = 128;
@@ -56,8 +57,8 @@ pub(crate) struct Gateway {
     slowdowns: FxHashMap<PeerId, Slowdown>,
     /// Tabs whose uplink is unknown, in order of registration.
     unmeasured_tabs: Vec<PeerId>,
-    /// The result of `Scope::is_catalog_current` at the previous tick.
-    was_catalog_current: bool,
+    /// The result of `Scope::allows_erasure` at the previous tick.
+    was_erasure_allowed: bool,
 }
 
 impl Gateway {
@@ -73,7 +74,7 @@ impl Gateway {
             placements: FxHashMap::default(),
             slowdowns: FxHashMap::default(),
             unmeasured_tabs: Vec::new(),
-            was_catalog_current: false,
+            was_erasure_allowed: false,
         }
     }
 
@@ -219,6 +220,14 @@ impl Gateway {
                 else {
                     return;
                 };
+                // Concurrent evictions must not free more than the tab's daily limit lets it refill.
+                let copy_count = self.destinations.count_reservations(tab.session.peer) + 1;
+                let is_futile = |waiting: PackRef| {
+                    !tab.can_receive_after_evictions(copy_count * u64::from(waiting.length))
+                };
+                if condition.waiting_pack.is_some_and(is_futile) {
+                    return;
+                }
                 scope.send_to_tab(tab.session, GatewayMessage::Delete { serial, nonce });
                 // A tab that ignores the order must not make an archive verify the pack again.
                 if scope.directory.get_pack(serial).state == PackState::Retained {
@@ -235,8 +244,10 @@ impl Gateway {
         if matches!(change, Change::Reset | Change::ArchivesChanged) {
             // Removals may have gone unreported.
             scope.directory.mark_all_packs();
-            for tab in self.tabs.values().filter(|tab| tab.record.is_archive) {
+            for tab in self.tabs.values_mut().filter(|tab| tab.record.is_archive) {
                 refuse_retired_archive(scope, tab.session.connection, tab.session.peer);
+                tab.is_store_redundant = is_declared_redundant(scope, tab.session.peer);
+                tab.publish_record(scope);
             }
         }
     }
@@ -251,8 +262,8 @@ impl Gateway {
     }
 
     pub(crate) fn handle_tick(&mut self, scope: &mut Scope) {
-        let is_current = scope.is_catalog_current();
-        if !std::mem::replace(&mut self.was_catalog_current, is_current) && is_current {
+        let is_allowed = scope.allows_erasure();
+        if !std::mem::replace(&mut self.was_erasure_allowed, is_allowed) && is_allowed {
             scope.directory.mark_all_packs();
         }
         self.reconstructions.handle_tick(scope, &self.tabs);
@@ -270,8 +281,8 @@ impl Gateway {
         });
     }
 
-    pub(crate) fn scan_tabs(&mut self, scope: &mut Scope, mean_pack_length: u32) {
-        self.destinations.scan_tabs(scope, &self.tabs, mean_pack_length);
+    pub(crate) fn scan_tabs(&mut self, scope: &mut Scope, model: SpaceModel) {
+        self.destinations.scan_tabs(scope, &self.tabs, model);
         self.slowdowns.retain(|_, slowdown| slowdown.estimate_rate(scope.now).is_some());
         let due_tabs = self.tabs.values().filter(|tab| tab.is_due(scope.now));
         // The loads show a moved copy only after the next scan, so each tab takes one until then.

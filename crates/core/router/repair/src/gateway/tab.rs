@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     ConnectionId, PeerAddress, Timestamp,
     mesh::{
@@ -22,7 +22,7 @@ use blindcast_protocol::{
 };
 use blindcast_router_audit::{
     Auditor, Challenge, EvidenceRequests, Inventory, Measurement, PlacementKey, Purpose, Requester,
-    Verdict, protects_witnesses, send_evidence,
+    Verdict, send_evidence,
 };
 use blindcast_router_directory::{PackState, Scope, SerialSet, TabSession, create_source};
 use rustc_hash::FxHashMap;
@@ -49,6 +49,7 @@ pub(crate) struct LocalTab {
     pub(super) auditor: Auditor,
     pub(super) inventory: Inventory,
     pub(super) measurement: Measurement,
+    pub(super) is_store_redundant: bool,
     evidence: EvidenceRequests,
     placement_key: PlacementKey,
     /// The ascending serials with a valid proof, if the tab registered untrusted and none of its
@@ -124,7 +125,10 @@ impl LocalTab {
             is_direct: true,
             nat: Default::default(),
             is_archive,
-            is_store_redundant: registration.is_store_redundant,
+            is_store_redundant: is_archive && is_declared_redundant(scope, peer),
+            is_store_failing: false,
+            is_volume_low: false,
+            max_refill_length: 0,
             is_responsive: true,
             is_trusted,
             is_unverified: !is_trusted
@@ -150,7 +154,8 @@ impl LocalTab {
                 registration.uplink_kbit_s,
                 record.rtt_ms,
             ),
-            evidence: EvidenceRequests::new(session, previous.map(|_| scope.now)),
+            evidence: EvidenceRequests::new(session),
+            is_store_redundant: record.is_store_redundant,
             placement_key,
             new_inventory: (!is_trusted).then_some(placed_serials),
             unreadable_serials: BTreeSet::new(),
@@ -350,7 +355,10 @@ impl LocalTab {
                 self.exclude_replica(scope, serial, Exclusion::Corrupt);
             }
             TabMessage::Available { serial } => {
-                if self.inventory.is_unavailable(scope, serial) {
+                // The directory keeps only so many exclusions of one node.
+                if self.inventory.is_unavailable(scope, serial)
+                    || (self.record.is_archive && !self.inventory.is_listed(scope, serial))
+                {
                     self.claim_replicas(scope, vec![serial]);
                 }
             }
@@ -379,9 +387,8 @@ impl LocalTab {
         }
     }
 
-    /// Returns whether the replica is in the state that its coordinator saw, and supports no other
-    /// decision. An excluded replica is outside the holders' order, so it must not be the witness of
-    /// a concurrent deletion. An eviction must not undo a receipt whose lease its coordinator lacks.
+    /// Returns whether the replica is in the state that its coordinator saw. An eviction must also not
+    /// undo a receipt whose lease its coordinator lacks.
     pub(super) fn allows_deletion(
         &self,
         scope: &Scope,
@@ -389,10 +396,7 @@ impl LocalTab {
         condition: DeletionCondition,
     ) -> bool {
         let DeletionCondition { exclusion, waiting_pack } = condition;
-        let is_protected =
-            exclusion.is_some() || protects_witnesses(&scope.directory.get_pack(serial));
         scope.directory.get_exclusion(self.session.peer, serial) == exclusion
-            && !(is_protected && self.evidence.may_be_witness(scope.now, serial))
             && !(waiting_pack.is_some() && self.evidence.has_recent_receipt(scope.now, serial))
     }
 
@@ -407,9 +411,17 @@ impl LocalTab {
         }
     }
 
+    /// Returns whether the store and the daily limit allow `byte_count` beside the copies in progress.
+    pub(super) fn can_receive_after_evictions(&self, byte_count: u64) -> bool {
+        let capacity = &self.status.capacity;
+        self.get_unwritten_bytes() + byte_count
+            <= capacity.free_bytes + capacity.get_reclaimable_bytes()
+    }
+
     /// Returns whether only a lack of space keeps the tab from copying `pack`.
     pub(super) fn needs_space(&self, scope: &Scope, pack: PackRef) -> bool {
         self.get_free_bytes() < pack.length.into()
+            && self.can_receive_after_evictions(pack.length.into())
             && self.orders.find_pack(pack.serial).is_none()
             && !scope.directory.is_holder(self.session.peer, pack.serial)
     }
@@ -434,6 +446,10 @@ impl LocalTab {
         } else if self.record.is_reliable()
             && scope.directory.is_holder(self.session.peer, pack.serial)
         {
+            if kind == EvidenceKind::Challenge && !self.record.is_archive {
+                scope
+                    .send_to_tab(self.session, GatewayMessage::KeepReplica { serial: pack.serial });
+            }
             self.auditor.send_challenge(scope, pack, Purpose::Evidence { requester, kind });
         } else {
             send_evidence(scope, requester, Evidence::Failed);
@@ -454,6 +470,14 @@ impl LocalTab {
         }
     }
 
+    fn get_max_refill_length(&self) -> u32 {
+        let capacity = &self.status.capacity;
+        match capacity.get_reclaimable_bytes() {
+            0 => 0,
+            byte_count => (capacity.free_bytes + byte_count).min(MAX_PACK_LENGTH.into()) as u32,
+        }
+    }
+
     fn derive_record(&self, scope: &Scope) -> TabRecord {
         // A node paces its copies only once it knows its uplink.
         let max_send_limit = self.measurement.get_uplink_kbit_s().map_or(1, |_| u8::MAX);
@@ -470,6 +494,10 @@ impl LocalTab {
             },
             is_direct: self.status.connectivity != Connectivity::RelayOnly,
             nat: scope.network.get_nat(self.session.connection),
+            is_store_redundant: self.is_store_redundant,
+            is_store_failing: self.record.is_archive && self.status.is_store_failing,
+            is_volume_low: self.status.capacity.max_copy_bytes == Some(0),
+            max_refill_length: self.get_max_refill_length(),
             is_responsive: !self.is_silent && self.status.is_serving,
             is_trusted: self.auditor.is_trusted(),
             is_unverified: self.auditor.is_unverified(),
@@ -632,6 +660,10 @@ impl LocalTab {
         self.auditor.send_queued_challenges(scope);
         self.challenge_claims(scope);
     }
+}
+
+pub(super) fn is_declared_redundant(scope: &Scope, archive: PeerId) -> bool {
+    scope.catalog.list_redundant_archives().iter().any(|key| key.to_peer_id() == archive)
 }
 
 /// Returns the failure domain of a tab: its /24 or /48 network. A tab on the router's own machine,

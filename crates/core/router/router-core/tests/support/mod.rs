@@ -53,20 +53,27 @@ pub(crate) fn create_large_catalog(router_count: u16) -> MemoryCatalog {
 pub(crate) fn create_registration(pack_count: usize) -> Registration {
     let status = TabStatus {
         standby: None,
-        capacity: Capacity { free_bytes: 0, slot_count: 1, send_limit: 1, excess_bytes: 0 },
+        capacity: Capacity {
+            free_bytes: 0,
+            slot_count: 1,
+            send_limit: 1,
+            excess_bytes: 0,
+            max_copy_bytes: None,
+            allows_eviction: true,
+        },
         quota_bytes: 0,
         max_uplink_kbit_s: None,
         max_downlink_kbit_s: None,
         saturated_downlink_kbit_s: None,
         connectivity: Connectivity::Direct,
         is_serving: true,
+        is_store_failing: false,
     };
     Registration {
         counter: 1,
         status,
         uplink_kbit_s: Some(1000),
         archive_token: None,
-        is_store_redundant: false,
         inventory: (0..pack_count as u64).map(PackSerial).collect(),
         proofs: Vec::new(),
     }

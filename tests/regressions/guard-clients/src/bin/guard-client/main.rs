@@ -96,7 +96,14 @@ fn run_sessions(
 
 /// Describes a tab that has no free space, so that it gets no copy order.
 fn create_registration(counter: u64, inventory: Vec<PackSerial>, uplink_kbit_s: u32) -> TabMessage {
-    let capacity = Capacity { free_bytes: 0, slot_count: 1, send_limit: 4, excess_bytes: 0 };
+    let capacity = Capacity {
+        free_bytes: 0,
+        slot_count: 1,
+        send_limit: 4,
+        excess_bytes: 0,
+        max_copy_bytes: None,
+        allows_eviction: true,
+    };
     let status = TabStatus {
         standby: None,
         capacity,
@@ -106,13 +113,13 @@ fn create_registration(counter: u64, inventory: Vec<PackSerial>, uplink_kbit_s: 
         saturated_downlink_kbit_s: None,
         connectivity: Connectivity::RelayOnly,
         is_serving: true,
+        is_store_failing: false,
     };
     TabMessage::Register(Box::new(Registration {
         counter,
         status,
         uplink_kbit_s: Some(uplink_kbit_s),
         archive_token: None,
-        is_store_redundant: false,
         inventory,
         proofs: Vec::new(),
     }))
