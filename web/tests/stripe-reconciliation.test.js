@@ -79,10 +79,13 @@ const getDatabasePath = () => join(cluster.storefront.data_dir, "storefront.sqli
 const createStatement = (month) =>
   cluster.runCommand("statement", month, "--data-dir", cluster.storefront.data_dir);
 
-function setReconciliationTime(path, timeS) {
+function runSql(path, sql) {
   const script = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])";
-  return runProgram("python3", ["-c", script, path, `UPDATE clock SET reconciled_at = ${timeS}`]);
+  return runProgram("python3", ["-c", script, path, sql]);
 }
+
+const setReconciliationTime = (path, timeS) =>
+  runSql(path, `UPDATE clock SET reconciled_at = ${timeS}`);
 
 async function failRefund(refund) {
   refund.status = "failed";
@@ -275,9 +278,8 @@ test("a restore divides a bank debit by the shares at its success", async () => 
   assert.deepEqual(parts, [200, 200]);
 });
 
-test("expected failure: restored-card-payment-has-earlier-shares", async () => {
-  // Both parts are 200 once the bug is fixed.
-  assert.deepEqual(await divideRestoredPayment(COMPLETED), [200, 0]);
+test("a restore divides a card payment by the shares at its event", async () => {
+  assert.deepEqual(await divideRestoredPayment(COMPLETED), [200, 200]);
 });
 
 test("reconciliation repeats an old refund whose failure was not reported", async () => {
@@ -289,6 +291,22 @@ test("reconciliation repeats an old refund whose failure was not reported", asyn
   refund.status = "failed";
   await stripe.restartStorefront(cluster);
   await waitUntil("the refund is repeated", () => stripe.sumRefunds(session) === 500);
+});
+
+test("a dispute whose events were lost leaves the earnings until it is won", async () => {
+  const [viewer, sumNet] = [createViewer(), async () => (await listRentals()).earnings[0].net];
+  const session = await viewer.submitPayment();
+  await stripe.sendEvent(COMPLETED, session);
+  const [net, created] = [await sumNet(), Math.floor(Date.now() / 1000)];
+  const { payment_intent, currency } = session;
+  const dispute = { id: "dp_0", status: "needs_response", amount: 500, currency, payment_intent };
+  const type = "charge.dispute.funds_withdrawn";
+  stripe.events.push({ id: "evt_dispute", type, created, data: { object: dispute } });
+  await stripe.restartStorefront(cluster);
+  await waitUntil("the dispute is booked", async () => net - (await sumNet()) === 500);
+  assert.equal((await viewer.fetchAccess()).link, null);
+  const status = await stripe.sendEvent("charge.dispute.closed", { ...dispute, status: "won" });
+  assert.deepEqual([status, await sumNet(), (await listRentals()).due_refunds], [204, net, []]);
 });
 
 test("a rental is extended by the storefront's downtime", async () => {
@@ -330,25 +348,38 @@ test("a lost ticket keeps its seat against earlier checkouts that had none", asy
   assert.ok((await viewers[12].fetchAccess()).waiting_room);
 });
 
-test("a failed refund is repeated if a restore has lost its revision or title", async () => {
+test("a restore rebuilds a lost revision, and holds the payments for a lost title", async () => {
   const restoreBackup = await createBackup();
   await cluster.runCommand("edit", titleId, "--name=Renamed");
   await cluster.runCommand("publish", titleId, "--latest");
   const directory = await mkdtemp(join(cluster.directory, "film-"));
   const path = await generateFilm(directory, { chapterDurationS: 4 });
-  const otherId = (await cluster.runCommand("upload", path)).title_id;
-  await cluster.runCommand("publish", otherId, "--offer=film=500", "--currency=JPY");
-  const sessions = [];
-  for (const id of [titleId, otherId, otherId]) {
-    sessions.push(await createViewer(id).submitPayment());
+  const ids = [titleId];
+  for (const file of [path, await generateFilm(directory, { chapterDurationS: 5 })]) {
+    ids.push((await cluster.runCommand("upload", file)).title_id);
+  }
+  const publish = (id) => cluster.runCommand("publish", id, "--offer=film=500", "--currency=JPY");
+  await Promise.all(ids.slice(1).map(publish));
+  const [viewers, sessions] = [[...ids, ids[2]].map((id) => createViewer(id)), []];
+  for (const viewer of viewers) {
+    sessions.push(await viewer.submitPayment());
   }
   // A partial refund leaves the rest due.
-  stripe.createRefund(sessions[2], 100);
+  stripe.createRefund(sessions[3], 100);
   await restoreBackup();
-  const isRefunded = () => sessions.every((session) => stripe.sumRefunds(session) === 500);
-  await waitUntil("all payments are refunded", isRefunded);
-  for (const refund of stripe.refunds.slice(-3)) {
+  const countHeld = async () => (await createStatement("2020-01")).held_payments.length;
+  await waitUntil("three payments are held", async () => (await countHeld().catch(() => 0)) === 3);
+  assert.ok((await viewers[0].fetchAccess()).link);
+  await publish(ids[1]);
+  await waitUntil("a held payment is served", async () => (await viewers[1].fetchAccess()).link);
+  const listRefunded = () => sessions.map((session) => stripe.sumRefunds(session));
+  assert.deepEqual(listRefunded(), [0, 0, 0, 100]);
+
+  await runSql(getDatabasePath(), "UPDATE clock SET uptime_s = uptime_s + 8 * 86400");
+  const isRefunded = () => listRefunded().join() === "0,0,500,500";
+  await waitUntil("the other payments are refunded", isRefunded);
+  for (const refund of stripe.refunds.slice(-2)) {
     await failRefund(refund);
   }
-  await waitUntil("all refunds are repeated", isRefunded);
+  await waitUntil("both refunds are repeated", isRefunded);
 });

@@ -45,7 +45,8 @@ export class StripeMock {
     mock.storefrontUrl = cluster.urls.storefront;
     mock.url = await startServer(cluster, async (request, response) => {
       const parameters = (await text(request)) || request.url.split("?")[1];
-      const form = Object.fromEntries(new URLSearchParams(parameters));
+      const fields = new URLSearchParams(parameters);
+      const form = { ...Object.fromEntries(fields), types: fields.getAll("types[]") };
       try {
         response.end(JSON.stringify(mock.#handleRequest(request, form)));
       } catch ({ code, message }) {
@@ -113,7 +114,7 @@ export class StripeMock {
         return listObjects(
           form.delivery_success === "false"
             ? this.#listUndeliveredEvents()
-            : this.events.filter(({ type }) => type === form.type),
+            : this.events.filter(({ type }) => form.types.includes(type)),
           form,
         );
       default:

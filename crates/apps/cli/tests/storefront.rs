@@ -937,3 +937,46 @@ fn no_request_gets_a_key_before_the_showing_and_a_move_replaces_it() {
     let log = std::fs::read_to_string(&cluster.storefront.log).unwrap();
     assert!(!log.contains("announcement"), "{log}");
 }
+
+#[test]
+fn only_the_database_at_the_public_url_acts() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = publish_short_film(&cluster, 0);
+    let (directory, backup) = (&cluster.storefront.data_dir, cluster.get_path("backup.sqlite"));
+    let [data_dir, output] = [directory, &backup].map(|path| path.to_str().unwrap());
+    cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output", output]);
+    let viewer = Viewer::new(&cluster, &title_id);
+    let public_url = format!("--public-url={}", viewer.base_url);
+    let original = restart_storefront(&cluster, &viewer, &[&public_url]);
+    let start_copy = |name: &str, port: u16| {
+        let directory = cluster.get_path(name);
+        if std::fs::create_dir(&directory).is_ok() {
+            std::fs::copy(&backup, directory.join("storefront.sqlite")).unwrap();
+        }
+        let options = [format!("--data-dir={name}"), format!("--listen=127.0.0.1:{port}")];
+        let mut command = cluster.create_command(&["storefront", &public_url]);
+        let child = command.env_remove("BLINDCAST_DATABASE_URL").args(options).spawn().unwrap();
+        let base_url = format!("http://127.0.0.1:{port}/").parse().unwrap();
+        let viewer = Viewer { base_url, ..viewer.clone() };
+        let child = ChildGuard(child);
+        wait_until("the copy has started", || {
+            viewer.client.get(viewer.base_url.clone()).send().is_ok()
+        });
+        (child, viewer)
+    };
+    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let (copy, rehearsal) = start_copy("copy", port);
+    wait_until("the copy is read-only", || {
+        rehearsal.fetch_path("healthz").text().unwrap().contains("read-only")
+    });
+    assert_eq!([&rehearsal, &viewer].map(|viewer| viewer.claim_offer("film", None)), [503, 200]);
+    assert_eq!(rehearsal.count_titles(""), 1);
+
+    // The copy stays read-only without any answer, and acts once the public URL leads to it.
+    drop((original, copy));
+    let (copy, rehearsal) = start_copy("copy", port);
+    assert_eq!(rehearsal.claim_offer("film", None), 503);
+    drop(copy);
+    let _copy = start_copy("copy", viewer.base_url.port().unwrap());
+    wait_until("the copy sells", || viewer.claim_offer("film", None) == 200);
+}

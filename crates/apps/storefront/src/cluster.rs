@@ -584,6 +584,18 @@ impl Storefront {
         }
     }
 
+    /// Precedes the reply to a change that a restore must not undo. After a failure they stay queued.
+    pub(crate) async fn send_sale_markers(&self, title_id: TitleId) {
+        let send_markers = async {
+            let ids = self.database.read_rows(move |store| store.list_sale_markers(title_id, true));
+            let requests = ids.await?.into_iter().map(|id| self.send_revocation(title_id, id));
+            join_all(requests).await.into_iter().collect::<ApiResult<()>>()
+        };
+        if let result @ (Err(_) | Ok(Err(_))) = timeout(CHECK_TIMEOUT, send_markers).await {
+            tracing::warn!(?result, %title_id, "the routers lack the marker of a change");
+        }
+    }
+
     /// Sends the queued revocations of one rental or of all. Those that fail or
     /// are refused stay queued, because a suspended delegation can return.
     pub(crate) async fn send_revocations(&self, rental_id: Option<u64>) -> ApiResult<()> {

@@ -77,6 +77,11 @@ pub(crate) enum ApiError {
     /// The provider's account has no such object, as after a change of the account.
     #[error("The payment provider failed: {0}")]
     ProviderObjectMissing(String),
+    /// Stripe stores such a result under the request's idempotency key.
+    #[error("The payment provider failed: {0}")]
+    ProviderServer(String),
+    #[error("The payment provider refuses the refund of a disputed payment.")]
+    PaymentDisputed,
     /// The cause is logged, not sent.
     #[error("The storefront failed to handle the request.")]
     Internal(String),
@@ -107,7 +112,10 @@ impl IntoResponse for ApiError {
             | Self::Busy
             | Self::Serialization(_)
             | Self::Storage(_) => StatusCode::SERVICE_UNAVAILABLE,
-            Self::Provider(_) | Self::ProviderObjectMissing(_) => StatusCode::BAD_GATEWAY,
+            Self::Provider(_)
+            | Self::ProviderObjectMissing(_)
+            | Self::ProviderServer(_)
+            | Self::PaymentDisputed => StatusCode::BAD_GATEWAY,
             Self::Internal(cause) => {
                 tracing::error!(cause, "a storefront request failed");
                 StatusCode::INTERNAL_SERVER_ERROR

@@ -4,6 +4,7 @@
 //! router.
 
 mod access;
+mod authority;
 mod backup;
 mod clock;
 mod cluster;
@@ -18,6 +19,7 @@ mod payments;
 mod popular_titles;
 mod poster;
 mod reconciliation;
+mod refunding;
 mod release;
 mod revision;
 mod server;

@@ -105,6 +105,11 @@ async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()>
 /// stops the heartbeats until a check has compensated it.
 async fn record_heartbeat(storefront: &Storefront, last_read: &mut Instant) -> ApiResult<()> {
     let (database, instance) = (&storefront.database, storefront.instance);
+    // The heartbeat would overwrite the evidence of a rollback.
+    let (file, other_handle) = (database.get_heartbeat_file(), database.get_heartbeat_file());
+    if database.read_rows(move |store| store.is_behind_file(&other_handle)).await? {
+        database.transact_exclusively(move |store| store.complete_restoration(&file)).await?;
+    }
     let read_clock = |store: &Store| Ok((Instant::now(), store.now_s, store.has_outage()?));
     let (time, time_s, has_outage) = database.transact(read_clock).await?;
     let (is_serving, confirmed_s) = {
@@ -136,6 +141,7 @@ async fn run_with_lease(
     job: impl Future<Output = ApiResult<()>>,
 ) -> ApiResult<()> {
     let (database, instance) = (&storefront.database, storefront.instance);
+    storefront.check_authority().await?;
     if !database.is_shared() || storefront.stripe.is_none() {
         return job.await;
     }
@@ -319,9 +325,15 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             &mut last_read
         )
         .await),
-        repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations(None).await),
+        repeat_job("revocation", JOB_INTERVAL, async || {
+            storefront.check_authority().await?;
+            storefront.send_revocations(None).await
+        }),
         repeat_job("refund", REFUND_INTERVAL, async || send_refunds(&storefront).await),
-        repeat_job("receipt", RECEIPT_INTERVAL, async || storefront.send_receipts().await),
+        repeat_job("receipt", RECEIPT_INTERVAL, async || {
+            storefront.check_authority().await?;
+            storefront.send_receipts().await
+        }),
         repeat_job("audience", AUDIENCE_INTERVAL, async || storefront.save_audience_counts().await),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
@@ -334,6 +346,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
                 move |store: &Store| match store.acquire_lease("pruning", instance, interval_s)? {
                     true => store
                         .prune_rows(interval_s)
+                        .and_then(|()| store.prune_tokens())
                         .and_then(|()| store.prune_addresses())
                         .and_then(|()| store.prune_device_leases()),
                     false => Ok(()),

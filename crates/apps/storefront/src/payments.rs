@@ -6,8 +6,19 @@ use crate::{
     error::{ApiError, ApiResult, Conflict},
     state::Storefront,
     store::{Order, OrderTerms, Payment, Store},
-    stripe::{Checkout, SessionState},
+    stripe::SessionState,
 };
+
+pub(crate) enum PaymentSource {
+    Stripe {
+        payment_intent: String,
+        paid_at: Option<u64>,
+        /// The database has lacked the order.
+        is_recreated: bool,
+    },
+    /// The event of another provider, with that provider's ID of the payment.
+    Event(Option<String>),
+}
 
 impl Storefront {
     pub(crate) fn accepts_payments(&self) -> bool {
@@ -75,7 +86,7 @@ impl Storefront {
     pub(crate) async fn settle_payment(
         &self,
         payment: Payment,
-        checkout: Option<Checkout>,
+        source: PaymentSource,
         recovery_id: Option<u64>,
     ) -> ApiResult<()> {
         let order_id = payment.order_id.clone();
@@ -84,17 +95,23 @@ impl Storefront {
         for title_id in title_ids.await? {
             self.check_title(title_id, Duration::ZERO).await?;
         }
-        let settle_order = self.database.transact(move |store| {
-            let Some(Checkout { state: SessionState::Paid { payment_intent }, changed_at, .. }) =
-                &checkout
-            else {
-                // Only Stripe's payments are replayed.
-                return store.settle_payment(&payment, recovery_id).map(|_| None);
-            };
-            store.set_provider_ids(&payment.order_id, None, Some(payment_intent))?;
-            let marker = store.settle_payment(&payment, recovery_id)?;
-            store.set_payment_time(&payment.order_id, changed_at.unwrap_or(store.now_s))?;
-            Ok(marker)
+        let settle_order = self.database.transact(move |store| match &source {
+            PaymentSource::Stripe { payment_intent, paid_at, is_recreated } => {
+                store.set_provider_ids(&payment.order_id, None, Some(payment_intent))?;
+                store.mark_replayed_payment(&payment.order_id, *paid_at, *is_recreated)?;
+                let is_first = store.get_order(&payment.order_id)?.paid_at.is_none();
+                let marker = store.settle_payment(&payment, recovery_id)?;
+                paid_at.iter().try_for_each(|time_s| {
+                    store.set_payment_time(&payment.order_id, *time_s, is_first)
+                })?;
+                Ok(marker)
+            }
+            // Only Stripe's payments take seats in a replay.
+            PaymentSource::Event(payment_id) => {
+                store.settle_payment(&payment, recovery_id)?;
+                payment_id.iter().try_for_each(|id| store.identify_payment(&payment, id))?;
+                Ok(None)
+            }
         });
         let Some((title_id, marker)) = settle_order.await? else { return Ok(()) };
         match self.send_revocation(title_id, marker).await {

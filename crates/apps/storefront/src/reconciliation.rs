@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindcast_format::TitleId;
-use blindcast_listing::Amount;
+use blindcast_format::{Ticket, TicketClaims, TicketId, TitleId};
+use blindcast_keys::{DelegatedTitle, LinkIssuer};
 
 use crate::{
     error::{ApiError, ApiResult},
-    payments::record_session,
+    payments::{PaymentSource, record_session},
+    revision::Revision,
     state::Storefront,
-    store::{Order, Store, get_paid_order_id},
-    stripe::{Checkout, OrderEvent, SessionState, Stripe, StripeRefund},
+    store::{HeldPayment, Order, OrderTerms, Store},
+    stripe::{Checkout, OrderEvent, SessionState, Stripe},
 };
 
 /// Seconds by which consecutive lists overlap, which covers the difference to Stripe's clock.
@@ -23,11 +24,12 @@ enum Lookup {
     Known {
         is_paid: bool,
     },
-    Recreated,
+    /// The time is that of a payment that was held.
+    Recreated(Option<u64>),
     /// The session is another storefront's.
     Foreign,
-    /// The database lacks the order and its revision, and cannot record a payment for them.
-    Unfulfillable,
+    /// The database lacks the order, and what it is for.
+    Lost,
 }
 
 impl Storefront {
@@ -39,33 +41,41 @@ impl Storefront {
         match event {
             OrderEvent::Checkout(checkout) => self.apply_checkout(stripe, *checkout, None).await,
             OrderEvent::Refunds { payment_intent, order_id } => {
-                let intent = payment_intent.clone();
-                let find_order = self.database.transact(move |store| match &order_id {
-                    Some(id) => Ok(store.find_order(id)?.map(|_| id.clone())),
-                    None => store.find_stripe_order(&intent),
-                });
-                if let Some(order_id) = find_order.await? {
-                    return self.update_refunds(stripe, order_id, &payment_intent).await.map(drop);
-                }
-                // A restore may have lost the order, whose terms the session has.
-                match stripe.find_checkout(&payment_intent).await? {
-                    Some(checkout) if checkout.origin.is_some() => {
-                        self.apply_checkout(stripe, checkout, None).await
-                    }
-                    _ => Ok(()),
-                }
+                self.apply_refunds(stripe, &payment_intent, order_id).await
+            }
+            OrderEvent::Dispute(dispute) => {
+                let payment_intent = dispute.payment_intent.clone();
+                self.database.transact(move |store| store.record_dispute(&dispute)).await?;
+                self.apply_refunds(stripe, &payment_intent, None).await
             }
         }
     }
 
-    /// Brings an order to the state of its session, and recreates it if a restore has lost it.
-    /// See [`Store::settle_payment`] for `recovery_id`.
-    pub(crate) async fn apply_checkout(
+    async fn apply_refunds(
         &self,
         stripe: &Stripe,
-        checkout: Checkout,
-        recovery_id: Option<u64>,
+        payment_intent: &str,
+        order_id: Option<String>,
     ) -> ApiResult<()> {
+        let intent = payment_intent.to_owned();
+        let find_order = self.database.transact(move |store| match &order_id {
+            Some(id) => Ok(store.find_order(id)?.map(|_| id.clone())),
+            None => store.find_stripe_order(&intent),
+        });
+        if let Some(order_id) = find_order.await? {
+            return self.update_refunds(stripe, order_id, payment_intent).await.map(drop);
+        }
+        // A restore may have lost the order, whose terms the session has.
+        match stripe.find_checkout(payment_intent).await? {
+            Some(checkout) if checkout.origin.is_some() => {
+                self.apply_checkout(stripe, checkout, None).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Records the session of an order, which it recreates if a restore has lost it.
+    async fn find_session_order(&self, checkout: &Checkout) -> ApiResult<Lookup> {
         let Checkout { session_id, payment, state, is_test, origin, .. } = checkout.clone();
         let find_order = self.database.transact(move |store| {
             let order_id = &payment.order_id;
@@ -80,61 +90,123 @@ impl Storefront {
                 (None, Some((key, terms)))
                     if *key == store.signing_key.get_public_key().to_string() =>
                 {
-                    let mut is_recorded = store.recreate_order(terms, &payment)?;
-                    if !is_recorded && let SessionState::Paid { payment_intent } = &state {
-                        is_recorded =
-                            store.record_unfulfillable_payment(terms, &payment, payment_intent)?;
-                    }
-                    if !is_recorded {
-                        if matches!(state, SessionState::Paid { .. }) {
-                            store.revoke_unrecorded_rental(terms.offer.title_id, order_id)?;
-                        }
-                        return Ok(Lookup::Unfulfillable);
+                    if !store.recreate_order(terms, &payment)? {
+                        return Ok(Lookup::Lost);
                     }
                     tracing::warn!(order_id, "recreated an order from Stripe's record");
-                    Lookup::Recreated
+                    Lookup::Recreated(store.release_held_payment(order_id)?)
                 }
                 (None, _) => return Ok(Lookup::Foreign),
             };
             record_session(store, order_id, &session_id, is_test).map(|()| lookup)
         });
-        let lookup = find_order.await?;
-        let SessionState::Paid { payment_intent } = &checkout.state else { return Ok(()) };
-        let payment = checkout.payment.clone();
-        match lookup {
-            Lookup::Foreign => Ok(()),
-            Lookup::Unfulfillable => {
-                refund_unknown_payment(stripe, payment_intent, payment.amount).await
-            }
-            Lookup::Known { is_paid: true } if checkout.changed_at.is_none() => Ok(()),
-            Lookup::Known { .. } | Lookup::Recreated => {
-                // The refund's event may have arrived while the database lacked the order.
-                if matches!(lookup, Lookup::Recreated) || checkout.changed_at.is_none() {
-                    self.update_refunds(stripe, payment.order_id.clone(), payment_intent).await?;
-                }
-                // A restore may have lost the refund that has released this order's credit.
-                if checkout.origin.as_ref().is_some_and(|(_, terms)| terms.credit.amount.0 > 0) {
-                    let order_id = payment.order_id.clone();
-                    let list_orders = move |store: &Store| store.list_competing_orders(&order_id);
-                    for (order_id, intent) in self.database.transact(list_orders).await? {
-                        self.update_refunds(stripe, order_id, &intent).await?;
-                    }
-                }
-                let changed_at = match checkout.changed_at {
-                    None => self.estimate_payment_time(stripe, &checkout.session_id).await?,
-                    time_s => time_s,
-                };
-                self.settle_payment(payment, Some(Checkout { changed_at, ..checkout }), recovery_id)
-                    .await
-            }
-        }
+        find_order.await
     }
 
-    /// Returns the time of a payment without an event, which decides its month and its shares. A bank
-    /// debit succeeds days after its submission, at the time of the event that Stripe lists.
+    /// Stores the revision of `terms` if the routers have it, and the title's present key opens it.
+    async fn rebuild_revision(&self, terms: &OrderTerms) -> ApiResult<()> {
+        let (title_id, root_text) = (terms.offer.title_id, terms.root.clone());
+        let current = self.database.read_rows(move |store| store.find_current_revision(title_id));
+        let (Some(current), Ok(root)) = (current.await?, root_text.parse()) else { return Ok(()) };
+        let LinkIssuer { header, title_key, signing_key, delegation } = &current.issuer;
+        let Some(delegation) = delegation.clone().filter(|_| header.get_root() != root) else {
+            return Ok(());
+        };
+        let claims =
+            TicketClaims { id: TicketId(rand::random()), root, ranges: Vec::new(), expiry_s: None };
+        let ticket =
+            Ticket::issue_for_rentals(signing_key, Some(delegation.clone()), claims, Vec::new());
+        let Ok((_, header)) = self.open_ticket(ticket).await? else { return Ok(()) };
+        let delegated = DelegatedTitle {
+            header: header.get_signed().clone(),
+            title_key: title_key.clone(),
+            delegation,
+        };
+        if Revision::open(&delegated, signing_key).is_err() {
+            return Ok(());
+        }
+        self.database
+            .transact(move |store| store.rebuild_revision(title_id, &root_text, &delegated))
+            .await
+    }
+
+    /// Keeps a payment until its owner has published again what it is for.
+    async fn hold_payment(
+        &self,
+        stripe: &Stripe,
+        checkout: &Checkout,
+        payment_intent: &str,
+    ) -> ApiResult<()> {
+        let Some((_, terms)) = &checkout.origin else { return Ok(()) };
+        let held = HeldPayment {
+            payment: checkout.payment.clone(),
+            title_id: terms.offer.title_id,
+            is_pass: terms.pass_id.is_some(),
+            session_id: checkout.session_id.clone(),
+            payment_intent: payment_intent.into(),
+            is_test: checkout.is_test,
+            paid_at: checkout.changed_at.or(checkout.paid_at),
+        };
+        let refunds = stripe.list_refunds(("payment_intent", payment_intent)).await?;
+        let refunded: u64 =
+            refunds.iter().filter_map(|refund| Some(refund.to_refund()?.amount.0)).sum();
+        let hold_payment = self.database.transact(move |store| {
+            let disputed = store.sum_disputes(&held.payment_intent)?;
+            store.hold_payment(&held, refunded + disputed.0 >= held.payment.amount.0)
+        });
+        hold_payment.await
+    }
+
+    /// Brings an order to the state of its session, and recreates it if a restore has lost it.
+    /// See [`Store::settle_payment`] for `recovery_id`.
+    pub(crate) async fn apply_checkout(
+        &self,
+        stripe: &Stripe,
+        checkout: Checkout,
+        recovery_id: Option<u64>,
+    ) -> ApiResult<()> {
+        let mut lookup = self.find_session_order(&checkout).await?;
+        let SessionState::Paid { payment_intent } = &checkout.state else { return Ok(()) };
+        if let (Lookup::Lost, Some((_, terms))) = (&lookup, &checkout.origin) {
+            self.rebuild_revision(terms).await?;
+            lookup = self.find_session_order(&checkout).await?;
+        }
+        let (is_recreated, held_time_s) = match lookup {
+            Lookup::Foreign => return Ok(()),
+            Lookup::Lost => return self.hold_payment(stripe, &checkout, payment_intent).await,
+            Lookup::Known { is_paid: true } if checkout.changed_at.is_none() => return Ok(()),
+            Lookup::Known { .. } => (false, None),
+            Lookup::Recreated(time_s) => (true, time_s),
+        };
+        let payment = checkout.payment.clone();
+        // The refund's event may have arrived while the database lacked the order.
+        if is_recreated || checkout.changed_at.is_none() {
+            self.update_refunds(stripe, payment.order_id.clone(), payment_intent).await?;
+        }
+        // A restore may have lost the refund that has released this order's credit.
+        if checkout.origin.as_ref().is_some_and(|(_, terms)| terms.credit.amount.0 > 0) {
+            let order_id = payment.order_id.clone();
+            let list_orders = move |store: &Store| store.list_competing_orders(&order_id);
+            for (order_id, intent) in self.database.transact(list_orders).await? {
+                self.update_refunds(stripe, order_id, &intent).await?;
+            }
+        }
+        let changed_at = match checkout.changed_at.or(checkout.paid_at).or(held_time_s) {
+            None => self.estimate_payment_time(stripe, &checkout.session_id).await?,
+            time_s => time_s,
+        };
+        let source = PaymentSource::Stripe {
+            payment_intent: payment_intent.clone(),
+            paid_at: changed_at,
+            is_recreated,
+        };
+        self.settle_payment(payment, source, recovery_id).await
+    }
+
+    /// Returns the time of a payment without an event, which decides its month and its shares.
     ///
-    /// Any other payment gets the earliest possible time, so that its late event does not move it: that
-    /// of its submission, but not before the last reconciliation, which would have found it.
+    /// Unless Stripe lists its event, it gets the earliest possible time, so that a late event does not
+    /// move it: that of its submission, but not before the last reconciliation, which would have found it.
     async fn estimate_payment_time(
         &self,
         stripe: &Stripe,
@@ -148,73 +220,7 @@ impl Storefront {
         else {
             return Ok(None);
         };
-        Ok(stripe.fetch_success_time(session_id, earliest_s).await?.or(Some(earliest_s)))
-    }
-
-    /// Stores the refunds that Stripe has made for a payment, and returns them.
-    async fn update_refunds(
-        &self,
-        stripe: &Stripe,
-        order_id: String,
-        payment_intent: &str,
-    ) -> ApiResult<Vec<StripeRefund>> {
-        let order_id = get_paid_order_id(&order_id).to_owned();
-        loop {
-            let id = order_id.clone();
-            let read_version = move |store: &Store| Ok(store.get_order(&id)?.refund_list_version);
-            let version = self.database.transact(read_version.clone()).await?;
-            let refunds = stripe.list_refunds(("payment_intent", payment_intent)).await?;
-            let list: Vec<_> = refunds.iter().map(StripeRefund::to_listed_refund).collect();
-            let id = order_id.clone();
-            // A list that has been stored meanwhile may be newer than this one.
-            let record_list = self.database.transact(move |store| {
-                (read_version(store)? == version)
-                    .then(|| store.record_refund_list(&id, &list))
-                    .transpose()
-            });
-            if record_list.await?.is_some() {
-                return Ok(refunds);
-            }
-        }
-    }
-
-    /// Requests the due refunds and follows the pending ones. Each is due until it has succeeded.
-    pub(crate) async fn send_refunds(&self) -> ApiResult<()> {
-        let Some(stripe) = &self.stripe else { return Ok(()) };
-        let (is_test, mut result) = (stripe.is_test, Ok(()));
-        for (order_id, payment_intent) in
-            self.database.transact(move |store| store.list_automatic_refunds(is_test)).await?
-        {
-            result = result.and(self.send_refund(stripe, order_id, &payment_intent).await);
-        }
-        self.lock_status().refund_error =
-            result.as_ref().err().map(|error| format!("A refund is due. {error}"));
-        result
-    }
-
-    async fn send_refund(&self, stripe: &Stripe, order_id: String, intent: &str) -> ApiResult<()> {
-        let refunds = self.update_refunds(stripe, order_id.clone(), intent).await?;
-        if refunds.iter().any(StripeRefund::is_pending) {
-            return Ok(());
-        }
-        let id = order_id.clone();
-        // The rental ends first, so that its title's return cannot cancel a requested refund.
-        let start_refund = self.database.transact(move |store| {
-            store
-                .is_refund_sendable(&id)?
-                .then(|| store.end_order_rental(&id).and_then(|()| store.find_share_remainder(&id)))
-                .transpose()
-        });
-        if let Some(share) = start_refund.await? {
-            let attempts =
-                refunds.iter().filter(|refund| refund.find_share_id() == Some(&order_id));
-            match share {
-                Some(share) => stripe.refund_share(intent, &share, attempts.count()).await?,
-                None => stripe.refund_payment(intent).await?,
-            }
-            self.update_refunds(stripe, order_id, intent).await?;
-        }
-        Ok(())
+        Ok(stripe.list_payment_times(earliest_s).await?.remove(session_id).or(Some(earliest_s)))
     }
 
     /// Applies each of `checkouts`, which come with their titles, and ends the `recoveries` of seats
@@ -237,6 +243,12 @@ impl Storefront {
                 let is_paid = matches!(checkout.state, SessionState::Paid { .. });
                 (!is_ticket, is_ticket.then(|| (is_paid, ranks.get(&checkout.session_id))))
             });
+        }
+        if self.database.read_rows(|store| store.is_recovering_payments()).await? {
+            let times_s = stripe.list_payment_times(start_s).await?;
+            for (_, checkout) in &mut checkouts {
+                checkout.paid_at = times_s.get(&checkout.session_id).copied();
+            }
         }
         let mut result = Ok(());
         for (title_id, checkout) in checkouts {
@@ -328,12 +340,15 @@ impl Storefront {
         result = result
             .and(self.replay_checkouts(stripe, checkouts, recoveries, failed_ids, start_s).await);
         let list_start = start_s.saturating_sub(REFUND_FAILURE_PERIOD_S).to_string();
-        for refund in stripe.list_refunds(("created[gte]", &list_start)).await? {
-            let is_known = refund.created < start_s && refund.to_refund().is_some();
-            if let (Some(payment_intent), false) = (refund.payment_intent, is_known) {
-                let event = OrderEvent::Refunds { payment_intent, order_id: None };
-                result = result.and(self.apply_stripe_event(stripe, event).await);
-            }
+        let mut refunds = stripe.list_refunds(("created[gte]", &list_start)).await?;
+        refunds.retain(|refund| refund.created >= start_s || refund.to_refund().is_none());
+        for intent in
+            BTreeSet::from_iter(refunds.into_iter().filter_map(|refund| refund.payment_intent))
+        {
+            result = result.and(self.apply_refunds(stripe, &intent, None).await);
+        }
+        for event in stripe.list_dispute_events(start_s).await? {
+            result = result.and(self.apply_stripe_event(stripe, event).await);
         }
         result?;
         // A key of test mode lists nothing of live mode.
@@ -342,27 +357,4 @@ impl Storefront {
         }
         database.transact(move |store| store.set_reconciliation_time(Some(end_s))).await
     }
-}
-
-/// No row records this refund, so the call fails, and is repeated, until Stripe has made it.
-async fn refund_unknown_payment(
-    stripe: &Stripe,
-    payment_intent: &str,
-    amount: Amount,
-) -> ApiResult<()> {
-    let is_refunded = |refunds: &[StripeRefund]| {
-        let amounts = refunds.iter().filter_map(|refund| Some(refund.to_refund()?.amount.0));
-        amounts.sum::<u64>() >= amount.0
-    };
-    let list_refunds = || stripe.list_refunds(("payment_intent", payment_intent));
-    let mut refunds = list_refunds().await?;
-    if !is_refunded(&refunds) && !refunds.iter().any(StripeRefund::is_pending) {
-        tracing::warn!(payment_intent, "refunding a payment for a revision that is not published");
-        stripe.refund_payment(payment_intent).await?;
-        refunds = list_refunds().await?;
-    }
-    if is_refunded(&refunds) {
-        return Ok(());
-    }
-    Err(ApiError::Provider(format!("the refund of {payment_intent} is pending")))
 }

@@ -134,6 +134,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         countries: options.country_database.as_deref().map(CountryDatabase::open).transpose()?,
         site: options.site,
         status: Default::default(),
+        verdict: Default::default(),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(
@@ -175,6 +176,7 @@ async fn serve_requests(
     }
     tokio::select! {
         result = serve_connections(listener, routes, termination) => Ok(result?),
-        () = run_maintenance(storefront) => Ok(()),
+        Err(error) = storefront.monitor_authority() => Err(error),
+        () = run_maintenance(storefront.clone()) => Ok(()),
     }
 }

@@ -12,6 +12,7 @@ use blindcast_format::TitleId;
 use reqwest::Url;
 
 use crate::{
+    authority::Verdict,
     clock::ClockMonitor,
     failed_reads::FailedReads,
     mail::Mailer,
@@ -42,6 +43,7 @@ pub(crate) struct Storefront {
     pub(crate) countries: Option<CountryDatabase>,
     pub(crate) site: SiteOptions,
     pub(crate) status: Mutex<Status>,
+    pub(crate) verdict: Verdict,
 }
 
 /// The questions to the routers about one title.

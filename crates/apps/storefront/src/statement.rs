@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::{
     error::ApiResult,
     owner::commands::{Report, format_unsettled_items},
-    store::{Database, DatabaseOptions, Order, Payment, Store, Totals},
+    store::{Database, DatabaseOptions, HeldPayment, Order, Payment, Store, Totals},
 };
 
 const COLUMNS: [&str; 10] = [
@@ -118,13 +118,23 @@ pub(crate) fn describe_due_refund(order: Order) -> Value {
     json!({ "order": order_id, "price": amount.format_price(&currency), "reason": order.refund_reason })
 }
 
+pub(crate) fn describe_held_payment(HeldPayment { payment, title_id, .. }: HeldPayment) -> Value {
+    let price = payment.amount.format_price(&payment.currency);
+    json!({ "order": payment.order_id, "price": price, "title_id": title_id })
+}
+
 pub(crate) fn create_statement(options: StatementOptions) -> anyhow::Result<Report> {
     let (rows, mut json) = Database::read_snapshot(&options.database, |store| {
         // Nobody can run `rentals` for the titles of a removed member.
         let refunds =
             Vec::from_iter(store.list_due_refunds(None)?.into_iter().map(describe_due_refund));
-        let json =
-            json!({ "due_refunds": refunds, "lost_intervals": store.list_lost_intervals()? });
+        let held =
+            Vec::from_iter(store.list_held_payments(None)?.into_iter().map(describe_held_payment));
+        let json = json!({
+            "due_refunds": refunds,
+            "held_payments": held,
+            "lost_intervals": store.list_lost_intervals()?,
+        });
         Ok((list_rows(store, &options.month, options.member)?, json))
     })?;
     // Standard output is the CSV alone.

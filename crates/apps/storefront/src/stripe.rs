@@ -1,24 +1,33 @@
 //! The part of Stripe's API that Checkout and refunds need.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::PublicKey;
-use blindcast_listing::Amount;
+use blindcast_listing::{Amount, PassTerms};
 use reqwest::{Client, RequestBuilder, Url};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 
 use crate::{
     error::{ApiError, ApiResult},
-    store::{Credit, ListedRefund, OrderTerms, Payment, Refund, RefundState, ViewerId},
+    store::{Credit, Dispute, ListedRefund, OrderTerms, Payment, Refund, RefundState, ViewerId},
     webhook::WebhookSecret,
 };
 
 const API_VERSION: &str = "2025-03-31.basil";
+const DISPUTE_EVENT_TYPES: [&str; 4] = [
+    "charge.dispute.created",
+    "charge.dispute.funds_withdrawn",
+    "charge.dispute.funds_reinstated",
+    "charge.dispute.closed",
+];
+const PAYMENT_EVENT_TYPES: [&str; 2] =
+    ["checkout.session.completed", "checkout.session.async_payment_succeeded"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// A value of Stripe's metadata has up to 500 characters, and an order's ID has 32.
-const ORDER_IDS_PER_VALUE: usize = 15;
+/// A value of Stripe's metadata has up to 500 characters, and the ID of an order or a title has 32.
+const MAX_VALUE_LENGTH: usize = 500;
+const IDS_PER_VALUE: usize = MAX_VALUE_LENGTH / 33;
 
 /// Returns the decimals of Stripe's amounts, which differ from ISO 4217 for ISK, MGA and UGX.
 pub(crate) fn get_decimal_count(currency: &str) -> u32 {
@@ -66,6 +75,8 @@ pub(crate) struct Checkout {
     pub(crate) origin: Option<(String, OrderTerms)>,
     /// The Unix time at which the session reached `state`, which only an event tells.
     pub(crate) changed_at: Option<u64>,
+    /// The time of the payment, if an earlier event has told it.
+    pub(crate) paid_at: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -110,7 +121,7 @@ impl StripeRefund {
         }
     }
 
-    fn has_failed(&self) -> bool {
+    pub(crate) fn has_failed(&self) -> bool {
         matches!(self.status.as_deref(), Some("failed" | "canceled"))
     }
 
@@ -127,14 +138,28 @@ pub(crate) enum OrderEvent {
         payment_intent: String,
         order_id: Option<String>,
     },
+    Dispute(Dispute),
 }
 
 fn parse_origin(metadata: &Value) -> Option<(String, OrderTerms)> {
     let get_text = |name: &str| metadata[format!("blindcast_{name}")].as_str();
-    let chapter_lists = (0..).map_while(|index| get_text(&format!("chapters_{index}")));
+    let list_ids = |name| {
+        let values = (0..).map_while(move |index| get_text(&format!("{name}_{index}")));
+        values.flat_map(|text| text.split(' '))
+    };
     let credit = Credit {
         amount: Amount(get_text("credit").map_or(Ok(0), str::parse).ok()?),
-        order_ids: chapter_lists.flat_map(|text| text.split(' ')).map(Into::into).collect(),
+        order_ids: list_ids("chapters").map(Into::into).collect(),
+    };
+    let parse_pass = || {
+        let (price, currency, starts_at, ends_at) =
+            serde_json::from_str(get_text("pass_terms")?).ok()?;
+        let (collection, price) = (get_text("collection")?.into(), Amount(price));
+        let title_ids = list_ids("films").map(|text| text.parse().ok()).collect::<Option<_>>()?;
+        Some((
+            PassTerms { collection, price, currency, starts_at, ends_at, voucher_count: 0 },
+            title_ids,
+        ))
     };
     let terms = OrderTerms {
         viewer: ViewerId(hex::decode(get_text("viewer")?).ok()?.try_into().ok()?),
@@ -143,21 +168,58 @@ fn parse_origin(metadata: &Value) -> Option<(String, OrderTerms)> {
         rental_period_s: get_text("period_s")?.parse().ok()?,
         showing_id: get_text("showing").and_then(|text| text.parse().ok()),
         seat_count: get_text("seats").and_then(|text| text.parse().ok()),
+        showing_end: get_text("showing_end").and_then(|text| text.parse().ok()),
         pass_id: get_text("pass").map(Into::into),
+        pass_record: parse_pass(),
         credit,
     };
     Some((get_text("storefront")?.into(), terms))
 }
 
-/// Returns the form fields from which `parse_origin` reads `credit`.
-fn encode_credit(credit: &Credit) -> Vec<(String, String)> {
-    let chunks = credit.order_ids.chunks(ORDER_IDS_PER_VALUE).enumerate();
-    let fields = chunks.map(|(index, ids)| (format!("chapters_{index}"), ids.join(" ")));
-    let amount = (credit.amount.0 > 0).then(|| ("credit".into(), credit.amount.0.to_string()));
+/// Returns the metadata from which `parse_origin` reads `terms`, without the prefix of its keys.
+fn encode_terms(terms: &OrderTerms) -> Vec<(String, String)> {
+    let mut fields = vec![
+        ("viewer", Some(hex::encode(terms.viewer.0))),
+        ("offer", Some(terms.offer.to_string())),
+        ("root", Some(terms.root.clone())),
+        ("period_s", Some(terms.rental_period_s.to_string())),
+        ("showing", terms.showing_id.map(|id| id.to_string())),
+        ("showing_end", terms.showing_end.map(|time_s| time_s.to_string())),
+        ("seats", terms.seat_count.map(|count| count.to_string())),
+        ("pass", terms.pass_id.clone()),
+        ("credit", (terms.credit.amount.0 > 0).then(|| terms.credit.amount.0.to_string())),
+    ];
+    let mut film_ids = Vec::new();
+    if let Some((pass, title_ids)) = &terms.pass_record {
+        let values = serde_json::json!([pass.price.0, pass.currency, pass.starts_at, pass.ends_at]);
+        fields.push(("pass_terms", Some(values.to_string())));
+        fields.push(("collection", Some(pass.collection.chars().take(MAX_VALUE_LENGTH).collect())));
+        film_ids.extend(title_ids.iter().map(ToString::to_string));
+    }
+    let lists = [("chapters", &terms.credit.order_ids), ("films", &film_ids)].into_iter().flat_map(
+        |(name, ids)| {
+            let chunks = ids.chunks(IDS_PER_VALUE).enumerate();
+            chunks.map(move |(index, ids)| (format!("{name}_{index}"), ids.join(" ")))
+        },
+    );
     fields
-        .chain(amount)
-        .map(|(name, value)| (format!("metadata[blindcast_{name}]"), value))
+        .into_iter()
+        .filter_map(|(name, value)| Some((name.into(), value?)))
+        .chain(lists)
         .collect()
+}
+
+/// Returns `None` for an inquiry, which takes no money.
+fn parse_dispute(dispute: &Value, changed_at: u64) -> Option<Dispute> {
+    let status = dispute["status"].as_str()?;
+    let decimal_count = get_decimal_count(dispute["currency"].as_str()?);
+    matches!(status, "needs_response" | "under_review" | "lost" | "won").then_some(Dispute {
+        id: dispute["id"].as_str()?.into(),
+        payment_intent: dispute["payment_intent"].as_str()?.into(),
+        amount: Amount::from_minor_units(dispute["amount"].as_u64()?, decimal_count),
+        changed_at,
+        is_won: status == "won",
+    })
 }
 
 /// Returns `None` for a session of another product of the account.
@@ -183,6 +245,7 @@ fn parse_session(session: &Value) -> Option<Checkout> {
         is_test: session["livemode"] == false,
         origin: parse_origin(&session["metadata"]),
         changed_at: None,
+        paid_at: None,
     })
 }
 
@@ -190,7 +253,10 @@ fn parse_session(session: &Value) -> Option<Checkout> {
 pub(crate) fn parse_event(event: &Value) -> Option<OrderEvent> {
     let object = &event["data"]["object"];
     let state = match event["type"].as_str()? {
-        "checkout.session.completed" | "checkout.session.async_payment_succeeded" => None,
+        name if PAYMENT_EVENT_TYPES.contains(&name) => None,
+        name if DISPUTE_EVENT_TYPES.contains(&name) => {
+            return parse_dispute(object, event["created"].as_u64()?).map(OrderEvent::Dispute);
+        }
         "checkout.session.expired" | "checkout.session.async_payment_failed" => {
             Some(SessionState::Abandoned)
         }
@@ -283,6 +349,12 @@ impl Stripe {
         if status.as_u16() == 404 && body["error"]["code"] == "resource_missing" {
             return Err(ApiError::ProviderObjectMissing(message));
         }
+        if status.is_server_error() {
+            return Err(ApiError::ProviderServer(message));
+        }
+        if body["error"]["code"] == "charge_disputed" {
+            return Err(ApiError::PaymentDisputed);
+        }
         Err(ApiError::Provider(message))
     }
 
@@ -308,24 +380,18 @@ impl Stripe {
             ("adaptive_pricing[enabled]", "false"),
             ("metadata[blindcast_order]", order_id),
             ("metadata[blindcast_storefront]", &storefront.to_string()),
-            ("metadata[blindcast_viewer]", &hex::encode(terms.viewer.0)),
-            ("metadata[blindcast_offer]", &terms.offer.to_string()),
-            ("metadata[blindcast_root]", &terms.root),
-            ("metadata[blindcast_period_s]", &terms.rental_period_s.to_string()),
             // Stripe copies this to the charge, so a refund that overtakes its payment finds the order.
             ("payment_intent_data[metadata][blindcast_order]", order_id),
             ("success_url", &return_url),
             ("cancel_url", &return_url),
         ];
-        let showing_id = terms.showing_id.map(|id| id.to_string());
-        let showing = showing_id.as_deref().map(|id| ("metadata[blindcast_showing]", id));
-        let seat_count = terms.seat_count.map(|count| count.to_string());
-        let seats = seat_count.as_deref().map(|count| ("metadata[blindcast_seats]", count));
-        let pass = terms.pass_id.as_deref().map(|id| ("metadata[blindcast_pass]", id));
-        let credit = encode_credit(&terms.credit);
-        let credit = credit.iter().map(|(name, value)| (&**name, &**value));
-        let form =
-            Vec::from_iter(form.into_iter().chain(showing).chain(seats).chain(pass).chain(credit));
+        let fields = encode_terms(terms).into_iter();
+        let fields = Vec::from_iter(
+            fields.map(|(name, value)| (format!("metadata[blindcast_{name}]"), value)),
+        );
+        let form = Vec::from_iter(
+            form.into_iter().chain(fields.iter().map(|(name, value)| (&**name, &**value))),
+        );
         self.send_request(self.create_post("checkout/sessions").form(&form)).await
     }
 
@@ -352,20 +418,50 @@ impl Stripe {
         Ok(session["payment_intent"]["created"].as_u64())
     }
 
-    /// Returns the Unix time at which a session's bank debit succeeded, if that was since `start_s`.
-    /// Only its event tells it, which Stripe keeps for 30 days.
-    pub(crate) async fn fetch_success_time(
+    /// Returns the events of `types` since `start_s`, newest first. Stripe keeps them for 30 days.
+    async fn list_events(
         &self,
-        session_id: &str,
+        types: &[&str],
         start_s: u64,
-    ) -> ApiResult<Option<u64>> {
-        let filters = [
-            ("type", "checkout.session.async_payment_succeeded"),
-            ("created[gte]", &*start_s.to_string()),
-        ];
-        let events = self.list_objects("events", &filters).await?;
-        let event = events.iter().find(|event| event["data"]["object"]["id"] == session_id);
-        Ok(event.and_then(|event| event["created"].as_u64()))
+        filter: Option<(&str, &str)>,
+    ) -> ApiResult<Vec<Value>> {
+        let start = start_s.to_string();
+        let filters =
+            types.iter().map(|name| ("types[]", *name)).chain([("created[gte]", &*start)]);
+        self.list_objects("events", &Vec::from_iter(filters.chain(filter))).await
+    }
+
+    /// Returns the Unix time of each payment since `start_s`, by the ID of its session.
+    pub(crate) async fn list_payment_times(
+        &self,
+        start_s: u64,
+    ) -> ApiResult<BTreeMap<String, u64>> {
+        let events = self.list_events(&PAYMENT_EVENT_TYPES, start_s, None).await?;
+        let times = events.iter().rev().filter_map(|event| match parse_event(event)? {
+            OrderEvent::Checkout(checkout)
+                if matches!(checkout.state, SessionState::Paid { .. }) =>
+            {
+                Some((checkout.session_id, checkout.changed_at?))
+            }
+            _ => None,
+        });
+        Ok(times.collect())
+    }
+
+    /// Returns the changes of disputes since `start_s`, oldest first.
+    pub(crate) async fn list_dispute_events(&self, start_s: u64) -> ApiResult<Vec<OrderEvent>> {
+        let events = self.list_events(&DISPUTE_EVENT_TYPES, start_s, None).await?;
+        Ok(events.iter().rev().filter_map(parse_event).collect())
+    }
+
+    /// Returns a payment's disputes, also those whose events Stripe no longer keeps, as of `now_s`.
+    pub(crate) async fn list_disputes(
+        &self,
+        payment_intent: &str,
+        now_s: u64,
+    ) -> ApiResult<Vec<Dispute>> {
+        let disputes = self.list_objects("disputes", &[("payment_intent", payment_intent)]).await?;
+        Ok(disputes.iter().filter_map(|dispute| parse_dispute(dispute, now_s)).collect())
     }
 
     /// Returns the IDs of the sessions with a payment since `start_s` whose event a webhook endpoint
@@ -374,13 +470,8 @@ impl Stripe {
         &self,
         start_s: u64,
     ) -> ApiResult<Vec<String>> {
-        let filters = [
-            ("types[]", "checkout.session.completed"),
-            ("types[]", "checkout.session.async_payment_succeeded"),
-            ("delivery_success", "false"),
-            ("created[gte]", &*start_s.to_string()),
-        ];
-        let events = self.list_objects("events", &filters).await?;
+        let filter = Some(("delivery_success", "false"));
+        let events = self.list_events(&PAYMENT_EVENT_TYPES, start_s, filter).await?;
         let checkouts =
             events.iter().rev().filter_map(|event| parse_session(&event["data"]["object"]));
         let paid = checkouts.filter(|checkout| matches!(checkout.state, SessionState::Paid { .. }));
@@ -419,21 +510,23 @@ impl Stripe {
         self.send_refund_request(request, payment_intent).await
     }
 
-    /// Requests the refund of one `share` of a pass, for which Stripe has listed `refund_count` earlier ones.
+    /// Requests the refund of one `share` of a pass. `attempt` counts its refunds and stored errors.
     pub(crate) async fn refund_share(
         &self,
         payment_intent: &str,
         share: &Payment,
-        refund_count: usize,
+        attempt: u64,
     ) -> ApiResult<()> {
-        let unit_count = count_units(share)?.to_string();
+        // Stripe takes amounts with three decimals only in tens. The other shares bear the excess.
+        let step = if get_decimal_count(&share.currency) == 3 { 10 } else { 1 };
+        let unit_count = count_units(share)?.next_multiple_of(step).to_string();
         let form = [
             ("payment_intent", payment_intent),
             ("amount", &unit_count),
             ("metadata[blindcast_share]", &share.order_id),
         ];
         // Stripe would accept a second refund of a part, so concurrent requests share a key.
-        let key = format!("{}-{refund_count}-{unit_count}", share.order_id);
+        let key = format!("{}-{attempt}-{unit_count}", share.order_id);
         let request = self.create_post("refunds").header("Idempotency-Key", key).form(&form);
         self.send_refund_request(request, payment_intent).await
     }
@@ -455,25 +548,46 @@ mod tests {
     use super::*;
 
     #[test]
-    fn credit_of_the_most_chapters_fits_in_the_metadata_and_returns_from_it() {
+    fn largest_credit_and_largest_pass_fit_in_the_metadata_and_return_from_it() {
+        let title_id = blindcast_format::TitleId([1; 16]);
         let order_ids = (0..Credit::MAX_ORDER_COUNT).map(|index| format!("{index:032}"));
         let credit = Credit { amount: Amount(1500), order_ids: order_ids.collect() };
-        let mut metadata = serde_json::json!({
-            "blindcast_storefront": "key",
-            "blindcast_viewer": "00".repeat(32),
-            "blindcast_offer": blindcast_listing::OfferId {
-                title_id: blindcast_format::TitleId([1; 16]),
-                scope: blindcast_listing::Scope::Film,
-            }.to_string(),
-            "blindcast_root": "root",
-            "blindcast_period_s": "1",
-        });
-        let fields = encode_credit(&credit);
-        // Stripe accepts 50 keys, of which the other terms need up to 10.
-        assert!(fields.len() <= 40 && fields.iter().all(|(_, value)| value.len() <= 500));
-        for (name, value) in fields {
-            metadata[&name["metadata[".len()..name.len() - 1]] = value.into();
+        let pass = PassTerms {
+            collection: "Season".into(),
+            price: Amount(9000),
+            currency: "EUR".into(),
+            starts_at: 1,
+            ends_at: 2,
+            voucher_count: 0,
+        };
+        for (credit, pass_record) in
+            [(credit, None), (Credit::default(), Some((pass, vec![title_id; 100])))]
+        {
+            let terms = OrderTerms {
+                viewer: ViewerId([0; 32]),
+                offer: blindcast_listing::OfferId {
+                    title_id,
+                    scope: blindcast_listing::Scope::Film,
+                },
+                root: "root".into(),
+                rental_period_s: 1,
+                showing_id: Some(1),
+                seat_count: Some(1),
+                showing_end: Some(1),
+                pass_id: Some("pass".into()),
+                pass_record,
+                credit,
+            };
+            let fields = encode_terms(&terms);
+            // Stripe accepts 50 keys, two of which name the order and the storefront.
+            assert!(fields.len() <= 48 && fields.iter().all(|(_, value)| value.len() <= 500));
+            let mut metadata = serde_json::json!({ "blindcast_storefront": "key" });
+            for (name, value) in fields {
+                metadata[format!("blindcast_{name}")] = value.into();
+            }
+            let parsed = parse_origin(&metadata).unwrap().1;
+            let describe = |terms: OrderTerms| (terms.credit, serde_json::json!(terms.pass_record));
+            assert_eq!(describe(parsed), describe(terms));
         }
-        assert_eq!(parse_origin(&metadata).unwrap().1.credit, credit);
     }
 }

@@ -68,18 +68,19 @@ impl WebhookSecret {
             .ok_or_else(|| ApiError::Forbidden("the webhook signature is invalid".into()))
     }
 
-    pub(crate) fn verify_event(
+    /// Returns the event's ID, which its repetitions share.
+    pub(crate) fn verify_event<'a>(
         &self,
-        headers: &HeaderMap,
+        headers: &'a HeaderMap,
         body: &[u8],
         now_s: u64,
-    ) -> ApiResult<()> {
+    ) -> ApiResult<&'a str> {
         let (id, timestamp) =
             (get_header(headers, "webhook-id")?, get_header(headers, "webhook-timestamp")?);
         let signatures = (get_header(headers, "webhook-signature")?.split(' '))
             .filter_map(|entry| BASE64.decode(entry.strip_prefix("v1,")?.as_bytes()).ok());
         self.verify_signatures(&format!("{id}.{timestamp}."), body, signatures)?;
-        check_timestamp(timestamp, now_s)
+        check_timestamp(timestamp, now_s).map(|()| id)
     }
 
     pub(crate) fn verify_stripe_event(

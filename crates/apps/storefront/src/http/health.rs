@@ -7,7 +7,10 @@ use super::extract::SharedState;
 /// Answers `ok`, or one line for each fault. Only a fault of the database gives status 503, because
 /// the storefront still serves viewers during the others.
 pub(super) async fn get_health(State(storefront): SharedState) -> (StatusCode, String) {
-    let storage_error = storefront.database.check_health().await.err();
+    let storage_error = match storefront.database.check_health().await {
+        Ok(()) => storefront.check_authority().await.err(),
+        error => error.err(),
+    };
     let code =
         if storage_error.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
     let status = storefront.lock_status();

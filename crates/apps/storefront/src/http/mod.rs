@@ -1,6 +1,7 @@
 //! Routes and the headers of every response.
 
 mod audience;
+mod authority;
 mod browse;
 mod co_producers;
 mod devices;
@@ -84,6 +85,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/tv", get(television::get_own_state).post(television::create_code))
         .route("/api/tvs", get(television::list_televisions).post(television::connect_television))
         .route("/api/tvs/{code}", delete(television::disconnect_television))
+        .route("/api/database/{token}", get(authority::answer_probe))
         .route("/api/time", get(showing::get_time))
         .route("/api/branding", get(get_branding))
         .route("/api/recovery", get(session::get_recovery_code).post(session::redeem_recovery_code))
@@ -134,6 +136,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         }),
     };
     router
+        .layer(middleware::from_fn_with_state(storefront.clone(), authority::require_authority))
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, REQUEST_TIMEOUT))
         .layer(middleware::from_fn(session::accept_token_header))

@@ -108,6 +108,7 @@ pub(super) async fn handle_request(
         _ => None,
     };
     let state = storefront.clone();
+    let has_changes = !action.is_read_only();
     let is_publication = matches!(action, Action::Publish(_));
     let apply_request = move |store: &Store| {
         authorize_request(store)?;
@@ -136,6 +137,9 @@ pub(super) async fn handle_request(
         && let Err(error) = storefront.send_revocation(title_id, marker).await
     {
         tracing::warn!(?error, %title_id, "the routers lack the change of a showing");
+    }
+    if has_changes {
+        storefront.send_sale_markers(title_id).await;
     }
     if revoked_id.is_some() {
         storefront.send_revocations(revoked_id).await?;
@@ -244,6 +248,7 @@ fn apply_action(
             json!({
                 "rentals": store.list_title_rentals(title_id)?,
                 "due_refunds": refunds.collect::<Vec<_>>(),
+                "held_payments": Vec::from_iter(store.list_held_payments(Some(title_id))?.into_iter().map(crate::statement::describe_held_payment)),
                 "returned_voucher_count": store.count_returned_vouchers(title_id)?,
                 "lost_intervals": store.list_lost_intervals()?,
                 "earnings": earnings.collect::<ApiResult<Vec<_>>>()?,

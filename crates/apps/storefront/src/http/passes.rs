@@ -124,7 +124,7 @@ pub(super) fn apply_pass_action(
         PassAction::List => None,
         PassAction::Propose(terms) => Some(store.propose_pass(title_id, &terms)?),
         PassAction::SetConsent { pass_id, is_given } => {
-            store.set_pass_consent(title_id, &pass_id, is_given).map(|()| Some(pass_id))?
+            store.change_pass_consent(title_id, &pass_id, is_given).map(|()| Some(pass_id))?
         }
         PassAction::CreateVouchers { pass_id, count } => {
             return Ok(json!({ "codes": store.create_pass_vouchers(title_id, &pass_id, count)? }));

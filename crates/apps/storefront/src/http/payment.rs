@@ -11,6 +11,7 @@ use super::extract::SharedState;
 use crate::{
     clock::get_unix_seconds,
     error::{ApiError, ApiResult},
+    payments::PaymentSource,
     store::Payment,
     stripe::parse_event,
 };
@@ -19,7 +20,7 @@ use crate::{
 #[serde(tag = "type")]
 enum Event {
     #[serde(rename = "payment.succeeded")]
-    Succeeded { order: String, amount: String, currency: String },
+    Succeeded { order: String, amount: String, currency: String, payment: Option<String> },
     #[serde(rename = "payment.refunded")]
     Refunded { order: String, amount: Option<String>, currency: Option<String> },
     /// Acknowledged, so that the provider does not repeat it.
@@ -40,13 +41,14 @@ pub(super) async fn handle_event(
     body: Bytes,
 ) -> ApiResult<StatusCode> {
     let secret = storefront.webhook_secret.as_ref().ok_or(ApiError::NotFound("webhook"))?;
-    secret.verify_event(&headers, &body, get_unix_seconds())?;
+    let event_id = secret.verify_event(&headers, &body, get_unix_seconds())?.to_owned();
     match serde_json::from_slice(&body).map_err(ApiError::invalid)? {
-        Event::Succeeded { order, amount, currency } => {
+        Event::Succeeded { order, amount, currency, payment } => {
             let amount = amount.parse().map_err(ApiError::Invalid)?;
             check_currency(&currency)?;
+            let source = PaymentSource::Event(payment.filter(|id| !id.is_empty()));
             storefront
-                .settle_payment(Payment { order_id: order, amount, currency }, None, None)
+                .settle_payment(Payment { order_id: order, amount, currency }, source, None)
                 .await?;
         }
         Event::Refunded { order, amount, currency } => {
@@ -56,7 +58,9 @@ pub(super) async fn handle_event(
             storefront.database.transact(move |store| store.revoke_lost_order(&order_id)).await?;
             storefront
                 .database
-                .transact(move |store| store.refund_payment(&order, amount, currency.as_deref()))
+                .transact(move |store| {
+                    store.record_refund_event(&order, (amount, currency.as_deref()), &event_id)
+                })
                 .await?
         }
         Event::Other => {}

@@ -146,12 +146,19 @@ pub(super) async fn claim_offer(
     let (product, (viewer, jar)) =
         (Product::from_text(&offer)?, identify_buyer(&storefront, &headers)?);
     let max_age = if voucher.is_some() { Duration::ZERO } else { CHECK_VALIDITY };
+    let marked_id = match &product {
+        Product::Offer(offer) if voucher.is_some() => Some(offer.title_id),
+        _ => None,
+    };
     let claim = move |store: &Store, request: &SaleRequest| match (&request.product, &voucher) {
         (Product::Offer(offer), code) => store.claim_offer(viewer, offer, code.as_deref()),
         (Product::Pass(id), Some(code)) => store.redeem_pass_voucher(viewer, id, code),
         (Product::Pass(_), None) => Err(ApiError::PaymentRequired),
     };
     SaleRequest { viewer, address, product, terms }.run_sale(&storefront, max_age, claim).await?;
+    if let Some(title_id) = marked_id {
+        storefront.send_sale_markers(title_id).await;
+    }
     Ok((jar, Json(json!({}))))
 }
 

@@ -273,6 +273,13 @@ pub(crate) fn format_unsettled_items(reply: &Value) -> Vec<String> {
             ["order", "price", "reason"].map(|key| refund[key].as_str().unwrap_or_default());
         rows.push(format!("Refund due ({reason}): {price} for order {order}"));
     }
+    for payment in list_items(reply, "held_payments") {
+        let [order, price, title] =
+            ["order", "price", "title_id"].map(|key| payment[key].as_str().unwrap_or_default());
+        rows.push(format!(
+            "A restore has lost what order {order} ({price}) is for: publish {title} again, or it is refunded after 7 days"
+        ));
+    }
     for interval in list_items(reply, "lost_intervals") {
         let [start_s, end_s] =
             ["start_at", "end_at"].map(|key| interval[key].as_u64().unwrap_or(0));

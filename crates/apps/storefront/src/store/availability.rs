@@ -282,7 +282,7 @@ impl Store<'_> {
             "UPDATE rentals SET expires_at = expires_at + lost_s + wait_s, starts_at = starts_at + {delay_s},
                 extension_s = extension_s + lost_s + wait_s, delay_s = delay_s + {delay_s},
                 is_waiting = is_waiting OR wait_s > 0, loss_sequence = ?7,
-                is_resumed = is_resumed OR wait_s > 0 AND (starts_at <= ?4 OR NOT {HAS_COMPLETE_HISTORY_SQL})
+                is_resumed = is_resumed OR wait_s > 0 AND (starts_at <= ?4 OR NOT ({HAS_COMPLETE_HISTORY_SQL}))
             FROM (
                 SELECT first_id, start_s, max(0, ?5 - max(?4, start_s)) AS lost_s,
                     iif(expiry_s <= ?5 AND pass_count = 0, ?6 + 0, 0) AS wait_s

@@ -45,6 +45,9 @@ pub(super) fn check_label(kind: &str, text: &str) -> ApiResult<()> {
     Ok(())
 }
 
+/// Seconds. With a clock that is further behind, the storefront refuses the request for a change.
+const MAX_CLOCK_LAG_S: u64 = 600;
+
 impl Store<'_> {
     /// Returns the title's log, oldest first.
     pub(super) fn list_co_producer_changes(&self, id: TitleId) -> ApiResult<Vec<CoProducerChange>> {
@@ -136,8 +139,11 @@ impl Store<'_> {
             }
             _ => {}
         }
-        // A payment of the current second may precede the change.
-        let starts_at = changes.last().map_or(0, |last| last.starts_at).max(self.now_s) + 1;
+        // A payment of the current second may precede the change, or a later one if the clock is behind.
+        let sql = "SELECT coalesce(max(paid_at), 0) FROM orders WHERE title_id = ? AND paid_at < ?";
+        let paid_at: u64 = self.query_value(sql, (id.to_string(), self.now_s + MAX_CLOCK_LAG_S))?;
+        let starts_at =
+            changes.last().map_or(0, |last| last.starts_at).max(self.now_s).max(paid_at) + 1;
         let change = CoProducerChange { starts_at, member, name, share };
         changes.push(change.clone());
         let co_producers = select_co_producers(&changes);

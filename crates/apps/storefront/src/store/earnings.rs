@@ -59,9 +59,25 @@ pub(crate) struct Earnings {
 }
 
 impl Store<'_> {
-    /// Fails if `month` has ended and Stripe may have payments or refunds of it that are not recorded.
+    /// Returns the titles with a payment before `end_s` whose shares a restore has left unknown.
+    pub(super) fn list_unconfirmed_earners(&self, end_s: u64) -> ApiResult<Vec<TitleId>> {
+        let sql = "SELECT titles.id FROM titles JOIN revisions ON revisions.id = titles.revision_id
+            WHERE is_unconfirmed AND EXISTS (SELECT 1 FROM orders WHERE orders.title_id = titles.id
+                AND paid_at >= (SELECT min(start_at) FROM lost_intervals) AND paid_at < ?)";
+        self.query_rows(sql, [end_s], |row| parse_column(row, "id"))
+    }
+
+    /// Fails if `month` has ended, and Stripe or the routers may know more about it than the database.
     pub(crate) fn check_month_completion(&self, month: &str) -> ApiResult<()> {
         let end_s = parse_month(month).map_err(ApiError::invalid)?.end;
+        if end_s <= self.now_s
+            && let Some(id) = self.list_unconfirmed_earners(end_s)?.first()
+        {
+            return Err(ApiError::Invalid(format!(
+                "the statement of {month} may be incomplete, because a restore may have lost changes of the \
+                 co-producers of {id}: run the storefront until the routers' leader has answered"
+            )));
+        }
         match self
             .find_reconciliation_time()?
             .filter(|time_s| (time_s + 1..=self.now_s).contains(&end_s))

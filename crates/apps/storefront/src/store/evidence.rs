@@ -17,7 +17,8 @@ pub(super) const MAX_UNAVAILABILITY_S: u64 = 30 * 24 * 3600;
 /// Whether no restore can have lost a link of a row of `rentals`.
 pub(super) const HAS_COMPLETE_HISTORY_SQL: &str =
     "iif(is_waiting, rentals.created_at, rentals.starts_at)
-    > (SELECT coalesce(max(end_at), -1) FROM lost_intervals)";
+    > (SELECT coalesce(max(end_at), -1) FROM lost_intervals)
+    AND NOT EXISTS (SELECT 1 FROM orders WHERE rental_id = rentals.id AND replayed_at IS NOT NULL)";
 
 /// Rentals in one statement.
 const BATCH_LENGTH: usize = 256;
@@ -36,6 +37,8 @@ pub(super) enum RefundEvidence {
     RefundedCredit,
     /// The provider has reported the failure of a refund.
     FailedRefund,
+    /// Nobody has published again what a held payment is for.
+    LostProduct,
     /// A marker or a heartbeat file shows a decision that a restore has lost.
     RecordedDecision,
 }
@@ -50,6 +53,7 @@ impl RefundEvidence {
             Self::Unavailability => ("unavailable", "unavailability"),
             Self::RefundedCredit => ("unavailable", "refunded credit"),
             Self::FailedRefund => ("failed refund", "failed refund"),
+            Self::LostProduct => ("unavailable", "lost product"),
             Self::RecordedDecision => ("unavailable", "recorded decision"),
         }
     }
@@ -58,6 +62,7 @@ impl RefundEvidence {
 #[derive(Clone, Copy)]
 pub(super) enum RefundSubject<'a> {
     Order(&'a str),
+    HeldPayment(&'a str),
     /// Whatever has paid for each.
     Rentals(&'a [u64]),
 }
@@ -70,12 +75,16 @@ impl Store<'_> {
         evidence: RefundEvidence,
     ) -> ApiResult<()> {
         let (reason, name) = evidence.get_names();
+        let is_held = matches!(subject, RefundSubject::HeldPayment(_));
+        let table = if is_held { "held_payments" } else { "orders" };
         let update = format!(
-            "UPDATE orders SET refund_reason = '{reason}', refund_evidence = '{name}'
+            "UPDATE {table} SET refund_reason = '{reason}', refund_evidence = '{name}'
             WHERE refund_reason IS NULL AND"
         );
         match subject {
-            RefundSubject::Order(id) => self.execute(&format!("{update} id = ?"), [id]).map(drop),
+            RefundSubject::Order(id) | RefundSubject::HeldPayment(id) => {
+                self.execute(&format!("{update} id = ?"), [id]).map(drop)
+            }
             RefundSubject::Rentals(ids) => self.update_refund_rows(ids, &update, true),
         }
     }

@@ -254,7 +254,7 @@ impl Store<'_> {
     }
 
     /// Returns whether `file` has changes that the database lacks, as a restored copy does.
-    pub(super) fn is_behind_file(&self, file: &HeartbeatFile) -> ApiResult<bool> {
+    pub(crate) fn is_behind_file(&self, file: &HeartbeatFile) -> ApiResult<bool> {
         let Some(heartbeat) = file.read_latest_heartbeat() else { return Ok(false) };
         let stored = self.read_clock()?;
         if heartbeat.restoration_id == stored.restoration_id {

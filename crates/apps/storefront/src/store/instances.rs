@@ -48,6 +48,23 @@ impl Store<'_> {
         Ok(self.execute(sql, (name, holder.0, self.now_s, duration_s))? > 0)
     }
 
+    /// Replaces the instance's token by `token`, which no earlier copy of the database can have.
+    pub(crate) fn store_token(&self, instance: InstanceId, token: i64) -> ApiResult<()> {
+        let sql = "INSERT INTO leases VALUES (?1, ?2, ?3)
+            ON CONFLICT (name) DO UPDATE SET holder = ?2, renewed_at = ?3";
+        self.execute(sql, (format!("token {}", instance.0), token, self.now_s)).map(drop)
+    }
+
+    pub(crate) fn has_token(&self, token: i64) -> ApiResult<bool> {
+        self.query_value("SELECT count(*) > 0 FROM leases WHERE holder = ?", [token])
+    }
+
+    /// Deletes those of the instances that have stopped.
+    pub(crate) fn prune_tokens(&self) -> ApiResult<()> {
+        let sql = "DELETE FROM leases WHERE name LIKE 'token %' AND renewed_at < ?";
+        self.execute(sql, [self.now_s.saturating_sub(86_400)]).map(drop)
+    }
+
     pub(crate) fn release_lease(&self, name: &str, holder: InstanceId) -> ApiResult<()> {
         self.execute("DELETE FROM leases WHERE name = ? AND holder = ?", (name, holder.0)).map(drop)
     }

@@ -6,7 +6,7 @@ use super::values::Row;
 use std::net::IpAddr;
 
 use blindcast_format::{RentalId, TitleId};
-use blindcast_listing::{Amount, OfferId, Scope};
+use blindcast_listing::{Amount, OfferId, PassTerms, Scope};
 
 use super::{
     admission::{Sale, Tender},
@@ -24,7 +24,7 @@ use crate::{
 
 /// Seconds for which an unpaid order counts as a payment in progress. An order with a Stripe
 /// session has no timeout, because a bank debit takes days and Stripe reports every result.
-const PENDING_DURATION_S: u64 = 24 * 3600;
+pub(super) const PENDING_DURATION_S: u64 = 24 * 3600;
 
 /// The value of `orders.is_canceled` while the result of a canceled order's session is unknown.
 const CANCELED_UNVERIFIED: u8 = 2;
@@ -57,6 +57,9 @@ pub(crate) struct Order {
     /// It was neither canceled nor timed out at `paid_at`.
     pub(super) was_pending: bool,
     pub(super) refunded_at: Option<u64>,
+    /// See [`super::replay`].
+    replayed_at: Option<u64>,
+    pub(crate) refund_error_count: u64,
     pub(crate) refund_list_version: u64,
     /// Set in the order of a pass and in its shares. See [`super::shares`].
     pub(super) pass_id: Option<String>,
@@ -76,7 +79,10 @@ pub(crate) struct OrderTerms {
     pub(crate) showing_id: Option<u64>,
     /// That showing's limit.
     pub(crate) seat_count: Option<u32>,
+    pub(crate) showing_end: Option<u64>,
     pub(crate) pass_id: Option<String>,
+    /// That pass's terms and films.
+    pub(crate) pass_record: Option<(PassTerms, Vec<TitleId>)>,
     pub(crate) credit: Credit,
 }
 
@@ -110,6 +116,8 @@ impl Order {
             chapter_credit: Amount(row.get("chapter_credit")?),
             paid_at,
             refunded_at: row.get("refunded_at")?,
+            replayed_at: row.get("replayed_at")?,
+            refund_error_count: row.get("refund_error_count")?,
             refund_list_version: row.get("refund_list_version")?,
             pass_id: row.get("pass_id")?,
             parent_id: row.get("parent_id")?,
@@ -161,7 +169,12 @@ impl Store<'_> {
             rental_period_s: title.listing.rental_period_s,
             showing_id: title.showing.as_ref().map(|showing| showing.id),
             seat_count: title.showing.as_ref().and_then(|showing| showing.seat_count),
+            showing_end: title
+                .showing
+                .as_ref()
+                .map(|showing| showing.starts_at + showing.duration_s),
             pass_id: None,
+            pass_record: None,
             credit,
         };
         let currency = title.listing.currency.clone();
@@ -197,41 +210,6 @@ impl Store<'_> {
             ),
         )?;
         self.insert_credit(&payment.order_id, &terms.credit)
-    }
-
-    /// Adds an order that the database lacks. Returns false if it lacks the order's revision too.
-    pub(crate) fn recreate_order(&self, terms: &OrderTerms, payment: &Payment) -> ApiResult<bool> {
-        if let Some(pass_id) = &terms.pass_id {
-            return self.insert_pass_order(pass_id, terms, &payment.order_id);
-        }
-        let Some(revision_id) = self.find_revision_id(terms.offer.title_id, &terms.root)? else {
-            return Ok(false);
-        };
-        // Tickets have moved to each later revision.
-        let title = self.get_title(terms.offer.title_id)?;
-        let showing = title.showing.filter(|showing| Some(showing.id) == terms.showing_id);
-        showing
-            .iter()
-            .try_for_each(|showing| self.recover_seat_count(showing, terms.seat_count))?;
-        let is_ticket = showing.is_some() && terms.offer.scope == Scope::Film;
-        self.insert_order(terms, if is_ticket { title.revision_id } else { revision_id }, payment)
-            .map(|()| true)
-    }
-
-    /// Adds a payment for a revision that the database lacks, as due for a refund. Returns false if
-    /// it lacks the title too.
-    pub(crate) fn record_unfulfillable_payment(
-        &self,
-        terms: &OrderTerms,
-        payment: &Payment,
-        payment_intent: &str,
-    ) -> ApiResult<bool> {
-        let Some(title) = self.find_title(terms.offer.title_id)? else { return Ok(false) };
-        self.insert_order(terms, title.revision_id, payment)?;
-        let sql = "UPDATE orders SET paid_at = ?, payment_intent = ? WHERE id = ?";
-        self.execute(sql, (self.now_s, payment_intent, &payment.order_id))?;
-        let evidence = RefundEvidence::Refusal("unavailable");
-        self.decide_refund(RefundSubject::Order(&payment.order_id), evidence).map(|()| true)
     }
 
     /// Stops the links of a refunded order, if the database lacks that order.
@@ -294,11 +272,17 @@ impl Store<'_> {
             .map(drop)
     }
 
-    /// Moves a payment to the time at which the provider received it.
-    pub(crate) fn set_payment_time(&self, order_id: &str, time_s: u64) -> ApiResult<()> {
+    /// Moves a payment to the time at which the provider received it. Only its first settlement, whose
+    /// clock may be behind, moves it forward.
+    pub(crate) fn set_payment_time(
+        &self,
+        order_id: &str,
+        time_s: u64,
+        is_first: bool,
+    ) -> ApiResult<()> {
         let sql = "UPDATE orders SET paid_at = ?2
-            WHERE (id = ?1 OR intended_order_id = ?1 OR parent_id = ?1) AND paid_at > ?2";
-        self.send_write(sql, (order_id, time_s))
+            WHERE (id = ?1 OR intended_order_id = ?1 OR parent_id = ?1) AND (paid_at > ?2 OR ?3 AND paid_at = ?4)";
+        self.send_write(sql, (order_id, time_s, is_first, self.now_s))
     }
 
     /// Lets the viewer pay again. The order still accepts its payment.
@@ -347,7 +331,8 @@ impl Store<'_> {
             || order.parent_id.is_some()
             || !payment.currency.eq_ignore_ascii_case(&expected.currency)
         {
-            self.record_wrong_payment(payment)?;
+            self.record_surplus_payment(payment, "", "wrong amount")?;
+            self.cancel_order(order_id)?;
             return self.apply_refund_events(&order);
         }
         if order.paid_at.is_some() {
@@ -372,14 +357,22 @@ impl Store<'_> {
         public_id: RentalId,
     ) -> ApiResult<Result<u64, &'static str>> {
         let Order { viewer, ref offer, revision_id, rental_period_s, .. } = *order;
-        let seat = match self.admit_payment(order)? {
+        let admission = match order.replayed_at {
+            Some(_) => self.readmit_payment(order)?,
+            None => self.admit_payment(order)?,
+        };
+        let seat = match admission {
             Ok(seat) => seat,
             Err(reason) => return self.release_hold(&order.payment.order_id).map(|()| Err(reason)),
         };
         let id = match &order.pass_id {
             Some(pass_id) => {
                 let (pass, film) = (self.get_pass(pass_id)?, (offer.title_id, revision_id));
-                self.add_pass_rental(viewer, &pass, film, "payment", public_id)?
+                let id = self.add_pass_rental(viewer, &pass, film, "payment", public_id)?;
+                if let Some(paid_at) = order.replayed_at {
+                    self.extend_replayed_pass(id, paid_at, pass.terms.starts_at)?;
+                }
+                id
             }
             None => {
                 self.add_rental(viewer, offer, revision_id, "payment", rental_period_s, public_id)?
@@ -394,6 +387,7 @@ impl Store<'_> {
         let (order_id, rental_id) = (&order.payment.order_id, result.ok());
         if let Err(reason) = result {
             self.decide_refund(RefundSubject::Order(order_id), RefundEvidence::Refusal(reason))?;
+            self.queue_refund_marker(offer.title_id, public_id)?;
         }
         if rental_id.is_some() && order.subtitle_sequence != self.get_subtitle_sequence()? {
             let sql = "UPDATE rentals SET subtitle_sequence = ? WHERE id = ?";
@@ -404,20 +398,21 @@ impl Store<'_> {
         self.apply_revocation(offer.title_id, public_id)
     }
 
-    /// Makes the payment due for a refund, and lets the viewer pay again.
-    fn record_wrong_payment(
+    /// Adds a payment that cannot be its order's own, as due for a refund.
+    pub(super) fn record_surplus_payment(
         &self,
         Payment { order_id, amount, currency }: &Payment,
+        payment_id: &str,
+        reason: &'static str,
     ) -> ApiResult<()> {
         let sql = "INSERT INTO orders (id, viewer, title_id, scope, revision_id, amount, currency,
-                rental_period_s, created_at, paid_at, payment_intent, intended_order_id, is_test)
+                rental_period_s, created_at, paid_at, payment_intent, intended_order_id, is_test, payment_id)
             SELECT ?1, viewer, title_id, scope, revision_id, ?2, upper(?3),
-                0, ?4, ?4, payment_intent, id, is_test
+                0, ?4, ?4, payment_intent, id, is_test, ?6
             FROM orders WHERE id = ?5 AND ?2 > 0 ON CONFLICT DO NOTHING";
         let id = generate_order_id(self.get_order_title(order_id)?);
-        self.execute(sql, (&id, amount.0, currency, self.now_s, order_id))?;
-        self.decide_refund(RefundSubject::Order(&id), RefundEvidence::Refusal("wrong amount"))?;
-        self.cancel_order(order_id)
+        self.execute(sql, (&id, amount.0, currency, self.now_s, order_id, payment_id))?;
+        self.decide_refund(RefundSubject::Order(&id), RefundEvidence::Refusal(reason))
     }
 
     pub(crate) fn has_due_refund(&self, viewer: ViewerId, title_id: TitleId) -> ApiResult<bool> {

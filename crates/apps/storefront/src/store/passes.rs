@@ -111,7 +111,7 @@ impl Store<'_> {
     /// Adds a pass with the consent of the owner of `title_id`, and returns its ID.
     pub(crate) fn propose_pass(&self, title_id: TitleId, terms: &PassTerms) -> ApiResult<String> {
         terms.validate(self.now_s).map_err(ApiError::Invalid)?;
-        let PassTerms { collection, price, currency, starts_at, ends_at, voucher_count } = terms;
+        let PassTerms { collection, price, currency, .. } = terms;
         let sql = "SELECT id FROM title_facets JOIN titles ON id = title_id
             WHERE facet = ?1 AND is_listed AND denial IS NULL AND trailer_of IS NULL
             ORDER BY id != ?2, id LIMIT ?3";
@@ -139,21 +139,36 @@ impl Store<'_> {
             ));
         }
         let id = hex::encode(rand::random::<[u8; 16]>());
-        let sql = "INSERT INTO passes VALUES (?, ?, ?, ?, ?, ?, ?)";
-        self.execute(sql, (&id, collection, price.0, currency, starts_at, ends_at, voucher_count))?;
-        for (position, (film_id, share)) in title_ids.iter().zip(shares).enumerate() {
-            let sql = "INSERT INTO pass_films VALUES (?, ?, ?, ?, FALSE)";
-            self.execute(sql, (&id, position, film_id.to_string(), share.0))?;
-        }
-        self.set_pass_consent(title_id, &id, true).map(|()| id)
+        self.insert_pass(&id, terms, &title_ids)?;
+        self.set_pass_consent(title_id, &id, true, 0).map(|()| id)
     }
 
-    /// Applies to all films in the pass that have the owner of `title_id`.
+    /// Adds a pass with equal shares and without any consent.
+    pub(super) fn insert_pass(
+        &self,
+        id: &str,
+        terms: &PassTerms,
+        title_ids: &[TitleId],
+    ) -> ApiResult<()> {
+        let PassTerms { collection, price, currency, starts_at, ends_at, voucher_count } = terms;
+        let sql = "INSERT INTO passes VALUES (?, ?, ?, ?, ?, ?, ?)";
+        self.execute(sql, (id, collection, price.0, currency, starts_at, ends_at, voucher_count))?;
+        let shares = divide_amount(*price, currency, &vec![1; title_ids.len()]);
+        for (position, (film_id, share)) in title_ids.iter().zip(shares).enumerate() {
+            let sql = "INSERT INTO pass_films (pass_id, position, title_id, share, has_consent)
+                VALUES (?, ?, ?, ?, FALSE)";
+            self.execute(sql, (id, position, film_id.to_string(), share.0))?;
+        }
+        Ok(())
+    }
+
+    /// Applies to all films in the pass that have the owner of `title_id`, and no change after `time_ms`.
     pub(crate) fn set_pass_consent(
         &self,
         title_id: TitleId,
         pass_id: &str,
         is_given: bool,
+        time_ms: u64,
     ) -> ApiResult<()> {
         let (owner, films) = (self.get_title_owner(title_id)?, self.list_pass_films(pass_id)?);
         if films.iter().all(|film| film.title_id != title_id) {
@@ -161,9 +176,9 @@ impl Store<'_> {
         }
         for film in films {
             if self.get_title_owner(film.title_id)? == owner {
-                let sql =
-                    "UPDATE pass_films SET has_consent = ? WHERE pass_id = ? AND title_id = ?";
-                self.execute(sql, (is_given, pass_id, film.title_id.to_string()))?;
+                let sql = "UPDATE pass_films SET has_consent = ?1, consent_changed_ms = ?4
+                    WHERE pass_id = ?2 AND title_id = ?3 AND consent_changed_ms <= ?4";
+                self.execute(sql, (is_given, pass_id, film.title_id.to_string(), time_ms))?;
             }
         }
         Ok(())

@@ -54,7 +54,13 @@ fn match_refunds(payments: &[Order], events: &[RefundEvent]) -> Vec<Vec<Refund>>
         let is_wrong = |order: &Order| order.intended_order_id.is_some();
         let mut candidates: Vec<_> = candidates.collect();
         let is_named = |order: &Order| event.amount.is_none_or(|sum| sum == order.payment.amount);
-        if candidates.iter().any(|(_, order)| is_named(order) && is_wrong(order)) {
+        let is_open = |index: usize| refunds[index].is_empty();
+        // Once a second payment of the price is refunded, the next such refund is the order's own.
+        let is_price = event.amount.is_some()
+            && candidates.iter().any(|(_, order)| is_named(order) && !is_wrong(order));
+        if candidates.iter().any(|(index, order)| {
+            is_named(order) && is_wrong(order) && (is_open(*index) || !is_price)
+        }) {
             candidates.retain(|(_, order)| is_named(order) && is_wrong(order));
         } else {
             // An amount below the price is a partial refund.
@@ -72,16 +78,21 @@ fn match_refunds(payments: &[Order], events: &[RefundEvent]) -> Vec<Vec<Refund>>
 }
 
 impl Store<'_> {
-    /// Records a refund event. `amount` and `currency` select one of several payments.
-    pub(crate) fn refund_payment(
+    /// Records a refund event. `amount` and `currency` select one of several payments, and
+    /// `event_id` tells refunds of the same amount apart.
+    pub(crate) fn record_refund_event(
         &self,
         order_id: &str,
-        amount: Option<Amount>,
-        currency: Option<&str>,
+        (amount, currency): (Option<Amount>, Option<&str>),
+        event_id: &str,
     ) -> ApiResult<()> {
-        let order = self.get_order(order_id)?;
-        let sql = "INSERT INTO refund_events VALUES (?, ?, upper(?), ?) ON CONFLICT DO NOTHING";
-        self.execute(sql, (order_id, amount.map(|amount| amount.0), currency, self.now_s))?;
+        let (order, amount) = (self.get_order(order_id)?, amount.map(|amount| amount.0));
+        let event_id = amount.map_or("", |_| event_id);
+        // This may repeat an event whose ID an earlier release has not stored.
+        let sql = "UPDATE refund_events SET event_id = ? WHERE order_id = ? AND amount = ? AND event_id = ''";
+        self.execute(sql, (event_id, order_id, amount))?;
+        let sql = "INSERT INTO refund_events VALUES (?, ?, upper(?), ?, ?) ON CONFLICT DO NOTHING";
+        self.execute(sql, (order_id, amount, currency, self.now_s, event_id))?;
         self.cancel_order(order_id)?;
         self.apply_refund_events(&order)
     }
@@ -96,11 +107,15 @@ impl Store<'_> {
 
     pub(super) fn list_refund_events(&self, order_id: &str) -> ApiResult<Vec<RefundEvent>> {
         // An event without a currency repeats one with the same amount that names it.
-        let sql = "SELECT amount, currency, created_at FROM refund_events AS event
+        let sql = "SELECT amount, currency, coalesce((SELECT min(created_at) FROM refund_events
+                WHERE order_id = ?1 AND amount = event.amount AND event_id = event.event_id
+                AND (currency IS NULL OR currency = event.currency)), created_at) AS first_time
+            FROM refund_events AS event
             WHERE order_id = ?1 AND (currency IS NOT NULL OR NOT EXISTS (
                 SELECT 1 FROM refund_events
-                WHERE order_id = ?1 AND amount = event.amount AND currency IS NOT NULL
-            )) ORDER BY amount NULLS LAST, currency NULLS LAST";
+                WHERE order_id = ?1 AND amount = event.amount AND event_id = event.event_id
+                AND currency IS NOT NULL
+            )) ORDER BY amount NULLS LAST, currency NULLS LAST, first_time";
         self.query_rows(sql, [order_id], |row| {
             let amount = row.get::<Option<u64>>(0)?.map(Amount);
             Ok(RefundEvent { amount, currency: row.get(1)?, created_at: row.get(2)? })
@@ -157,7 +172,7 @@ impl Store<'_> {
     /// Returns the order's payments of a wrong amount, and then the order itself.
     fn list_payment_rows(&self, order_id: &str) -> ApiResult<Vec<Order>> {
         let sql = "SELECT * FROM orders WHERE id = ?1 OR intended_order_id = ?1
-            ORDER BY intended_order_id IS NULL, amount, currency";
+            ORDER BY intended_order_id IS NULL, amount, currency, payment_id";
         self.query_rows(sql, [order_id], Order::from_row)
     }
 
@@ -227,8 +242,11 @@ impl Store<'_> {
         order_id: &str,
         list: &[ListedRefund],
     ) -> ApiResult<bool> {
+        let sql = "SELECT coalesce(payment_intent, '') FROM orders WHERE id = ?";
+        let (disputes, is_reinstated) =
+            self.book_disputes(&self.query_value::<String>(sql, [order_id])?)?;
         let (mut succeeded, mut unsuccessful, mut is_pending) = (Vec::new(), Vec::new(), false);
-        for ListedRefund { id, refund, state, share_id } in list {
+        for ListedRefund { id, refund, state, share_id } in list.iter().chain(&disputes) {
             match state {
                 RefundState::Succeeded => {
                     let sql = "UPDATE delayed_refunds SET succeeded_at = coalesce(succeeded_at, ?)
@@ -259,24 +277,29 @@ impl Store<'_> {
             [order_id],
         )?;
         if self.list_payment_rows(order_id)?.first().is_some_and(|order| order.pass_id.is_some()) {
-            return self.set_pass_refunds(order_id, succeeded, is_pending).map(|()| is_pending);
+            return self
+                .set_pass_refunds(order_id, succeeded, is_pending, is_reinstated)
+                .map(|()| is_pending);
         }
         let succeeded = Vec::from_iter(succeeded.into_iter().map(|each| each.refund));
         self.reverse_failed_refunds(order_id, &succeeded, &unsuccessful)?;
-        self.set_stripe_refunds(order_id, succeeded, is_pending).map(|()| is_pending)
+        self.set_stripe_refunds(order_id, succeeded, is_pending, is_reinstated).map(|()| is_pending)
     }
 
-    /// Records all refunds of an order's Stripe payment that have succeeded.
+    /// Records all refunds of an order's Stripe payment that have succeeded. `is_reinstated` says that
+    /// one is gone because a dispute was won, and not because it has failed.
     pub(super) fn set_stripe_refunds(
         &self,
         order_id: &str,
         refunds: Vec<Refund>,
         has_unsettled_refunds: bool,
+        is_reinstated: bool,
     ) -> ApiResult<()> {
         // A session has one payment, which may have a wrong amount.
         for order in self.list_payment_rows(order_id)?.iter().take(1) {
-            let is_failed =
-                self.replace_refunds(order, refunds.clone())? && order.paid_at.is_some();
+            let is_failed = self.replace_refunds(order, refunds.clone())?
+                && order.paid_at.is_some()
+                && !is_reinstated;
             let (sql, id) = (
                 "UPDATE orders SET has_unsettled_refunds = ? WHERE id = ?",
                 &order.payment.order_id,
@@ -323,6 +346,12 @@ impl Store<'_> {
             Ok(is_included.then_some((order_id, row.get(1)?)))
         });
         Ok(rows?.into_iter().flatten().collect())
+    }
+
+    /// Gives the next request for a share's refund another idempotency key than that of `error_count`.
+    pub(crate) fn count_refund_error(&self, share_id: &str, error_count: u64) -> ApiResult<()> {
+        let sql = "UPDATE orders SET refund_error_count = ?2 + 1 WHERE id = ?1 AND refund_error_count = ?2";
+        self.execute(sql, (share_id, error_count)).map(drop)
     }
 
     pub(crate) fn find_stripe_order(&self, payment_intent: &str) -> ApiResult<Option<String>> {

@@ -47,12 +47,18 @@ impl Store<'_> {
 
     /// Does nothing unless the database is a backup or a copy that is older than `file`, and is
     /// opened for the first time.
-    pub(super) fn complete_restoration(&self, file: &HeartbeatFile) -> ApiResult<()> {
+    pub(crate) fn complete_restoration(&self, file: &HeartbeatFile) -> ApiResult<()> {
         let start_s = match self.query_value("SELECT backup_at FROM clock", ())? {
             Some(time_s) => time_s,
             None if self.is_behind_file(file)? => self.get_latest_change_time()?,
             None => return Ok(()),
         };
+        self.record_lost_interval(file, start_s)
+    }
+
+    /// Prepares a database that may lack changes since `start_s` for their recovery.
+    pub(super) fn record_lost_interval(&self, file: &HeartbeatFile, start_s: u64) -> ApiResult<()> {
+        self.mark_pending_orders(start_s)?;
         self.mark_unconfirmed_showings(self.get_latest_change_time()?)?;
         self.restore_compensations(file, start_s)?;
         self.recover_moves()?;
@@ -66,13 +72,30 @@ impl Store<'_> {
         let sql =
             "INSERT INTO lost_intervals SELECT coalesce(max(id), 0) + 1, ?, ? FROM lost_intervals";
         self.execute(sql, (start_s, self.now_s))?;
-        self.execute("UPDATE clock SET backup_at = NULL", ())?;
+        self.execute("UPDATE clock SET backup_at = NULL, superseded_at = NULL", ())?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.
-        self.connection.skip_rental_ids(get_unix_milliseconds())?;
-        let sql = "UPDATE orders SET has_unsettled_refunds = TRUE WHERE payment_intent IS NOT NULL
-            AND rental_id IN (SELECT id FROM rentals WHERE NOT is_revoked AND expires_at > ?)";
-        self.execute(sql, [self.now_s]).map(drop)
+        self.connection.skip_rental_ids(get_unix_milliseconds())
+    }
+
+    /// Returns whether another database was the last that has been seen to serve the storefront.
+    pub(crate) fn is_superseded(&self) -> ApiResult<bool> {
+        self.query_value("SELECT superseded_at IS NOT NULL FROM clock", ())
+    }
+
+    /// A database that serves again lacks what the other one has stored meanwhile.
+    pub(crate) fn set_superseded(
+        &self,
+        file: &HeartbeatFile,
+        is_superseded: bool,
+    ) -> ApiResult<()> {
+        match (self.query_value("SELECT superseded_at FROM clock", ())?, is_superseded) {
+            (None, true) => {
+                self.execute("UPDATE clock SET superseded_at = ?", [self.now_s]).map(drop)
+            }
+            (Some(start_s), false) => self.record_lost_interval(file, start_s),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn list_lost_intervals(&self) -> ApiResult<Vec<LostInterval>> {

@@ -299,6 +299,7 @@ impl Store<'_> {
             }
         }
         self.apply_showing_markers(title_id, &new_ids)?;
+        self.apply_sale_markers(title_id, &new_ids)?;
         if !new_ids.is_empty() {
             self.apply_co_producer_markers(title_id, router_ids)?;
         }

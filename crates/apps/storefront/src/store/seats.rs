@@ -161,6 +161,17 @@ impl Store<'_> {
         )
     }
 
+    /// Keeps a seat, if one is left, until the ticket that a restore has lost is claimed again.
+    pub(super) fn hold_lost_seat(&self, title: &StoredTitle, key: &str) -> ApiResult<()> {
+        let (showing_id, number) = match self.find_offer_seat(title, &Scope::Film, Some(key)) {
+            Ok(Some(seat)) => seat,
+            Ok(None) | Err(ApiError::Conflict(Conflict::SoldOut)) => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        let sql = "UPDATE seats SET free_at = ?, order_id = ?, address = NULL WHERE showing_id = ? AND number = ?";
+        self.execute(sql, (NEVER_S, key, showing_id, number)).map(drop)
+    }
+
     pub(super) fn sell_seat(&self, seat: Seat, rental_id: u64) -> ApiResult<()> {
         let Some((showing_id, number)) = seat else { return Ok(()) };
         let sql = "UPDATE seats SET free_at = ?, order_id = NULL, address = NULL, rental_id = ?

@@ -24,7 +24,7 @@ impl Store<'_> {
         self.query_value(sql, [id])
     }
 
-    /// Returns the titles with a showing or a due refund that waits for the routers' answer.
+    /// Returns the titles with a showing, a due refund or earnings that wait for the routers' answer.
     pub(crate) fn list_unconfirmed_titles(&self) -> ApiResult<BTreeSet<TitleId>> {
         let sql = "SELECT DISTINCT orders.title_id FROM orders INDEXED BY due_refunds
             JOIN revisions ON revisions.id = revision_id
@@ -32,7 +32,11 @@ impl Store<'_> {
         let refunded_ids = self.query_rows(sql, (), |row| parse_column(row, "title_id"))?;
         let showings = self.list_current_showings()?;
         let unconfirmed = showings.iter().filter(|showing| showing.is_unconfirmed);
-        Ok(unconfirmed.map(|showing| showing.title_id).chain(refunded_ids).collect())
+        Ok(unconfirmed
+            .map(|showing| showing.title_id)
+            .chain(refunded_ids)
+            .chain(self.list_unconfirmed_earners(self.now_s)?)
+            .collect())
     }
 
     fn list_order_and_shares(&self, order_id: &str) -> ApiResult<Vec<Order>> {
@@ -52,6 +56,27 @@ impl Store<'_> {
             }
         }
         Ok(title_ids)
+    }
+
+    /// Names a settled payment by its provider's `payment_id`. If a payment of the same order and
+    /// amount has another name, this is a second one, which is due a refund.
+    pub(crate) fn identify_payment(&self, payment: &Payment, payment_id: &str) -> ApiResult<()> {
+        let sql = "SELECT id, payment_id FROM orders WHERE (id = ?1 OR intended_order_id = ?1)
+            AND amount = ?2 AND currency = upper(?3) AND paid_at IS NOT NULL ORDER BY payment_id";
+        let parameters = (&payment.order_id, payment.amount.0, &payment.currency);
+        let rows: Vec<(String, String)> =
+            self.query_rows(sql, parameters, |row| Ok((row.get(0)?, row.get(1)?)))?;
+        let unnamed_id = rows.first().filter(|(_, name)| name.is_empty()).map(|(id, _)| id);
+        match (unnamed_id, rows.iter().any(|(_, name)| name == payment_id)) {
+            (None, true) => return Ok(()),
+            // The settlement has taken the repetition of a named payment for a new one.
+            (Some(id), true) => self.execute("DELETE FROM orders WHERE id = ?", [id]).map(drop),
+            (Some(id), false) => self
+                .execute("UPDATE orders SET payment_id = ? WHERE id = ?", (payment_id, id))
+                .map(drop),
+            (None, false) => self.record_surplus_payment(payment, payment_id, "duplicate"),
+        }?;
+        self.apply_refund_events(&self.get_order(&payment.order_id)?)
     }
 
     /// Like `settle_order`, but fails with [`ApiError::Busy`] if a restore makes the result uncertain.

@@ -98,7 +98,9 @@ impl Store<'_> {
     ) -> ApiResult<(Payment, OrderTerms)> {
         let pass = self.get_pass(pass_id)?;
         self.admit_pass(viewer, &pass, Tender::Checkout)?;
-        let title = self.get_title(self.list_pass_films(pass_id)?[0].title_id)?;
+        let title_ids =
+            Vec::from_iter(self.list_pass_films(pass_id)?.iter().map(|film| film.title_id));
+        let title = self.get_title(title_ids[0])?;
         let terms = OrderTerms {
             viewer,
             offer: OfferId { title_id: title.id, scope: Scope::Film },
@@ -106,7 +108,9 @@ impl Store<'_> {
             rental_period_s: 0,
             showing_id: None,
             seat_count: None,
+            showing_end: None,
             pass_id: Some(pass.id),
+            pass_record: Some((pass.terms.clone(), title_ids)),
             credit: Default::default(),
         };
         let (amount, currency) = (pass.terms.price, pass.terms.currency);
@@ -264,8 +268,13 @@ impl Store<'_> {
             let sql =
                 "SELECT count(*) > 0 FROM refund_events WHERE order_id = ? AND amount IS NULL";
             let lacks_amount: bool = self.query_value(sql, [id])?;
-            refunds.extend(matched.into_iter().map(|refund| PassRefund {
-                key: format!("{id} {} {}", refund.created_at, refund.amount.0),
+            refunds.extend(matched.iter().enumerate().map(|(index, &refund)| PassRefund {
+                // Equal refunds of one second get one suffix more each.
+                key:
+                    format!("{id} {} {}", refund.created_at, refund.amount.0)
+                        + &"+".repeat(
+                            matched[..index].iter().filter(|other| **other == refund).count(),
+                        ),
                 refund,
                 share_id: share_id.clone(),
                 is_remainder: lacks_amount && refund.amount == order.payment.amount,
@@ -284,11 +293,12 @@ impl Store<'_> {
         order_id: &str,
         refunds: Vec<PassRefund>,
         has_unsettled_refunds: bool,
+        is_reinstated: bool,
     ) -> ApiResult<()> {
         for (share, parts, failed) in self.divide_refunds(order_id, refunds)? {
             let share_id = &share.payment.order_id;
             failed.into_iter().try_for_each(|part| self.record_failed_refund(share_id, part))?;
-            self.set_stripe_refunds(share_id, parts, false)?;
+            self.set_stripe_refunds(share_id, parts, false, is_reinstated)?;
         }
         let sql = "UPDATE orders SET has_unsettled_refunds = ? WHERE id = ?";
         self.execute(sql, (has_unsettled_refunds, order_id)).map(drop)

@@ -48,9 +48,13 @@ impl Store<'_> {
     /// Must follow a current answer of the routers. Writes nothing unless a showing is unconfirmed.
     pub(super) fn confirm_showings(&self, title_id: TitleId) -> ApiResult<()> {
         let sql = "UPDATE showings SET is_unconfirmed = FALSE WHERE id = ?";
-        let showings = self.list_showings(title_id)?;
-        (showings.iter().filter(|showing| showing.is_unconfirmed))
-            .try_for_each(|showing| self.execute(sql, [showing.id]).map(drop))
+        for showing in self.list_showings(title_id)? {
+            // Such a showing waits for its owner to publish the revision again.
+            if showing.is_unconfirmed && !self.is_showing_revision_lost(&showing)? {
+                self.execute(sql, [showing.id])?;
+            }
+        }
+        Ok(())
     }
 
     /// Repeats the latest change among `ids` that each showing lacks. That includes showings which

@@ -257,6 +257,7 @@ impl Store<'_> {
                 extension_s = extension_s + starts_at + ?1 - expires_at
             WHERE title_id = ?2 AND showing_id = ?3 AND NOT is_revoked AND expires_at < starts_at + ?1";
         self.execute(sql, (duration_s, title_id.to_string(), showing.id))?;
+        self.queue_revision_marker(&showing, id)?;
         self.move_showing(&showing, showing.starts_at).map(|()| Some(showing))
     }
 

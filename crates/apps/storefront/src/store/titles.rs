@@ -94,15 +94,23 @@ impl Store<'_> {
         })
     }
 
-    /// Stores a revision that the routers have just accepted, and moves to it the rentals and
-    /// orders that lose nothing by that.
-    fn add_revision(&self, title_id: TitleId, delegated: &DelegatedTitle) -> ApiResult<RevisionId> {
+    /// Stores a revision that the routers have just accepted.
+    pub(super) fn insert_revision(
+        &self,
+        title_id: TitleId,
+        delegated: &DelegatedTitle,
+    ) -> ApiResult<RevisionId> {
         let sql = "INSERT INTO revisions (id, title_id, delegated_title, available_at, tag)
             SELECT coalesce(max(id), 0) + 1, ?, ?, ?, ? FROM revisions RETURNING id";
-        let id = self.query_value(
+        self.query_value(
             sql,
             (title_id.to_string(), delegated.to_text(), self.now_s, rand::random::<i64>()),
-        )?;
+        )
+    }
+
+    /// Like `insert_revision`, and moves to it the rentals and orders that lose nothing by that.
+    fn add_revision(&self, title_id: TitleId, delegated: &DelegatedTitle) -> ApiResult<RevisionId> {
+        let id = self.insert_revision(title_id, delegated)?;
         let revision = self.get_revision(id)?;
         let sql = "SELECT revision_id, scope FROM rentals WHERE title_id = ?1
             UNION SELECT revision_id, scope FROM orders WHERE title_id = ?1 ORDER BY 1, 2";
@@ -112,7 +120,9 @@ impl Store<'_> {
             })?;
         let showing = self.change_showing_revision(title_id, id)?;
         for (rented_id, scope) in groups {
-            if let Some(showing) = &showing {
+            // A chapter is no ticket, and keeps its content.
+            if let Some(showing) = showing.as_ref().filter(|_| !matches!(scope, Scope::Chapter(_)))
+            {
                 match scope.select_grant(&revision.metadata) {
                     Ok(_) => self.move_rentals(title_id, &scope, rented_id, id)?,
                     Err(_) => self.refund_tickets(showing, Some(&scope))?,
@@ -148,9 +158,11 @@ impl Store<'_> {
         Ok(())
     }
 
-    /// Records that the title was deleted, so that none of its revisions is deliverable.
+    /// Records that the title was deleted, so that none of its revisions is deliverable. One that a
+    /// replay has rebuilt since may have followed the deletion, so its own check decides.
     fn retire_revisions(&self, title_id: TitleId) -> ApiResult<()> {
-        let sql = "UPDATE revisions SET is_deleted = TRUE WHERE title_id = ? RETURNING id";
+        let sql = "UPDATE revisions SET is_deleted = TRUE
+            WHERE title_id = ?1 AND id <= (SELECT revision_id FROM titles WHERE id = ?1) RETURNING id";
         for id in self.query_rows(sql, [title_id.to_string()], |row| row.get(0))? {
             self.start_loss(id)?;
             self.set_denial(title_id, id, Some("its owner has deleted it"))?;
@@ -158,11 +170,11 @@ impl Store<'_> {
         Ok(())
     }
 
-    /// Ends the rentals that could not move to `revision_id`. Their refunds stay due.
-    fn revoke_retired_rentals(&self, title_id: TitleId, revision_id: RevisionId) -> ApiResult<()> {
-        let sql = "SELECT id FROM rentals WHERE title_id = ? AND revision_id != ? AND expires_at > ? ORDER BY id";
-        let ids = self
-            .query_rows(sql, (title_id.to_string(), revision_id, self.now_s), |row| row.get(0))?;
+    /// Ends the rentals that could not move to the new revision. Their refunds stay due.
+    fn revoke_retired_rentals(&self, title_id: TitleId) -> ApiResult<()> {
+        let sql = "SELECT id FROM rentals WHERE title_id = ?1 AND expires_at > ?2
+            AND revision_id IN (SELECT id FROM revisions WHERE title_id = ?1 AND is_deleted) ORDER BY id";
+        let ids = self.query_rows(sql, (title_id.to_string(), self.now_s), |row| row.get(0))?;
         ids.into_iter().try_for_each(|id| self.revoke_rental(title_id, id).map(drop))
     }
 
@@ -203,7 +215,7 @@ impl Store<'_> {
         let listing =
             changes.apply_to_listing(listing, &revision.metadata, !revision.has_same_cut(&current));
         if is_restoration {
-            self.revoke_retired_rentals(id, revision_id)?;
+            self.revoke_retired_rentals(id)?;
         }
         self.save_title(id, revision_id, &listing.map_err(ApiError::Invalid)?)
     }

@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 39] = [
+pub(super) const TABLES: [(&str, &str); 41] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -39,6 +39,8 @@ pub(super) const TABLES: [(&str, &str); 39] = [
     ("failed_refunds", ""),
     ("delayed_refunds", "refund_id"),
     ("refund_events", ""),
+    ("held_payments", "id"),
+    ("disputes", "id"),
     ("passes", "id"),
     ("pass_films", "pass_id, position"),
     ("pass_vouchers", "code_hash"),
@@ -170,10 +172,15 @@ pub(crate) fn move_database(
     let url = options.parse_url()?.context("pass --database-url, or set BLINDCAST_DATABASE_URL")?;
     let path = options.data_dir.join(FILE_NAME);
     let (session, previous) = begin_import(&url)?;
-    ensure!(previous.is_none(), "the PostgreSQL database already has a storefront's titles");
+    const USED_MESSAGE: &str = "the PostgreSQL database already has a storefront's titles";
+    ensure!(previous.is_none() || path.exists(), USED_MESSAGE);
     // The lock lasts until the connection closes, so no storefront adds to the file meanwhile.
     let file = OpenFile::open_with_lock(&path, false, true)
         .with_context(|| format!("cannot open {path:?}; is its storefront stopped?"))?;
+    // An interrupted move has left a copy of this file, on which no instance has run.
+    let is_unused = session.run_batch("SELECT 1 FROM instances LIMIT 1")?.is_none();
+    let seed = Identity::read_from(&file.connection)?.seed;
+    ensure!(previous.is_none_or(|identity| is_unused && identity.seed == seed), USED_MESSAGE);
     let row_count = complete_import(&session, &file.connection)?;
     // This merges the log into the file, which is then a complete backup.
     file.connection.execute_batch("PRAGMA journal_mode = DELETE")?;
@@ -191,6 +198,14 @@ pub(crate) fn restore_database(options: &DatabaseOptions, backup: &Path) -> anyh
     let (session, previous) = begin_import(&url)?;
     create_directory(&options.data_dir)?;
     let path = options.data_dir.join("restored.sqlite");
+    // SQLite would roll the journal of an interrupted restore into this copy.
+    for suffix in ["-journal", "-wal"] {
+        let journal_path = path.with_extension(format!("sqlite{suffix}"));
+        if journal_path.try_exists()? {
+            fs::remove_file(&journal_path)
+                .with_context(|| format!("cannot delete {journal_path:?}"))?;
+        }
+    }
     write_file_with(&path, |file| {
         let mut source =
             fs::File::open(backup).with_context(|| format!("cannot open {backup:?}"))?;

@@ -94,8 +94,12 @@ impl Store<'_> {
             Some((_, false, _)) => {
                 let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
                 let (pass, tender) = (None, Tender::Voucher);
-                let seat = self.admit_sale(Sale { viewer, offer, revision_id, pass, tender })?;
                 let id = self.find_unused_rental_id(offer.title_id, Origin::Voucher(&code_hash))?;
+                self.release_lost_seat(id)?;
+                let seat = self.admit_sale(Sale { viewer, offer, revision_id, pass, tender })?;
+                if let Some((showing_id, _)) = seat {
+                    self.queue_seat_marker(offer.title_id, showing_id, id)?;
+                }
                 let rental_id =
                     self.add_rental(viewer, offer, revision_id, "voucher", period_s, id)?;
                 self.sell_seat(seat, rental_id)?;

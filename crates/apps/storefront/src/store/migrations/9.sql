@@ -31,3 +31,55 @@ UPDATE rentals SET loss_sequence = (SELECT loss_sequence + 1 FROM clock) WHERE i
 ALTER TABLE rentals DROP restored_at;
 ALTER TABLE rentals DROP restored_extension_s;
 ALTER TABLE rentals DROP restored_delay_s;
+
+-- The time of a payment whose first settlement a restore may have lost. See `replay.rs`.
+ALTER TABLE orders ADD replayed_at INTEGER;
+
+-- Stripe's payments for a title, a revision, a showing or a pass that a restore has lost.
+CREATE TABLE held_payments (
+    id TEXT PRIMARY KEY,
+    title_id TEXT NOT NULL,
+    is_pass INTEGER NOT NULL,
+    session_id TEXT NOT NULL,
+    payment_intent TEXT NOT NULL,
+    amount INTEGER NOT NULL,
+    currency TEXT NOT NULL,
+    is_test INTEGER NOT NULL,
+    paid_at INTEGER,
+    -- The `clock.uptime_s` of the first attempt to serve it, and the time of the latest.
+    held_since INTEGER NOT NULL,
+    attempted_at INTEGER NOT NULL,
+    is_refunded INTEGER NOT NULL,
+    refund_reason TEXT,
+    refund_evidence TEXT
+) STRICT;
+
+-- Stripe's disputes that have taken money back. `is_booked` says that `refunds` includes it.
+CREATE TABLE disputes (
+    id TEXT PRIMARY KEY,
+    payment_intent TEXT NOT NULL,
+    amount INTEGER NOT NULL,
+    withdrawn_at INTEGER NOT NULL,
+    won_at INTEGER,
+    is_booked INTEGER NOT NULL DEFAULT FALSE
+) STRICT;
+CREATE INDEX disputes_by_payment ON disputes (payment_intent);
+
+-- Counts the errors that Stripe has stored under the idempotency keys of a share's refund.
+ALTER TABLE orders ADD refund_error_count INTEGER NOT NULL DEFAULT 0;
+
+-- Tell another provider's equal refunds and payments apart. Each is empty if it is unknown.
+ALTER TABLE refund_events ADD event_id TEXT NOT NULL DEFAULT '';
+DROP INDEX distinct_refund_events;
+CREATE UNIQUE INDEX distinct_refund_events
+    ON refund_events (order_id, coalesce(amount, -1), coalesce(currency, ''), event_id);
+ALTER TABLE orders ADD payment_id TEXT NOT NULL DEFAULT '';
+DROP INDEX wrong_payments;
+CREATE UNIQUE INDEX wrong_payments ON orders (intended_order_id, amount, currency, payment_id)
+    WHERE intended_order_id IS NOT NULL;
+
+-- When another database was first seen to answer at the public URL. See `authority.rs`.
+ALTER TABLE clock ADD superseded_at INTEGER;
+
+-- The Unix time in milliseconds of the latest change of `has_consent`, or 0. See `sale_markers.rs`.
+ALTER TABLE pass_films ADD consent_changed_ms INTEGER NOT NULL DEFAULT 0;

@@ -12,7 +12,7 @@ use std::{
 use blindcast_listing::{Scope, Share, ShowingChange};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
-use super::{co_producers::get_member, showings::create_schedule, *};
+use super::{co_producers::get_member, replay::create_held_payment, showings::create_schedule, *};
 use crate::{
     access::start_access,
     revision::{Revision, RevisionId},
@@ -122,6 +122,8 @@ struct History {
     routers: Routers,
     is_outage_ended: bool,
     restored_at: u64,
+    /// The published revisions that the routers have, by their roots.
+    revisions: BTreeMap<String, DelegatedTitle>,
     /// The offers of each new revision.
     offers: &'static str,
     /// Separate from `rng`, so that co-producers alter no other step of a seed.
@@ -144,6 +146,7 @@ impl History {
             routers: Routers::default(),
             is_outage_ended: false,
             restored_at: 0,
+            revisions: BTreeMap::new(),
             offers: "chapters=1",
             share_rng: StdRng::seed_from_u64(!seed),
             share_changes: Vec::new(),
@@ -154,6 +157,14 @@ impl History {
     /// Delivers all events, lets all rentals end, and compares the database with the ledger.
     fn finish_and_check(&mut self) {
         self.events.clone().into_iter().for_each(|event| self.deliver_event(event));
+        // A held payment is listed, and counts in no statement.
+        for held in self.transact(|store| store.list_held_payments(None)).unwrap() {
+            let mut entries = self.ledger.iter_mut();
+            entries
+                .find(|entry| entry.payment.order_id == held.payment.order_id)
+                .unwrap()
+                .is_unknown = true;
+        }
         self.routers =
             Routers { deletion_count: self.routers.deletion_count, ..Routers::default() };
         self.check_routers();
@@ -223,7 +234,9 @@ impl History {
                 is_deleted || time_s < rental.starts_at && self.now_s >= time_s + PERIOD_S
             });
             let is_lost = is_lost || is_deleted && entry.checked_played_s == 0;
-            let has_ended = is_deleted && !self.routers.is_down && refused_at.is_none();
+            let has_ended = is_deleted
+                && !self.routers.is_down
+                && refused_at.is_none_or(|time_s| time_s <= self.restored_at);
             Ok((refused_at, has_ended, has_refunded_credit || is_canceled || is_lost))
         };
         let states: Vec<_> = self
@@ -242,9 +255,17 @@ impl History {
                 entry.payment.order_id == order.payment.order_id
                     && entry.payment.amount != WRONG_AMOUNT
             });
-            let is_justified = entry.is_none_or(|entry| {
-                entry.has_evidence || !entry.is_settled || order.rental_id.is_none()
-            });
+            // Of a replay's records, the model lacks only the order in which payments have taken seats.
+            let can_refuse_replay = |store: &Store| {
+                let sql = "SELECT is_deleted OR EXISTS (SELECT 1 FROM showings WHERE seat_count IS NOT NULL OR is_canceled)
+                    FROM revisions WHERE id = ?";
+                Ok(order.rental_id.is_none()
+                    && (store.query_value(sql, [order.revision_id])?
+                        || order.chapter_credit.0 > 0
+                        || !self.has_stripe && !order.was_pending))
+            };
+            let is_justified = entry.is_none_or(|entry| entry.has_evidence)
+                || self.restored_at > 0 && self.transact(can_refuse_replay).unwrap();
             let describe = |store: &Store| {
                 let sql = "SELECT refund_evidence FROM orders WHERE id = ?";
                 let name: String = store.query_value(sql, [&order.payment.order_id])?;
@@ -277,15 +298,22 @@ impl History {
             }
             let is_lost = store.find_order(order_id)?.is_none();
             if is_lost && !store.recreate_order(terms, payment)? {
-                store.record_unfulfillable_payment(terms, payment, order_id)?;
+                if let Some(delegated) = self.revisions.get(&terms.root) {
+                    store.rebuild_revision(TITLE_ID, &terms.root, delegated)?;
+                }
+                if !store.recreate_order(terms, payment)? {
+                    return store.hold_payment(&create_held_payment(payment), false);
+                }
             }
+            store.release_held_payment(order_id)?;
             if is_lost || is_refund {
-                store.set_stripe_refunds(order_id, refunds.clone(), false)?;
+                store.set_stripe_refunds(order_id, refunds.clone(), false, false)?;
             }
             if is_lost || !is_refund {
                 store.set_provider_ids(order_id, None, Some(order_id))?;
+                store.mark_replayed_payment(order_id, Some(*paid_at), is_lost)?;
                 store.settle_order(payment)?;
-                store.set_payment_time(order_id, *paid_at)?;
+                store.set_payment_time(order_id, *paid_at, false)?;
             }
             Ok(())
         });
@@ -350,7 +378,9 @@ impl History {
             rental_period_s: PERIOD_S,
             showing_id: None,
             seat_count: None,
+            showing_end: None,
             pass_id: None,
+            pass_record: None,
             credit,
         };
         self.add_entry(order.payment, terms, None);
@@ -435,6 +465,7 @@ impl History {
     }
 
     fn publish_revision(&mut self) {
+        self.check_evidence();
         let (cut, subtitle) = (self.rng.random_range(0..2), self.routers.get_subtitle_name());
         let tracks = ["video", ["audio:de", "audio:fr"][self.rng.random_range(0..2)], &subtitle];
         let chapters =
@@ -442,13 +473,19 @@ impl History {
         let publish = |store: &Store| {
             let title = create_title_with(store.signing_key, cut, &chapters, &tracks);
             if self.routers.find_denial(&Revision::open(&title, store.signing_key)?).is_some() {
-                return Ok(());
+                return Ok(None);
             }
             let denial = self.routers.find_denial(&store.find_current_revision(TITLE_ID)?.unwrap());
             let is_restoration = denial.is_some_and(|denial| denial.is_final);
-            store.publish_title(TITLE_ID, Some(&title), change_offers(self.offers), is_restoration)
+            store.publish_title(
+                TITLE_ID,
+                Some(&title),
+                change_offers(self.offers),
+                is_restoration,
+            )?;
+            Ok(Some((get_root(&Revision::open(&title, store.signing_key)?), title)))
         };
-        let result = self.transact(publish);
+        let result = self.transact(publish).map(|revision| self.revisions.extend(revision));
         assert!(
             result.is_ok()
                 || self.find_showing().is_some_and(|showing| showing.is_final(self.now_s)),
@@ -545,13 +582,24 @@ impl History {
         self.check_routers();
     }
 
+    /// The storefront runs for a moment with its clock three days ahead, and reaches the routers.
+    fn start_with_clock_ahead(&mut self) {
+        if !self.routers.is_down {
+            self.fixture.resume_service(self.now_s + 3 * 86_400);
+            self.check_routers();
+        }
+    }
+
     fn change_routers(&mut self) {
         let revision = self.transact(|store| store.find_current_revision(TITLE_ID)).unwrap();
         match self.rng.random_range(0..10) {
             0 | 1 => self.routers.is_down = true,
             2 => self.routers.is_taken_down = true,
             3 | 4 => self.routers.lost_roots.extend(revision.as_deref().map(get_root)),
-            5 => self.routers.deletion_count += 1,
+            5 => {
+                self.routers.deletion_count += 1;
+                self.revisions.clear();
+            }
             6 => self.routers.lost_roots.clear(),
             _ => (self.routers.is_down, self.routers.is_taken_down) = (false, false),
         }
@@ -691,6 +739,7 @@ impl History {
             }
             15 => self.send_automatic_refunds(),
             16 if self.rng.random_bool(0.5) => self.stop_storefront(),
+            16 if self.share_rng.random_bool(0.3) => self.start_with_clock_ahead(),
             17 | 18 => self.change_routers(),
             choice if (choice == 19 || !is_on_sale && choice < 5) && !self.routers.is_down => {
                 self.publish_revision();
@@ -718,11 +767,11 @@ impl History {
 
     /// `saved_count` is the length of `ledger` at the backup.
     fn resume_after_restore(&mut self, saved_count: usize) {
-        self.ledger.iter_mut().for_each(|entry| entry.refused_at = None);
         // A restore reads the real clock.
         self.restored_at = self.now_s;
         let sql = "UPDATE lost_intervals SET end_at = ?";
         self.transact(|store| store.execute(sql, [self.restored_at])).unwrap();
+        self.transact(|store| store.mark_pending_orders(0)).unwrap();
         self.stop_storefront();
         self.transact(|store| store.add_revocations(TITLE_ID, &self.share_markers)).unwrap();
         assert_eq!(self.transact(|store| store.list_lost_intervals()).unwrap().len(), 1);

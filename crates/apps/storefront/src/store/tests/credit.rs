@@ -215,7 +215,7 @@ fn recreated_film_keeps_its_credit_in_either_order_of_the_payments() {
             let refunds = Vec::from_iter((is_refunded && index == 0).then_some(refund));
             fixture.transact(|store| {
                 store.recreate_order(terms, payment)?;
-                store.set_stripe_refunds(&payment.order_id, refunds.clone(), false)?;
+                store.set_stripe_refunds(&payment.order_id, refunds.clone(), false, false)?;
                 store.settle_order(payment)
             });
         }

@@ -155,6 +155,9 @@ fn move_keeps_every_row_and_refuses_a_running_or_repeated_source() {
     );
     drop(database);
     assert!(describe_error(Database::open(&options).err().unwrap()).contains("storefront-move"));
+    // An interruption after PostgreSQL's commit leaves the file in its place.
+    let (_, moved_path) = move_database(&options).unwrap();
+    std::fs::rename(moved_path, options.data_dir.join(FILE_NAME)).unwrap();
     move_database(&options).unwrap();
     assert!(describe_error(move_database(&options).unwrap_err()).contains("already has"));
     let stale = open_sqlite(&options.data_dir).unwrap();

@@ -19,6 +19,7 @@ mod publishing;
 mod receipts;
 mod refunds;
 mod rentals;
+mod replay;
 mod revocations;
 mod settlement;
 mod showings;
@@ -152,6 +153,16 @@ impl Store<'_> {
     fn create_order(&self, viewer: ViewerId, offer: &OfferId) -> ApiResult<Payment> {
         let address = *viewer.0.first_chunk::<4>().unwrap();
         Ok(self.start_order(viewer, offer, address.into())?.0)
+    }
+
+    /// All of these events have the same ID.
+    fn refund_payment(
+        &self,
+        order_id: &str,
+        amount: Option<Amount>,
+        currency: Option<&str>,
+    ) -> ApiResult<()> {
+        self.record_refund_event(order_id, (amount, currency), "event")
     }
 
     fn refund_order(&self, order_id: &str) -> ApiResult<()> {

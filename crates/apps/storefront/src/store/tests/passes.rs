@@ -33,7 +33,7 @@ fn create_pass() -> (Fixture, String) {
 
 impl Fixture {
     fn set_consent(&self, id: &str, is_given: bool) {
-        self.transact(|store| store.set_pass_consent(FILM_IDS[2], id, is_given));
+        self.transact(|store| store.change_pass_consent(FILM_IDS[2], id, is_given));
     }
 
     fn list_playable_films(&self, viewer: ViewerId, now_s: u64) -> [bool; 3] {
@@ -295,7 +295,7 @@ impl History {
             if has_payment {
                 store.set_provider_ids(id, None, self.has_stripe.then_some(id))?;
                 store.settle_order(payment)?;
-                store.set_payment_time(id, *paid_at)?;
+                store.set_payment_time(id, *paid_at, false)?;
             }
             Ok(())
         });

@@ -105,7 +105,7 @@ fn statement_books_each_refund_once_in_its_own_month_and_keeps_names_as_text() {
         .map(|(day, amount)| Refund { created_at: day * 86_400, amount: Amount(amount) });
     for (day, count) in [(1, 1), (2, 1), (65, 2), (70, 2)] {
         let record = |store: &Store| {
-            store.set_stripe_refunds(&payment.order_id, refunds[..count].into(), false)
+            store.set_stripe_refunds(&payment.order_id, refunds[..count].into(), false, false)
         };
         fixture.database.transact_at(day * 86_400, record).unwrap();
     }

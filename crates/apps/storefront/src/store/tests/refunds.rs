@@ -65,7 +65,8 @@ fn stripe_refund_that_fails_after_its_success_is_due() {
     let fixture = Fixture::new();
     let Payment { order_id, amount, .. } = fixture.pay_offer("film");
     for refunds in [vec![Refund { created_at: 0, amount }], Vec::new()] {
-        fixture.transact(|store| store.set_stripe_refunds(&order_id, refunds.clone(), false));
+        fixture
+            .transact(|store| store.set_stripe_refunds(&order_id, refunds.clone(), false, false));
     }
     assert_eq!(fixture.list_refund_reasons(), ["failed refund"]);
 }
@@ -146,7 +147,7 @@ fn every_reconciliation_finds_the_failure_of_an_old_refund() {
     let created_at = crate::clock::get_unix_seconds() - 10 * 86_400;
     fixture.transact(|store| {
         store.set_provider_ids(&order_id, Some("cs"), Some("pi"))?;
-        store.set_stripe_refunds(&order_id, vec![Refund { created_at, amount }], false)
+        store.set_stripe_refunds(&order_id, vec![Refund { created_at, amount }], false, false)
     });
     let refund_status = Arc::new(Mutex::new(""));
     let listed_status = refund_status.clone();
@@ -198,6 +199,7 @@ fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Sto
         countries: None,
         site: Default::default(),
         status: Default::default(),
+        verdict: Default::default(),
     }
 }
 
@@ -270,4 +272,72 @@ fn instances_request_each_refund_once_even_if_one_dies_before_stripe_answers() {
         (results, actual, fixture.list_refund_reasons()),
         (vec![Ok(()), Ok(())], intents, vec![])
     );
+}
+
+impl Fixture {
+    fn get_net_amount(&self) -> String {
+        let mut totals = Totals::default();
+        self.transact(|store| store.list_earnings(None, None))
+            .iter()
+            .for_each(|row| totals.add_totals(row.totals));
+        totals.format_amounts("EUR")[2].clone()
+    }
+}
+
+#[test]
+fn dispute_leaves_the_earnings_until_it_is_won_and_makes_no_refund_due() {
+    let fixture = Fixture::new();
+    let Payment { order_id, amount, .. } = fixture.pay_offer("film");
+    // The event of the withdrawal is repeated after that of the win.
+    for (is_won, expected) in [(false, "0.00"), (false, "0.00"), (true, "3.50"), (false, "3.50")] {
+        let dispute =
+            Dispute { id: "dp".into(), payment_intent: "pi".into(), amount, changed_at: 0, is_won };
+        fixture.transact(|store| {
+            store.set_provider_ids(&order_id, None, Some("pi"))?;
+            store.record_dispute(&dispute)?;
+            store.record_refund_list(&order_id, &[])
+        });
+        assert_eq!((&*fixture.get_net_amount(), fixture.list_unlocked(0)[0]), (expected, false));
+        fixture.assert_no_refund();
+    }
+}
+
+#[test]
+fn equal_refunds_count_once_for_each_event_id_at_the_time_of_its_first_delivery() {
+    let fixture = Fixture::new();
+    let order_id = fixture.pay_offer("film").order_id;
+    for (now_s, event_id, currency, expected) in
+        [(1, "a", None, "1.75"), (2, "a", Some("EUR"), "1.75"), (3, "b", None, "0.00")]
+    {
+        let record = |store: &Store| {
+            store.record_refund_event(&order_id, (Some(Amount(1750)), currency), event_id)
+        };
+        fixture.database.transact_at(now_s, record).unwrap();
+        assert_eq!(fixture.get_net_amount(), expected);
+    }
+    let sql = "SELECT created_at FROM refunds ORDER BY 1";
+    assert_eq!(
+        fixture.transact(|store| store.query_rows(sql, (), |row| row.get::<u64>(0))),
+        [1, 3]
+    );
+    assert!(!fixture.list_unlocked(3)[0]);
+}
+
+#[test]
+fn second_payment_of_the_same_amount_is_due_a_refund_that_ends_no_rental() {
+    for (amount, expected) in [(3500, &["duplicate"][..]), (10, &["wrong amount"; 2])] {
+        let fixture = Fixture::new();
+        let payment = Payment { amount: Amount(amount), ..fixture.create_order("film").unwrap() };
+        for (now_s, id) in (0..).zip(["first", "first", "second", "first", "second"]) {
+            let settle = |store: &Store| {
+                store.settle_order(&payment).and_then(|()| store.identify_payment(&payment, id))
+            };
+            fixture.database.transact_at(now_s, settle).unwrap();
+        }
+        assert_eq!(fixture.list_refund_reasons(), expected);
+        fixture
+            .transact(|store| store.refund_payment(&payment.order_id, Some(payment.amount), None));
+        assert_eq!(fixture.list_refund_reasons().len(), expected.len() - 1);
+        assert_eq!(fixture.list_unlocked(5)[0], amount == 3500);
+    }
 }

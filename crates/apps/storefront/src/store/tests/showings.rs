@@ -317,20 +317,6 @@ fn tickets_move_to_a_later_cut_and_subtitles_that_it_lacks_are_refunded() {
 }
 
 #[test]
-fn ticket_of_a_showing_that_a_restore_has_lost_is_refunded() {
-    let fixture = Fixture::new();
-    fixture.save_backup();
-    fixture.change_showing(0, create_schedule(Some(START_S), None)).unwrap();
-    let (payment, terms) =
-        fixture.transact(|store| store.start_order(VIEWER, &parse_offer("film"), [0; 4].into()));
-    let fixture = fixture.restore_backup();
-    fixture.transact(|store| {
-        store.recreate_order(&terms, &payment).and_then(|_| store.settle_order(&payment))
-    });
-    assert_eq!((fixture.list_unlocked(1), fixture.list_refund_reasons().len()), ([false; 3], 1));
-}
-
-#[test]
 fn restored_showing_gives_no_key_until_the_routers_have_answered() {
     for is_moved in [false, true] {
         let fixture = Fixture::create_with_showing(None);

@@ -26,3 +26,47 @@ UPDATE rentals SET loss_sequence = (SELECT loss_sequence + 1 FROM clock) WHERE i
 ALTER TABLE rentals DROP restored_at;
 ALTER TABLE rentals DROP restored_extension_s;
 ALTER TABLE rentals DROP restored_delay_s;
+
+ALTER TABLE orders ADD replayed_at BIGINT;
+
+CREATE TABLE held_payments (
+    id TEXT COLLATE "C" PRIMARY KEY,
+    title_id TEXT COLLATE "C" NOT NULL,
+    is_pass BOOLEAN NOT NULL,
+    session_id TEXT NOT NULL,
+    payment_intent TEXT NOT NULL,
+    amount BIGINT NOT NULL,
+    currency TEXT NOT NULL,
+    is_test BOOLEAN NOT NULL,
+    paid_at BIGINT,
+    held_since BIGINT NOT NULL,
+    attempted_at BIGINT NOT NULL,
+    is_refunded BOOLEAN NOT NULL,
+    refund_reason TEXT,
+    refund_evidence TEXT
+);
+
+CREATE TABLE disputes (
+    id TEXT COLLATE "C" PRIMARY KEY,
+    payment_intent TEXT NOT NULL,
+    amount BIGINT NOT NULL,
+    withdrawn_at BIGINT NOT NULL,
+    won_at BIGINT,
+    is_booked BOOLEAN NOT NULL DEFAULT FALSE
+);
+CREATE INDEX disputes_by_payment ON disputes (payment_intent);
+
+ALTER TABLE orders ADD refund_error_count BIGINT NOT NULL DEFAULT 0;
+
+ALTER TABLE refund_events ADD event_id TEXT COLLATE "C" NOT NULL DEFAULT '';
+DROP INDEX distinct_refund_events;
+CREATE UNIQUE INDEX distinct_refund_events
+    ON refund_events (order_id, coalesce(amount, -1), coalesce(currency, ''), event_id);
+ALTER TABLE orders ADD payment_id TEXT COLLATE "C" NOT NULL DEFAULT '';
+DROP INDEX wrong_payments;
+CREATE UNIQUE INDEX wrong_payments ON orders (intended_order_id, amount, currency, payment_id)
+    WHERE intended_order_id IS NOT NULL;
+
+ALTER TABLE clock ADD superseded_at BIGINT;
+
+ALTER TABLE pass_films ADD consent_changed_ms BIGINT NOT NULL DEFAULT 0;

@@ -1,0 +1,139 @@
+//! Payments whose first settlement a restore may have lost (journal/restore-replay.md).
+//!
+//! A restore replays, and does not judge again: each refusal leaves a marker at the routers, so a
+//! payment without one was admitted. What the database lacks is rebuilt from Stripe's record, or
+//! else its payment is held. See [`super::held_payments`].
+
+use blindcast_format::TitleId;
+use blindcast_keys::DelegatedTitle;
+use blindcast_listing::Scope;
+
+use super::{
+    orders::{Order, OrderTerms, PENDING_DURATION_S, Payment},
+    revocations::get_refund_marker,
+    seats::Seat,
+    transaction::Store,
+};
+use crate::error::{ApiError, ApiResult, Conflict};
+
+impl Store<'_> {
+    /// Must precede the settlement of a payment from `paid_at`. Does nothing if no restore has followed
+    /// that, unless the database has lacked the order.
+    pub(crate) fn mark_replayed_payment(
+        &self,
+        order_id: &str,
+        paid_at: Option<u64>,
+        is_recreated: bool,
+    ) -> ApiResult<()> {
+        let lost_end_s: Option<u64> =
+            self.query_value("SELECT max(end_at) FROM lost_intervals", ())?;
+        if !is_recreated && lost_end_s.is_none_or(|end_s| paid_at > Some(end_s)) {
+            return Ok(());
+        }
+        let sql = "UPDATE orders SET replayed_at = ?2 WHERE (id = ?1 OR parent_id = ?1) AND paid_at IS NULL";
+        self.execute(sql, (order_id, paid_at.unwrap_or(self.now_s))).map(drop)
+    }
+
+    /// Marks the orders that were pending in a backup from `backup_s`, and whose provider tells no times.
+    pub(super) fn mark_pending_orders(&self, backup_s: u64) -> ApiResult<()> {
+        let sql = "UPDATE orders SET replayed_at = created_at WHERE paid_at IS NULL
+            AND coalesce(parent_id, id) IN (SELECT id FROM orders
+                WHERE paid_at IS NULL AND parent_id IS NULL AND session_id IS NULL AND is_canceled = 0
+                AND created_at + ? > ?)";
+        self.execute(sql, (PENDING_DURATION_S, backup_s)).map(drop)
+    }
+
+    /// Like `admit_payment`, but refuses only on a record that says so. A title that is unavailable
+    /// now keeps the rental waiting, like those that the backup has.
+    pub(super) fn readmit_payment(&self, order: &Order) -> ApiResult<Result<Seat, &'static str>> {
+        let (title, order_id) = (self.get_title(order.offer.title_id)?, &order.payment.order_id);
+        let marker = get_refund_marker(self.find_order_rental_id(title.id, order_id)?);
+        let sql =
+            "SELECT is_deleted OR EXISTS (SELECT 1 FROM showings WHERE id = ? AND is_canceled)
+            FROM revisions WHERE id = ?";
+        if self.is_id_revoked(title.id, marker)?
+            || self.query_value(sql, (order.showing_id, order.revision_id))?
+            || !self.is_credit_covered(order)?
+        {
+            return Ok(Err("unavailable"));
+        }
+        if order.pass_id.is_some() {
+            return Ok(Ok(None));
+        }
+        match self.find_offer_seat(&title, &order.offer.scope, Some(order_id)) {
+            Err(ApiError::Conflict(Conflict::SoldOut)) => Ok(Err("unavailable")),
+            seat => seat.map(Ok),
+        }
+    }
+
+    /// Gives the rental of a pass all time since its payment at `paid_at`, any of which may be lost.
+    pub(super) fn extend_replayed_pass(
+        &self,
+        rental_id: u64,
+        paid_at: u64,
+        start_s: u64,
+    ) -> ApiResult<()> {
+        let sql = "UPDATE rentals SET expires_at = expires_at + ?2, extension_s = extension_s + ?2
+            WHERE id = ?1";
+        let lost_s = self.now_s.saturating_sub(paid_at.max(start_s));
+        self.execute(sql, (rental_id, lost_s)).map(drop)
+    }
+
+    /// Adds an order that the database lacks. Returns false if it lacks what the order is for.
+    pub(crate) fn recreate_order(&self, terms: &OrderTerms, payment: &Payment) -> ApiResult<bool> {
+        if let Some(pass_id) = &terms.pass_id {
+            self.rebuild_pass(pass_id, terms)?;
+            return self.insert_pass_order(pass_id, terms, &payment.order_id);
+        }
+        let Some(title) = self.find_title(terms.offer.title_id)? else { return Ok(false) };
+        let mut terms = terms.clone();
+        let sql = "SELECT count(*) = 0 FROM showings WHERE id = ?";
+        if terms.showing_id.is_some() && self.query_value(sql, [terms.showing_id])? {
+            // The owner has scheduled the lost showing again, or it has taken place.
+            terms.showing_id = title.showing.as_ref().map(|showing| showing.id);
+            if terms.showing_id.is_none()
+                && terms.showing_end.is_none_or(|end_s| end_s > self.now_s)
+            {
+                return Ok(false);
+            }
+        }
+        let showing = title.showing.filter(|showing| Some(showing.id) == terms.showing_id);
+        showing
+            .iter()
+            .try_for_each(|showing| self.recover_seat_count(showing, terms.seat_count))?;
+        // Tickets have moved to each later revision.
+        let revision_id = match showing.is_some() && terms.offer.scope == Scope::Film {
+            true => Some(title.revision_id),
+            false => self.find_revision_id(title.id, &terms.root)?,
+        };
+        let order = revision_id.map(|id| self.insert_order(&terms, id, payment)).transpose()?;
+        Ok(order.is_some())
+    }
+
+    /// Adds a lost pass whose films are all known. It has no consent, so it is not on sale.
+    fn rebuild_pass(&self, pass_id: &str, terms: &OrderTerms) -> ApiResult<()> {
+        let Some((pass_terms, title_ids)) = &terms.pass_record else { return Ok(()) };
+        for id in title_ids {
+            if self.find_title(*id)?.is_none() {
+                return Ok(());
+            }
+        }
+        match self.find_pass(pass_id)? {
+            None => self.insert_pass(pass_id, pass_terms, title_ids),
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Adds a lost revision that the routers have just delivered, for its renters. It is not on sale.
+    pub(crate) fn rebuild_revision(
+        &self,
+        title_id: TitleId,
+        root: &str,
+        delegated: &DelegatedTitle,
+    ) -> ApiResult<()> {
+        match self.find_revision_id(title_id, root)? {
+            None => self.insert_revision(title_id, delegated).map(drop),
+            Some(_) => Ok(()),
+        }
+    }
+}
