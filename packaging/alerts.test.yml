@@ -123,6 +123,18 @@ tests:
         exp_samples:
           - { labels: '{}', value: 1 }
 
+  - name: the capacity is low when no tab is online
+    interval: 1m
+    input_series:
+      - { series: 'blindcast_capacity_headroom_bytes', values: 0+0x20 }
+      - { series: 'blindcast_capacity_quota_bytes', values: 0+0x20 }
+      - { series: 'blindcast_network_is_degraded', values: 0+0x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BlindcastCapacityLow", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{}', value: 1 }
+
   - name: a backup counts for 25 hours although the router that served it is down
     interval: 1m
     input_series:

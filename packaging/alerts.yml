@@ -109,8 +109,8 @@ groups:
 
       - alert: BlindcastCapacityLow
         expr: >
-          min(blindcast_capacity_headroom_bytes / blindcast_capacity_quota_bytes
-            and blindcast_network_is_degraded == 0) < 0.02
+          min(blindcast_capacity_headroom_bytes - 0.02 * blindcast_capacity_quota_bytes
+            and blindcast_network_is_degraded == 0) <= 0
         for: 10m
         labels: { severity: critical }
         annotations:

@@ -139,7 +139,7 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     let open_node = async || {
         let location = match directory {
             Some(directory) => Location::open_directory(directory)?,
-            None => Location::open_bucket(&arguments.store)?,
+            None => Location::open_bucket(&arguments.store).await?,
         };
         let (objects, seed) = (location.objects.clone(), rand::random());
         let (store, inventory) = PackStore::open(location, InventoryCheck::Length, seed).await?;

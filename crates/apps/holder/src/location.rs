@@ -12,9 +12,11 @@ use anyhow::{Context, bail};
 use blindcast_holder_core::store::{
     CLUSTER_NAME, IDENTITY_NAME, PROOFS_NAME, USAGE_NAME, parse_record_name,
 };
+use futures_util::TryStreamExt;
 use object_store::{
     ObjectStore,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
+    path::Path as ObjectPath,
     prefix::PrefixStore,
 };
 
@@ -48,7 +50,7 @@ impl Location {
     }
 
     /// Opens `s3://BUCKET[/PREFIX]` with the credentials and endpoint in the `AWS_*` variables.
-    pub fn open_bucket(url: &str) -> anyhow::Result<Self> {
+    pub async fn open_bucket(url: &str) -> anyhow::Result<Self> {
         let path = url.strip_prefix("s3://").unwrap_or_default();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         if bucket.is_empty() {
@@ -61,9 +63,31 @@ impl Location {
         }
         let objects = build_bucket(builder, bucket)
             .with_context(|| format!("cannot configure bucket {url}"))?;
+        let prefix = resolve_prefix(&objects, prefix)
+            .await
+            .with_context(|| format!("cannot open store {url}"))?;
         let objects = Arc::new(PrefixStore::new(objects, prefix));
         Ok(Self { objects, name: url.to_owned(), directory: None, _lock: None })
     }
+}
+
+/// Returns `prefix` as it is written, unless only its percent-encoded form has a store, which is
+/// where releases up to 0.4.0 created one.
+async fn resolve_prefix(objects: &dyn ObjectStore, prefix: &str) -> anyhow::Result<ObjectPath> {
+    let encoded = ObjectPath::from(prefix);
+    let literal = ObjectPath::parse(prefix);
+    if literal.as_ref().is_ok_and(|literal| *literal == encoded) {
+        return Ok(encoded);
+    }
+    let has_store = async |prefix: &ObjectPath| {
+        objects.list(Some(prefix)).try_next().await.map(|file| file.is_some())
+    };
+    if let Ok(literal) = &literal
+        && has_store(literal).await?
+    {
+        return Ok(literal.clone());
+    }
+    Ok(if has_store(&encoded).await? { encoded } else { literal? })
 }
 
 pub(crate) fn build_bucket(builder: AmazonS3Builder, name: &str) -> object_store::Result<AmazonS3> {
@@ -120,7 +144,28 @@ mod tests {
     use object_store::{ObjectStoreExt, memory::InMemory};
 
     use super::*;
-    use crate::{InventoryCheck, PackStore, Store, StoreError};
+    use crate::{InventoryCheck, PackStore, Store, StoreError, pack_store::list_records};
+
+    #[tokio::test]
+    async fn prefix_is_literal_unless_only_its_encoded_form_has_a_store() {
+        let objects = InMemory::new();
+        for (existing, expected) in
+            [("other", "cinéma"), ("cin%C3%A9ma", "cin%C3%A9ma"), ("cinéma", "cinéma")]
+        {
+            let path = ObjectPath::parse(format!("{existing}/{IDENTITY_NAME}")).unwrap();
+            objects.put(&path, "".into()).await.unwrap();
+            assert_eq!(resolve_prefix(&objects, "cinéma").await.unwrap().as_ref(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn store_whose_listing_lacks_its_identity_file_does_not_open() {
+        let objects = InMemory::new();
+        let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 };
+        objects.put(&format_record_name(&pack).into(), "".into()).await.unwrap();
+        assert_eq!(list_records(&objects, false).await.unwrap(), [(pack, 0)]);
+        assert!(list_records(&objects, true).await.unwrap_err().to_string().contains("incomplete"));
+    }
 
     #[tokio::test]
     async fn erased_bucket_opens_again_with_the_packs_that_were_written_since() {

@@ -28,7 +28,7 @@ use blindcast_holder_core::store::{
 use blindcast_holder_core::{TabConfig, TabLimits, Usage};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
-use object_store::{GetOptions, ObjectStoreExt, PutPayload, path::Path};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload, path::Path};
 use rustix::fs::StatVfsMountFlags;
 use tokio::{
     sync::{Mutex as AsyncMutex, OnceCell, Semaphore},
@@ -195,13 +195,7 @@ impl PackStore {
         let cluster = (cluster.as_deref().map(decode_cluster).transpose())
             .with_context(|| format!("invalid cluster file; {advice}"))?;
         self.cluster = cluster.map(OnceLock::from).unwrap_or_default();
-        let mut records = Vec::new();
-        let mut files = self.location.objects.list(None);
-        while let Some(file) = files.try_next().await? {
-            let name = file.location.as_ref();
-            ensure!(!is_new || name != IDENTITY_NAME, "its identity file is listed but not found");
-            records.extend(parse_record_name(name).map(|pack| (pack, file.size)));
-        }
+        let mut records = list_records(&self.location.objects, !is_new).await?;
         records.sort_unstable();
         if cluster.is_none() && !records.is_empty() {
             bail!("it has {} packs but no cluster file; {advice}", records.len());
@@ -305,17 +299,13 @@ impl PackStore {
         &self,
         mut serials: BTreeSet<PackSerial>,
     ) -> Result<BTreeSet<PackSerial>, StoreError> {
-        let (mut files, mut has_identity) = (self.location.objects.list(None), false);
-        while let Some(file) = files.try_next().await? {
-            let name = file.location.as_ref();
-            has_identity |= name == IDENTITY_NAME;
-            if let Some(pack) = parse_record_name(name)
-                && file.size == get_record_length(&pack)
-            {
+        let records = list_records(&self.location.objects, true).await;
+        for (pack, file_length) in records.map_err(StoreError::Unavailable)? {
+            if file_length == get_record_length(&pack) {
                 serials.remove(&pack.serial);
             }
         }
-        if has_identity { Ok(serials) } else { Err(StoreError::Detached) }
+        Ok(serials)
     }
 
     /// Writes the cluster file if it was deleted, because packs without one do not open.
@@ -597,6 +587,26 @@ impl Store for PackStore {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Returns the packs of a store, each with the length of its record. A bucket lists the identity file
+/// after every pack, so a listing without it is incomplete if the store `has_identity`.
+pub(crate) async fn list_records(
+    objects: &dyn ObjectStore,
+    has_identity: bool,
+) -> anyhow::Result<Vec<(PackRef, u64)>> {
+    let (mut files, mut records, mut is_identity_listed) = (objects.list(None), Vec::new(), false);
+    while let Some(file) = files.try_next().await? {
+        let name = file.location.as_ref();
+        is_identity_listed |= name == IDENTITY_NAME;
+        records.extend(parse_record_name(name).map(|pack| (pack, file.size)));
+    }
+    ensure!(has_identity || !is_identity_listed, "its identity file is listed but not found");
+    ensure!(
+        is_identity_listed || !has_identity,
+        "its listing is incomplete: it lacks the identity file"
+    );
+    Ok(records)
 }
 
 #[cfg(test)]

@@ -53,7 +53,7 @@ const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct OpenNode {
     pub(crate) config: TabConfig,
     pub(crate) store: PackStore,
-    /// Other users of the store, which end with the node.
+    /// Other users of the store, which end with the node. The panic of one ends the process.
     pub(crate) tasks: JoinSet<Infallible>,
     pub(crate) follower_fault: FollowerFault,
 }
@@ -90,7 +90,7 @@ pub(crate) async fn run_node(
                 sleep(OPEN_RETRY_INTERVAL).await;
             }
         };
-        let OpenNode { config, store, tasks: _tasks, follower_fault } = tokio::select! {
+        let OpenNode { config, store, mut tasks, follower_fault } = tokio::select! {
             node = wait_for_store => node?,
             () = &mut termination => return Ok(()),
         };
@@ -111,6 +111,7 @@ pub(crate) async fn run_node(
             () = report_missing_records(&tab, &store), if !is_volunteer => false,
             () = save_usage_periodically(&tab, &store), if is_volunteer => false,
             result = serve_store(tab.clone(), events, store.clone()) => result.map(|()| false)?,
+            Some(Err(error)) = tasks.join_next() => anyhow::bail!("a task of the node has failed: {error}"),
             () = &mut termination => false,
         };
         tab.shutdown().await;
@@ -126,5 +127,45 @@ pub(crate) async fn run_node(
         health.set_fault(Some("the store was unmounted, erased or replaced".to_owned()));
         // Lets a recursive deletion finish, and the node's last requests release the store's lock.
         sleep(OPEN_RETRY_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_holder_core::TabLimits;
+
+    use super::*;
+    use crate::{InventoryCheck, Location};
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    async fn open_node(directory: &Path) -> anyhow::Result<OpenNode> {
+        let location = Location::open_directory(directory)?;
+        let (store, inventory) = PackStore::open(location, InventoryCheck::Length, [1; 32]).await?;
+        let config =
+            inventory.into_tab_config(vec!["ws://127.0.0.1:1".to_owned()], TabLimits::default());
+        Ok(OpenNode { config, store, tasks: JoinSet::new(), follower_fault: Default::default() })
+    }
+
+    #[tokio::test]
+    async fn node_fails_when_one_of_its_tasks_panics() {
+        let (directory, driver_config) = (tempfile::tempdir().unwrap(), DriverConfig::default());
+        let open_node = async || {
+            let mut node = open_node(directory.path()).await?;
+            node.tasks.spawn(async { panic!("the follower has a bug") });
+            Ok(node)
+        };
+        let result = timeout(TIMEOUT, run_node(None, None, &driver_config, open_node)).await;
+        assert!(result.unwrap().unwrap_err().to_string().contains("the follower has a bug"));
+    }
+
+    #[tokio::test]
+    async fn serving_fails_when_the_driver_has_stopped() {
+        let directory = tempfile::tempdir().unwrap();
+        let OpenNode { config, store, .. } = open_node(directory.path()).await.unwrap();
+        let tab = Tab::new(config, blindcast_native::get_time());
+        let (tab, _events) = blindcast_native::spawn(tab, DriverConfig::default()).unwrap();
+        let (_, closed_events) = tokio::sync::mpsc::unbounded_channel();
+        assert!(serve_store(tab, closed_events, Arc::new(store)).await.is_err());
     }
 }

@@ -22,6 +22,9 @@ pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Interval at which a pending read checks whether its reader has cancelled it.
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The tab would wait for such a write forever, so its panic ends the process.
+const WRITE_PANIC_MESSAGE: &str = "no write to the store panics";
+
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the store's identity file is missing or has changed")]
@@ -111,7 +114,7 @@ enum PackContent {
     Partial(Vec<VerifiedSlice>),
 }
 
-/// Answers the tab's `events` from `store` until its driver stops. Reads never wait for writes.
+/// Answers the tab's `events` from `store`, and fails when its driver stops. Reads never wait for writes.
 pub async fn serve_store(
     tab: Handle<Tab>,
     mut events: UnboundedReceiver<TabEvent>,
@@ -153,7 +156,7 @@ pub async fn serve_store(
         () = preemption.schedule_pauses() => {}
         () = apply_mutations(&tab, &store, mutations) => {}
     }
-    Ok(())
+    anyhow::bail!("the node's driver has stopped")
 }
 
 async fn answer_read(
@@ -210,8 +213,15 @@ async fn apply_mutations(
     mut mutations: UnboundedReceiver<Mutation>,
 ) {
     let (mut writes, mut unbound_cluster) = (JoinSet::new(), None);
-    while let Some(mutation) = mutations.recv().await {
-        while writes.try_join_next().is_some() {}
+    loop {
+        let mutation = tokio::select! {
+            Some(result) = writes.join_next() => {
+                result.expect(WRITE_PANIC_MESSAGE);
+                continue;
+            }
+            mutation = mutations.recv() => mutation,
+        };
+        let Some(mutation) = mutation else { return };
         let (tab, store) = (tab.clone(), store.clone());
         match mutation {
             Mutation::BindCluster(cluster) => {
@@ -245,7 +255,9 @@ async fn apply_mutations(
                 }
             }
             Mutation::DeletePack(pack) => {
-                while writes.join_next().await.is_some() {}
+                while let Some(result) = writes.join_next().await {
+                    result.expect(WRITE_PANIC_MESSAGE);
+                }
                 if let Err(error) = store.delete_pack(pack).await {
                     tracing::warn!(serial = pack.serial.0, %error, "cannot delete a pack");
                     tab.call(|tab, now| tab.fail_deletion(now, pack));

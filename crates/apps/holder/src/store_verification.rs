@@ -4,13 +4,11 @@ use std::{io::Write, path::Path, sync::Arc};
 
 use anyhow::Context;
 use blindcast_format::PackRef;
-use blindcast_holder_core::store::{
-    format_record_name, parse_record_name, recompute_record_prefix,
-};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use blindcast_holder_core::store::{IDENTITY_NAME, format_record_name, recompute_record_prefix};
+use futures_util::{StreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt};
 
-use crate::{Location, flat_directory::FlatDirectory};
+use crate::{Location, flat_directory::FlatDirectory, pack_store::list_records};
 
 /// Enough to keep a disk array or a bucket busy.
 const CONCURRENT_READ_COUNT: usize = 16;
@@ -40,14 +38,18 @@ pub(crate) async fn verify_store(arguments: VerificationArguments) -> anyhow::Re
 async fn list_intact_packs(name: &str) -> anyhow::Result<Vec<PackRef>> {
     // A directory is not opened as a `Location`, which would lock and clean it.
     let objects: Arc<dyn ObjectStore> = if name.contains("://") {
-        Location::open_bucket(name)?.objects
+        Location::open_bucket(name).await?.objects
     } else {
         Arc::new(FlatDirectory::open(Path::new(name))?)
     };
-    let listing = objects
-        .list(None)
-        .try_filter_map(async |file| Ok(parse_record_name(file.location.as_ref())));
-    let packs: Vec<_> = listing.try_collect().await?;
+    let has_identity = match objects.head(&IDENTITY_NAME.into()).await {
+        Err(object_store::Error::NotFound { .. }) => false,
+        result => result.map(|_| true)?,
+    };
+    let packs = Vec::from_iter(
+        list_records(&objects, has_identity).await?.into_iter().map(|(pack, _)| pack),
+    );
+    anyhow::ensure!(has_identity || !packs.is_empty(), "it has neither an identity file nor packs");
     let total_bytes: u64 = packs.iter().map(|pack| u64::from(pack.length)).sum();
     tracing::info!(store = name, pack_count = packs.len(), total_bytes, "verifying the store");
     let checks = stream::iter(packs).map(async |pack| {

@@ -365,8 +365,8 @@ pub enum RequestError {
     #[error("no space: the online tabs have too little free quota for 3 replicas")]
     NoSpace,
     #[error(
-        "no space: the tabs keep a replica of every pack, because the archive is a single \
-         directory; add tabs or a second archive, or move the archive to a bucket"
+        "no space: the tabs keep a replica of every pack, because there is only one \
+         archive; add tabs or a second archive"
     )]
     NoSpaceWithSingleArchive,
     #[error("the tabs or the member's quota have no spare space for optional parity")]

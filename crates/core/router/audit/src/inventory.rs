@@ -6,7 +6,7 @@ use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial};
 use blindcast_protocol::{
     mesh::{DirectoryUpdate, Exclusion},
-    storage::{GatewayMessage, MAX_INVENTORY_LENGTH, REPLICA_COUNT},
+    storage::{GatewayMessage, MAX_INVENTORY_LENGTH},
 };
 use blindcast_router_directory::{PackState, Scope, TabSession};
 
@@ -215,15 +215,15 @@ impl Inventory {
         let (tab, reason) = (self.session.peer, Exclusion::OverQuota);
         let was_above_quota = std::mem::replace(&mut self.has_moving_replicas, excess_bytes > 0);
         let Some(entry) = scope.directory.get_tab(tab).filter(|_| was_above_quota) else { return };
-        let has_copies = |serial, min_replica_count| {
+        let has_copies = |serial, missing_count| {
             let entry = scope.directory.get_pack(serial);
-            entry.get_replica_count() >= min_replica_count
+            entry.get_replica_count() + missing_count >= entry.health.get_required_count().into()
                 || (entry.state == PackState::Saved && entry.health.archive_count > 0)
         };
         let moving = entry.excluded_packs.iter().filter(|(_, exclusion)| **exclusion == reason);
         let extra = entry.excluded_packs.iter().filter(|(_, exclusion)| exclusion.is_extra());
         let movable = (extra.map(|(serial, _)| *serial).chain(entry.packs.iter()))
-            .filter(|serial| has_copies(*serial, REPLICA_COUNT));
+            .filter(|serial| has_copies(*serial, 0));
         self.unproved_moves.retain(|serial| entry.excluded_packs.get(serial) == Some(&reason));
         let candidates =
             moving.map(|(serial, _)| (*serial, true)).chain(movable.map(|serial| (serial, false)));
@@ -239,7 +239,7 @@ impl Inventory {
             });
         let mut updates = Vec::new();
         for (PackRef { serial, length, .. }, is_moving) in candidates.take(MAX_MOVE_COUNT) {
-            if excess_bytes > 0 && has_copies(serial, REPLICA_COUNT - 1) {
+            if excess_bytes > 0 && has_copies(serial, 1) {
                 excess_bytes = excess_bytes.saturating_sub(length.into());
                 if !(is_moving || (entry.record.is_trusted && entry.packs.contains(&serial))) {
                     self.unproved_moves.insert(serial);

@@ -55,7 +55,7 @@ pub(super) async fn run_tab(
 pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> anyhow::Result<()> {
     let scenario = &context.config.scenario;
     let shaper = context.create_shaper(Some(AccessLink::for_archive(scenario, archive)));
-    let objects = open_location(context)?.objects;
+    let objects = open_location(context).await?.objects;
     let seed = rand::random();
     let (store, mut config) =
         open_store(context, Holder::Archive(archive), seed, u64::MAX >> 2).await?;
@@ -71,10 +71,10 @@ pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> any
     tokio::try_join!(service, report_readiness(context, &handle), observe).map(drop)
 }
 
-fn open_location(context: &ProcessContext) -> anyhow::Result<Location> {
+async fn open_location(context: &ProcessContext) -> anyhow::Result<Location> {
     match (&context.config.archive_bucket, context.name) {
         (Some(url), ProcessName::Archive(index)) => {
-            Location::open_bucket(&format!("{url}/{index}"))
+            Location::open_bucket(&format!("{url}/{index}")).await
         }
         _ => Location::open_directory(&context.directory.get_data_directory(context.name)),
     }
@@ -86,7 +86,7 @@ async fn open_store(
     identity_seed: [u8; 32],
     quota_bytes: u64,
 ) -> anyhow::Result<(Arc<ObservedStore>, TabConfig)> {
-    let location = open_location(context)?;
+    let location = open_location(context).await?;
     let (store, inventory) =
         PackStore::open(location, InventoryCheck::Content, identity_seed).await?;
     let store = ObservedStore::new(store, context.history.clone(), holder);

@@ -506,7 +506,7 @@ fn upload_names_the_single_archive_when_a_tab_that_it_needs_has_only_last_replic
 }
 
 #[test]
-fn upload_that_does_not_fit_beside_one_archive_is_refused_without_waiting_for_evictions() {
+fn admitted_upload_that_does_not_fit_waits_for_evictions_only_once() {
     let mut max_duration = Duration::ZERO;
     for (quota_count, pack_count) in (12..16).flat_map(|count| [(count, 2), (count, 3)]) {
         let mut cluster = Cluster::start(1, 4, quota_count * PACK_LENGTH);
@@ -520,7 +520,8 @@ fn upload_that_does_not_fit_beside_one_archive_is_refused_without_waiting_for_ev
         assert!(error.to_string().contains("no space"), "{error}");
         max_duration = max_duration.max(duration);
     }
-    assert!(max_duration < seconds(10), "refused after {max_duration:?}");
+    // A shorter duration means that no refused upload was admitted, so that nothing was tested.
+    assert!((seconds(20)..seconds(42)).contains(&max_duration), "refused after {max_duration:?}");
 }
 
 #[test]

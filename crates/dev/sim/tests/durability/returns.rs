@@ -5,8 +5,10 @@ use blindcast_protocol::{
     Message,
     storage::{GatewayMessage, StorageMessage, TabMessage},
 };
-use blindcast_sim::{ActorId, Control};
+use blindcast_router_core::ReplicationMode;
+use blindcast_sim::{ActorId, Control, WorldConfig};
 use blindcast_testkit::plan::Behavior;
+use blindcast_testkit::scenario::Direction;
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, get_link, seconds};
 
@@ -140,4 +142,37 @@ fn spare_replicas_of_a_tab_that_deletes_none_do_not_block_other_evictions() {
     cluster.world.run_for(seconds(30));
     cluster.close_tabs(&holders[..2]);
     cluster.wait_until(seconds(40), |counts| counts[0] >= 2);
+}
+
+#[test]
+fn tabs_that_reconnect_after_an_outage_of_the_routers_have_not_returned() {
+    let mut cluster = Cluster::start_with_title(1, 4);
+    cluster.world.run_for(seconds(90));
+    cluster.world.control(cluster.routers[0], Control::Partition(Direction::Both));
+    cluster.world.run_for(seconds(90));
+    cluster.world.control(cluster.routers[0], Control::Heal);
+    cluster.world.run_for(seconds(60));
+    let tabs = cluster.get_statistics(0).tabs;
+    assert_eq!((tabs.counted_count, tabs.returned_count), (4, 0));
+}
+
+#[test]
+fn excess_moves_although_closed_tabs_have_lowered_the_targets() {
+    let config = WorldConfig::new(1, 1);
+    let config =
+        WorldConfig { replication: ReplicationMode::Adaptive, relies_on_returns: true, ..config };
+    let mut cluster = Cluster::preload_world(config, 1, 10, 128 << 10);
+    cluster.world.run_for(seconds(90));
+    let holders = [(); 6].map(|()| cluster.start_returning_holder(1 << 30, |_| true));
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders[2..]);
+    (0..2).for_each(|_| _ = cluster.start_returning_holder(0, |pack| pack == 0));
+    cluster.world.run_for(seconds(30));
+    cluster.add_tabs(1, 1 << 30);
+    cluster.world.run_for(seconds(10));
+    assert_eq!(cluster.list_replica_counts()[1], 2);
+    (0..2).for_each(|_| _ = cluster.start_returning_holder(1 << 30, |pack| pack == 0));
+    cluster.world.call_tab(holders[0], |tab, now| tab.set_limits(now, TabLimits::default()));
+    cluster.world.run_for(seconds(60));
+    assert_eq!(cluster.world.list_stored_packs(holders[0]), []);
 }

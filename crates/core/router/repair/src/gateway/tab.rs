@@ -133,9 +133,11 @@ impl LocalTab {
             is_trusted,
             is_unverified: !is_trusted
                 && previous.is_none_or(|previous| previous.is_trusted || previous.is_unverified),
-            // After a restart of all routers, the tabs that never left bring their replicas too.
+            // After a restart or an outage of the routers, tabs that never closed bring replicas too.
             has_returned: previous.map_or(
-                !placed_serials.is_empty() && scope.list_loads().any(|load| load.is_established),
+                registration.counter == 1
+                    && !placed_serials.is_empty()
+                    && scope.list_loads().any(|load| load.is_established),
                 |previous| previous.has_returned,
             ),
             unpassed_challenge_count: previous.map_or(0, |record| record.unpassed_challenge_count),

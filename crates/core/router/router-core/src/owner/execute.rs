@@ -13,7 +13,6 @@ use blindcast_protocol::{
     owner::{Holders, NewPack, Request, RequestError, RequestResult, Response, get_spare_limit},
     session::CredentialId,
     signal::Source,
-    storage::REPLICA_COUNT,
 };
 use blindcast_router_repair::ConfirmationError;
 
@@ -96,10 +95,7 @@ pub(super) fn plan_action(
                 Command::Reserve { owner, lease, title, duration, packs }
             } else {
                 query::check_required_archive(context)?;
-                let capacity = context.storage.get_capacity();
-                let max_total_bytes =
-                    capacity.required_bytes.saturating_add_signed(capacity.headroom_bytes)
-                        / REPLICA_COUNT as u64;
+                let max_total_bytes = context.storage.get_max_total_bytes();
                 let create_command = |max_total_bytes| Command::AdmitUpload {
                     owner,
                     lease,
