@@ -9,7 +9,7 @@ use blindcast_holder_core::store::IDENTITY_NAME;
 use blindcast_protocol::archive::{CHECKSUM_LENGTH, FileLabel, LogPosition};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt, buffered::BufWriter, path::Path};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, buffered::BufWriter, path::Path};
 use tokio::io::AsyncWriteExt;
 
 pub(crate) const CATALOG_FILE_PREFIX: &str = "catalog-";
@@ -45,26 +45,40 @@ impl CatalogFile {
 
 pub(crate) struct CatalogFiles {
     objects: Arc<dyn ObjectStore>,
-    /// By ascending number.
+    /// Oldest first.
     files: Vec<CatalogFile>,
     has_conflicted: bool,
     was_retired: bool,
 }
 
 impl CatalogFiles {
-    pub(crate) async fn open(objects: Arc<dyn ObjectStore>) -> anyhow::Result<Self> {
+    /// Fails unless the listing is complete, because the archive would report an earlier position
+    /// and reuse the numbers of the omitted files. `last_name` is an earlier [`Self::get_last_name`].
+    pub(crate) async fn open(
+        objects: Arc<dyn ObjectStore>,
+        last_name: Option<String>,
+    ) -> anyhow::Result<Self> {
         // The names of packs start with a digit, and a bucket may have millions.
         let offset = Path::from(CATALOG_FILE_PREFIX);
-        let listing = objects.list_with_offset(None, &offset).try_filter_map(async |file| {
-            Ok(CatalogFile::parse_name(file.location.as_ref(), file.size))
-        });
-        let mut files: Vec<_> = listing.try_collect().await?;
-        // Two have one number if a bucket completed a write after the archive had given it up.
+        let listing: Vec<_> = objects.list_with_offset(None, &offset).try_collect().await?;
+        let is_listed = |name: &str| listing.iter().any(|file| file.location.as_ref() == name);
+        // It follows the catalog's files, and an error response can pass for the last page.
+        ensure!(is_listed(IDENTITY_NAME), "the store is unmounted, or its listing is incomplete");
+        let parse_file =
+            |file: &ObjectMeta| CatalogFile::parse_name(file.location.as_ref(), file.size);
+        let mut files = Vec::from_iter(listing.iter().filter_map(parse_file));
+        // An earlier release reuses the numbers of files that it cannot parse, after its restore. Two
+        // also have one number if a bucket completed a write after the archive had given it up.
         files.sort_by_key(|file| {
-            (file.number, file.label.position.history, file.label.position.index)
+            (file.label.position.history, file.number, file.label.position.index)
         });
-        check_store_is_mounted(&objects).await?;
         let mut files = Self { objects, files, has_conflicted: false, was_retired: false };
+        if let Some(name) = last_name.filter(|name| !is_listed(name)) {
+            ensure!(
+                !files.has_file(&name.as_str().into()).await?,
+                "the store's listing omits {name}"
+            );
+        }
         files.has_conflicted = files.has_file(&files.get_conflict_path()).await?;
         files.was_retired = files.has_file(&RETIREMENT_FILE_NAME.into()).await?;
         Ok(files)
@@ -114,6 +128,10 @@ impl CatalogFiles {
         Some(self.files.last()?.label.position)
     }
 
+    pub(crate) fn get_last_name(&self) -> Option<String> {
+        Some(self.files.last()?.get_path().into())
+    }
+
     /// Returns the last snapshot and the files after it.
     fn list_current_files(&self) -> &[CatalogFile] {
         &self.files[self.files.iter().rposition(|file| file.label.is_snapshot).unwrap_or(0)..]
@@ -123,13 +141,18 @@ impl CatalogFiles {
         self.list_current_files().is_sorted_by(|file, next| file.number + 1 == next.number)
     }
 
+    /// Returns whether a segment lacks its snapshot or an earlier segment.
+    pub(crate) fn has_gap(&self) -> bool {
+        let lacks_snapshot =
+            self.list_current_files().first().is_some_and(|file| !file.label.is_snapshot);
+        lacks_snapshot || !self.is_contiguous()
+    }
+
     /// Returns whether a file is missing, or the segments outweigh the snapshot.
     pub(crate) fn needs_snapshot(&self) -> bool {
         let [first, segments @ ..] = self.list_current_files() else { return true };
         let weight: u64 = segments.iter().map(|file| file.length.max(MIN_SEGMENT_WEIGHT)).sum();
-        !first.label.is_snapshot
-            || !self.is_contiguous()
-            || weight > first.length.max(MIN_COMPACTION_WEIGHT)
+        self.has_gap() || weight > first.length.max(MIN_COMPACTION_WEIGHT)
     }
 
     /// Stores `content` durably, if it matches its checksum.
@@ -254,33 +277,38 @@ mod tests {
 
     const HOUR: Duration = Duration::from_secs(3600);
 
-    async fn append_bytes(
-        files: &mut CatalogFiles,
-        index: u64,
-        bytes: &[u8],
-    ) -> anyhow::Result<()> {
+    fn create_label(history: u64, index: u64) -> FileLabel {
         let position = LogPosition {
             cluster: ClusterId([1; 16]),
-            history: 2,
+            history,
             index,
             entry_hash: None,
             term_id: None,
             last_command: None,
             proof: PositionProof::Absent,
         };
+        FileLabel { is_snapshot: index.is_multiple_of(10), position }
+    }
+
+    async fn append_bytes(
+        files: &mut CatalogFiles,
+        index: u64,
+        bytes: &[u8],
+    ) -> anyhow::Result<()> {
         let content =
             stream::iter(bytes.chunks(1 << 16).map(|part| Ok(Bytes::copy_from_slice(part))));
-        files
-            .append_file(FileLabel { is_snapshot: index.is_multiple_of(10), position }, content)
-            .await
+        files.append_file(create_label(2, index), content).await
     }
 
     #[tokio::test]
     async fn replaces_files_only_with_a_complete_snapshot() {
         let objects = Arc::new(InMemory::new());
-        assert!(CatalogFiles::open(objects.clone()).await.is_err(), "opened an unmounted store");
+        assert!(
+            CatalogFiles::open(objects.clone(), None).await.is_err(),
+            "opened an unmounted store"
+        );
         objects.put(&IDENTITY_NAME.into(), "".into()).await.unwrap();
-        let mut files = CatalogFiles::open(objects.clone()).await.unwrap();
+        let mut files = CatalogFiles::open(objects.clone(), None).await.unwrap();
         // Long enough for a multipart upload. The checksum spans two chunks.
         let content = vec![1; (11 << 20) - 5];
         let bytes = [&content[..], blake3::hash(&content).as_bytes()].concat();
@@ -288,7 +316,7 @@ mod tests {
         append_bytes(&mut files, 11, &bytes).await.unwrap();
         append_bytes(&mut files, 20, &bytes[..bytes.len() - 1]).await.unwrap_err();
 
-        let mut files = CatalogFiles::open(objects.clone()).await.unwrap();
+        let mut files = CatalogFiles::open(objects.clone(), None).await.unwrap();
         assert_eq!(files.get_position().unwrap().index, 11);
         files.verify_files().await.unwrap();
         objects.put(&files.files[1].get_path(), bytes[1..].to_vec().into()).await.unwrap();
@@ -296,19 +324,68 @@ mod tests {
 
         append_bytes(&mut files, 20, &bytes).await.unwrap();
         files.verify_files().await.unwrap();
-        assert_eq!(CatalogFiles::open(objects).await.unwrap().files.len(), 1);
+        assert_eq!(CatalogFiles::open(objects, None).await.unwrap().files.len(), 1);
     }
 
     #[tokio::test]
     async fn appends_no_segment_to_a_missing_snapshot() {
         let (objects, bytes) = (Arc::new(InMemory::new()), *blake3::hash(b"").as_bytes());
         objects.put(&IDENTITY_NAME.into(), "".into()).await.unwrap();
-        let mut files = CatalogFiles::open(objects.clone()).await.unwrap();
+        let mut files = CatalogFiles::open(objects.clone(), None).await.unwrap();
         append_bytes(&mut files, 10, &bytes).await.unwrap();
         append_bytes(&mut files, 11, &bytes).await.unwrap();
         objects.delete(&files.files[0].get_path()).await.unwrap();
         append_bytes(&mut files, 12, &bytes).await.unwrap_err();
-        assert!(CatalogFiles::open(objects).await.unwrap().needs_snapshot());
+        assert!(CatalogFiles::open(objects, None).await.unwrap().needs_snapshot());
+    }
+
+    /// Changes the store while a listing of its earlier state is under way.
+    async fn open_with_stale_listing(
+        store: Arc<InMemory>,
+        name: &str,
+        last_name: Option<String>,
+    ) -> anyhow::Result<CatalogFiles> {
+        let config = ThrottleConfig { wait_list_per_entry: HOUR, ..Default::default() };
+        let objects = Arc::new(ThrottledStore::new(store.clone(), config));
+        let write_file = async {
+            tokio::time::sleep(HOUR / 2).await;
+            store.put(&name.into(), "".into()).await.unwrap();
+        };
+        tokio::join!(CatalogFiles::open(objects, last_name), write_file).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refuses_a_listing_without_the_identity_or_the_last_confirmed_file() {
+        let objects = Arc::new(InMemory::new());
+        let [snapshot, segment, lost] = [0, 1, 2].map(|number| {
+            String::from(
+                CatalogFile { number, label: create_label(2, 10 + number), length: 0 }.get_path(),
+            )
+        });
+        objects.put(&snapshot.into(), "".into()).await.unwrap();
+        assert!(open_with_stale_listing(objects.clone(), IDENTITY_NAME, None).await.is_err());
+        assert!(
+            open_with_stale_listing(objects.clone(), &segment, Some(segment.clone()))
+                .await
+                .is_err()
+        );
+        for last_name in [&segment, &lost] {
+            let files = CatalogFiles::open(objects.clone(), Some(last_name.clone())).await.unwrap();
+            assert_eq!(files.get_last_name().as_ref(), Some(&segment));
+        }
+    }
+
+    #[tokio::test]
+    async fn ignores_the_files_of_an_earlier_history_whose_numbers_were_reused() {
+        let objects = Arc::new(InMemory::new());
+        objects.put(&IDENTITY_NAME.into(), "".into()).await.unwrap();
+        for (number, history, index) in [(0, 2, 10), (1, 2, 11), (1, 1, 20), (2, 1, 21)] {
+            let file = CatalogFile { number, label: create_label(history, index), length: 0 };
+            objects.put(&file.get_path(), "".into()).await.unwrap();
+        }
+        let files = CatalogFiles::open(objects, None).await.unwrap();
+        assert_eq!(files.get_position(), Some(create_label(2, 11).position));
+        assert!(!files.needs_snapshot());
     }
 
     /// The store takes an hour to list each object.
@@ -321,6 +398,6 @@ mod tests {
             let pack = PackRef { serial: PackSerial(serial), id: PackId([255; 32]), length: 1 };
             objects.put(&format_record_name(&pack).into(), "".into()).await.unwrap();
         }
-        tokio::time::timeout(2 * HOUR, CatalogFiles::open(objects)).await.unwrap().unwrap();
+        tokio::time::timeout(2 * HOUR, CatalogFiles::open(objects, None)).await.unwrap().unwrap();
     }
 }

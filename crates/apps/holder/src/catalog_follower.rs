@@ -189,7 +189,10 @@ impl CatalogFollower {
         loop {
             let files = match slot {
                 Some(files) => files,
-                None => slot.insert(CatalogFiles::open(self.objects.clone()).await?),
+                None => {
+                    let last_name = self.keys.get_last_file_name();
+                    slot.insert(CatalogFiles::open(self.objects.clone(), last_name).await?)
+                }
             };
             self.verify_when_due(files).await;
             let (client, url) = (self.poll_client.clone(), self.router_urls[0].clone());
@@ -204,10 +207,13 @@ impl CatalogFollower {
                 self.router_urls.extend(urls);
                 needs_discovery = false;
             }
-            let Some(response) = response? else {
+            // The listing may have omitted a file that a restore needs.
+            let response = response.inspect_err(|_| _ = slot.take_if(|files| files.has_gap()))?;
+            let Some(response) = response else {
                 self.fault.clear();
                 continue;
             };
+            let files = slot.as_mut().expect("only an error empties the slot");
             let label = response.headers().get(LABEL_HEADER).context("the file has no label")?;
             let label: FileLabel = label.to_str()?.parse()?;
             let result = files.append_file(label, response.bytes_stream()).await;
@@ -232,7 +238,8 @@ impl CatalogFollower {
     /// Returns the response whose body is the next file, if the router has one.
     async fn poll_router(&mut self, files: &mut CatalogFiles) -> anyhow::Result<Option<Response>> {
         self.poll_id.sequence += 1;
-        self.keys.record_position(self.identity.sign(PolledPosition(files.get_position()))).await;
+        let position = self.identity.sign(PolledPosition(files.get_position()));
+        self.keys.record_position(position, files.get_last_name()).await;
         let poll = encode_text(&self.identity.sign(ArchivePoll {
             name: self.name.clone(),
             cluster: self.cluster,

@@ -32,6 +32,9 @@ struct KeyRecord {
     /// The current key was created at this location. A store that arrives with its key shows
     /// nothing about the fate of the former ones.
     is_successor: bool,
+    /// The catalog file that ends at the current key's position.
+    #[serde(default)]
+    last_file_name: Option<String>,
 }
 
 /// Clones share their content.
@@ -87,21 +90,36 @@ impl KeyHistory {
         spawn_blocking(write).await.ok();
     }
 
-    /// Makes the signer the current key. Call it before the poll that confirms `position`.
-    pub(crate) async fn record_position(&self, position: Signed<PolledPosition>) {
-        self.set_current_key(position, false).await;
+    /// Makes the signer the current key. Call it before the poll that confirms `position`, at which
+    /// the file `file_name` ends.
+    pub(crate) async fn record_position(
+        &self,
+        position: Signed<PolledPosition>,
+        file_name: Option<String>,
+    ) {
+        self.set_current_key(position, file_name, false).await;
+    }
+
+    pub(crate) fn get_last_file_name(&self) -> Option<String> {
+        self.lock_keys().last_file_name.clone()
     }
 
     /// Records that the store had no identity, and has taken `key`.
     pub(crate) async fn record_new_key(&self, key: &SigningKey) {
-        self.set_current_key(key.sign(PolledPosition(None)), true).await;
+        self.set_current_key(key.sign(PolledPosition(None)), None, true).await;
     }
 
-    async fn set_current_key(&self, position: Signed<PolledPosition>, is_new: bool) {
+    async fn set_current_key(
+        &self,
+        position: Signed<PolledPosition>,
+        file_name: Option<String>,
+        is_new: bool,
+    ) {
         let current = self.lock_keys().keys.first().cloned();
         let key = position.get_signer();
-        if current.as_ref() != Some(&position) {
-            self.update_keys(move |KeyRecord { keys, is_successor }| {
+        if current.as_ref() != Some(&position) || self.get_last_file_name() != file_name {
+            self.update_keys(move |KeyRecord { keys, is_successor, last_file_name }| {
+                *last_file_name = file_name;
                 let is_known = keys.iter().any(|other| other.get_signer() == key);
                 *is_successor = is_new || (*is_successor && is_known);
                 keys.retain(|other| other.get_signer() != position.get_signer());
@@ -162,7 +180,7 @@ fn remove_key_from_other_histories(path: &Path, key: PublicKey) {
     for (other_path, KeyRecord { keys, .. }) in read_other_histories(path) {
         if let [current, former_keys @ ..] = &keys[..]
             && current.get_signer() == key
-            && let record = (KeyRecord { keys: former_keys.to_vec(), is_successor: false })
+            && let record = (KeyRecord { keys: former_keys.to_vec(), ..KeyRecord::default() })
             && let Err(error) = write_json(&other_path, &record)
         {
             tracing::info!(?other_path, %error, "a restart will not detect an erased store");
@@ -181,10 +199,10 @@ mod tests {
         let [erased, moved, current] =
             [1, 2, 3].map(|seed| SigningKey::from_seed(&[seed; 32]).sign(PolledPosition(None)));
         for (name, key) in [("first", &erased), ("first", &moved), ("second", &moved)] {
-            read_history(name).record_position(key.clone()).await;
+            read_history(name).record_position(key.clone(), None).await;
         }
         let history = read_history("first");
-        history.record_position(current).await;
+        history.record_position(current, None).await;
         assert_eq!(history.list_former_keys(), [erased]);
     }
 
@@ -230,10 +248,10 @@ mod tests {
         let path = directory.path().join("first");
         let [erased, current] =
             [1, 2].map(|seed| SigningKey::from_seed(&[seed; 32]).sign(PolledPosition(None)));
-        KeyHistory::read_file(path.clone()).record_position(erased.clone()).await;
+        KeyHistory::read_file(path.clone()).record_position(erased.clone(), None).await;
         fs::copy(&path, directory.path().join(".tmpABCDEF")).unwrap();
         let history = KeyHistory::read_file(path);
-        history.record_position(current).await;
+        history.record_position(current, None).await;
         assert_eq!(history.list_former_keys(), [erased]);
     }
 
@@ -245,10 +263,10 @@ mod tests {
             let [erased, current] =
                 [1, 2].map(|seed| SigningKey::from_seed(&[seed; 32]).sign(PolledPosition(None)));
             for name in names {
-                read_history(name).record_position(erased.clone()).await;
+                read_history(name).record_position(erased.clone(), None).await;
             }
             let history = read_history(names.last().unwrap());
-            history.record_position(current).await;
+            history.record_position(current, None).await;
             assert_eq!(history.list_former_keys(), [erased], "{names:?}");
         }
     }
