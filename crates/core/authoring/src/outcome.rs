@@ -46,6 +46,13 @@ pub fn explain_failure(
             format!("the repair is incomplete, and {}", describe_lost_tracks(owner, lost_tracks))
         }
         (Some(UploadError::OnlyRepaired { .. }), _) => "no revision was added".into(),
+        (Some(UploadError::TitleDeleted), CommitState::Committed) => {
+            "the upload was in effect, and `undelete` restores it with the title".into()
+        }
+        (Some(UploadError::TitleDeleted), CommitState::Unknown) => {
+            "the upload may have been in effect, and `undelete` then restores it with the title"
+                .into()
+        }
         (Some(UploadError::Stalled { .. }), CommitState::Uncommitted) => {
             format!("{NOT_SAVED}; run it again to resume")
         }

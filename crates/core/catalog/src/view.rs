@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use blindcast_format::{
-    MerkleRoot, PackSerial, PublicKey, RentalId, Revision, Stripe, Ticket, TicketError, TitleId,
-    VerifiedTicket,
+    MerkleRoot, PackSerial, PublicKey, RentalId, Revision, Stripe, Ticket, TicketError, TicketId,
+    TitleId, VerifiedTicket,
 };
 use blindcast_protocol::{
     WallTime,
@@ -25,7 +25,8 @@ use crate::{
         Archives, Bookings, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials,
         FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
         Reservations, RetainedPacks, RetentionHolds, RevisionNumber, RevisionNumbers, Revisions,
-        Revocations, RevokedTokens, Routers, Takedowns, Titles, Tombstones, UncomparedArchives,
+        Revocations, RevokedTokens, Routers, Takedowns, TicketNotes, Titles, Tombstones,
+        UncomparedArchives,
     },
     serials::find_removal,
     table::{ReadTables, StorageResult, TableKey},
@@ -88,6 +89,7 @@ pub trait CatalogView: Send + Sync {
     /// Returns `Refused` also after a storage failure.
     fn get_credential_status(&self, id: CredentialId) -> CredentialStatus;
     fn list_ticket_notes(&self, title: TitleId) -> Result<Vec<TicketNote>, AccessError>;
+    fn has_ticket_note(&self, title: TitleId, ticket: TicketId) -> bool;
     /// Returns true also after a storage failure.
     fn is_token_revoked(&self, digest: [u8; 32]) -> bool;
     fn list_revision_roots(&self) -> Vec<MerkleRoot>;
@@ -271,6 +273,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn list_ticket_notes(&self, title: TitleId) -> Result<Vec<TicketNote>, AccessError> {
         self.read(|tables| list_ticket_notes(tables, title)).ok_or(AccessError::Unavailable)
+    }
+
+    fn has_ticket_note(&self, title: TitleId, ticket: TicketId) -> bool {
+        self.read(|tables| tables.get::<TicketNotes>(&(title, ticket.0))).flatten().is_some()
     }
 
     fn is_token_revoked(&self, digest: [u8; 32]) -> bool {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 
 use crate::{
     PeerAddress, Priority, RequestId, RouterId, WallTime, health::TitleState,
-    invitation::Invitation, locate::Denial, storage::Receipt,
+    invitation::Invitation, locate::Denial, session::CredentialId, storage::Receipt,
 };
 
 /// Bytes per part, which bounds the time for which a long request delays other messages.
@@ -96,9 +96,10 @@ pub enum Request {
         source: Option<PeerAddress>,
         holders: Holders,
     },
-    /// Succeeds once `archive`, or else any enrolled one, has stored every earlier catalog command.
-    /// Succeeds at once if none is enrolled.
+    /// Succeeds once `archive`, or else any enrolled one, has stored a catalog that has `record`,
+    /// or without an archive if none is enrolled. Fails with [`RequestError::RecordMissing`].
     ConfirmCatalog {
+        record: CatalogRecord,
         archive: Option<PublicKey>,
     },
     /// Ends a lease, which removes the unsaved packs that no other lease holds.
@@ -208,6 +209,19 @@ pub fn are_headers_excessive(headers: &[SignedHeader]) -> bool {
 
 fn deserialize_headers<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<SignedHeader>, D::Error> {
     deserialize_until_invalid(input, are_headers_excessive)
+}
+
+/// The effect of an earlier request. A restore of the catalog may have undone it since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatalogRecord {
+    /// The caller's enrollment.
+    Membership,
+    Revision(MerkleRoot),
+    /// The registration of a link, and its ticket's note if it has one.
+    Link {
+        credential: CredentialId,
+        note: Option<(TitleId, TicketId)>,
+    },
 }
 
 /// Whose receipts confirm a pack.
@@ -390,6 +404,8 @@ pub enum RequestError {
     UrlMismatch { expected: String, actual: String },
     #[error(transparent)]
     Denied(Denial),
+    #[error("a restore of the catalog or a deletion has undone the change")]
+    RecordMissing,
 }
 
 impl RequestError {

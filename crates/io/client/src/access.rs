@@ -15,7 +15,7 @@ use blindcast_authoring::{
 };
 use blindcast_format::{PublicKey, TicketId, TitleId};
 use blindcast_keys::Link;
-use blindcast_protocol::owner::{Request, Response};
+use blindcast_protocol::owner::{CatalogRecord, Request, Response};
 use serde_json::json;
 
 use crate::{
@@ -90,6 +90,9 @@ pub(crate) fn grant_link(config: &ClientConfig, options: GrantOptions) -> anyhow
         text.len()
     );
     register_link(config, &link, REQUEST_TIMEOUT)?;
+    let ticket = link.ticket.verify(issuer.header.get_owner(), title_id, 0)?;
+    let note = label.is_some().then_some((title_id, claims.id));
+    let record = CatalogRecord::Link { credential: (&ticket).into(), note };
     if let Some(label) = label {
         let created_at = summary.router_time.to_unix_seconds();
         let chapter_link = encode_chapter_link(&link, &chapters);
@@ -102,7 +105,8 @@ pub(crate) fn grant_link(config: &ClientConfig, options: GrantOptions) -> anyhow
     }
     let ticket_id = claims.id.to_string();
     let json = json!({ "link": text, "ticket_id": ticket_id, "expires_at": claims.expiry_s });
-    let notice = confirm_catalog(config).extend_report(Report { json, text: String::new() });
+    let notice =
+        confirm_catalog(config, record)?.extend_report(Report { json, text: String::new() });
     // Standard output is the link alone.
     if !notice.text.is_empty() {
         tracing::warn!("{}", notice.text.trim_start());

@@ -5,7 +5,7 @@ use std::{
     io::{self, IsTerminal},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_authoring::{
     revision::Undeletion,
     summary::{create_mismatch_error, open_title, read_metadata, read_saved_metadata},
@@ -202,10 +202,18 @@ pub(crate) fn undelete_title(
         create_source(&read_saved_metadata(&owner, healed.get_header())?, None)
     };
     let upload = UploadConfig { restored_root: Some(restored.get_root()), ..upload };
-    let saved = save_revision(config, upload, 0, &ProgressDisplay::new(), inherit_tracks)
-        .with_context(|| {
-            format!("title {title} is in the catalog again, but not confirmed; see `status`")
-        })?;
+    let saved = save_revision(config, upload, 0, &ProgressDisplay::new(), inherit_tracks).map_err(
+        |error| match error.downcast_ref() {
+            Some(
+                UploadError::TitleDeleted | UploadError::Request(RequestError::TitleNotFound(_)),
+            ) => {
+                anyhow!("title {title} is deleted again, by a `delete` or a restore of the catalog")
+            }
+            _ => error.context(format!(
+                "title {title} is in the catalog again, but not confirmed; see `status`"
+            )),
+        },
+    )?;
     config.state.open_title(title)?.update_value(|state| state.pending_undeletion = None);
     let mut report = create_report(config, &saved)?;
     report.text.insert_str(

@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Context, ensure};
 use blindcast_keys::RootSecret;
 use blindcast_native::{parse_router_url, parse_storefront_url};
-use blindcast_protocol::{invitation::InvitationLink, owner::Request};
+use blindcast_protocol::{
+    invitation::InvitationLink,
+    owner::{CatalogRecord, Request},
+};
 use serde_json::json;
 
 use crate::{
@@ -91,7 +94,7 @@ pub(crate) fn join_cluster(link: &str, config_path: Option<&Path>) -> anyhow::Re
     config.state = ClientConfig::load(Some(&path))?.state;
     execute_request(&config, Request::Join { invitation: invitation.into() })?;
     let report = describe_key(&config, &path, "You are a member, with the public key")?;
-    Ok(confirm_catalog(&config).extend_report(report))
+    Ok(confirm_catalog(&config, CatalogRecord::Membership)?.extend_report(report))
 }
 
 pub(crate) fn change_passphrase(config_path: Option<&Path>) -> anyhow::Result<Report> {

@@ -10,7 +10,7 @@ use blindcast_format::TitleId;
 use blindcast_keys::{Link, LinkIssuer};
 use blindcast_protocol::{
     RouterId,
-    owner::{Request, RequestError, Response, TitleSummary},
+    owner::{CatalogRecord, Request, RequestError, Response, TitleSummary},
 };
 use serde_json::json;
 
@@ -123,11 +123,19 @@ pub(crate) fn execute_withdrawals(
     Ok(total)
 }
 
-/// Waits until an archive has stored every earlier command, if one is enrolled and answers.
-pub(crate) fn confirm_catalog(config: &ClientConfig) -> Receipt {
-    let request = Request::ConfirmCatalog { archive: None };
-    let is_archived = execute_request_with_timeout(config, request, ARCHIVE_TIMEOUT.into()).is_ok();
-    Receipt { is_archived, skipped_routers: Vec::new() }
+/// Waits until an archive has stored `record`, if one is enrolled and answers. Fails if the catalog
+/// no longer has it.
+pub(crate) fn confirm_catalog(
+    config: &ClientConfig,
+    record: CatalogRecord,
+) -> anyhow::Result<Receipt> {
+    let request = Request::ConfirmCatalog { record, archive: None };
+    match execute_request_with_timeout(config, request, ARCHIVE_TIMEOUT.into()) {
+        Err(error) if error.downcast_ref() == Some(&RequestError::RecordMissing) => {
+            Err(error.context("the command is not in effect; run it again"))
+        }
+        result => Ok(Receipt { is_archived: result.is_ok(), skipped_routers: Vec::new() }),
+    }
 }
 
 pub(crate) fn fetch_summary(config: &ClientConfig, title: TitleId) -> anyhow::Result<TitleSummary> {

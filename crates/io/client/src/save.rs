@@ -6,7 +6,9 @@ use blindcast_authoring::{
     outcome::{describe_lost_tracks, list_lost_names},
     summary::issue_link,
 };
-use blindcast_client_core::owner::{LostTracks, SavedUpload, Source, SourceRequest, UploadConfig};
+use blindcast_client_core::owner::{
+    LostTracks, SavedUpload, Source, SourceRequest, UploadConfig, UploadError,
+};
 use blindcast_format::{Fingerprint, TicketId, TitleId};
 use blindcast_keys::LinkIssuer;
 use blindcast_native::memory;
@@ -44,7 +46,7 @@ pub(crate) fn create_upload_config(
 /// Blocks until the upload ends. `input_length` is in bytes, and sets the number of threads.
 pub(crate) fn save_revision(
     config: &ClientConfig,
-    upload: UploadConfig,
+    mut upload: UploadConfig,
     input_length: u64,
     display: &ProgressDisplay,
     create_source: impl Fn(SourceRequest) -> anyhow::Result<Source> + Send + Sync + 'static,
@@ -60,10 +62,18 @@ pub(crate) fn save_revision(
         .build()?;
     runtime.spawn(memory::release_free_memory_periodically(MEMORY_RELEASE_INTERVAL));
     let mut state = config.state.open_title(upload.title_id)?;
+    let fingerprint = upload.source_fingerprint;
+    let has_repaired = state.value.repair_fingerprints.contains(&fingerprint);
+    upload.is_repeated_repair = has_repaired && !upload.is_rotating_keys;
     let result = runtime.block_on(run_upload(upload, runner, create_source, |progress, epochs| {
         display.show_upload(progress);
         state.update_value(|state| state.epochs = epochs);
     }));
+    let error = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
+    if !has_repaired && matches!(error, Some(UploadError::OnlyRepaired { is_superseded: true, .. }))
+    {
+        state.update_value(|state| state.repair_fingerprints.push(fingerprint));
+    }
     runtime.shutdown_background();
     display.clear();
     result

@@ -6,8 +6,11 @@ use blindcast_catalog::{CatalogView, Command};
 use blindcast_client_core::owner::{
     CommitState, SavedUpload, Source, SourceTrack, UploadConfig, UploadError, UploadEvent,
 };
-use blindcast_format::{PublicKey, Revision, TicketId, VerifiedHeader};
-use blindcast_protocol::owner::{Request, RequestError, Response};
+use blindcast_format::{MerkleRoot, PublicKey, Revision, SigningKey, TicketId, VerifiedHeader};
+use blindcast_protocol::{
+    owner::{CatalogRecord, Request, RequestError, Response},
+    session::CredentialId,
+};
 use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification, WorldConfig};
 use blindcast_testkit::{plan::Behavior, workload::derive_identity};
 
@@ -135,8 +138,42 @@ fn catalog_confirmation_of_a_retired_archive_makes_the_upload_plan_again() {
     enroll_archive(&mut cluster);
     let (key, owner) = (get_archive_key(), cluster.owner.derive_signing_key());
     cluster.world.commit(Command::RetireArchive { key }).unwrap();
-    let result = cluster.send_request(&owner, Request::ConfirmCatalog { archive: Some(key) });
+    let request = Request::ConfirmCatalog { record: CatalogRecord::Membership, archive: Some(key) };
+    let result = cluster.send_request(&owner, request);
     assert!(matches!(result, Err(RequestError::NoReplica)), "{result:?}");
+}
+
+#[test]
+fn archive_confirms_only_the_records_that_the_catalog_has() {
+    let mut cluster = Cluster::start(6);
+    let archive = enroll_archive_with(&mut cluster, ARCHIVE_SEED, 100.0);
+    cluster.world.control(archive, Control::Start);
+    let root = cluster.upload_film(&Film::default()).revision.get_root();
+    let (owner, stranger) = (cluster.owner.derive_signing_key(), SigningKey::from_seed(&[7; 32]));
+    let [credential, unregistered] =
+        [1, 2].map(|byte| CredentialId { owner: owner.get_public_key(), digest: [byte; 32] });
+    cluster.world.commit(Command::RegisterCredential(credential)).unwrap();
+    let ciphertext = Vec::new();
+    let request = Request::SaveTicketNote { title: TITLE, ticket: TicketId(1), ciphertext };
+    cluster.send_request(&owner, request).unwrap();
+    let create_link =
+        |credential, id| CatalogRecord::Link { credential, note: Some((TITLE, TicketId(id))) };
+    for (key, record, is_present) in [
+        (&owner, CatalogRecord::Revision(root), true),
+        (&owner, CatalogRecord::Revision(MerkleRoot([1; 32])), false),
+        (&owner, create_link(credential, 1), true),
+        (&owner, create_link(credential, 2), false),
+        (&owner, create_link(unregistered, 1), false),
+        (&owner, CatalogRecord::Membership, true),
+        (&stranger, CatalogRecord::Membership, false),
+    ] {
+        let result = cluster.send_request(key, Request::ConfirmCatalog { record, archive: None });
+        assert_eq!(
+            result.err(),
+            (!is_present).then_some(RequestError::RecordMissing),
+            "{record:?}"
+        );
+    }
 }
 
 #[test]

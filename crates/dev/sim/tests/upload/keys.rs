@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use blindcast_authoring::outcome::explain_failure;
 use blindcast_catalog::CatalogView;
 use blindcast_client_core::owner::{
     CommitState, KnownEpochs, SavedUpload, UploadConfig, UploadError,
@@ -155,6 +156,23 @@ fn upload_that_waits_for_the_archive_does_not_undo_a_deletion() {
     cluster.delete_title();
     cluster.world.control(archive, Control::Start);
     let outcome = cluster.finish_upload(uploader);
+    assert!(matches!(outcome.result, Err(UploadError::TitleDeleted)));
+    assert_eq!((outcome.commit_state, cluster.list_roots()), (CommitState::Committed, vec![]));
+    let error =
+        explain_failure(&cluster.owner, outcome.commit_state, UploadError::TitleDeleted.into());
+    assert!(error.to_string().contains("`undelete` restores it"), "{error}");
+}
+
+#[test]
+fn first_upload_does_not_undo_the_deletion_of_another_device_s_upload() {
+    let (mut cluster, film) = (Cluster::start(6), Film::default());
+    let suspended = cluster.start_upload(&film);
+    cluster.run_until_partly_stored();
+    cluster.world.control(suspended.host, Control::Pause);
+    cluster.upload_film(&film);
+    cluster.delete_title();
+    cluster.world.control(suspended.host, Control::Resume);
+    let outcome = cluster.finish_upload(suspended);
     assert!(matches!(outcome.result, Err(UploadError::TitleDeleted)));
     assert_eq!((outcome.commit_state, cluster.list_roots()), (CommitState::Uncommitted, vec![]));
 }

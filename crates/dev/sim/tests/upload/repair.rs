@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use blindcast_catalog::CatalogView;
-use blindcast_client_core::owner::{LostTracks, SavedUpload, UploadError, UploadStage};
+use blindcast_client_core::owner::{
+    LostTracks, SavedUpload, UploadConfig, UploadError, UploadStage,
+};
 use blindcast_format::{Revision, TrackIndex};
 use blindcast_protocol::{
     Message,
@@ -100,7 +102,7 @@ fn source_restores_its_revisions_in_every_epoch() {
 }
 
 #[test]
-fn repair_of_an_earlier_cut_keeps_the_latest_until_the_command_is_repeated() {
+fn repair_of_an_earlier_cut_and_its_repeat_keep_the_latest() {
     let mut cluster = Cluster::start(6);
     let cuts =
         [10, 12, 14].map(|first_chapter_length| Film { first_chapter_length, ..Film::default() });
@@ -110,6 +112,12 @@ fn repair_of_an_earlier_cut_keeps_the_latest_until_the_command_is_repeated() {
     assert!(matches!(result, Err(UploadError::OnlyRepaired { .. })), "{result:?}");
     assert_eq!(cluster.list_roots(), roots);
     cluster.assert_readable(&uploads[1].revision, &cuts[1]);
+    let repeat = |config: &mut UploadConfig| {
+        (config.is_revision, config.is_repeated_repair) = (true, true);
+    };
+    let result = cluster.upload_with(&cuts[1], repeat).result;
+    assert!(matches!(result, Err(UploadError::OnlyRepaired { .. })), "{result:?}");
+    assert_eq!(cluster.list_roots(), roots);
 
     let saved = cluster.upload_revision(&cuts[1]).result.unwrap();
     assert_eq!(cluster.list_roots().last(), Some(&saved.revision.get_root()));

@@ -46,6 +46,9 @@ pub struct UploadConfig {
     /// Takes the title's first revision for one of this source, whatever its fingerprint, and so
     /// adds no revision to an existing title.
     pub is_repair: bool,
+    /// An earlier run has repaired this source's superseded revision, which therefore does not
+    /// become the latest although it is intact.
+    pub is_repeated_repair: bool,
     /// An undeleted revision, which is the result. The source inherits all of its tracks.
     pub restored_root: Option<MerkleRoot>,
     /// Starts a new epoch, so that no existing grant opens the revision.
@@ -82,6 +85,7 @@ impl UploadConfig {
             known_epochs: KnownEpochs::default(),
             is_revision: false,
             is_repair: false,
+            is_repeated_repair: false,
             restored_root: None,
             is_rotating_keys: false,
             lease_duration: Duration::from_secs(3600),
@@ -207,9 +211,14 @@ pub enum UploadError {
     NotRefilled,
     #[error(
         "{healed_pack_count} lost packs were restored, and a repair never changes the latest \
-         revision: repeat the command only if its files are to replace that revision"
+         revision: {}",
+        if *is_superseded {
+            "to replace that with these files, add --rotate-keys to `upload`, or --name to `edit`"
+        } else {
+            "repeat the command only if its files are to replace that revision"
+        }
     )]
-    OnlyRepaired { healed_pack_count: usize },
+    OnlyRepaired { healed_pack_count: usize, is_superseded: bool },
     #[error("cannot read the source or use the spool")]
     Io(#[from] io::Error),
     #[error(transparent)]

@@ -12,7 +12,7 @@ use std::{
 use blindcast_format::{PackRef, PackSerial, Revision};
 use blindcast_protocol::{
     Timestamp,
-    owner::{Holders, NewPack, Request},
+    owner::{CatalogRecord, Holders, NewPack, Request},
 };
 
 use super::{
@@ -246,7 +246,7 @@ impl Uploader {
     fn commit_revision(&mut self, now: Timestamp, new: NewRevision) {
         let (lease, revision) = (self.lease, new.revision.clone());
         let is_parent_live = !new.history.0.revisions.is_empty();
-        self.origin = Some(new.history.get_origin());
+        self.commit_parent = new.history.get_parent();
         (self.result_root, self.commit_state) = (Some(revision.get_root()), CommitState::Unknown);
         let request = Request::CommitRevision { lease, revision, is_parent_live };
         self.send_request(now, Purpose::Commit, request);
@@ -275,10 +275,11 @@ impl Uploader {
         let list_requests =
             |key: &_| packs.iter().map(|(pack, _)| (*pack, Holders::Archive(*key))).collect();
         let lists = self.archives.iter().map(list_requests).collect();
+        let record = CatalogRecord::Revision(revision.get_root());
         let mut confirmation = Confirmation::new(ConfirmationKind::Archive(revision), lists);
         for (queue_index, key) in self.archives.clone().into_iter().enumerate() {
             confirmation.queues[queue_index].pending_count += 1;
-            let request = Request::ConfirmCatalog { archive: Some(key) };
+            let request = Request::ConfirmCatalog { record, archive: Some(key) };
             self.send_request(now, Purpose::CatalogConfirmation { queue_index }, request);
         }
         self.stage = Stage::Confirming(confirmation);

@@ -87,11 +87,13 @@ pub struct Uploader {
     is_space_scarce: bool,
     /// The lowest epoch that the result may have. `None` until the first lookup of the title.
     min_epoch: Option<Epoch>,
-    /// The title's origin, once a deletion ends the upload. See `History::get_origin`.
+    /// The title's origin at the latest lookup. See `History::get_origin`.
     origin: Option<Option<MerkleRoot>>,
     /// The result, once it is known or its commit has been sent.
     result_root: Option<MerkleRoot>,
     commit_state: CommitState,
+    /// The parent of the revision in the latest commit.
+    commit_parent: Option<MerkleRoot>,
     new_chunk_count: usize,
     repair: Repair,
     /// Whether packs were restored for a saved revision of the source.
@@ -141,6 +143,7 @@ impl Uploader {
             min_epoch: None,
             origin: None,
             commit_state: CommitState::Uncommitted,
+            commit_parent: None,
             new_chunk_count: 0,
             repair: Repair::default(),
             has_repaired: false,

@@ -217,9 +217,15 @@ impl Uploader {
                 self.has_superseded_packs = true;
                 self.restart_attempt(now, &error.to_string())?;
             }
-            (_, Err(error @ (RequestError::PackRemoved | RequestError::NoReplica)), _) => {
-                self.restart_attempt(now, &error.to_string())?
-            }
+            (
+                _,
+                Err(
+                    error @ (RequestError::PackRemoved
+                    | RequestError::NoReplica
+                    | RequestError::RecordMissing),
+                ),
+                _,
+            ) => self.restart_attempt(now, &error.to_string())?,
             (_, Err(error), _) => return Err(error.into()),
             (_, Ok(_), _) => return Err(UploadError::InvalidResponse),
         }

@@ -58,7 +58,7 @@ impl Uploader {
             }
         };
         if self.repair.result.is_some() {
-            (self.origin, self.commit_state) = (Some(history.get_origin()), CommitState::Committed);
+            self.commit_state = CommitState::Committed;
         } else {
             (self.result_root, self.commit_state) = (None, CommitState::Uncommitted);
         }
@@ -75,22 +75,31 @@ impl Uploader {
         Ok(())
     }
 
-    /// Fails if the title has been deleted since the upload found it or sent a commit. Otherwise
-    /// the upload would undo that deletion.
+    /// Fails if the title has been deleted since the previous lookup, even if only another device had
+    /// saved it. An upload that depends on no deleted revision may continue on a new live title.
     fn check_deletion(&mut self, history: &History) -> Result<(), UploadError> {
-        let is_live = !history.0.revisions.is_empty();
+        let (origin, is_live) = (history.get_origin(), !history.0.revisions.is_empty());
         let has_base = self.config.base.as_ref().is_some_and(|base| base.root.is_some());
-        if self.origin.is_some_and(|origin| origin != history.get_origin())
-            || (has_base && !is_live)
-        {
-            self.commit_state = CommitState::Uncommitted;
+        let is_dependent =
+            has_base || self.config.is_revision || self.commit_state != CommitState::Uncommitted;
+        let is_deleted = self.origin.replace(origin).is_some_and(|previous| previous != origin);
+        if is_deleted && (is_dependent || !is_live) {
+            // The origin is the latest root of the deleted title, which keeps all of its revisions.
+            if origin.is_some() && origin == self.result_root {
+                self.commit_state = CommitState::Committed;
+            } else if self.commit_state == CommitState::Unknown && origin == self.commit_parent {
+                self.commit_state = CommitState::Uncommitted;
+            }
             return Err(UploadError::TitleDeleted);
         }
-        if self.config.is_revision && !is_live {
-            return Err(RequestError::TitleNotFound(self.config.title_id).into());
-        }
-        if has_base || self.config.is_revision {
-            self.origin = Some(history.get_origin());
+        if !is_live {
+            self.commit_state = CommitState::Uncommitted;
+            if has_base {
+                return Err(UploadError::TitleDeleted);
+            }
+            if self.config.is_revision || self.config.restored_root.is_some() {
+                return Err(RequestError::TitleNotFound(self.config.title_id).into());
+            }
         }
         Ok(())
     }
@@ -129,8 +138,11 @@ impl Uploader {
         }
         if self.has_repaired && self.repair.latest_source_root.is_some() {
             self.result_root = self.repair.latest_source_root;
-        } else if !self.repair.has_latest_revision() {
-            self.refuse_revision_after_repair()?;
+        } else if !self.repair.has_latest_revision()
+            && (self.has_repaired || (self.config.is_repeated_repair && lost_tracks.is_empty()))
+        {
+            let healed_pack_count = self.healed_pack_count;
+            return Err(UploadError::OnlyRepaired { healed_pack_count, is_superseded: true });
         }
         self.lost_tracks = Some(lost_tracks);
         self.restart_attempt(now, "the saved revisions of the source are confirmed")
@@ -140,7 +152,8 @@ impl Uploader {
     /// packs cannot know whether the owner also wants that revision back as the latest.
     fn refuse_revision_after_repair(&self) -> Result<(), UploadError> {
         if self.has_repaired {
-            return Err(UploadError::OnlyRepaired { healed_pack_count: self.healed_pack_count });
+            let healed_pack_count = self.healed_pack_count;
+            return Err(UploadError::OnlyRepaired { healed_pack_count, is_superseded: false });
         }
         Ok(())
     }

@@ -10,7 +10,10 @@ use blindcast_format::{
 use blindcast_protocol::{
     PeerAddress, WallTime,
     invitation::Invitation,
-    owner::{Holders, NewPack, Request, RequestError, RequestResult, Response, get_spare_limit},
+    owner::{
+        CatalogRecord, Holders, NewPack, Request, RequestError, RequestResult, Response,
+        get_spare_limit,
+    },
     session::CredentialId,
     signal::Source,
     storage::REPLICA_COUNT,
@@ -48,13 +51,13 @@ pub(super) fn plan_action(
         Request::ListRevokedRentals { title } => return Ok(list_revoked_rentals(key, title)),
         // The archive was retired, so the upload plans again.
         Request::ConfirmPack { holders: Holders::Archive(archive), .. }
-        | Request::ConfirmCatalog { archive: Some(archive) }
+        | Request::ConfirmCatalog { archive: Some(archive), .. }
             if context.catalog.get_archive(archive).is_none_or(|archive| archive.is_retired) =>
         {
             return Err(RequestError::NoReplica);
         }
-        Request::ConfirmCatalog { archive } => {
-            authorize_member(context, key)?;
+        Request::ConfirmCatalog { record, archive } => {
+            check_record(context, key, record)?;
             return Ok(Action::WaitForArchive { skipped_routers: None, archive });
         }
         Request::ConfirmPack { pack, nonce, source, holders } => {
@@ -183,6 +186,26 @@ pub(super) fn plan_action(
         }
     };
     Ok(Action::Propose(command))
+}
+
+/// Call it after a read barrier. A client repeats its request at restored routers too, whose archive
+/// has their log but perhaps not the client's command.
+fn check_record(
+    context: &Context,
+    key: PublicKey,
+    record: CatalogRecord,
+) -> Result<(), RequestError> {
+    let catalog = context.catalog;
+    let is_present = match record {
+        CatalogRecord::Membership => catalog.get_member(key).is_some(),
+        CatalogRecord::Revision(root) => catalog.get_revision_number(root).is_some(),
+        CatalogRecord::Link { credential, note } => {
+            catalog.get_credential_status(credential) == CredentialStatus::Registered
+                && note.is_none_or(|(title, ticket)| catalog.has_ticket_note(title, ticket))
+        }
+    };
+    is_present.then_some(()).ok_or(RequestError::RecordMissing)?;
+    authorize_member(context, key).map(drop)
 }
 
 /// Returns the number of the saved revision if `revision` moves only chunks that have no holder.
