@@ -2,10 +2,13 @@
 
 use anyhow::anyhow;
 
-use crate::{RouterStatus, faults::FaultKind, server::Server, store::StoreFailure};
-
-/// A router whose wall clock is further off accepts expired links, or refuses valid ones.
-const MAX_CLOCK_OFFSET_S: u64 = 60;
+use crate::{
+    RouterStatus,
+    faults::FaultKind,
+    raft::clocks::{MAX_CLOCK_OFFSET_S, is_clock_confirmed},
+    server::Server,
+    store::StoreFailure,
+};
 
 #[derive(Debug, PartialEq)]
 enum CatalogComparison {
@@ -28,12 +31,6 @@ fn compare_digests(own: &str, digests: &[(&str, bool)], voter_count: usize) -> C
     } else {
         CatalogComparison::Undecided
     }
-}
-
-/// Returns whether more than half of `times_s`, which include `own_s`, are near `own_s`.
-fn is_clock_confirmed(own_s: u64, times_s: &[u64]) -> bool {
-    let is_near = |time_s: &&u64| time_s.abs_diff(own_s) <= MAX_CLOCK_OFFSET_S;
-    2 * times_s.iter().filter(is_near).count() > times_s.len()
 }
 
 impl Server {
@@ -104,12 +101,5 @@ mod tests {
         assert_eq!(compare_digests("b", &digests, 3), Equal);
         assert_eq!(compare_digests("a", &digests, 5), Undecided);
         assert_eq!(compare_digests("a", &digests[..1], 5), Equal);
-    }
-
-    #[test]
-    fn only_the_router_with_the_wrong_clock_reports_it() {
-        let times_s = [1000, 1002, 260_000];
-        assert_eq!(times_s.map(|own_s| is_clock_confirmed(own_s, &times_s)), [true, true, false]);
-        assert!(is_clock_confirmed(5, &[5]));
     }
 }

@@ -87,7 +87,7 @@ pub(crate) async fn start_router_in_mode(
             RangeListener::bind(endpoint.listen_address, config.tls.clone(), connections.clone())
         })
         .transpose()?;
-    let store = prepare_store(&config, mode, &mut listener, &faults).await?;
+    let (store, is_restored) = prepare_store(&config, mode, &mut listener, &faults).await?;
     let address = config.listen_address;
     let stun_socket =
         bind_udp_socket(address).with_context(|| format!("cannot bind UDP {address}"))?;
@@ -107,6 +107,7 @@ pub(crate) async fn start_router_in_mode(
         last_title_scan: Arc::default(),
         started,
         certificate_expiry_s,
+        is_restore_unarchived: is_restored.into(),
     });
     let mut tasks = JoinSet::new();
     let routes = create_routes(server.clone());
@@ -197,9 +198,12 @@ impl Server {
                 if let Err(rejection @ Rejection::RouterRemoved { id }) = result
                     && !replica.is_needed_voter()
                 {
-                    if self.core.get().is_none() {
+                    let Some(core) = self.core.get().cloned() else {
                         bail!("{rejection}; to readmit it, run `blindcast routers add {}`", id.0);
-                    }
+                    };
+                    // A router that was suspended has not applied its removal.
+                    spawn_blocking(move || core.call(|router, now| router.handle_removal(now)))
+                        .await?;
                     tracing::info!("the operator has removed this router");
                     sleep(REMOVAL_DELAY).await;
                     return Ok(());

@@ -38,7 +38,7 @@ pub(crate) struct ProposalId {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Proposal {
     pub(crate) id: ProposalId,
-    /// The leader's clock.
+    /// The leader's clock, unless most routers agree on another time.
     pub(crate) time: WallTime,
     pub(crate) command: Command,
 }

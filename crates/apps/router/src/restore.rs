@@ -10,9 +10,9 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use blindcast_catalog::{
     Cluster, Command, Head, RestorePlan, RetentionHold, SavedSummary, apply_entry,
-    hold_deleted_titles, prepare_restored_catalog,
-    schema::{Archives, Clusters},
-    table::ReadTables,
+    hold_deleted_titles, order_after_summary, prepare_restored_catalog,
+    schema::{Archives, Clusters, ExcludedHistories},
+    table::{ReadTables, WriteTables},
 };
 use blindcast_format::{ClusterId, PublicKey};
 use blindcast_native::get_wall_time;
@@ -200,18 +200,25 @@ fn apply_choices(
     restore: &PendingRestore,
 ) -> anyhow::Result<()> {
     let key = config.cluster_secret.to_position_key().get_public_key();
-    let mut commands = vec![create_term_command(false), Command::RecordSigningKey { key }];
+    let apply_command = |tables: &mut WritableTables<'_>, command| {
+        anyhow::Ok(apply_entry(tables, 0, 0, get_wall_time(), &command)?.result?)
+    };
+    apply_command(tables, create_term_command(false))?;
+    apply_command(tables, Command::RecordSigningKey { key })?;
+    if let Some(saved) = &restore.saved_summary {
+        order_after_summary(tables, saved)?;
+    }
     if let Some((cluster, operator)) = tables.get::<Clusters>(&())?.zip(restore.new_operator) {
-        commands.push(Command::SetCluster(Cluster { operator, ..cluster }));
+        apply_command(tables, Command::SetCluster(Cluster { operator, ..cluster }))?;
     }
     for &key in &restore.skipped_archives {
         if tables.get::<Archives>(&key)?.is_none() {
-            commands.push(Command::EnrollArchive { key, name: String::new() });
+            apply_command(tables, Command::EnrollArchive { key, name: String::new() })?;
         }
-        commands.push(Command::ExcludeArchive { key });
-    }
-    for command in commands {
-        apply_entry(tables, 0, 0, get_wall_time(), &command)?.result?;
+        apply_command(tables, Command::ExcludeArchive { key })?;
+        for ancestor in tables.read_ancestors()? {
+            tables.insert::<ExcludedHistories>((key, ancestor.history), ())?;
+        }
     }
     Ok(())
 }

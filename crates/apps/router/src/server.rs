@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -17,7 +17,8 @@ use blindcast_router_core::{CatalogFreshness, Router};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
-    CatalogStatistics, RouterStatus, monitor::Monitor, raft::Replica, title_scan::count_titles,
+    ArchiveStatus, CatalogStatistics, RouterStatus, monitor::Monitor, raft::Replica,
+    title_scan::count_titles,
 };
 
 /// The state that a router's tasks and HTTP handlers share.
@@ -32,6 +33,8 @@ pub(crate) struct Server {
     pub(crate) started: Instant,
     /// `None` without TLS.
     pub(crate) certificate_expiry_s: Option<Arc<AtomicU64>>,
+    /// This process has ended a restore, whose options no archive is known to have stored.
+    pub(crate) is_restore_unarchived: AtomicBool,
 }
 
 impl Server {
@@ -61,10 +64,30 @@ impl Server {
             let reason = self.replica.describe_conflict().or(self.replica.describe_recovery());
             return reason.or(Some("joining the cluster".to_owned()));
         };
-        let reason = core.call(|router, _| router.describe_unreadiness())?;
+        let Some(reason) = core.call(|router, _| router.describe_unreadiness()) else {
+            return self.describe_unarchived_restore();
+        };
         // The core does not know which node conflicts.
         let is_conflict = Some(reason) == CatalogFreshness::RolledBack.describe_refusal();
         is_conflict.then(|| self.replica.describe_conflict()).flatten().or(Some(reason.to_owned()))
+    }
+
+    /// Until an archive has the restored catalog, another restore would undo this one's options.
+    fn describe_unarchived_restore(&self) -> Option<String> {
+        if !self.is_restore_unarchived.load(Ordering::Relaxed) {
+            return None;
+        }
+        let mut archives = self.replica.archives.list_statuses(&self.replica.store.catalog);
+        archives.retain(|archive| !archive.is_retired);
+        if archives.is_empty() || archives.iter().any(|archive| archive.stored_index.is_some()) {
+            self.is_restore_unarchived.store(false, Ordering::Relaxed);
+            return None;
+        }
+        let ArchiveStatus { key, .. } = &archives[0];
+        Some(format!(
+            "no archive node has stored the restored catalog yet; start archive node {key}, or run \
+             `blindcast archives retire {key}` if it is lost"
+        ))
     }
 
     pub(crate) fn get_status(&self) -> RouterStatus {

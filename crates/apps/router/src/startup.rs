@@ -26,12 +26,13 @@ pub(crate) enum StartMode {
     Reopening,
 }
 
+/// Also returns whether it has completed a restore.
 pub(crate) async fn prepare_store(
     config: &RouterConfig,
     mode: StartMode,
     listener: &mut Listener,
     faults: &Faults,
-) -> anyhow::Result<Store> {
+) -> anyhow::Result<(Store, bool)> {
     let open = async {
         match mode {
             StartMode::Initial => {
@@ -47,7 +48,9 @@ pub(crate) async fn prepare_store(
         }
     };
     let store = listener.serve_until(create_fault_routes(faults), open).await?;
-    let Some(restore) = PendingRestore::read(&config.data_directory)? else { return Ok(store) };
+    let Some(restore) = PendingRestore::read(&config.data_directory)? else {
+        return Ok((store, false));
+    };
     let rpc = Rpc::new(config, store.catalog.clone())?;
     let replay = Arc::new(Replay::new(config.clone(), restore, store));
     let routes = create_replay_routes(replay.clone(), &config.cluster_secret);
@@ -66,7 +69,8 @@ pub(crate) async fn prepare_store(
     };
     listener.serve_until(routes.merge(create_fault_routes(faults)), finish).await;
     // Opened anew, because an adopted catalog changes the state of the disk.
-    listener.serve_until(create_fault_routes(faults), open_store(config.clone(), mode)).await
+    let open = open_store(config.clone(), mode);
+    Ok((listener.serve_until(create_fault_routes(faults), open).await?, true))
 }
 
 async fn open_store(config: RouterConfig, mode: StartMode) -> anyhow::Result<Store> {

@@ -7,12 +7,12 @@ use crate::{
     Archive, CatalogNode, CatalogTime, Change, Cluster, Command, Member, Outcome, Rejection,
     RetentionHold, RouterRecord,
     conflicts::is_deletion_suspended,
-    history::COLLECTED_SERIAL_COUNT,
+    history::{COLLECTED_SERIAL_COUNT, has_version},
     hold_deleted_titles,
     schema::{
-        Archives, Clusters, FormerOwners, Members, OperatorDeletions, RemovedRouters,
-        RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns, Titles,
-        UncomparedArchives, UnknownSerials, UsedInvitations,
+        Archives, Clusters, FormerOwners, LoggedVersion, Members, OperatorDeletions,
+        RemovedRouters, RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns,
+        Titles, UncomparedArchives, UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
     table::{StorageResult, WriteTables},
@@ -54,7 +54,16 @@ impl<T: WriteTables> Transaction<'_, T> {
             }
             Command::RemoveAndRestrictMember { key, revoked_period } => {
                 self.update_member(key, |member| member.is_enrolled = false)?;
-                self.restrict_owner(key, revoked_period)?;
+                self.restrict_owner(key, revoked_period, self.wall_time)?;
+            }
+            Command::RemoveMemberAndRevoke { key, issued, period } => {
+                self.update_member(key, |member| member.is_enrolled = false)?;
+                self.restrict_owner(key, Some(period), self.wall_time.min(issued))?;
+            }
+            Command::RaiseSchemaVersion { version } => {
+                if !has_version(self.tables, version)? {
+                    self.tables.insert::<LoggedVersion>((), version)?;
+                }
             }
             Command::RegisterCredential(id) => self.register_credential(id)?,
             Command::RevokeToken { digest } => {

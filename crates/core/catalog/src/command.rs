@@ -280,6 +280,17 @@ pub enum Command {
     ExcludeArchive {
         key: PublicKey,
     },
+    /// Follows `BeginTerm` after an upgrade. Earlier entries replay by their own version's rules.
+    RaiseSchemaVersion {
+        version: u32,
+    },
+    /// Like `RemoveAndRestrictMember`. `period` ends at the earlier of this entry's time and
+    /// `issued`, the operator's, so that neither clock shortens it by being ahead.
+    RemoveMemberAndRevoke {
+        key: PublicKey,
+        issued: WallTime,
+        period: Duration,
+    },
 }
 
 impl Command {
@@ -293,6 +304,7 @@ impl Command {
                 | Self::RevokeToken { .. }
                 | Self::RemoveMember { .. }
                 | Self::RemoveAndRestrictMember { .. }
+                | Self::RemoveMemberAndRevoke { .. }
         )
     }
 
@@ -309,7 +321,43 @@ impl Command {
                 | Self::RecordComparison { .. }
                 | Self::SetAwaitedRouters { .. }
                 | Self::ConfirmHistory
+                | Self::RaiseSchemaVersion { .. }
         )
+    }
+
+    /// Returns whether a copy's [`crate::Head`] can be at an entry with this command.
+    pub fn can_be_head(&self) -> bool {
+        // The first signing key gives a migrated catalog an exact head.
+        !self.is_bookkeeping() || matches!(self, Self::RecordSigningKey { .. })
+    }
+
+    /// Returns the node whose copy the command gives up, unless it is meant to end a conflict.
+    pub fn get_abandoned_node(&self) -> Option<CatalogNode> {
+        match *self {
+            Self::RemoveRouter { id } => Some(CatalogNode::Router(id)),
+            Self::RetireArchive { key } => Some(CatalogNode::Archive(key)),
+            _ => None,
+        }
+    }
+
+    /// Identifies the state that the command sets, if another of the operator's can set it back.
+    pub(crate) fn get_setting_key(&self) -> Option<[u8; 33]> {
+        let (tag, id): (u8, &[u8]) = match self {
+            Self::SetTakedown { title, .. } => (0, &title.0),
+            Self::SetMember { key, .. }
+            | Self::RemoveMember { key }
+            | Self::RemoveAndRestrictMember { key, .. }
+            | Self::RemoveMemberAndRevoke { key, .. } => (1, &key.0),
+            Self::RemoveRouter { id } | Self::AllowRouter { id } => (2, &id.0.to_be_bytes()),
+            Self::RetireArchive { key }
+            | Self::ExcludeArchive { key }
+            | Self::AllowArchive { key } => (3, &key.0),
+            _ => return None,
+        };
+        let mut key = [0; 33];
+        key[0] = tag;
+        key[1..=id.len()].copy_from_slice(id);
+        Some(key)
     }
 
     /// Returns whether no command that was issued before this one may undo it.
@@ -337,8 +385,13 @@ impl Command {
         )
     }
 
-    /// Returns whether the catalog rejects the command after a withdrawal that its sender had not seen.
+    /// Returns whether the catalog can reject the command for a change that its sender had not seen.
     pub fn can_be_superseded(&self) -> bool {
+        self.get_setting_key().is_some()
+    }
+
+    /// Returns whether any withdrawal supersedes the command, and not only a change of its setting.
+    pub(crate) fn yields_to_withdrawals(&self) -> bool {
         // A retirement relies on the copies of the other archives.
         self.is_restoration()
             || matches!(self, Self::RetireArchive { .. } | Self::ExcludeArchive { .. })
@@ -429,7 +482,9 @@ pub enum Rejection {
     RetentionExceeded { retained_bytes: u64, limit_bytes: u64 },
     #[error("the invitation has already been used: ask the operator for another")]
     InvitationUsed,
-    #[error("a withdrawal was committed after this command was issued")]
+    #[error(
+        "a withdrawal or a change of the same setting was committed after this command was issued"
+    )]
     Superseded,
     #[error("no space: the upload needs {required_bytes} bytes, and {free_bytes} are free")]
     NoSpace { required_bytes: u64, free_bytes: u64 },

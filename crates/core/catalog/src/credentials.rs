@@ -6,10 +6,15 @@
 use std::time::Duration;
 
 use blindcast_format::PublicKey;
-use blindcast_protocol::session::{AccessDenial, CredentialId};
+use blindcast_protocol::{
+    WallTime,
+    session::{AccessDenial, CredentialId},
+};
 
 use crate::{
     Rejection,
+    conflicts::compute_head_time,
+    history::has_version,
     schema::{Credentials, RestrictedOwners, RevokedCredentials},
     table::{ReadTables, StorageResult, WriteTables},
     transaction::{ApplyResult, Transaction},
@@ -42,7 +47,12 @@ impl<T: WriteTables> Transaction<'_, T> {
         match read_credential_status(self.tables, id)? {
             CredentialStatus::Registered => Ok(()),
             CredentialStatus::Unregistered => {
-                Ok(self.tables.insert::<Credentials>((id.owner, id.digest), self.wall_time)?)
+                // A clock that is behind must not date it before an earlier command.
+                let mut time = self.wall_time;
+                if has_version(self.tables, 6)? {
+                    time = compute_head_time(self.tables, time)?.unwrap_or(time);
+                }
+                Ok(self.tables.insert::<Credentials>((id.owner, id.digest), time)?)
             }
             CredentialStatus::Refused => Err(Rejection::NotEnrolled { owner: id.owner }.into()),
         }
@@ -52,6 +62,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         &mut self,
         owner: PublicKey,
         revoked_period: Option<Duration>,
+        period_end: WallTime,
     ) -> StorageResult<()> {
         if self.tables.get::<RestrictedOwners>(&owner)?.is_none() {
             self.tables.insert::<RestrictedOwners>(owner, ())?;
@@ -59,7 +70,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         }
         let Some(revoked_period) = revoked_period else { return Ok(()) };
         for (digest, registration_time) in self.tables.list_prefix::<Credentials, _, _>(owner)? {
-            if registration_time + revoked_period >= self.wall_time {
+            if registration_time + revoked_period >= period_end {
                 self.tables.remove::<Credentials>(&(owner, digest))?;
                 if self.has_term()? {
                     self.tables.insert::<RevokedCredentials>((owner, digest), registration_time)?;

@@ -1,4 +1,4 @@
-//! What identifies the content of a log, and the order of commands that restore access.
+//! What identifies the content of a log, and the order of the operator's commands.
 //!
 //! Raft's term and index repeat after a rollback of most voters. A leader therefore starts with
 //! [`Command::BeginTerm`], whose ID is random. Nothing here applies before the first such command,
@@ -12,10 +12,10 @@ use crate::{
     Applied, Command, Rejection, apply,
     conflicts::compute_head_time,
     schema::{
-        Archives, CurrentTerm, FormerOwners, HeadTime, LastCommand, LastWithdrawal, Terms,
-        Tombstones, UncomparedArchives, UnknownSerials,
+        Archives, CurrentTerm, FormerOwners, HeadTime, LastCommand, LastWithdrawal, LoggedVersion,
+        SettingChanges, Terms, Tombstones, UncomparedArchives, UnknownSerials,
     },
-    table::{StorageResult, WriteTables},
+    table::{ReadTables, StorageResult, WriteTables},
     transaction::{ApplyResult, Transaction},
 };
 
@@ -38,14 +38,21 @@ pub fn apply_entry(
     let Some(term_id) = tables.get::<CurrentTerm>(&())? else {
         return apply(tables, wall_time, command);
     };
-    if command.can_be_superseded() && Some(base_index) < tables.get::<LastWithdrawal>(&())? {
+    let mut setting_key = command.get_setting_key();
+    if setting_key.is_some() && !has_version(tables, 6)? {
+        setting_key = None;
+    }
+    let last_change = setting_key.map_or(Ok(None), |key| tables.get::<SettingChanges>(&key))?;
+    if Some(base_index) < last_change
+        || (command.yields_to_withdrawals()
+            && Some(base_index) < tables.get::<LastWithdrawal>(&())?)
+    {
         return Ok(Applied { result: Err(Rejection::Superseded), changes: Vec::new() });
     }
     let applied = apply(tables, wall_time, command)?;
-    // This gives a migrated catalog an exact head.
-    let is_first_command = matches!(command, Command::RecordSigningKey { .. })
-        && tables.get::<LastCommand>(&())?.is_none();
-    if applied.result.is_ok() && (is_first_command || !command.is_bookkeeping()) {
+    let is_head = command.can_be_head()
+        && (!command.is_bookkeeping() || tables.get::<LastCommand>(&())?.is_none());
+    if applied.result.is_ok() && is_head {
         if let Some(time) = compute_head_time(tables, wall_time)? {
             tables.insert::<HeadTime>((), time)?;
         }
@@ -54,8 +61,16 @@ pub fn apply_entry(
         if command.is_withdrawal() {
             tables.insert::<LastWithdrawal>((), index)?;
         }
+        if let Some(key) = setting_key {
+            tables.insert::<SettingChanges>(key, index)?;
+        }
     }
     Ok(applied)
+}
+
+/// Returns whether the rules of schema `version`, which is at least 6, apply to the next entry.
+pub fn has_version(tables: &impl ReadTables, version: u32) -> StorageResult<bool> {
+    Ok(tables.get::<LoggedVersion>(&())? >= Some(version))
 }
 
 impl<T: WriteTables> Transaction<'_, T> {

@@ -47,14 +47,14 @@ pub use command::{
 pub use conflicts::Conflict;
 pub use credentials::CredentialStatus;
 pub use deletion::{RETENTION_PERIOD, hold_deleted_titles};
-pub use history::{CommandPosition, MAX_SERIAL_GAP, apply_entry};
+pub use history::{CommandPosition, MAX_SERIAL_GAP, apply_entry, has_version};
 pub use memory::MemoryCatalog;
 pub use notes::check_note_length;
 pub use records::{
     Archive, CatalogTime, Cluster, DeletedTitle, LeaseId, LivePack, Member, PackStatus,
     RetentionHold, RouterRecord, Title, TitleHead, Totals,
 };
-pub use restore::prepare_restored_catalog;
+pub use restore::{order_after_summary, prepare_restored_catalog};
 pub use restore_plan::{
     ArchiveAnswer, Refusal, RestorePlan, RestoreSource, RestoreWait, SavedSummary,
 };

@@ -4,10 +4,10 @@ use blindcast_format::PackSerial;
 use blindcast_protocol::WallTime;
 
 use crate::{
-    Archive, CatalogNode, Change, Outcome,
+    Archive, CatalogNode, Change, Outcome, SavedSummary,
     schema::{
-        Archives, Conflicts, Exclusions, LastWithdrawal, Leases, RemovedRouters, Routers,
-        UnknownSerials,
+        Archives, Conflicts, Exclusions, HeadTime, LastWithdrawal, Leases, RemovedRouters, Routers,
+        SettingChanges, UnknownSerials,
     },
     table::{StorageResult, WriteTables},
     transaction::Transaction,
@@ -56,7 +56,20 @@ pub fn prepare_restored_catalog(tables: &mut impl WriteTables, now: WallTime) ->
         }
         // The indexes of the new history start at 0.
         tables.remove::<LastWithdrawal>(&())?;
+        for (key, _) in tables.list_all::<SettingChanges>()? {
+            tables.remove::<SettingChanges>(&key)?;
+        }
         Ok(Outcome::Done)
     })
     .map(drop)
+}
+
+/// Orders a restored catalog's next commands after the head that the operator has seen, whatever
+/// the clocks of the two logs read. Call it after `Command::RecordSigningKey`.
+pub fn order_after_summary(
+    tables: &mut impl WriteTables,
+    saved: &SavedSummary,
+) -> StorageResult<()> {
+    let time = tables.get::<HeadTime>(&())?.unwrap_or_default();
+    tables.insert::<HeadTime>((), time.max(saved.head.time))
 }

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Version of the table set and of the encoding of its rows and of `Command`.
-pub const SCHEMA_VERSION: u32 = 5;
+pub const SCHEMA_VERSION: u32 = 6;
 
 /// Versions that are read. Each has only added tables and commands to the one before it.
 pub const READABLE_SCHEMA_VERSIONS: RangeInclusive<u32> = 1..=SCHEMA_VERSION;
@@ -186,4 +186,10 @@ define_tables! {
     AwaitedRouters, awaited_routers: () => Vec<String>;
     /// The last URLs of the removed routers, from schema version 5 on. A restore keeps them.
     RemovedRouterUrls, removed_router_urls: RouterId => String;
+    /// The latest `Command::RaiseSchemaVersion`. Empty before schema version 6.
+    LoggedVersion, logged_version: () => u32;
+    /// The index of the last change of each `Command::get_setting_key`, from schema version 6 on.
+    SettingChanges, setting_changes: [u8; 33] => u64;
+    /// The archives that a restore has excluded, each with the histories that this restore ended.
+    ExcludedHistories, excluded_histories: (PublicKey, u64) => ();
 }

@@ -3,7 +3,10 @@
 //! A copy is replaced only by one that has, or explicitly discards, each of its commands. Routers,
 //! archive nodes and restores all ask [`Summary::compare`]. See `journal/catalog-recovery.md`.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use blindcast_format::PublicKey;
 use blindcast_protocol::{RouterId, WallTime, archive::LogPosition};
@@ -12,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CommandPosition,
     former_retirements::list_former_exclusions,
-    schema::{Archives, DiscardedTerms, Exclusions, HeadTime, LastCommand, Terms},
+    schema::{
+        Archives, DiscardedTerms, ExcludedHistories, Exclusions, HeadTime, LastCommand, Terms,
+    },
     table::{ReadTables, StorageResult},
 };
 
@@ -86,6 +91,9 @@ pub struct Summary {
     terms: BTreeMap<u64, u64>,
     discarded_terms: BTreeMap<u64, u64>,
     exclusions: BTreeMap<CatalogNode, WallTime>,
+    excluded_histories: BTreeSet<(PublicKey, u64)>,
+    /// Of the copy's own log.
+    history: Option<u64>,
 }
 
 impl Summary {
@@ -103,6 +111,10 @@ impl Summary {
             terms: tables.list_all::<Terms>()?.into_iter().collect(),
             discarded_terms: tables.list_all::<DiscardedTerms>()?.into_iter().collect(),
             exclusions: exclusions.chain(tables.list_all::<Exclusions>()?).collect(),
+            excluded_histories: (tables.list_all::<ExcludedHistories>()?.into_iter())
+                .map(|(key, ())| key)
+                .collect(),
+            history: log_ends.last().map(|end| end.term_id),
         };
         log_ends.iter().for_each(|end| summary.add_position(*end));
         Ok(summary)
@@ -125,6 +137,22 @@ impl Summary {
             Comparison::Excluded
         } else {
             Comparison::Conflicting
+        }
+    }
+
+    /// Like [`Self::compare`], for an archive whose log is known to be of `history`. What a restore
+    /// has given up is then found without a clock.
+    pub fn compare_archive(&self, key: PublicKey, head: Head, history: u64) -> Comparison {
+        let node = CatalogNode::Archive(key);
+        let was_skipped = self.exclusions.contains_key(&node)
+            && self.excluded_histories.contains(&(key, history));
+        // Before schema version 5, a restore gave up the logs of all retired archives.
+        let was_skipped_v4 = head.time == WallTime::default()
+            && self.retirements.get(&key) == Some(&true)
+            && self.history != Some(history);
+        match self.compare(node, head) {
+            Comparison::Conflicting if was_skipped || was_skipped_v4 => Comparison::Excluded,
+            comparison => comparison,
         }
     }
 

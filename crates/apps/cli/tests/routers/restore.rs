@@ -1,15 +1,17 @@
 //! Backups of the catalog, and clusters that are restored from them.
 
-use std::{fs, thread::sleep};
+use std::{fs, process::Stdio, thread::sleep};
 
 use blindcast_format::PublicKey;
+use blindcast_router::Secret;
 use rustix::process::Signal;
 
 use crate::{
     archived_catalog::lose_routers,
     fixture::{Fixture, OBSERVATION_TIME},
+    rollbacks::Archive,
     router::Router,
-    support::wait_until,
+    support::{ChildGuard, wait_until},
 };
 
 #[test]
@@ -132,6 +134,71 @@ fn routers_that_keep_their_directories_and_quorum_exit_beside_a_restored_one() {
         router.wait_for_exit();
         assert!(fs::read_to_string(&router.log).unwrap().contains("was restored"));
     }
+    // A supervisor restarts them, also while the restored router is down.
+    fixture.routers[0].stop(Signal::KILL);
+    fixture.routers[1..].iter_mut().for_each(Router::start);
+    for router in &mut fixture.routers[1..] {
+        router.wait_for_exit();
+        assert!(fs::read_to_string(&router.log).unwrap().contains("successor-v1.json"));
+    }
+}
+
+#[test]
+fn edit_that_a_restore_drops_while_it_waits_for_the_archive_is_saved_again() {
+    let mut fixture = Fixture::start(1);
+    let mut archive = Archive::enroll(&fixture, "archive");
+    fixture.wait_for_complete_archives(1);
+    archive.process = None;
+    let get_title = |fixture: &Fixture| fixture.cluster.run_command(&["list"])["titles"][0].clone();
+    let mut command =
+        fixture.cluster.create_command(&["edit", &fixture.files[0].0.title_id, "--name=New"]);
+    let mut edit = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
+    wait_until("the edit is committed", || get_title(&fixture)["revision_count"] == 2);
+    lose_routers(&mut fixture);
+    fixture.restore_catalog(&[]);
+    archive.start(&fixture);
+    assert!(edit.0.wait().unwrap().success());
+    assert_eq!(get_title(&fixture)["name"], "New");
+}
+
+#[test]
+fn restored_router_is_ready_only_once_an_archive_has_its_new_operator() {
+    let mut fixture = Fixture::start(1);
+    let mut archive = Archive::enroll(&fixture, "archive");
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    lose_routers(&mut fixture);
+    fs::remove_file(fixture.cluster.get_path("cluster/operator.toml")).unwrap();
+    fixture.restore_catalog(&["catalog.backup", "--replace-operator"]);
+    fixture.routers[0].wait_for_response("/ready", "the restore waits for archive nodes");
+    archive.process = None;
+    let mut response = String::new();
+    wait_until("the restore ends", || {
+        response = fixture.routers[0].fetch_response("/ready").unwrap_or_default();
+        response.contains("200 OK") || response.contains("has stored the restored catalog")
+    });
+    assert!(!response.contains("200 OK"));
+    archive.start(&fixture);
+    fixture.routers[0].wait_for_response("/ready", "200 OK");
+}
+
+#[test]
+fn copy_of_the_operator_file_reaches_only_the_rehearsal() {
+    let fixture = Fixture::start(1);
+    let (cluster, url) = (&fixture.cluster, fixture.routers[0].config.to_record().unwrap().url);
+    cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    let config = format!(
+        "id = 0\ndata_directory = \"rehearsal\"\nlisten_address = \"127.0.0.1:1\"\n\
+         cluster_secret = \"{}\"\nrouter_urls = [\"{url}\"]\n",
+        Secret::generate().to_hex()
+    );
+    fs::write(cluster.get_path("rehearsal.toml"), config).unwrap();
+    fs::copy(cluster.get_path("cluster/operator.toml"), cluster.get_path("copy.toml")).unwrap();
+    for option in ["--operator-file=copy.toml", "--operator-file=cluster/operator.toml"] {
+        let restore = ["catalog", "restore", "catalog.backup", "--config-file=rehearsal.toml"];
+        cluster.run_command(&[&restore[..], &[option]].concat());
+    }
+    cluster.assert_failure(&["member", "list", "--operator-file=copy.toml"], "127.0.0.1:1");
+    cluster.run_command(&["member", "list"]);
 }
 
 #[test]

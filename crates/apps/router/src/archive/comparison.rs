@@ -29,7 +29,7 @@ pub(super) async fn find_conflict(
             head = head.to_diverged();
         }
     }
-    let comparison = version.tables.read_summary()?.compare(CatalogNode::Archive(key), head);
+    let comparison = version.tables.read_summary()?.compare_archive(key, head, position.history);
     if comparison != Comparison::Conflicting {
         return Ok(None);
     }

@@ -45,7 +45,7 @@ fn format_archive(archive: &ArchiveStatus, packs: &[ArchivePacks]) -> String {
     format!("{}  {:?}  {state}{}", archive.key, archive.name, counts.unwrap_or_default())
 }
 
-/// Returns `None` for an archive that is offline or retired. One that has just
+/// Returns `None` for an archive that is offline, retired or conflicting. One that has just
 /// stopped still appears online, and one that has just started has yet to list its packs.
 async fn wait_for_pack_counts(
     client: &OperatorClient,
@@ -55,7 +55,8 @@ async fn wait_for_pack_counts(
     loop {
         let packs = client.list_archive_packs().await?.into_iter().find(|packs| packs.key == key);
         let is_expected = |archive: &ArchiveStatus| {
-            archive.key == key && !(archive.is_known_offline || archive.is_retired)
+            let is_refused = archive.is_retired || archive.is_conflicting || archive.is_unverified;
+            archive.key == key && !(archive.is_known_offline || is_refused)
         };
         if packs.is_some() || !client.list_archives().await?.iter().any(is_expected) {
             return Ok(packs);
@@ -69,13 +70,8 @@ async fn wait_for_pack_counts(
     }
 }
 
-/// Fails if archive `key` has commands or packs that exist nowhere else.
+/// Fails if archive `key` has packs that exist nowhere else. The leader checks its commands.
 async fn check_sole_copies(client: &OperatorClient, key: PublicKey) -> anyhow::Result<()> {
-    anyhow::ensure!(
-        !has_conflict(client, key).await?,
-        "archive {key} reports commands that the cluster lacks; run `blindcast catalog restore` to \
-         keep them, or pass --force to give them up"
-    );
     let count = wait_for_pack_counts(client, key).await?.map_or(0, |packs| packs.sole_copy_count);
     anyhow::ensure!(
         count == 0,
@@ -83,12 +79,6 @@ async fn check_sole_copies(client: &OperatorClient, key: PublicKey) -> anyhow::R
          them, or pass --force to lose them"
     );
     Ok(())
-}
-
-async fn has_conflict(client: &OperatorClient, key: PublicKey) -> anyhow::Result<bool> {
-    let mut archives = client.list_archives().await?.into_iter();
-    Ok(archives
-        .any(|archive| archive.key == key && (archive.is_conflicting || archive.is_unverified)))
 }
 
 impl ArchivesCommand {

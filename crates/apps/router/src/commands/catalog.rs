@@ -1,7 +1,7 @@
 //! `blindcast catalog`.
 
 use std::{
-    io::{BufWriter, Write},
+    io::BufWriter,
     path::{Path, PathBuf},
 };
 
@@ -13,13 +13,14 @@ use bytesize::ByteSize;
 use serde_json::json;
 
 use super::{
+    operator_file::{load_or_create_operator, redirect_operator_file},
     options::{RouterOptions, SYSTEM_OPERATOR_FILE, load_client},
     pack_verification::{VerificationArguments, verify_packs},
     report::{Report, join_lines},
     saved_summary::read_saved_summary,
 };
 use crate::{
-    OperatorConfig, RouterConfig, Secret, TitleHealth,
+    RouterConfig, TitleHealth,
     bootstrap::{bootstrap, check_cluster_is_new, confirm_directory},
     restore::{PendingRestore, restore},
     store::{
@@ -90,29 +91,6 @@ fn parse_node(text: &str) -> Result<CatalogNode, &'static str> {
         .ok_or("expected a router's ID or an archive node's key")
 }
 
-async fn load_or_create_operator(path: &Path, config: &RouterConfig) -> anyhow::Result<PublicKey> {
-    if !path.exists() {
-        create_operator_file(path, config).await?;
-    }
-    Ok(load_client(path)?.get_public_key())
-}
-
-/// Creates the operator's file, readable only by its owner.
-async fn create_operator_file(path: &Path, config: &RouterConfig) -> anyhow::Result<()> {
-    let mut router_urls = config.router_urls.clone();
-    let own_url = config.to_record()?.url;
-    if !router_urls.contains(&own_url) {
-        router_urls.insert(0, own_url);
-    }
-    let certificates_file = config.trusted_certificates_file.as_ref();
-    let text = toml::to_string(&OperatorConfig {
-        router_urls,
-        operator_secret: Secret::generate(),
-        trusted_certificates_file: certificates_file.map(std::path::absolute).transpose()?,
-    })?;
-    write_atomically(path, async |file| Ok(file.write_all(text.as_bytes())?)).await.map(drop)
-}
-
 fn report_cluster(action: &str, cluster: ClusterId) -> Report {
     let text = format!("{action} cluster {cluster}. Start this router; the others join it.");
     Report { text, json: json!({ "cluster_id": cluster }) }
@@ -137,7 +115,12 @@ fn format_title(title: &TitleHealth) -> String {
 }
 
 impl CatalogCommand {
-    pub(super) async fn execute(self, operator_path: &Path) -> anyhow::Result<Report> {
+    /// `is_operator_copy` is true if other commands read the credentials from another path.
+    pub(super) async fn execute(
+        self,
+        operator_path: &Path,
+        is_operator_copy: bool,
+    ) -> anyhow::Result<Report> {
         match self {
             Self::Bootstrap(router) => {
                 let config = RouterConfig::load(&router.config_file)?;
@@ -174,6 +157,10 @@ impl CatalogCommand {
             Self::Restore { backup, skipped_archives, backup_only, replace_operator, router } => {
                 let config = RouterConfig::load(&router.config_file)?;
                 let is_operator_key_new = !operator_path.exists();
+                // First, so that no command after a failed rehearsal reaches the running cluster.
+                let redirection =
+                    redirect_operator_file(operator_path, is_operator_copy, &config).await?;
+                redirection.inspect(|text| tracing::warn!("{text}"));
                 let new_operator = if replace_operator {
                     Some(load_or_create_operator(operator_path, &config).await?)
                 } else {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use blindcast_catalog::{Command, MAX_TEXT_LENGTH};
 use blindcast_format::PublicKey;
-use blindcast_native::parse_storefront_url;
+use blindcast_native::{get_wall_time, parse_storefront_url};
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -107,10 +107,12 @@ impl MemberCommand {
             }
             Self::Remove { key, revoke_since, trust_key } => {
                 find_member(key).with_context(|| format!("{key} is not a member"))?;
-                let command = if trust_key {
-                    Command::RemoveMember { key }
-                } else {
-                    Command::RemoveAndRestrictMember { key, revoked_period: revoke_since }
+                let command = match revoke_since {
+                    Some(period) => {
+                        Command::RemoveMemberAndRevoke { key, issued: get_wall_time(), period }
+                    }
+                    None if trust_key => Command::RemoveMember { key },
+                    None => Command::RemoveAndRestrictMember { key, revoked_period: None },
                 };
                 let receipt = client.execute(&command).await?;
                 Ok(Report {

@@ -4,6 +4,7 @@ mod archives;
 mod catalog;
 mod edges;
 mod members;
+mod operator_file;
 mod options;
 mod pack_verification;
 mod report;
@@ -137,7 +138,10 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
         Command::Routers { operator, command } => command.execute(&connect(operator)?).await,
         Command::Archives { operator, command } => command.execute(&connect(operator)?).await,
         Command::Edges { operator, command } => command.execute(&connect(operator)?).await,
-        Command::Catalog { operator, command } => command.execute(&resolve_path(operator)).await,
+        Command::Catalog { operator, command } => {
+            let is_copy = operator.names_other_file(client_config_path);
+            command.execute(&resolve_path(operator), is_copy).await
+        }
         Command::Dashboard { operator, revoke: Some(token), .. } => {
             let receipt = connect(operator)?.revoke_token(&token).await?;
             Ok(Report { text: "Revoked the token.".to_owned(), json: json!({}) }

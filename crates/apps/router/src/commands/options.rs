@@ -1,6 +1,9 @@
 //! The options that locate a router's configuration and the operator's credentials.
 
-use std::path::{Path, PathBuf};
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use blindcast_process::global::locate_client_config;
@@ -8,6 +11,7 @@ use blindcast_process::global::locate_client_config;
 use crate::{OperatorClient, OperatorConfig, config::load_toml};
 
 const OPERATOR_FILE_NAME: &str = "operator.toml";
+const OPERATOR_FILE_VARIABLE: &str = "BLINDCAST_OPERATOR_FILE";
 
 pub(super) const SYSTEM_OPERATOR_FILE: &str = "/etc/blindcast/operator.toml";
 
@@ -22,11 +26,19 @@ pub struct RouterOptions {
 pub struct OperatorOptions {
     /// The operator's credentials [default: operator.toml beside the client configuration, or in
     /// /etc/blindcast]
-    #[arg(long, global = true, env = "BLINDCAST_OPERATOR_FILE", value_name = "FILE")]
+    #[arg(long, global = true, env = OPERATOR_FILE_VARIABLE, value_name = "FILE")]
     pub(super) operator_file: Option<PathBuf>,
 }
 
 impl OperatorOptions {
+    /// Returns whether the option names another file than commands without it would read.
+    pub(super) fn names_other_file(&self, client_config_path: Option<&Path>) -> bool {
+        let default = Self { operator_file: env::var_os(OPERATOR_FILE_VARIABLE).map(Into::into) };
+        let usual_paths = [default.resolve_path(client_config_path), SYSTEM_OPERATOR_FILE.into()];
+        let path = self.operator_file.as_ref().and_then(|path| path.canonicalize().ok());
+        path.is_some() && usual_paths.iter().all(|usual| usual.canonicalize().ok() != path)
+    }
+
     pub(super) fn resolve_path(self, client_config_path: Option<&Path>) -> PathBuf {
         let system_path = PathBuf::from(SYSTEM_OPERATOR_FILE);
         let user_path = locate_client_config(client_config_path)

@@ -48,15 +48,17 @@ async fn update_saved_summary(operator_path: &Path) -> anyhow::Result<()> {
     // The running cluster's summary replaces a damaged file.
     let saved = read_saved_summary(operator_path).unwrap_or_default();
     let client = load_client(operator_path)?;
-    let request = client.fetch_later_summary(saved.as_ref().map(|saved| saved.head));
-    let Some(summary) = tokio::time::timeout(REQUEST_TIMEOUT, request).await?? else {
-        return Ok(());
-    };
+    let request = client.fetch_summary(saved.as_ref().map(|saved| saved.head));
+    let (summary, is_later) = tokio::time::timeout(REQUEST_TIMEOUT, request).await??;
     let saved_retirements = saved.as_ref().map(|saved| saved.retirements.clone());
     let has_new_retirements = saved_retirements.unwrap_or_default() != summary.retirements;
-    if !has_new_retirements && saved.is_none_or(|saved| saved == summary) {
+    if !has_new_retirements && (!is_later || saved.is_none_or(|saved| saved == summary)) {
         return Ok(());
     }
+    anyhow::ensure!(
+        is_later,
+        "it has later commands than the running cluster; if those are given up, move it away"
+    );
     if let Err(error) = write_json(&get_summary_path(operator_path), &summary) {
         // A read-only directory is worth a message only once the archives have changed.
         return if has_new_retirements { Err(error) } else { Ok(()) };

@@ -52,7 +52,7 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
         .route("/api/v1/archives", get(list_archives))
         .route("/api/v1/archives/packs", get(list_archive_packs))
         .route("/api/v1/conflicts", get(list_conflicts))
-        .route("/api/v1/summary", post(get_later_summary))
+        .route("/api/v1/summary", post(get_summary))
         .route("/api/v1/titles", get(list_titles))
         .route("/api/v1/members", get(list_members))
         .route("/api/v1/titles/{id}/updated", get(get_title_version))
@@ -187,18 +187,16 @@ async fn list_conflicts(
     Ok(Json(Vec::from_iter(server.replica.list_conflicts())))
 }
 
-/// Returns the catalog's summary, if it supersedes the one that ends at `saved_head`.
-async fn get_later_summary(
+/// Returns the catalog's summary, and whether it supersedes the one that ends at `saved_head`.
+async fn get_summary(
     Observer(server, _): Observer,
     Json(saved_head): Json<Head>,
-) -> ApiResult<Json<Option<SavedSummary>>> {
+) -> ApiResult<Json<(SavedSummary, bool)>> {
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     let summary = server.replica.store.catalog.get_version().tables.read_summary();
     let summary = summary.map_err(to_internal_error)?;
     let is_later = summary.supersedes(saved_head);
-    Ok(Json(
-        is_later.then_some(SavedSummary { head: summary.head, retirements: summary.retirements }),
-    ))
+    Ok(Json((SavedSummary { head: summary.head, retirements: summary.retirements }, is_later)))
 }
 
 async fn list_archive_packs(Observer(server, _): Observer) -> ApiResult<Json<Vec<ArchivePacks>>> {

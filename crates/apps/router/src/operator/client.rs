@@ -190,13 +190,13 @@ impl OperatorClient {
         .await
     }
 
-    /// Commits `command` to the catalog. If it fails and is executed later, it undoes no withdrawal
-    /// that was issued after this call.
+    /// Commits `command` to the catalog. If it fails and is executed later, it undoes no command
+    /// of the operator, and no withdrawal, that was issued after this call.
     pub async fn execute(&self, command: &Command) -> anyhow::Result<CommandReceipt> {
         self.execute_checked(command, || std::future::ready(Ok(()))).await
     }
 
-    /// Like [`Self::execute`] if `check` succeeds. For a command that can be superseded, no
+    /// Like [`Self::execute`] if `check` succeeds. For a retirement or a restoration, no
     /// withdrawal is committed between the start of the last `check` and the command.
     pub(crate) async fn execute_checked<F: Future<Output = anyhow::Result<()>>>(
         &self,
@@ -258,11 +258,11 @@ impl OperatorClient {
         self.execute(&command).await
     }
 
-    /// Returns the catalog's summary, if it supersedes the one that ends at `saved_head`.
-    pub(crate) async fn fetch_later_summary(
+    /// Returns the catalog's summary, and whether it supersedes the one that ends at `saved_head`.
+    pub(crate) async fn fetch_summary(
         &self,
         saved_head: Option<Head>,
-    ) -> anyhow::Result<Option<SavedSummary>> {
+    ) -> anyhow::Result<(SavedSummary, bool)> {
         let request =
             self.create_request(Method::POST, self.find_router().await?, "/api/v1/summary")?;
         Ok(send_request(request.json(&saved_head.unwrap_or_default())).await?.json().await?)

@@ -7,7 +7,7 @@ use std::{
 };
 
 use blindcast_catalog::{
-    CatalogNode, CatalogView, Command, Comparison, Conflict, Head,
+    CatalogNode, CatalogView, Command, Comparison, Conflict, Head, Rejection,
     schema::{AwaitedRouters, Conflicts, RemovedRouterUrls, RemovedRouters},
     table::ReadTables,
 };
@@ -28,7 +28,7 @@ pub(super) fn needs_configured_routers(voter_count: usize) -> bool {
 }
 
 /// Returns the same text for URLs that differ only in case, a default port or a trailing slash.
-pub(super) fn normalize_url(router_url: &str) -> String {
+pub(crate) fn normalize_url(router_url: &str) -> String {
     to_http_url(router_url, "/").map_or_else(|_| router_url.to_owned(), String::from)
 }
 
@@ -44,6 +44,22 @@ fn create_comparison_command(
         .then_some(Conflict { head: Some(head), is_authentic: true });
     let is_new = version.tables.get::<Conflicts>(&node)? != conflict;
     Ok(is_new.then_some(Command::RecordComparison { node, conflict }))
+}
+
+fn describe_conflict_with(node: CatalogNode) -> String {
+    let (source, discard) = match node {
+        CatalogNode::Router(RouterId(id)) => ("from a backup of that router", id.to_string()),
+        CatalogNode::Archive(key) => (
+            "without a backup file",
+            format!(
+                "{key}`, or give up its packs too with `blindcast archives retire --force {key}"
+            ),
+        ),
+    };
+    format!(
+        "{node} has confirmed commands that the leader lacks; to keep them, run `blindcast catalog \
+         restore` {source}; to give them up, run `blindcast catalog discard {discard}`"
+    )
 }
 
 impl Replica {
@@ -71,19 +87,21 @@ impl Replica {
         let mut conflicts = self.list_conflicts().into_iter();
         let node =
             own.or_else(|| Some(conflicts.find(|(_, conflict)| conflict.is_authentic)?.0))?;
-        let (source, discard) = match node {
-            CatalogNode::Router(RouterId(id)) => ("from a backup of that router", id.to_string()),
-            CatalogNode::Archive(key) => (
-                "without a backup file",
-                format!(
-                    "{key}`, or give up its packs too with `blindcast archives retire --force {key}"
-                ),
+        Some(describe_conflict_with(node))
+    }
+
+    /// Fails if `node` has reported commands that the catalog lacks. The operator may not have seen
+    /// that, so only a command that is meant to give them up does.
+    pub(super) fn check_abandonment(&self, node: CatalogNode) -> Result<(), Rejection> {
+        let reason = match self.list_conflicts().get(&node) {
+            None => return Ok(()),
+            Some(conflict) if conflict.is_authentic => describe_conflict_with(node),
+            Some(_) => format!(
+                "{node} claims commands that the leader lacks; run `blindcast catalog restore` to \
+                 keep them, or pass --force to give them up"
             ),
         };
-        Some(format!(
-            "{node} has confirmed commands that the leader lacks; to keep them, run `blindcast \
-             catalog restore` {source}; to give them up, run `blindcast catalog discard {discard}`"
-        ))
+        Err(Rejection::Invalid { reason })
     }
 
     /// Returns the routers that must answer before anything is deleted.

@@ -143,7 +143,11 @@ impl Replica {
                 }
                 ChangeMembers::ReplaceAllVoters(voters)
             }
-            _ if !removed.is_empty() && !routers.is_empty() => ChangeMembers::RemoveNodes(removed),
+            _ if !removed.is_empty() && !routers.is_empty() => {
+                // A router serves until it applies its removal, and withdrawals await only the nodes.
+                self.wait_for_routers(removed.clone(), applied.map_or(0, |id| id.index)).await?;
+                ChangeMembers::RemoveNodes(removed)
+            }
             _ => return Ok(()),
         };
         tracing::info!(?change, "changing the Raft membership");

@@ -2,7 +2,8 @@
 //!
 //! Raft is on the upload and administration paths only. Seeks and repair read the local replica.
 
-mod conflicts;
+pub(crate) mod clocks;
+pub(crate) mod conflicts;
 mod freshness;
 mod handler;
 pub(crate) mod leader;

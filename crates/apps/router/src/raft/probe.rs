@@ -95,7 +95,14 @@ impl Replica {
         if histories
             .is_some_and(|(own, other)| own.cluster == other.cluster && own.created < other.created)
         {
-            self.successor_url.send_replace(Some(url.to_owned()));
+            // The record precedes the exit. The channel's lock admits one writer.
+            self.successor_url.send_modify(|successor_url| {
+                if successor_url.replace(url.to_owned()).is_none()
+                    && let Err(error) = self.store.record_successor(url)
+                {
+                    tracing::error!("cannot record that the catalog is replaced: {error:#}");
+                }
+            });
             return Err(create_successor_error(url));
         }
         Ok(())

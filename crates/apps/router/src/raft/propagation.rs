@@ -12,7 +12,9 @@ use std::{
 };
 
 use anyhow::ensure;
-use blindcast_catalog::{CatalogView, Outcome, Rejection};
+use blindcast_catalog::{
+    CatalogView, Outcome, Rejection, schema::RemovedRouters, table::ReadTables,
+};
 use blindcast_protocol::RouterId;
 use blindcast_router_core::is_majority;
 use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
@@ -70,15 +72,7 @@ impl Replica {
         let membership = self.get_metrics().membership_config;
         let mut routers: BTreeSet<_> = membership.nodes().map(|(id, _)| *id).collect();
         routers.extend(listed.iter().map(|id| id.0));
-        routers.remove(&self.get_id());
-        let waits = routers.into_iter().map(async |id| {
-            tokio::select! {
-                () = self.request_application(id, index) => Ok(None),
-                result = self.wait_for_disconnection(id) => result.map(|()| Some((id, false))),
-                () = sleep(PROPAGATION_TIMEOUT) => Ok(Some((id, true))),
-            }
-        });
-        let lagging: BTreeMap<_, _> = try_join_all(waits).await?.into_iter().flatten().collect();
+        let lagging = self.wait_for_routers(routers, index).await?;
         let skipped_routers: Vec<_> = lagging.keys().copied().map(RouterId).collect();
         let has_late_router = lagging.values().any(|is_late| *is_late);
         if has_late_router || !is_majority(&listed, |id| !skipped_routers.contains(id)) {
@@ -91,6 +85,23 @@ impl Replica {
         }
         let is_complete = skipped_routers.is_empty();
         Ok(Ok(if is_complete { Outcome::Done } else { Outcome::Propagated { skipped_routers } }))
+    }
+
+    /// Returns those of `routers` that do not apply entry `index`, with whether each is connected.
+    pub(super) async fn wait_for_routers(
+        &self,
+        mut routers: BTreeSet<NodeId>,
+        index: u64,
+    ) -> anyhow::Result<BTreeMap<NodeId, bool>> {
+        routers.remove(&self.get_id());
+        let waits = routers.into_iter().map(async |id| {
+            tokio::select! {
+                () = self.request_application(id, index) => Ok(None),
+                result = self.wait_for_disconnection(id) => result.map(|()| Some((id, false))),
+                () = sleep(PROPAGATION_TIMEOUT) => Ok(Some((id, true))),
+            }
+        });
+        Ok(try_join_all(waits).await?.into_iter().flatten().collect())
     }
 
     /// Returns once router `id` serves nothing from a catalog that lacks entry `index`.
@@ -126,8 +137,23 @@ impl Replica {
     pub(super) async fn wait_for_entry(&self, index: u64) -> Response {
         // A later assessment requires the entry before this router serves.
         let is_effective = !self.has_started_assessment.load(Ordering::SeqCst)
+            || self.has_applied_own_removal().await
             || self.wait_for_leader_index(index, RESPONSE_TIMEOUT).await;
         Response::WaitForEntry { is_effective }
+    }
+
+    /// Such a router gets no further entries, and its core serves nobody.
+    async fn has_applied_own_removal(&self) -> bool {
+        let version = self.store.catalog.get_version();
+        let is_removed =
+            matches!(version.tables.get::<RemovedRouters>(&self.config.id), Ok(Some(())));
+        // The core has seen an entry once Raft counts it as applied.
+        match version.read_meta().ok().and_then(|meta| meta.last_applied) {
+            Some(last) if is_removed => {
+                self.wait_for_applied_index(last.index, RESPONSE_TIMEOUT).await
+            }
+            _ => false,
+        }
     }
 }
 

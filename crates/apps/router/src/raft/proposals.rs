@@ -5,7 +5,6 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use blindcast_catalog::{CatalogTime, CatalogView, Command, Outcome, Rejection, RouterRecord};
 use blindcast_format::PublicKey;
-use blindcast_native::get_wall_time;
 use futures_util::future::OptionFuture;
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -34,7 +33,7 @@ impl Replica {
         self.propose_at_index(command, self.create_proposal_id().base_index).await
     }
 
-    /// Like [`Self::propose`]. A withdrawal after entry `base_index` supersedes a restoration.
+    /// Like [`Self::propose`]. A change after entry `base_index` can supersede the command.
     pub(crate) async fn propose_at_index(
         &self,
         command: Command,
@@ -185,11 +184,19 @@ impl Replica {
         {
             return Ok(Response::Committed { index: 0, result: Err(rejection) });
         }
+        let abandoned_node = command.get_abandoned_node();
+        let is_ordered =
+            abandoned_node.is_some() || matches!(command, Command::RecordComparison { .. });
+        let conflict_guard =
+            OptionFuture::from(is_ordered.then(|| self.conflict_lock.lock())).await;
+        if let Some(Err(rejection)) = abandoned_node.map(|node| self.check_abandonment(node)) {
+            return Ok(Response::Committed { index: 0, result: Err(rejection) });
+        }
         let needs_propagation = command.changes_access();
         let is_bookkeeping = command.is_bookkeeping();
         let is_deletion = matches!(command, Command::DeleteTitleVersion { .. });
         let (index, mut result) = self.append_command(id, command).await?;
-        drop(removal_guard);
+        drop((removal_guard, conflict_guard));
         // A repeated deletion finds no title, and must still report the skipped routers.
         if is_deletion && matches!(result, Err(Rejection::TitleNotFound { .. })) {
             result = Ok(Outcome::Done);
@@ -220,8 +227,10 @@ impl Replica {
         id: ProposalId,
         command: Command,
     ) -> anyhow::Result<(u64, CatalogResult)> {
-        let response =
-            self.raft.client_write(Proposal { id, time: get_wall_time(), command }).await?;
+        let response = self
+            .raft
+            .client_write(Proposal { id, time: self.rpc.clocks.read_majority_time(), command })
+            .await?;
         Ok((response.log_id.index, response.data))
     }
 
@@ -234,6 +243,9 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use blindcast_catalog::{CommandPosition, Conflict, Head};
+    use blindcast_protocol::RouterId;
+
     use super::*;
     use crate::{archive_progress::ProgressReport, test_cluster::TestCluster};
 
@@ -250,6 +262,49 @@ mod tests {
             let result = replica.execute(&late_request, PROPOSAL_TIMEOUT).await;
             assert_eq!(result, Err(Rejection::Superseded));
             client.set_member(KEY, "", 1).await.unwrap();
+        });
+    }
+
+    #[test]
+    fn removal_that_arrives_after_a_later_enrollment_is_rejected() {
+        let TestCluster { routers, client, runtime, .. } = &TestCluster::<1>::start();
+        let replica = &routers[0].server.replica;
+        runtime.block_on(async {
+            let [late, unrelated] = [KEY, PublicKey([2; 32])].map(|key| {
+                let command = Command::RemoveAndRestrictMember { key, revoked_period: None };
+                Request::Propose { id: replica.create_proposal_id(), command }
+            });
+            client.set_member(KEY, "", 1).await.unwrap();
+            assert_eq!(replica.execute(&late, PROPOSAL_TIMEOUT).await, Err(Rejection::Superseded));
+            replica.execute(&unrelated, PROPOSAL_TIMEOUT).await.unwrap();
+        });
+    }
+
+    #[test]
+    fn conflicting_node_is_given_up_only_after_its_commands() {
+        let TestCluster { routers, client, runtime, .. } = &TestCluster::<1>::start();
+        let (replica, id) = (&routers[0].server.replica, RouterId(7));
+        runtime.block_on(async {
+            let router = RouterRecord { id, url: "ws://127.0.0.1:1".into(), stun_address: None };
+            replica.propose(Command::SetRouter(router)).await.unwrap();
+            replica
+                .propose(Command::EnrollArchive { key: KEY, name: String::new() })
+                .await
+                .unwrap();
+            for (term_id, command) in
+                (1..).zip([Command::RemoveRouter { id }, Command::RetireArchive { key: KEY }])
+            {
+                let node = command.get_abandoned_node().unwrap();
+                let head =
+                    Head { position: CommandPosition { term_id, index: 1 }, ..Head::default() };
+                let conflict = Some(Conflict { head: Some(head), is_authentic: true });
+                replica.propose(Command::RecordComparison { node, conflict }).await.unwrap();
+                let error = client.execute(&command).await.unwrap_err();
+                assert!(error.to_string().contains("catalog discard"), "{error}");
+                assert!(replica.has_conflict());
+                replica.propose(Command::DiscardHistory { position: head.position }).await.unwrap();
+                replica.propose(command).await.unwrap();
+            }
         });
     }
 

@@ -73,12 +73,13 @@ async fn read_leader_summary(
         ensure!(first_index == Some(position.index + 1), "the log was purged during the read");
         for entry in entries {
             position.index = entry.log_id.index;
-            if let EntryPayload::Normal(proposal) = entry.payload
-                && let Command::BeginTerm { term_id, .. } = proposal.command
-            {
+            // A new leader's first entries precede its `BeginTerm`, and may have the index of a lost
+            // command of the previous term.
+            let EntryPayload::Normal(proposal) = entry.payload else { continue };
+            if let Command::BeginTerm { term_id, .. } = proposal.command {
                 position.term_id = Some(term_id);
             }
-            if let Some(term_id) = position.term_id {
+            if let Some(term_id) = position.term_id.filter(|_| proposal.command.can_be_head()) {
                 summary.add_position(CommandPosition { term_id, index: position.index });
             }
         }
@@ -223,9 +224,10 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use blindcast_format::PublicKey;
+    use openraft::storage::IOFlushed;
 
     use super::*;
-    use crate::test_cluster::TestCluster;
+    use crate::{raft_types::Entry, test_cluster::TestCluster};
 
     #[test]
     fn verdict_follows_the_commands_and_not_the_length_of_the_log() {
@@ -253,5 +255,24 @@ mod tests {
         let discard = Command::DiscardHistory { position: forked.head.position };
         runtime.block_on(client.execute(&discard)).unwrap();
         assert!(matches!(compute(forked), Verdict::Replace(_)));
+    }
+
+    #[test]
+    fn new_leader_s_blank_entry_does_not_pass_for_a_lost_command() {
+        let TestCluster { routers: [router], client, runtime, .. } = &TestCluster::start();
+        let (replica, store) = (&router.server.replica, &router.server.replica.store);
+        runtime.block_on(client.set_member(PublicKey([1; 32]), "", 1)).unwrap();
+        runtime.block_on(async {
+            replica.shutdown().await;
+            let own = replica.create_log_report().await.unwrap().unwrap();
+            let log_id = LogId { index: own.last_applied.index + 1, ..own.last_applied };
+            let blank = Entry { log_id, payload: EntryPayload::Blank };
+            store.log.clone().append([blank], IOFlushed::noop()).await.unwrap();
+            store.log.flush().await.unwrap();
+            let summary =
+                read_leader_summary(&store.catalog, &store.log, log_id.index).await.unwrap();
+            let position = CommandPosition { index: log_id.index, ..own.head.position };
+            assert!(summary.covers(own.head) && !summary.covers(Head { position, ..own.head }));
+        });
     }
 }

@@ -73,6 +73,8 @@ pub(crate) struct Replica {
     pub(super) begun_vote: tokio::sync::Mutex<Option<Vote>>,
     /// Held from the quorum check of a router's removal until its command is applied.
     pub(super) removal_lock: tokio::sync::Mutex<()>,
+    /// Keeps the record of a conflict from passing between a check for one and the checked command.
+    pub(super) conflict_lock: tokio::sync::Mutex<()>,
     /// The URL of a router whose catalog was restored after this one was created.
     pub(super) successor_url: watch::Sender<Option<String>>,
     /// False until the first [`Self::assess_catalog`], before which the router serves nothing.
@@ -95,6 +97,7 @@ impl Replica {
         store: Store,
         faults: Faults,
     ) -> anyhow::Result<Arc<Self>> {
+        store.check_successor()?;
         let raft_config = openraft::Config {
             cluster_name: "blindcast".to_owned(),
             heartbeat_interval: config.raft.heartbeat_interval_ms.into(),
@@ -149,6 +152,7 @@ impl Replica {
             stamp: tokio::sync::OnceCell::new(),
             begun_vote: tokio::sync::Mutex::default(),
             removal_lock: tokio::sync::Mutex::default(),
+            conflict_lock: tokio::sync::Mutex::default(),
             successor_url: watch::Sender::new(None),
             has_started_assessment: AtomicBool::default(),
             is_draining: AtomicBool::default(),

@@ -12,13 +12,17 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use blindcast_catalog::CatalogView;
-use blindcast_native::{LinkShaper, wait_for_shaped_path};
+use blindcast_native::{LinkShaper, get_wall_time, wait_for_shaped_path};
 use blindcast_process::http::to_http_url;
+use blindcast_protocol::WallTime;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::messages::{Request, Response};
+use super::{
+    clocks::RouterClocks,
+    messages::{Request, Response},
+};
 use crate::{
     RouterConfig,
     http_client::{create_client, create_unpooled_client},
@@ -27,7 +31,7 @@ use crate::{
 };
 
 /// The number is the wire version, so routers that would apply a log differently never share one.
-pub(crate) const RPC_PATH: &str = "/replication/v4";
+pub(crate) const RPC_PATH: &str = "/replication/v5";
 
 /// Bytes of a request: a batch limit plus the largest revision.
 pub(crate) const MAX_REQUEST_LENGTH: usize = 128 << 20;
@@ -54,6 +58,13 @@ impl Envelope {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct ResponseBody {
+    sender: NodeId,
+    time: WallTime,
+    result: Result<Response, String>,
+}
+
 pub(crate) struct Rpc {
     id: NodeId,
     url: String,
@@ -70,6 +81,7 @@ pub(crate) struct Rpc {
     catalog: Arc<DiskCatalog>,
     /// URLs that routers reported themselves. They take precedence over the catalog's.
     learned_urls: Mutex<BTreeMap<NodeId, String>>,
+    pub(super) clocks: RouterClocks,
     /// Benchmarks set these to model a partition. Messages wait while their direction is blocked.
     pub(crate) is_inbound_blocked: watch::Sender<bool>,
     pub(crate) is_outbound_blocked: watch::Sender<bool>,
@@ -91,6 +103,7 @@ impl Rpc {
             hedge_delay: 2 * Duration::from_millis(config.raft.heartbeat_interval_ms.into()),
             catalog,
             learned_urls: Mutex::default(),
+            clocks: RouterClocks::default(),
             is_inbound_blocked: watch::Sender::new(false),
             is_outbound_blocked: watch::Sender::new(false),
             shaper: Default::default(),
@@ -201,7 +214,12 @@ impl Rpc {
         wait_for_shaped_path(shaper, url, 0.5).await;
         let (actual, body) = bytes.split_first_chunk::<32>().context("truncated response")?;
         ensure!(self.compute_response_mac(mac, body) == *actual, "invalid response MAC");
-        postcard::from_bytes::<Result<Response, String>>(body)?.map_err(anyhow::Error::msg)
+        let ResponseBody { sender, time, result } = postcard::from_bytes(body)?;
+        // A router can reach itself under another URL.
+        if sender != self.id {
+            self.clocks.record_reading(sender, time);
+        }
+        result.map_err(anyhow::Error::msg)
     }
 
     /// Returns the envelope in a bearer token and its MAC, if the MAC is valid.
@@ -220,7 +238,8 @@ impl Rpc {
         result: anyhow::Result<Response>,
     ) -> Bytes {
         let result = result.map_err(|error| format!("{error:#}"));
-        let body = postcard::to_vec(&result).expect("responses have an encoding");
+        let body = ResponseBody { sender: self.id, time: get_wall_time(), result };
+        let body = postcard::to_vec(&body).expect("responses have an encoding");
         [self.compute_response_mac(request_mac, &body).as_bytes(), &*body].concat().into()
     }
 

@@ -7,7 +7,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::ensure;
-use blindcast_catalog::{Command, MAX_SERIAL_GAP, schema::SigningKeys, table::ReadTables};
+use blindcast_catalog::{
+    Command, MAX_SERIAL_GAP, has_version,
+    schema::{SCHEMA_VERSION, SigningKeys},
+    table::ReadTables,
+};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 
 use super::{Replica, freshness::has_half_of_voters, messages::Position};
@@ -43,6 +47,9 @@ impl Replica {
             let key = self.config.cluster_secret.to_position_key().get_public_key();
             if self.store.catalog.get_version().tables.get::<SigningKeys>(&key)?.is_none() {
                 commands.push(Command::RecordSigningKey { key });
+            }
+            if !has_version(&self.store.catalog.get_version().tables, SCHEMA_VERSION)? {
+                commands.push(Command::RaiseSchemaVersion { version: SCHEMA_VERSION });
             }
             if evidence != LogEvidence::Proven {
                 let probes = self.rpc.probe_all_routers(&self.config.router_urls).await;

@@ -132,3 +132,24 @@ fn operator_s_deletion_also_bars_the_title_s_earlier_deletions() {
     fixture.apply(Command::SetTakedown { title: TITLE, is_taken_down: false }).unwrap();
     fixture.apply(undeletion).unwrap();
 }
+
+#[test]
+fn no_single_wrong_clock_keeps_a_recent_credential_from_being_revoked() {
+    let (period, offset) = (Duration::from_secs(3600), Duration::from_secs(7200));
+    let correct = Fixture::new().now + offset;
+    let (behind, ahead) = (Fixture::new().now, correct + offset);
+    for [registered, issued, logged] in
+        [[behind, correct, correct], [correct, ahead, correct], [correct, correct, ahead]]
+    {
+        let mut fixture = Fixture { now: correct, ..Fixture::new() };
+        fixture.begin_term(1, false);
+        fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
+        fixture.apply(Command::RaiseSchemaVersion { version: 6 }).unwrap();
+        let id = CredentialId { owner: fixture.owner, digest: [1; 32] };
+        fixture.now = registered;
+        fixture.apply(Command::RegisterCredential(id)).unwrap();
+        fixture.now = logged;
+        fixture.apply(Command::RemoveMemberAndRevoke { key: id.owner, issued, period }).unwrap();
+        assert_eq!(fixture.catalog.get_credential_status(id), Refused, "{registered:?} {issued:?}");
+    }
+}

@@ -2,7 +2,9 @@
 
 use blindcast_catalog::{
     ArchiveAnswer, CatalogNode, CommandPosition, Comparison, Conflict, Head, Refusal, RestorePlan,
-    RestoreSource, SavedSummary, Summary, apply_entry, schema::Conflicts, table::ReadTables,
+    RestoreSource, SavedSummary, Summary, apply_entry, order_after_summary,
+    schema::{Conflicts, ExcludedHistories},
+    table::{ReadTables, WriteTables},
 };
 
 use super::*;
@@ -194,4 +196,62 @@ fn retirements_of_0_3_0_bind_a_restore_until_a_migrated_catalog_supersedes_them(
     assert_eq!(check_adoption(), Err(Refusal::Retired));
     fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
     assert_eq!(check_adoption(), Ok(()));
+}
+
+#[test]
+fn takedown_that_was_issued_before_a_lift_is_rejected_from_version_6_until_a_restore() {
+    let fixture = Fixture::new();
+    fixture.commit(1, &fixture.reserve(1, &[1]).unwrap()).unwrap();
+    fixture.begin_term(1, false);
+    let set_takedown = |index, base_index, is_taken_down| {
+        fixture.apply_at(index, base_index, Command::SetTakedown { title: TITLE, is_taken_down })
+    };
+    set_takedown(10, 9, false).unwrap();
+    set_takedown(11, 9, true).unwrap();
+    fixture.apply(Command::RaiseSchemaVersion { version: 6 }).unwrap();
+    set_takedown(13, 12, false).unwrap();
+    assert_eq!(set_takedown(14, 12, true), Err(Rejection::Superseded));
+    assert!(!fixture.catalog.is_taken_down(TITLE));
+    fixture.catalog.write(|tables| prepare_restored_catalog(tables, fixture.now));
+    set_takedown(2, 1, true).unwrap();
+}
+
+#[test]
+fn restore_follows_the_saved_summary_whatever_the_clocks_read() {
+    let (fixture, node) = (Fixture::new(), CatalogNode::Archive(ARCHIVE));
+    fixture.begin_term(1, false);
+    fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
+    fixture.enroll_archive(ARCHIVE);
+    let head = Head { time: fixture.now + LEASE_DURATION, ..Head::default().to_diverged() };
+    let saved = SavedSummary { head, retirements: Default::default() };
+    fixture.catalog.write(|tables| order_after_summary(tables, &saved));
+    assert!(!fixture.read_summary().supersedes(head));
+    fixture.apply_at(0, 0, Command::ExcludeArchive { key: ARCHIVE }).unwrap();
+    let summary = fixture.read_summary();
+    assert!(summary.supersedes(head) && summary.compare(node, head) == Comparison::Excluded);
+}
+
+#[test]
+fn archive_that_a_restore_gave_up_conflicts_only_in_a_later_history() {
+    let fixture = Fixture::new();
+    fixture.begin_term(1, false);
+    fixture.enroll_archive(ARCHIVE);
+    let compare_histories = |time| {
+        let ends = [7, 8].map(|term_id| CommandPosition { term_id, index: 1 });
+        let summary = fixture.catalog.read(|tables| Summary::read(tables, &ends)).unwrap();
+        let head = Head { time: WallTime(time), ..Head::default().to_diverged() };
+        [7, 8].map(|history| summary.compare_archive(ARCHIVE, head, history))
+    };
+    let (given_up, kept) =
+        ([Comparison::Excluded, Comparison::Conflicting], [Comparison::Conflicting; 2]);
+    assert_eq!(compare_histories(0), kept);
+    // As a restore of 0.3.0 does.
+    fixture.apply(Command::RetireArchive { key: ARCHIVE }).unwrap();
+    fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
+    assert_eq!([0, u64::MAX].map(compare_histories), [given_up, kept]);
+    fixture.apply(Command::ExcludeArchive { key: ARCHIVE }).unwrap();
+    fixture.catalog.write(|tables| tables.insert::<ExcludedHistories>((ARCHIVE, 7), ()));
+    assert_eq!(compare_histories(u64::MAX), given_up);
+    fixture.apply(Command::AllowArchive { key: ARCHIVE }).unwrap();
+    assert_eq!([0, u64::MAX].map(compare_histories), [kept; 2]);
 }

@@ -15,6 +15,8 @@ pub enum CatalogFreshness {
     /// An archive or a router has confirmed commands that the leader lacks. The router ends all
     /// sessions, because it would honor revoked links.
     RolledBack,
+    /// The operator has removed the router, which gets no further withdrawals and ends all sessions.
+    Removed,
 }
 
 impl CatalogFreshness {
@@ -30,6 +32,7 @@ impl CatalogFreshness {
                 "an archive node or a router has confirmed commands that the cluster lacks; the \
                  operator must run `blindcast catalog restore` or `blindcast catalog discard`",
             ),
+            Self::Removed => Some("the operator has removed this router"),
             Self::Outdated => Some(
                 "the router has restarted and refuses all sessions until a leader updates its \
                  catalog",

@@ -8,6 +8,7 @@ use blindcast_protocol::{
 };
 
 use crate::{
+    denials::RelayedDenials,
     freshness::CatalogFreshness,
     state::{Network, NetworkEvent},
 };
@@ -33,7 +34,22 @@ impl Network {
 
     pub fn set_catalog_freshness(&mut self, now: Timestamp, freshness: CatalogFreshness) {
         self.routers.catalog_freshness = freshness;
-        if let (CatalogFreshness::RolledBack, Some(reason)) =
+        if freshness == CatalogFreshness::RolledBack {
+            // Their numbers may be those of the other log.
+            self.denials = RelayedDenials::default();
+        }
+        self.apply_freshness(now);
+    }
+
+    pub fn set_removed(&mut self, now: Timestamp, is_removed: bool) {
+        if std::mem::replace(&mut self.routers.is_removed, is_removed) != is_removed {
+            self.apply_freshness(now);
+        }
+    }
+
+    fn apply_freshness(&mut self, now: Timestamp) {
+        let freshness = self.routers.get_catalog_freshness();
+        if let (CatalogFreshness::RolledBack | CatalogFreshness::Removed, Some(reason)) =
             (freshness, freshness.describe_refusal())
         {
             let connections: Vec<_> = self.peer_connections.values().copied().collect();
@@ -48,6 +64,10 @@ impl Network {
         self.cluster = self.cluster.or_else(|| catalog.get_cluster().map(|cluster| cluster.id));
         let records = catalog.list_routers();
         let is_listed = |router: &RouterId| records.iter().any(|record| record.id == *router);
+        let (own_id, listed) = (self.config.id, &self.routers.view.routers);
+        if listed.iter().any(|info| info.id == own_id) != is_listed(&own_id) {
+            self.set_removed(now, !is_listed(&own_id));
+        }
         let removed: Vec<_> = self.routers.remotes.extract_if(.., |id, _| !is_listed(id)).collect();
         removed
             .iter()

@@ -110,7 +110,7 @@ impl Network {
     /// Returns whether to answer a request from `remote_ip` that precedes its session.
     pub fn admit_early_open(&mut self, now: Timestamp, remote_ip: IpAddr) -> bool {
         self.cluster.is_some()
-            && self.routers.catalog_freshness.describe_refusal().is_none()
+            && self.routers.get_catalog_freshness().describe_refusal().is_none()
             && self.peer_connections.len() < MAX_SESSION_COUNT
             && self.spend_address_quota(remote_ip, |quota| quota.try_spend_locate(now))
     }

@@ -13,7 +13,9 @@ use blindcast_protocol::{
 };
 use rand::seq::IteratorRandom;
 
-use crate::{config::RouterConfig, router_table::RouterTable, state::Network};
+use crate::{
+    config::RouterConfig, freshness::CatalogFreshness, router_table::RouterTable, state::Network,
+};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -137,6 +139,7 @@ impl Network {
             .filter(|count| *count < applied_count)
             .choose(&mut self.random)
             .unwrap_or(applied_count);
+        let max_count = if self.shares_log() { MAX_DENIAL_COUNT } else { 0 };
         RouterHeartbeat {
             router: self.config.id,
             stamp: HeartbeatStamp { incarnation: self.relayed.incarnation, time: now },
@@ -146,7 +149,7 @@ impl Network {
                 .collect(),
             denial_count: self.denials.get_known_count(),
             first_denial_number,
-            denials: catalog.list_denials(first_denial_number, MAX_DENIAL_COUNT),
+            denials: catalog.list_denials(first_denial_number, max_count),
         }
     }
 
@@ -190,6 +193,13 @@ impl Network {
         let sender =
             HeartbeatSender { stamp, received_at: now, denial_count, connection, echoed_time };
         self.relayed.senders.insert(router, sender);
-        self.denials.extend(heartbeat.first_denial_number, &heartbeat.denials);
+        if self.shares_log() && self.routers.remotes.contains_key(&router) {
+            self.denials.extend(heartbeat.first_denial_number, &heartbeat.denials);
+        }
+    }
+
+    /// Returns false if other routers may number their denials in another log.
+    fn shares_log(&self) -> bool {
+        self.routers.get_catalog_freshness() != CatalogFreshness::RolledBack
     }
 }

@@ -84,7 +84,9 @@ pub struct RouterTable {
     pub(crate) is_draining: bool,
     pub(crate) has_machine_fault: bool,
     pub(crate) is_synchronized: bool,
+    /// As the host has assessed it.
     pub(crate) catalog_freshness: CatalogFreshness,
+    pub(crate) is_removed: bool,
     catalog_lag: CatalogLag,
 }
 
@@ -99,6 +101,7 @@ impl RouterTable {
             has_machine_fault: false,
             is_synchronized: false,
             catalog_freshness: CatalogFreshness::Current,
+            is_removed: false,
             catalog_lag: CatalogLag::default(),
         }
     }
@@ -202,7 +205,7 @@ impl RouterTable {
     }
 
     pub fn get_catalog_freshness(&self) -> CatalogFreshness {
-        self.catalog_freshness
+        if self.is_removed { CatalogFreshness::Removed } else { self.catalog_freshness }
     }
 
     /// Returns the lowest recent round trip to `router`: zero for this one, and before a measurement.

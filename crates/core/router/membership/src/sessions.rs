@@ -112,8 +112,9 @@ impl Network {
                 );
             }
         };
-        if let Some(reason) = self.routers.catalog_freshness.describe_refusal()
-            && (role, self.routers.catalog_freshness) != (Role::Tab, CatalogFreshness::Unconfirmed)
+        if let Some(reason) = self.routers.get_catalog_freshness().describe_refusal()
+            && (role, self.routers.get_catalog_freshness())
+                != (Role::Tab, CatalogFreshness::Unconfirmed)
         {
             return self.refuse_connection(connection, reason);
         }
@@ -211,7 +212,7 @@ impl Network {
             }
             // A peer chooses its role, so a client may have opened a tab's session.
             Message::Locate(LocateMessage::Open { .. }) | Message::Owner(_)
-                if let Some(reason) = self.routers.catalog_freshness.describe_refusal() =>
+                if let Some(reason) = self.routers.get_catalog_freshness().describe_refusal() =>
             {
                 self.refuse_connection(connection, reason);
             }

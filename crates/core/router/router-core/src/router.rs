@@ -182,6 +182,12 @@ impl Router {
         self.process_pending(now);
     }
 
+    /// Ends and refuses all sessions, as a catalog that no longer lists this router does.
+    pub fn handle_removal(&mut self, now: Timestamp) {
+        self.shared.network.set_removed(now, true);
+        self.process_pending(now);
+    }
+
     /// A router that stays behind a live one neither coordinates repair nor keeps its peers.
     pub fn set_catalog_progress(&mut self, progress: CatalogProgress) {
         self.shared.network.routers.set_catalog_progress(progress);

@@ -7,11 +7,11 @@ use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 use blindcast_catalog::{CatalogView, Command, MemoryCatalog, RevocationTarget, preload_revision};
 use blindcast_format::{Delegation, RentalId, Revision, SigningKey, Ticket, TicketId};
 use blindcast_protocol::{
-    ConnectionId, Input, Message, Node, RequestId, Timestamp, WallTime,
+    ConnectionId, Input, Message, Node, RequestId, RouterId, Timestamp, WallTime,
     locate::{Denial, LocateMessage},
     session::{Role, SessionMessage},
 };
-use blindcast_router_core::Router;
+use blindcast_router_core::{CatalogFreshness, Router};
 use support::{
     START, create_catalog, create_config, create_revision, create_ticket, open_session_as,
     take_messages,
@@ -259,4 +259,39 @@ fn router_without_a_majority_calls_only_a_permanent_revocation_final() {
         let expected = [Denial::Revoked, Denial::Unavailable].map(Err);
         assert_eq!([1, 2].map(|id| split.open_ticket(id)), expected);
     }
+}
+
+#[test]
+fn denials_of_a_conflicting_log_end_with_the_conflict() {
+    let mut split = Split::start(1);
+    let title = split.revision.get_header().get_title_id();
+    let takedown = Command::SetTakedown { title, is_taken_down: true };
+    split.catalogs[0].apply(WallTime(0), &takedown).result.unwrap();
+    split.run_for(3);
+    assert!(split.open_ticket(1).is_err());
+    for freshness in [CatalogFreshness::RolledBack, CatalogFreshness::Current] {
+        split.routers[1].set_catalog_freshness(split.now, freshness);
+    }
+    take_messages(&mut split.routers[1]);
+    open_session_as(
+        Role::Client,
+        &mut split.routers[1],
+        split.now,
+        VIEWER,
+        Ipv4Addr::LOCALHOST.into(),
+    );
+    assert_eq!(split.open_ticket(1), Ok(()));
+}
+
+#[test]
+fn router_ends_its_sessions_when_it_applies_its_removal() {
+    let mut split = Split::start(1);
+    split.run_for(1);
+    let removal = Command::RemoveRouter { id: RouterId(1) };
+    let changes = split.catalogs[1].apply(WallTime(0), &removal).changes;
+    let router = &mut split.routers[1];
+    assert_eq!(router.get_statistics().network.session_count, 2);
+    router.handle_catalog_changes(split.now, &changes);
+    assert_eq!(router.get_statistics().network.session_count, 0);
+    assert_eq!(router.describe_unreadiness(), Some("the operator has removed this router"));
 }
