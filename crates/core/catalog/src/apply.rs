@@ -11,8 +11,8 @@ use crate::{
     hold_deleted_titles,
     schema::{
         Archives, Clusters, FormerOwners, LoggedVersion, Members, OperatorDeletions,
-        RemovedRouters, RestrictedOwners, RetentionHolds, RevokedTokens, Routers, Takedowns,
-        Titles, UncomparedArchives, UnknownSerials, UsedInvitations,
+        RedundantArchives, RemovedRouters, RestrictedOwners, RetentionHolds, RevokedTokens,
+        Routers, Takedowns, Titles, UncomparedArchives, UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
     table::{StorageResult, WriteTables},
@@ -182,6 +182,14 @@ impl<T: WriteTables> Transaction<'_, T> {
             Command::ExcludeArchive { key } => {
                 self.retire_archive(key)?;
                 self.exclude_node(CatalogNode::Archive(key))?;
+            }
+            Command::SetArchiveRedundancy { key, is_redundant } => {
+                self.read_archive(key)?;
+                match is_redundant {
+                    true => self.tables.insert::<RedundantArchives>(key, ())?,
+                    false => self.tables.remove::<RedundantArchives>(&key)?,
+                }
+                self.changes.push(Change::ArchivesChanged);
             }
             Command::AllowArchive { key } => {
                 let archive = self.read_archive(key)?;

@@ -280,6 +280,11 @@ pub enum Command {
     ExcludeArchive {
         key: PublicKey,
     },
+    /// Declares whether the archive's store alone may replace the replicas on tabs.
+    SetArchiveRedundancy {
+        key: PublicKey,
+        is_redundant: bool,
+    },
     /// Follows `BeginTerm` after an upgrade. Earlier entries replay by their own version's rules.
     RaiseSchemaVersion {
         version: u32,
@@ -352,6 +357,7 @@ impl Command {
             Self::RetireArchive { key }
             | Self::ExcludeArchive { key }
             | Self::AllowArchive { key } => (3, &key.0),
+            Self::SetArchiveRedundancy { key, .. } => (4, &key.0),
             _ => return None,
         };
         let mut key = [0; 33];

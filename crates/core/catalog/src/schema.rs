@@ -186,6 +186,8 @@ define_tables! {
     AwaitedRouters, awaited_routers: () => Vec<String>;
     /// The last URLs of the removed routers, from schema version 5 on. A restore keeps them.
     RemovedRouterUrls, removed_router_urls: RouterId => String;
+    /// The archives whose stores the operator has declared to survive the loss of any one disk.
+    RedundantArchives, redundant_archives: PublicKey => ();
     /// The latest `Command::RaiseSchemaVersion`. Empty before schema version 6.
     LoggedVersion, logged_version: () => u32;
     /// The index of the last change of each `Command::get_setting_key`, from schema version 6 on.
