@@ -204,6 +204,6 @@ async function defineTests(version) {
   }
 }
 
-for (const version of ["v1", "v2", "v3"]) {
+for (const version of ["v1", "v2", "v3", "v4"]) {
   describe(version, () => defineTests(version));
 }

@@ -2,6 +2,8 @@
 //!
 //! These tests use only commands and HTTP, so that they outlive changes to internal APIs.
 
+#[path = "compatibility/festival.rs"]
+mod festival;
 mod support;
 
 use std::{
@@ -10,6 +12,10 @@ use std::{
     process::{Command, Stdio},
 };
 
+use festival::{
+    postgresql_keeps_tickets_passes_and_receipts, repeated_import_adds_no_revision,
+    sqlite_keeps_tickets_passes_and_receipts,
+};
 use reqwest::{
     Method,
     blocking::{Client, RequestBuilder},
@@ -47,7 +53,9 @@ impl Fixture {
         assert!(command.status().unwrap().success(), "{command:?} failed");
 
         let ports = blindcast_process::ports::find_free_ports(RECORDED_PORTS.len()).unwrap();
-        for name in ["client", "protected", "operator", "router-0", "router-1", "router-2"] {
+        for name in
+            ["client", "protected", "festival", "operator", "router-0", "router-1", "router-2"]
+        {
             let path = directory.path().join(format!("{name}.toml"));
             if !path.exists() {
                 continue;
@@ -152,9 +160,13 @@ impl Fixture {
     }
 
     fn start_storefront(&mut self) {
+        self.start_storefront_with("--data-dir=storefront");
+    }
+
+    fn start_storefront_with(&mut self, database_options: &str) {
         let port = self.ports[ROUTER_COUNT];
         self.start_peer(&format!(
-            "storefront --data-dir=storefront --listen=127.0.0.1:{port} \
+            "storefront {database_options} --listen=127.0.0.1:{port} \
              --checkout-url=http://127.0.0.1:{port}/pay --webhook-secret=whsec_{}",
             data_encoding::BASE64.encode(&[9; 32])
         ));
@@ -317,6 +329,21 @@ define_fixture_tests!(
     flagged_streams_keep_their_tracks,
     protected_secret_opens_with_its_passphrase
 );
+define_fixture_tests!(
+    v4,
+    archive_restores_the_catalog,
+    storefront_backup_has_the_rentals_and_earnings,
+    pending_restore_ends_beside_a_retired_archive,
+    rental_survives_a_revoked_interval,
+    repeated_import_adds_no_revision,
+    sqlite_keeps_tickets_passes_and_receipts
+);
+
+#[test]
+#[ignore = "needs scripts/with-postgres"]
+fn postgresql_database_of_v4_is_migrated() {
+    postgresql_keeps_tickets_passes_and_receipts(Fixture::extract("v4"));
+}
 
 fn data_directories_serve_every_link(mut fixture: Fixture) {
     fixture.resume_routers();
