@@ -190,7 +190,7 @@ impl Tab {
         let ReadPurpose::Peer(token) = token.purpose else { return false };
         let is_cancelled = self.endpoint.is_read_cancelled(token);
         if is_cancelled {
-            self.endpoint.abort_read(token);
+            self.endpoint.complete_read(token, None);
         }
         is_cancelled
     }

@@ -217,6 +217,18 @@ impl<F: Frame> Fragmenter<F> {
         });
     }
 
+    /// Removes the data message that would be sent last, and returns its request.
+    pub(crate) fn remove_last_data(&mut self) -> Option<RequestId> {
+        let (index, request) =
+            self.queue.iter().enumerate().rev().find_map(|(index, queued)| match queued {
+                QueuedMessage::Data { request, .. } => Some((index, *request)),
+                QueuedMessage::Encoded(_) => None,
+            })?;
+        let removed = self.queue.remove(index)?;
+        self.queued_lengths[removed.get_class_index()] -= removed.get_length();
+        Some(request)
+    }
+
     /// Returns the next data message unencoded, for a connection that carries no frames.
     pub(crate) fn pop_data(&mut self) -> Option<(RequestId, Slice)> {
         let next = self.queue.pop_front()?;

@@ -18,8 +18,12 @@ pub struct Limits {
     /// an untrusted one if there is any.
     pub max_reassembly_length: usize,
     /// Unsent pack bytes of one connection, which a peer causes by requesting without receiving.
+    /// A trusted connection drops the excess instead of failing.
     /// The connection's other unsent messages together may have the maximum length of one message.
     pub max_queued_payload_length: usize,
+    /// Unsent pack bytes of one trusted connection, from which its reads are refused as busy. Bytes
+    /// of a lower priority than the read do not count.
+    pub busy_trusted_payload_length: usize,
     /// Unsent messages of all untrusted connections. Beyond it, the connection that has the most fails.
     pub max_untrusted_queued_length: usize,
     /// Unsent messages of all untrusted connections, from which reads on data channels are refused as
@@ -34,6 +38,7 @@ impl Default for Limits {
             max_channel_message_length: 3 * MIB,
             max_reassembly_length: 384 * MIB,
             max_queued_payload_length: 64 * MIB,
+            busy_trusted_payload_length: 16 * MIB,
             max_untrusted_queued_length: 384 * MIB,
             busy_queued_length: 64 * MIB,
         }

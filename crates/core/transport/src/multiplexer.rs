@@ -9,13 +9,13 @@
 //! that becomes full, then [`Multiplexer::poll_failure`], then set a timer from
 //! [`Multiplexer::poll_timeout`].
 
+mod backpressure;
+
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use blindcast_format::Slice;
 use blindcast_protocol::{
-    ConnectionId, EgressRate, Message, Priority, RequestId, Timestamp,
-    message::DecodeError,
-    transfer::{RefusalReason, TransferMessage},
+    ConnectionId, EgressRate, Message, Priority, RequestId, Timestamp, message::DecodeError,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -84,6 +84,10 @@ struct Connection<F: Frame> {
 impl<F: Frame> Connection<F> {
     fn get_reassembly_length(&self) -> usize {
         self.reassemblers.iter().map(Reassembler::get_allocated_length).sum()
+    }
+
+    fn get_queued_length(&self, is_data: bool) -> usize {
+        self.queued_lengths[usize::from(is_data)]
     }
 
     /// Returns the connection's share of `Multiplexer::untrusted_queued_length`.
@@ -266,12 +270,14 @@ impl<F: Frame> Multiplexer<F> {
             fragmenter.push(message, deadline)
         });
         schedule_connection(&mut self.schedules, connection, state, self.has_untrusted_connections);
-        let length = state.queued_lengths[usize::from(is_data)];
         let limit = match is_data {
             true => self.limits.max_queued_payload_length,
             false => self.limits.get_max_message_length(state.kind),
         };
-        if length > limit {
+        if state.get_queued_length(is_data) > limit {
+            if is_data && state.can_shed_data() {
+                return self.shed_excess_data(connection);
+            }
             self.fail_connection(connection, ConnectionError::QueueLimit { limit });
         }
         let limit = self.limits.max_untrusted_queued_length;
@@ -342,23 +348,6 @@ impl<F: Frame> Multiplexer<F> {
             let wire_length = length / EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE;
             self.sent_wire_bytes += wire_length as u64;
             self.pacer.iter_mut().for_each(|pacer| pacer.charge(Priority::Control, wire_length));
-        }
-    }
-
-    /// The part of [`Self::receive_frame`] that enforces [`Limits::busy_queued_length`], because a
-    /// node cannot see its queues. Returns `message` unless it is refused.
-    pub fn admit_message(&mut self, connection: ConnectionId, message: Message) -> Option<Message> {
-        match message {
-            Message::Transfer(TransferMessage::Read(read))
-                if self.untrusted_queued_length >= self.limits.busy_queued_length
-                    && self.is_data_channel(connection) =>
-            {
-                let refusal =
-                    TransferMessage::Refuse { request: read.request, reason: RefusalReason::Busy };
-                self.send(connection, Priority::Control, refusal.into());
-                None
-            }
-            message => Some(message),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Reads that arrive while a node has many unsent bytes.
 
+mod support;
+
 use blindcast_format::{PackId, PackRef, PackSerial};
 use blindcast_protocol::{
     ConnectionId, Message, Priority, RequestId, Timestamp,
@@ -7,6 +9,7 @@ use blindcast_protocol::{
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use blindcast_transport::{ConnectionKind, Limits, Multiplexer, Transmit};
+use support::create_data;
 
 const SESSION: ConnectionId = ConnectionId(1);
 const CHANNEL: ConnectionId = ConnectionId(2);
@@ -58,4 +61,37 @@ fn refuses_reads_on_data_channels_until_their_queues_drain() {
     let replies = transfer_frames(&mut tab, &mut create_multiplexer());
     assert_eq!(replies[0].encode(), Message::from(expected).encode());
     assert!(is_read_delivered(&mut tab, CHANNEL));
+}
+
+#[test]
+fn refuses_reads_of_a_trusted_session_only_behind_data_of_their_priority() {
+    let mut tab = create_multiplexer();
+    let length = Limits::default().max_queued_payload_length / 2;
+    tab.send(SESSION, Priority::Playback, create_data(1, length));
+    assert!(is_read_delivered(&mut tab, SESSION));
+    tab.send(SESSION, Priority::Seek, create_data(2, length));
+    assert!(!is_read_delivered(&mut tab, SESSION));
+    tab.discard(SESSION, RequestId(2), None);
+    assert!(is_read_delivered(&mut tab, SESSION));
+}
+
+#[test]
+fn trusted_session_drops_its_least_urgent_data_instead_of_failing() {
+    let mut router =
+        Multiplexer::new(Limits { max_queued_payload_length: 300, ..Limits::default() });
+    router.add_connection(SESSION, ConnectionKind::WebSocket);
+    let priorities =
+        [Priority::Bulk, Priority::Seek, Priority::Seek, Priority::Seek, Priority::Seek];
+    for (request, priority) in (0..).zip(priorities) {
+        router.send(SESSION, priority, create_data(request, 100));
+    }
+    assert!(router.poll_failure().is_none());
+    router.set_writable(SESSION, true);
+    let replies = transfer_frames(&mut router, &mut create_multiplexer());
+    let refusals = [0, 4].map(|request| {
+        TransferMessage::Refuse { request: RequestId(request), reason: RefusalReason::Busy }.into()
+    });
+    let expected = refusals.into_iter().chain([1, 2, 3].map(|request| create_data(request, 100)));
+    let expected = Vec::from_iter(expected.map(|message| message.encode()));
+    assert_eq!(Vec::from_iter(replies.iter().map(Message::encode)), expected);
 }

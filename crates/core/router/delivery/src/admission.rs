@@ -26,6 +26,10 @@ const MAX_FILL_COUNT: usize = 8192;
 /// The same for the reads that wait for those fetches.
 const MAX_WAITER_COUNT: usize = 8 * MAX_FILL_COUNT;
 
+/// Other routers' reads are refused only at this multiple of both limits. At the same limit, two
+/// routers whose fills wait for each other would make no progress.
+const MESH_LOAD_RATIO: f64 = 2.0;
+
 /// Seek bytes per session: a burst of several segments, then a segment each half second. Reads
 /// beyond that have playback priority, so one client cannot delay the seeks of others.
 const SEEK_BURST_BYTES: f64 = 8e6;
@@ -116,7 +120,12 @@ impl Delivery {
             }
             // A read passes through at most two routers, so it cannot loop.
             (None, ReadOrigin::Relay(peer) | ReadOrigin::UncachedRelay(peer))
-                if context.network.get_peer_connection(peer.id).is_some() => {}
+                if context.network.get_peer_connection(peer.id).is_some() =>
+            {
+                if self.has_relay_load(MESH_LOAD_RATIO) {
+                    return Err(RefusalReason::Busy);
+                }
+            }
             (None, _) => return Err(RefusalReason::Missing),
         }
         self.reserve_egress(context, read);
@@ -182,10 +191,14 @@ impl Delivery {
         context.broadcast(&LocateMessage::EgressLoad(self.relay.budget.create_report(context.now)));
     }
 
+    /// Returns whether the fills or their waiters have reached `ratio` of their limit.
+    fn has_relay_load(&self, ratio: f64) -> bool {
+        self.relay.get_fill_count() as f64 >= ratio * MAX_FILL_COUNT as f64
+            || self.relay.proxy.get_waiter_count() as f64 >= ratio * MAX_WAITER_COUNT as f64
+    }
+
     fn check_relay_capacity(&self, connection: ConnectionId) -> Result<(), RefusalReason> {
-        let is_full = self.relay.get_fill_count() >= MAX_FILL_COUNT
-            || self.relay.proxy.get_waiter_count() >= MAX_WAITER_COUNT
-            || self.relay.proxy.has_max_waiters(connection);
+        let is_full = self.has_relay_load(1.0) || self.relay.proxy.has_max_waiters(connection);
         if is_full { Err(RefusalReason::Busy) } else { Ok(()) }
     }
 
@@ -197,12 +210,10 @@ impl Delivery {
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
         self.check_relay_capacity(connection)?;
+        let is_contended = self.has_relay_load(0.5);
         let Context { now, network, .. } = context;
         let limits = self.session_limits.entry(connection).or_default();
         let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);
-        let fill_count = self.relay.get_fill_count();
-        let waiter_count = self.relay.proxy.get_waiter_count();
-        let is_contended = 2 * fill_count >= MAX_FILL_COUNT || 2 * waiter_count >= MAX_WAITER_COUNT;
         if !limits.relay_bytes.try_spend(*now, byte_count, network.get_uplink_bytes_per_s())
             || !network.admit_relay(*now, connection, byte_count, is_contended)
         {

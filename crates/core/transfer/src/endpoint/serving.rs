@@ -14,7 +14,7 @@ use crate::store_reads::ReadToken;
 const MAX_FILL_COUNT: usize = 256;
 
 impl Endpoint {
-    /// Sends `slice`, or reports the pack as missing if it is `None`.
+    /// Sends `slice`, or reports the pack as missing if it is `None`. A cancelled read gets no reply.
     pub fn complete_read(&mut self, token: ReadToken, slice: Option<Slice>) {
         self.store_reads.complete_read(token, slice, &mut self.outbox);
     }
@@ -22,11 +22,6 @@ impl Endpoint {
     /// Returns whether the reader has cancelled the pending read or has disconnected.
     pub fn is_read_cancelled(&self, token: ReadToken) -> bool {
         self.store_reads.is_cancelled(token)
-    }
-
-    /// Ends a cancelled read without a reply.
-    pub fn abort_read(&mut self, token: ReadToken) {
-        self.store_reads.abort_read(token, &mut self.outbox);
     }
 
     /// Returns the stored bytes that seeks may still be waiting for.
@@ -62,7 +57,10 @@ impl Endpoint {
         self.access_link.record_reader(now, connection);
         match read.origin {
             ReadOrigin::Store
-                if self.store_reads.is_full() && self.dialer.channels.contains(connection) =>
+                if !self
+                    .store_reads
+                    .backlog
+                    .admits_read(&read, self.dialer.channels.contains(connection)) =>
             {
                 self.refuse_read(connection, read.request, RefusalReason::Busy);
             }
@@ -118,11 +116,15 @@ impl Endpoint {
         self.authorizer.authorize_read(now, &self.clocks, (connection, reader), read)
     }
 
-    /// `connection` must be a router's.
+    /// `connection` must be a router's. A tree only shortens a seek, so a refusal needs no reply.
     pub(super) fn handle_tree_request(&mut self, connection: ConnectionId, request: &TreeRequest) {
         let TreeRequest { pack, offset, length, .. } = *request;
         let blocks = BlockRange::cover(offset..offset.saturating_add(length));
-        if self.is_serving && length <= MAX_CHUNK_LENGTH && pack.get_all_blocks().contains(blocks) {
+        if self.is_serving
+            && self.store_reads.backlog.admits_tree()
+            && length <= MAX_CHUNK_LENGTH
+            && pack.get_all_blocks().contains(blocks)
+        {
             let token = self.store_reads.start_tree_read(connection, request, blocks);
             self.events.push_back(EndpointEvent::ReadRequested { token, pack, blocks });
         }
@@ -167,47 +169,4 @@ impl Endpoint {
 }
 
 #[cfg(test)]
-mod tests {
-    use blindcast_format::{PackId, PackRef, PackSerial, SigningKey};
-    use blindcast_protocol::Priority;
-
-    use super::{
-        super::{EndpointConfig, Role},
-        *,
-    };
-
-    #[test]
-    fn cancellation_marks_only_the_store_reads_that_it_names() {
-        let urls = vec!["ws://127.0.0.1:1".to_owned()];
-        let config = EndpointConfig::new(urls, SigningKey::from_seed(&[1; 32]), Role::Tab, 1);
-        let mut endpoint = Endpoint::new(config, Timestamp(0));
-        let slices = [0, 1].map(|start| BlockRange { start, end: start + 1 });
-        for (connection, request) in [(1, 1), (1, 2), (2, 1)] {
-            let read = Read {
-                deadline: None,
-                request: RequestId(request),
-                pack: PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 << 20 },
-                slices: slices.to_vec(),
-                priority: Priority::Seek,
-                origin: ReadOrigin::Store,
-                capability: None,
-            };
-            endpoint.handle_read(Timestamp(0), ConnectionId(connection), read);
-        }
-        let list_cancelled = |endpoint: &Endpoint| {
-            let states = endpoint.events.iter().filter_map(|event| match event {
-                EndpointEvent::ReadRequested { token, .. } => {
-                    Some(endpoint.is_read_cancelled(*token))
-                }
-                _ => None,
-            });
-            states.map(u8::from).collect::<Vec<_>>()
-        };
-        endpoint.cancel_blocks(ConnectionId(1), RequestId(1), slices[1]);
-        assert_eq!(list_cancelled(&endpoint), [0, 1, 0, 0, 0, 0]);
-        endpoint.cancel_reads(ConnectionId(1), Some(RequestId(2)));
-        assert_eq!(list_cancelled(&endpoint), [0, 1, 1, 1, 0, 0]);
-        endpoint.cancel_reads(ConnectionId(1), None);
-        assert_eq!(list_cancelled(&endpoint), [1, 1, 1, 1, 0, 0]);
-    }
-}
+mod tests;

@@ -26,6 +26,11 @@ use super::{
 /// Delay before the next request to a server whose refusal may be temporary.
 const RETRY_DELAY: Duration = Duration::from_millis(150);
 
+/// A fetch without progress lengthens that delay to this share of its wait, up to the maximum. The
+/// requests of a burst then decrease with its length, and its last fetches are delayed by that share.
+const BACKOFF_RATIO: f64 = 0.25;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
 #[derive(Debug)]
 pub(super) struct Job {
     pub(super) id: FetchId,
@@ -348,7 +353,11 @@ impl Job {
         let is_relay_retried =
             self.is_interactive && role != PathRole::Direct && origin != ReadOrigin::Upstream;
         if is_relay_retried || matches!(reason, RefusalReason::Busy | RefusalReason::Expired) {
-            state.paused_until = now + RETRY_DELAY;
+            // A refused hedge says nothing about the paths that the fetch is waiting for.
+            let is_overloaded = reason == RefusalReason::Busy && origin != ReadOrigin::Upstream;
+            let waited = if is_overloaded { now - self.progress_at } else { Duration::ZERO };
+            state.paused_until =
+                now + waited.mul_f64(BACKOFF_RATIO).clamp(RETRY_DELAY, MAX_RETRY_DELAY);
             // A near router without a route must not keep the units from a distant one that has one.
             state.is_suspect = role != PathRole::Direct && reason != RefusalReason::Busy;
             return match reason {

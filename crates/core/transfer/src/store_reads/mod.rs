@@ -1,11 +1,12 @@
 //! The reads that wait for the owner's store: their limit, cancellation and order of replies.
 
+mod backlog;
 mod recent_reads;
 mod reply_order;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkTree, Slice};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkTree, PackSerial, Slice};
 use blindcast_protocol::{
     ConnectionId, Outbox, Output, Priority, RequestId, Timestamp,
     locate::{LocateMessage, TreeRequest},
@@ -14,13 +15,10 @@ use blindcast_protocol::{
 
 pub(crate) use self::recent_reads::MAX_SEEK_DURATION;
 use self::{
+    backlog::Backlog,
     recent_reads::RecentReads,
     reply_order::{ReplyKey, ReplyOrder},
 };
-
-/// Blocks that wait for the store, above which reads on data channels are refused as `Busy`. Routers
-/// limit their own reads, which wait behind these blocks, and are the fallback of a refused reader.
-const MAX_PENDING_BLOCK_COUNT: u64 = (32 << 20) / BLOCK_LENGTH as u64;
 
 /// Identifies the reader of one [`EndpointEvent::ReadRequested`](crate::EndpointEvent::ReadRequested).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,10 +27,10 @@ pub struct ReadToken {
     priority: Priority,
     /// See `Output::Send`.
     deadline: Option<Timestamp>,
+    serial: PackSerial,
     block_count: u32,
     /// The offset in the slice, and the length, of a chunk whose tree is sent instead of the slice.
     chunk: Option<(u32, u32)>,
-    is_aborted: bool,
 }
 
 impl ReadToken {
@@ -43,26 +41,21 @@ impl ReadToken {
 
 #[derive(Debug)]
 pub(crate) struct StoreReads {
-    /// Blocks of the reads that have not been answered.
-    pending_block_count: u64,
+    pub(crate) backlog: Backlog,
     reply_order: ReplyOrder<(ReadToken, Option<Slice>)>,
-    /// The blocks of each read of slices whose reader still waits.
-    uncancelled_reads: BTreeMap<ReplyKey, BlockRange>,
+    /// The reads of slices whose reader still waits.
+    uncancelled_reads: BTreeMap<ReplyKey, (PackSerial, BlockRange)>,
     recent_reads: RecentReads,
 }
 
 impl StoreReads {
     pub(crate) fn new() -> Self {
         Self {
-            pending_block_count: 0,
+            backlog: Backlog::default(),
             reply_order: ReplyOrder::new(),
             uncancelled_reads: BTreeMap::new(),
             recent_reads: RecentReads::default(),
         }
-    }
-
-    pub(crate) fn is_full(&self) -> bool {
-        self.pending_block_count >= MAX_PENDING_BLOCK_COUNT
     }
 
     pub(crate) fn count_recent_seek_bytes(&self, now: Timestamp) -> u64 {
@@ -77,18 +70,18 @@ impl StoreReads {
         read: &Read,
         blocks: BlockRange,
     ) -> ReadToken {
-        self.pending_block_count += u64::from(blocks.len());
+        self.backlog.add_read(read.priority, blocks.len());
         let deadline = (read.priority <= Priority::Seek)
             .then(|| self.recent_reads.assign_deadline(now, read.pack.serial, blocks));
         let key = self.reply_order.reserve_reply(connection, read.request);
-        self.uncancelled_reads.insert(key, blocks);
+        self.uncancelled_reads.insert(key, (read.pack.serial, blocks));
         ReadToken {
             key,
             priority: read.priority,
             deadline,
+            serial: read.pack.serial,
             block_count: blocks.len(),
             chunk: None,
-            is_aborted: false,
         }
     }
 
@@ -99,14 +92,14 @@ impl StoreReads {
         request: &TreeRequest,
         blocks: BlockRange,
     ) -> ReadToken {
-        self.pending_block_count += u64::from(blocks.len());
+        self.backlog.add_read(Priority::Seek, blocks.len());
         ReadToken {
             key: self.reply_order.reserve_reply(connection, RequestId(0)),
             priority: Priority::Seek,
             deadline: None,
+            serial: request.pack.serial,
             block_count: blocks.len(),
             chunk: Some((request.offset % BLOCK_LENGTH, request.length)),
-            is_aborted: false,
         }
     }
 
@@ -121,10 +114,6 @@ impl StoreReads {
         }
     }
 
-    pub(crate) fn abort_read(&mut self, token: ReadToken, outbox: &mut Outbox) {
-        self.complete_read(ReadToken { is_aborted: true, ..token }, None, outbox);
-    }
-
     pub(crate) fn is_cancelled(&self, token: ReadToken) -> bool {
         token.chunk.is_none() && !self.uncancelled_reads.contains_key(&token.key)
     }
@@ -133,7 +122,7 @@ impl StoreReads {
     pub(crate) fn cancel_reads(&mut self, connection: ConnectionId, request: Option<RequestId>) {
         let (first, last) = (request.unwrap_or(RequestId(0)), request.unwrap_or(RequestId(!0)));
         let keys = (connection, first, 0)..(connection, last, u64::MAX);
-        self.uncancelled_reads.extract_if(keys, |_, _| true).for_each(drop);
+        self.cancel_matching_reads(keys, |_| true);
     }
 
     pub(crate) fn cancel_blocks(
@@ -143,15 +132,32 @@ impl StoreReads {
         blocks: BlockRange,
     ) {
         let keys = (connection, request, 0)..(connection, request, u64::MAX);
-        self.uncancelled_reads.extract_if(keys, |_, read| blocks.contains(*read)).for_each(drop);
+        self.cancel_matching_reads(keys, |read| blocks.contains(read));
+    }
+
+    fn cancel_matching_reads(
+        &mut self,
+        keys: Range<ReplyKey>,
+        is_match: impl Fn(BlockRange) -> bool,
+    ) {
+        let cancelled = self.uncancelled_reads.extract_if(keys, |_, read| is_match(read.1));
+        cancelled.for_each(|(_, (serial, blocks))| self.backlog.cancel_read(serial, blocks.len()));
     }
 
     fn send_reply(&mut self, token: ReadToken, slice: Option<Slice>, outbox: &mut Outbox) {
-        self.uncancelled_reads.remove(&token.key);
         let ReadToken {
-            key: (connection, request, _), priority, deadline, block_count, chunk, ..
+            key: (connection, request, _),
+            priority,
+            deadline,
+            serial,
+            block_count,
+            chunk,
         } = token;
-        self.pending_block_count -= u64::from(block_count);
+        self.backlog.remove_read(priority, block_count);
+        if self.is_cancelled(token) {
+            return self.backlog.remove_cancellation(serial, block_count);
+        }
+        self.uncancelled_reads.remove(&token.key);
         match (slice, chunk) {
             (Some(slice), Some((offset, length))) => {
                 let end = slice.payload.len().min((offset + length) as usize);
@@ -163,7 +169,6 @@ impl StoreReads {
                 let message = TransferMessage::Data { request, slice }.into();
                 outbox.push(Output::Send { connection, priority, deadline, message });
             }
-            (None, None) if token.is_aborted => {}
             (None, None) => {
                 let reason = RefusalReason::Missing;
                 outbox.send_control(connection, TransferMessage::Refuse { request, reason });

@@ -2,6 +2,7 @@
 
 mod aborted_reads;
 mod bulk;
+mod bursts;
 mod capabilities;
 mod download_limit;
 mod edges;

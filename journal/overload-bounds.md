@@ -1,0 +1,57 @@
+# Bounds between a viewer and a disk
+
+An independent model-run test found three overloads that needed no fault: an archive that grew to
+[22 GB](bugs/seek-burst-exhausts-archive-memory.md), a holder that [closed its own sessions](bugs/seek-burst-disconnects-holder.md), and
+routers that [cut their mesh](bugs/relay-backlog-cuts-router-mesh.md). All three rested on one assumption, which a comment stated:
+"routers limit their own reads". They do so for each fetch, at 4 MiB, and admit 8,192 fetches.
+
+## The queues
+
+| Queue | Before | Now |
+| --- | --- | --- |
+| Reads that wait for a store | 32 MiB for data channels; none for routers and chunk trees | Also 48 MiB for routers, by priority, and 16 MiB for trees |
+| Replies to canceled reads | Sent | Dropped |
+| Unsent packs on a trusted WebSocket | The connection closed at 64 MiB | Busy from 16 MiB, by priority; the least urgent data is dropped at 64 MiB |
+| Fills for other routers | No bound | Twice the bound for viewers |
+| A refused fetch | Repeated every 150 ms | After a quarter of its wait, from 150 ms to 1 s |
+
+The limits are in the code that native tabs, browser tabs, archives and the simulator share.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Raise the limit of 64 MiB | Moves the collapse to a larger burst, and leaves the store's queue unbounded |
+| Let every read wait at the holder as a descriptor, and start it when the socket has room | Fair, and without polling. But a fetch reports a holder as stalled after 4 s of silence, so a long queue would put a healthy archive on probation. It also needs a new signal from three drivers to the state machines. Not built |
+| A window of bytes for each holder at the routers | Twelve routers and the direct viewers do not know of each other's reads. Not built |
+| Refuse as busy at the holder, and back off | Chosen. Readers already handle `Busy` without blaming the holder |
+| Only refuse at admission | Not enough: reads that were admitted together arrive later, as fast as their source sends them. A router has no other way to slow them, so it also drops the excess |
+
+Two details came from reading the code, not from a failed run. A canceled read must count until the store ends it, because
+canceled reads were the backlog. But a record that never answers would then take the whole limit with its repeated reads, so
+canceled reads also have a limit for each pack. And routers that refused each other at the viewers' limit could all be full of
+fills that wait for each other, so that limit is twice as high.
+
+## Simulated
+
+`crates/dev/sim/tests/archive-burst.toml`, one seed: 299 viewers without UDP seek within 0.25 s to segments of 2 MB that only an archive of 1 Gbit/s has.
+
+| Variant | 0.4.0: failed seeks, slowest | Now | Duplicate bytes at viewers, before and now |
+| --- | --- | --- | --- |
+| As written; the archive's 537 MB need 4.3 s | 185 | 0, 4.3 s | 16%, 11% |
+| Viewers with UDP | 0, 5.8 s | 0, 5.6 s | 4%, 12% |
+| Archive of 300 Mbit/s | 176 | 31 | 24%, 20% |
+| Routers of 100 Mbit/s | 2, median 19 s | 0, 28 s, median 26 s | 11%, 2% |
+| 2,999 seeks in 1 s | 2,996; the archive sent 26 MB | 2,467; it sent 1,771 MB | 1%, 7% |
+
+The remaining failures are seeks that got nothing for their whole timeout, which ends with an explicit error. In the last row a third of
+the archive's bytes went to seeks that did not finish, because refused fetches compete at random instead of in their order of arrival.
+
+## Why the runners missed it
+
+The simulator did show the closed sessions, but no scenario sent more than 64 MiB of seeks to one holder. It cannot show the
+store's backlog, because its stores answer at once. Unit tests of the endpoint cover that.
+
+## Not done
+
+A directory store runs the admitted reads in their order of arrival, not by priority. An edge's range connections have no common limit.
