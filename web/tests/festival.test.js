@@ -125,6 +125,14 @@ test("a trailer plays from its film's page, leads back, and is in no list", asyn
   await followLink(page.getByRole("link", { name: "All films" }));
   assert.deepEqual(await listFilms(), ["Dunes", NAME]);
   assert.equal(await page.locator("#rented li").count(), 0);
+  // The free offer would end with the trailer.
+  for (const [label, price] of [
+    ["None: it is a film", ""],
+    [NAME, "0"],
+  ]) {
+    await studio.getByLabel("Trailer of").selectOption({ label });
+    assert.equal(await studio.getByLabel("Whole film", { exact: true }).inputValue(), price);
+  }
 });
 
 test("a shared address has its title and poster without JavaScript", async () => {

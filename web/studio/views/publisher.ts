@@ -141,7 +141,10 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
     return isNewSubtitle(name) ? (amount ?? "") : "";
   };
   const renderDraft = () => {
-    const values = { ...published, ...draft.getValues() };
+    const drafted = draft.getValues();
+    // The storefront withdraws a former trailer's free offer, unless the publication has a price.
+    const isFormerTrailer = published.trailer_of && drafted.trailer_of === "";
+    const values: FormValues = { ...published, ...(isFormerTrailer && { film: "" }), ...drafted };
     for (const control of controls) {
       const value = values[control.name] ?? getInitialAmount(control.name);
       // An assignment would move the caret.
@@ -160,7 +163,13 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
   draft.onchange = renderDraft;
   renderDraft();
   for (const control of controls) {
-    control.oninput = () => draft.setValue(control.name, control.value);
+    control.oninput = () => {
+      const saved = draft.setValue(control.name, control.value);
+      if (control.name === "trailer_of") {
+        renderDraft();
+      }
+      return saved;
+    };
   }
   const choosePoster = async (file: File) => {
     const poster = new Blob([await file.arrayBuffer()], { type: file.type });

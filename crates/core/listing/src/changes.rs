@@ -2,20 +2,23 @@
 
 use std::{collections::BTreeMap, str::FromStr, time::Duration};
 
-use blindcast_format::SegmentIndex;
+use blindcast_format::{SegmentIndex, deserialize_until_invalid};
 use blindcast_title::{Chapter, Metadata, Track, TrackKind};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
     details::{DetailChanges, Details},
     embedding::parse_sites,
     listing::{DEFAULT_START_PERIOD_S, Listing, Offer, Scope, SubtitleDefault},
     money::Amount,
-    schedule::{Window, WindowChange},
+    schedule::{DefaultWindows, Window, WindowChange},
 };
 
 const DEFAULT_CURRENCY: &str = "EUR";
 const DEFAULT_RENTAL_PERIOD_S: u64 = 48 * 3600;
+
+/// Offers or windows in one publication. More than a title has chapters and tracks.
+const MAX_CHANGE_COUNT: usize = 4096;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum ScopePattern {
@@ -75,6 +78,7 @@ impl FromStr for OfferChange {
 pub struct ListingChanges {
     /// SCOPE is film, chapter:N, chapters, subtitle:LANG or subtitles; PRICE is a number, free, or none to withdraw the offer
     #[arg(long = "offer", value_name = "SCOPE=PRICE")]
+    #[serde(deserialize_with = "deserialize_changes")]
     pub offers: Vec<OfferChange>,
     /// ISO 4217 code of the prices [initially: EUR]
     #[arg(long, value_name = "CODE")]
@@ -86,6 +90,7 @@ pub struct ListingChanges {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub start_within: Option<Duration>,
     #[arg(skip)]
+    #[serde(deserialize_with = "deserialize_changes")]
     pub windows: Vec<WindowChange>,
     /// Name in the catalog [initially: the title's name]
     #[arg(long)]
@@ -133,19 +138,27 @@ fn list_offers(prices: &BTreeMap<Scope, Option<Amount>>) -> Vec<Offer> {
     offers.collect()
 }
 
-/// Returns the windows of the offers of `listing` after `changes`, of which later ones override earlier ones.
-fn list_windows(
-    listing: &Listing,
+/// Applies `changes`, of which later ones override earlier ones, to the offers of `listing`. Those
+/// that `previous_offers` lacks start with their default window.
+fn apply_windows(
+    listing: &mut Listing,
+    previous_offers: &[Offer],
     changes: Vec<WindowChange>,
-) -> Result<Vec<(Scope, Window)>, String> {
-    let scopes = listing.offers.iter().map(|offer| &offer.scope);
-    let mut windows =
-        Vec::from_iter(scopes.map(|scope| (scope.clone(), listing.get_window(scope))));
+) -> Result<(), String> {
+    let mut defaults = listing.default_windows.unwrap_or_default();
+    let mut windows = Vec::from_iter(listing.offers.iter().map(|Offer { scope, .. }| {
+        let is_new = previous_offers.iter().all(|offer| offer.scope != *scope);
+        (scope.clone(), if is_new { defaults.get_window(scope) } else { listing.get_window(scope) })
+    }));
     for WindowChange { pattern, window } in changes {
-        if let Some(ScopePattern::One(scope)) = &pattern
-            && listing.find_offer(scope).is_none()
-        {
-            return Err(format!("{scope} has no offer, so it can have no window"));
+        match &pattern {
+            None => defaults = DefaultWindows { film: window, chapters: window, subtitles: window },
+            Some(ScopePattern::EveryChapter) => defaults.chapters = window,
+            Some(ScopePattern::EverySubtitle) => defaults.subtitles = window,
+            Some(ScopePattern::One(scope)) if listing.find_offer(scope).is_none() => {
+                return Err(format!("{scope} has no offer, so it can have no window"));
+            }
+            Some(ScopePattern::One(_)) => {}
         }
         for (scope, current) in &mut windows {
             if pattern.as_ref().is_none_or(|pattern| pattern.matches_scope(scope)) {
@@ -154,7 +167,21 @@ fn list_windows(
         }
     }
     windows.retain(|(_, window)| *window != Window::default());
-    Ok(windows)
+    (listing.windows, listing.default_windows) = (windows, Some(defaults));
+    Ok(())
+}
+
+/// An element takes far more memory than bytes of a request, which anyone can send.
+fn deserialize_changes<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Vec<T>, D::Error> {
+    let changes = deserialize_until_invalid(input, |changes| changes.len() > MAX_CHANGE_COUNT)?;
+    match changes.len() {
+        ..=MAX_CHANGE_COUNT => Ok(changes),
+        _ => {
+            Err(D::Error::custom(format!("expected at most {MAX_CHANGE_COUNT} offers or windows")))
+        }
+    }
 }
 
 impl ListingChanges {
@@ -193,6 +220,7 @@ impl ListingChanges {
             rental_period_s: DEFAULT_RENTAL_PERIOD_S,
             start_period_s: DEFAULT_START_PERIOD_S,
             windows: Vec::new(),
+            default_windows: None,
             offers: Vec::new(),
             subtitle_default: None,
             absent_subtitles: Vec::new(),
@@ -222,7 +250,15 @@ impl ListingChanges {
                 scope.select_grant(metadata).map_err(|error| error.to_string())?;
             }
         }
-        for Offer { scope, price } in current.offers {
+        let default_windows =
+            current.default_windows.unwrap_or_else(|| DefaultWindows::infer_from(&current));
+        let was_trailer = current.details.trailer_of.is_some();
+        let details = self.details.apply_to_details(current.details)?;
+        // The whole film is free only for as long as it is a trailer, unless the owner says otherwise.
+        if was_trailer && details.trailer_of.is_none() {
+            prices.entry(Scope::Film).or_insert(None);
+        }
+        for Offer { scope, price } in current.offers.iter().cloned() {
             if prices.contains_key(&scope) || scope.select_grant(metadata).is_err() {
                 continue;
             }
@@ -245,13 +281,12 @@ impl ListingChanges {
                 prices.entry(scope).or_insert(price);
             }
         }
-        let details = self.details.apply_to_details(current.details)?;
         if details.trailer_of.is_some() {
             prices.entry(Scope::Film).or_insert(Some(Amount(0)));
         }
         let mut listing = Listing {
             details,
-            name: self.name.unwrap_or(current.name),
+            name: self.name.unwrap_or(current.name).trim().into(),
             filmmaker: self.filmmaker.unwrap_or(current.filmmaker),
             description: self.description.unwrap_or(current.description),
             credits: self.credits.unwrap_or(current.credits),
@@ -263,16 +298,25 @@ impl ListingChanges {
                 .start_within
                 .map_or(current.start_period_s, |period| period.as_secs()),
             windows: current.windows,
+            default_windows: Some(default_windows),
             offers: list_offers(&prices),
             subtitle_default,
             absent_subtitles: Vec::from_iter(known_subtitles),
             embed_sites: self.embed_sites.as_deref().map_or(current.embed_sites, parse_sites),
         };
+        // The tracks of a first listing are not added ones, so no other track's price applies to them.
+        let new_price = match previous.is_some() || subtitle_default.is_some() {
+            true => listing.get_new_subtitle_price(),
+            false => Some(Amount(0)),
+        };
         for scope in Scope::list_subtitles(metadata) {
-            prices.entry(scope).or_insert(listing.get_new_subtitle_price());
+            prices.entry(scope).or_insert(new_price);
         }
         listing.offers = list_offers(&prices);
-        listing.windows = list_windows(&listing, self.windows)?;
+        apply_windows(&mut listing, &current.offers, self.windows)?;
         listing.validate(metadata).map(|()| listing)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -23,5 +23,5 @@ pub use request::{
     Action, MAX_VOUCHER_COUNT, OwnerRequest, Publication, decode_request, encode_request,
     prove_membership,
 };
-pub use schedule::{MAX_SEAT_COUNT, ShowingChange, Window, WindowChange};
+pub use schedule::{DefaultWindows, MAX_SEAT_COUNT, ShowingChange, Window, WindowChange};
 pub use spreadsheet::{create_csv_writer, escape_formula, finish_csv};

@@ -11,7 +11,7 @@ use crate::{
     details::Details,
     embedding::check_sites,
     money::{Amount, get_decimal_count},
-    schedule::Window,
+    schedule::{DefaultWindows, Window},
 };
 
 /// Characters. These two bound a catalog page, which reads whole listings.
@@ -151,6 +151,9 @@ pub struct Listing {
     /// Those of the offers that are not always on sale.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub windows: Vec<(Scope, Window)>,
+    /// `None` if 0.4.0 or earlier has saved the listing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub default_windows: Option<DefaultWindows>,
     /// Ordered by scope, one for each.
     pub offers: Vec<Offer>,
     /// What the owner last chose for all subtitles, which applies to later tracks too.
@@ -181,7 +184,7 @@ impl Listing {
     pub fn validate(&self, metadata: &Metadata) -> Result<(), String> {
         let check = |is_valid: bool, cause: String| if is_valid { Ok(()) } else { Err(cause) };
         check(!metadata.is_raw(), "a raw file cannot be played, so it cannot be published".into())?;
-        let name_length = self.name.trim().chars().count();
+        let name_length = self.name.chars().count();
         check(
             (1..=MAX_NAME_LENGTH).contains(&name_length),
             format!("the name has {name_length} characters: expected 1 to {MAX_NAME_LENGTH}"),

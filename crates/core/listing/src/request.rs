@@ -104,6 +104,17 @@ pub struct Publication {
     pub poster: Option<Vec<u8>>,
 }
 
+impl Publication {
+    /// Returns whether it moves or cancels a showing, or changes its seats, and does nothing else.
+    pub fn changes_only_showing(&self) -> bool {
+        let encode = |changes: &ListingChanges| postcard::to_vec(changes).ok();
+        !matches!(self.showing, ShowingChange::Keep)
+            && self.delegated.is_none()
+            && self.poster.is_none()
+            && encode(&self.changes) == encode(&ListingChanges::default())
+    }
+}
+
 pub fn encode_request(request: &Signed<OwnerRequest>) -> Vec<u8> {
     postcard::to_vec(&(REQUEST_VERSION, request)).expect("a request has an encoding")
 }
