@@ -13,7 +13,7 @@ use std::{
 
 use hickory_resolver::{
     Hosts, TokioResolver,
-    config::{LookupIpStrategy, ResolveHosts, ResolverConfig, ResolverOpts},
+    config::{ResolveHosts, ResolverConfig, ResolverOpts},
     net::{NetError, runtime::TokioRuntimeProvider},
     proto::{
         op::Query,
@@ -87,7 +87,6 @@ impl Resolver {
         for server in &mut config.name_servers {
             server.trust_negative_responses = false;
         }
-        options.ip_strategy = LookupIpStrategy::Ipv6AndIpv4;
         // The library would still ask the servers for the address family that `hosts` lacks.
         options.use_hosts_file = ResolveHosts::Never;
         let builder = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
@@ -123,8 +122,30 @@ impl Resolver {
     }
 
     async fn query_servers(self: Arc<Self>, name: Name) -> Result<Vec<IpAddr>, NetError> {
-        let addresses: Vec<_> = self.client.lookup_ip(name.clone()).await?.iter().collect();
-        self.lock_known_addresses().insert(name, addresses.clone());
+        let (ipv6, ipv4) = tokio::join!(
+            self.client.lookup(name.clone(), RecordType::AAAA),
+            self.client.lookup(name.clone(), RecordType::A)
+        );
+        if let (Err(_), Err(error)) = (&ipv6, &ipv4) {
+            return Err(error.clone());
+        }
+        let (mut known, mut addresses) = (self.lock_known_addresses(), Vec::new());
+        for (result, is_ipv6) in [(ipv6, true), (ipv4, false)] {
+            match result {
+                Ok(lookup) => addresses
+                    .extend(lookup.answers().iter().filter_map(|record| record.data.ip_addr())),
+                Err(error) if error.is_no_records_found() => {}
+                // The other family's answer may come from the cache, while no server answers.
+                Err(_) => addresses.extend(
+                    known
+                        .get(&name)
+                        .into_iter()
+                        .flatten()
+                        .filter(|address| address.is_ipv6() == is_ipv6),
+                ),
+            }
+        }
+        known.insert(name, addresses.clone());
         Ok(addresses)
     }
 
@@ -135,7 +156,7 @@ impl Resolver {
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
+    use std::net::{Ipv4Addr, Ipv6Addr};
 
     use hickory_resolver::{
         config::NameServerConfig,
@@ -156,6 +177,8 @@ mod tests {
     enum Behavior {
         Silent,
         Deny,
+        /// Fails questions for A records, and answers the others with the loopback address.
+        AnswerIpv6,
         /// Answers with a TTL of 0, so that every lookup asks again.
         Answer(Ipv4Addr, Duration),
     }
@@ -173,6 +196,13 @@ mod tests {
                 match *receiver.borrow() {
                     Behavior::Silent => continue,
                     Behavior::Deny => response.metadata.response_code = ResponseCode::NXDomain,
+                    Behavior::AnswerIpv6 if query.query_type() == RecordType::A => {
+                        response.metadata.response_code = ResponseCode::ServFail;
+                    }
+                    Behavior::AnswerIpv6 => {
+                        let data = RData::AAAA(Ipv6Addr::LOCALHOST.into());
+                        response.add_answer(Record::from_rdata(query.name().clone(), 0, data));
+                    }
                     Behavior::Answer(address, answer_delay) => {
                         delay = answer_delay;
                         if query.query_type() == RecordType::A {
@@ -231,6 +261,16 @@ mod tests {
         let config = ResolverConfig::from_parts(None, Vec::new(), Vec::new());
         let reloaded = Resolver::new(config, Default::default(), Hosts::default(), Some(&resolver));
         assert_eq!(resolve_test_name(&Arc::new(reloaded.unwrap())).await.unwrap(), [SECOND]);
+    }
+
+    #[tokio::test]
+    async fn answer_for_one_address_family_keeps_the_addresses_of_the_other() {
+        let (server, behavior) = start_server(Behavior::Answer(FIRST, Duration::ZERO)).await;
+        let resolver = create_resolver(vec![server], "");
+        assert_eq!(resolve_test_name(&resolver).await.unwrap(), [FIRST]);
+        behavior.send_replace(Behavior::AnswerIpv6);
+        let addresses = resolver.query_servers(Name::from_str_relaxed(NAME).unwrap()).await;
+        assert_eq!(addresses.unwrap(), [IpAddr::from(Ipv6Addr::LOCALHOST), FIRST.into()]);
     }
 
     #[tokio::test]
