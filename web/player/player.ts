@@ -13,7 +13,7 @@ import { translate } from "../shared/translate";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { reportProgress } from "./audience";
 import { attachControls } from "./controls";
-import { holdDeviceLease } from "./device-lease";
+import { holdDeviceLease, isDeviceRefusal } from "./device-lease";
 import { EmbeddedOffers, findFreeFilm, IS_EMBEDDED } from "./embedding";
 import { renderEndCard } from "./end-card";
 import { restoreFocus } from "./focus";
@@ -159,7 +159,8 @@ export class Player {
     const previousMode = reloadState === null ? undefined : (reloadState.mode ?? "relay");
     initializePreferences(() => this.#handleModeChange(), previousMode);
     if (titleId !== null) {
-      const isLeaseNeeded = () => this.#state?.access.needs_device_lease ?? false;
+      const isLeaseNeeded = () =>
+        isDeviceRefusal(this.#storefrontError) || (this.#state?.access.needs_device_lease ?? false);
       holdDeviceLease(titleId, this.#video, isLeaseNeeded, (error) => {
         this.#playback?.setPlaying(false);
         this.#error = describeError(error);

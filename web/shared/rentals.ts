@@ -99,7 +99,7 @@ export interface Access {
   /** The offers whose payment has started and is not confirmed. */
   pending_offers: string[];
   /** What paid chapters take off the film's price, and the price that remains. */
-  film_credit: { amount: string; price: string | null } | null;
+  film_credit: { amount: string; price: string | null; terms: string } | null;
   /** A rental has had a receipt, so the storefront keeps where the viewer stopped. */
   keeps_position: boolean;
   position: Position | null;
@@ -131,7 +131,8 @@ export async function fetchTitleState(
   ]);
   const film = listing.offers.find(({ scope }) => scope.kind === "film");
   if (film && access.film_credit) {
-    Object.assign(film, { price: access.film_credit.price, credit: access.film_credit.amount });
+    const { amount, price, terms } = access.film_credit;
+    Object.assign(film, { price, credit: amount, terms });
   }
   return { listing, access };
 }

@@ -22,7 +22,7 @@ use blindcast_protocol::{
     session::Role,
 };
 use blindcast_title::TrackKind;
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
@@ -33,7 +33,7 @@ use crate::{
     error::{ApiError, ApiResult},
     revision::{Revision, RevisionId},
     state::{Status, Storefront},
-    store::{DATA_LOSS_REASON, Store, StoredTitle, TitleDenial},
+    store::{DATA_LOSS_REASON, Store, StoredTitle, TitleDenial, run_for_client},
 };
 
 /// Age up to which the routers' answer about a title serves requests that spend nothing.
@@ -333,11 +333,17 @@ impl Storefront {
         .await
     }
 
-    /// Refuses reads by an owner that has been removed. They continue during a takedown and while
-    /// no router answers, when owners need the list of due refunds.
-    pub(crate) async fn check_membership(&self, revision: &Revision) -> ApiResult<()> {
-        match timeout(CHECK_TIMEOUT, self.check_owner(revision)).await {
-            Ok(Err(ApiError::Withdrawn(cause))) if cause.contains(NOT_ENROLLED_MESSAGE) => {
+    /// Refuses reads by a signer of `membership` who has been removed. They continue during a takedown
+    /// and while no router answers, when owners need the list of due refunds.
+    pub(crate) async fn check_signer(&self, membership: Signed<Delegation>) -> ApiResult<()> {
+        let key = self.database.read_rows(|store| Ok(store.signing_key.clone())).await?;
+        let request = Request::CheckOwner { delegation: Box::new(membership) };
+        let answer = self.router_session.send_request(&self.client_config, &key, request);
+        match timeout(CHECK_TIMEOUT, answer)
+            .await
+            .map(|result| result.map_err(|error| format!("{error:#}")))
+        {
+            Ok(Err(cause)) if cause.contains(NOT_ENROLLED_MESSAGE) => {
                 Err(ApiError::Forbidden(cause))
             }
             _ => Ok(()),
@@ -372,13 +378,22 @@ impl Storefront {
 
     /// A refusal is [`ApiError::Withdrawn`].
     async fn send_delegate_request(&self, revision: &Revision, request: Request) -> ApiResult<()> {
+        self.fetch_delegate_response(revision, request).await.map(drop)
+    }
+
+    /// Like `send_delegate_request`, and returns the response.
+    pub(crate) async fn fetch_delegate_response(
+        &self,
+        revision: &Revision,
+        request: Request,
+    ) -> ApiResult<Response> {
         let key = &revision.issuer.signing_key;
         match self.router_session.send_request(&self.client_config, key, request).await {
             Err(error) if error.downcast_ref().is_none_or(RequestError::is_transient) => {
                 Err(ApiError::ClusterUnreachable(format!("{error:#}")))
             }
             Err(error) => Err(ApiError::Withdrawn(format!("{error:#}"))),
-            Ok(_) => Ok(()),
+            Ok(response) => Ok(response),
         }
     }
 
@@ -412,6 +427,17 @@ impl Storefront {
             // An unknown ID must not take memory.
             self.read_title(title_id).await?;
         }
+        let _slot = self.check_queues.acquire_slot().await?;
+        // Other clients wait for the same question.
+        run_for_client(None, self.run_title_check(title_id, max_age, start)).await
+    }
+
+    async fn run_title_check(
+        &self,
+        title_id: TitleId,
+        max_age: Duration,
+        start: Instant,
+    ) -> ApiResult<()> {
         let check = self.lock_status().checks.entry(title_id).or_default().clone();
         let is_recent = |time: &Option<Instant>| time.is_some_and(|time| time + max_age > start);
         let mut starts = check.start.subscribe();
@@ -569,35 +595,5 @@ impl Storefront {
             StoredTitle { denial: Some(denial), .. } => Err(ApiError::Withdrawn(denial)),
             title => store.check_seat_recovery(&title).map(|()| title),
         }
-    }
-
-    /// Sends the queued revocations of one rental or of all. Those that fail or
-    /// are refused stay queued, because a suspended delegation can return.
-    pub(crate) async fn send_revocations(&self, rental_id: Option<u64>) -> ApiResult<()> {
-        let queue = self.database.transact(move |store| store.list_pending_revocations(rental_id));
-        let requests = stream::iter(queue.await?)
-            .map(|(title, id)| async move {
-                let steps =
-                    self.database.transact(move |store| store.list_revocation_steps(title, id));
-                for id in steps.await? {
-                    self.send_revocation(title, id).await?;
-                }
-                Ok(())
-            })
-            .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
-        requests.collect::<Vec<_>>().await.into_iter().collect()
-    }
-
-    pub(crate) async fn send_revocation(&self, title: TitleId, rental: RentalId) -> ApiResult<()> {
-        let (_, revision) = self.read_revision(title).await?;
-        let delegation =
-            Box::new(revision.issuer.delegation.clone().expect("a revision is delegated"));
-        let request = Request::RevokeRental { rental, delegation };
-        if let Err(error) = self.send_delegate_request(&revision, request).await {
-            // A final denial suspends the title's revocations.
-            self.check_title(title, CHECK_VALIDITY).await?;
-            return Err(error);
-        }
-        self.database.transact(move |store| store.set_revocation_state(title, rental, true)).await
     }
 }

@@ -67,6 +67,11 @@ pub(crate) enum ApiError {
     ClusterUnreachable(String),
     #[error("The storefront is busy. Try again in a moment.")]
     Busy,
+    #[error("The request has {length} bytes: expected at most {limit}.")]
+    TooLarge { length: usize, limit: usize },
+    /// The client's address has used up its share.
+    #[error("The storefront is busy. Try again in a moment.")]
+    TooManyRequests,
     /// A concurrent transaction has aborted this one, which is then repeated.
     #[error("The storefront is busy. Try again in a moment.")]
     Serialization(String),
@@ -74,6 +79,14 @@ pub(crate) enum ApiError {
     Storage(String),
     #[error("The payment provider failed: {0}")]
     Provider(String),
+    /// The provider charges no such small amount.
+    #[error("The payment provider failed: {0}")]
+    AmountTooSmall(String),
+    /// The storefront has applied the request, and keeps sending its revocations.
+    #[error(
+        "This is in effect at the storefront, which keeps sending it to the routers, but they have not confirmed it: {0}"
+    )]
+    Unconfirmed(String),
     /// The provider's account has no such object, as after a change of the account.
     #[error("The payment provider failed: {0}")]
     ProviderObjectMissing(String),
@@ -103,11 +116,16 @@ impl IntoResponse for ApiError {
             Self::PaymentRequired => StatusCode::PAYMENT_REQUIRED,
             Self::Withdrawn(_) => StatusCode::GONE,
             Self::Conflict(_) | Self::StaleListing => StatusCode::CONFLICT,
+            Self::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::TooManyRequests => StatusCode::TOO_MANY_REQUESTS,
             Self::ClusterUnreachable(_)
             | Self::Busy
             | Self::Serialization(_)
             | Self::Storage(_) => StatusCode::SERVICE_UNAVAILABLE,
-            Self::Provider(_) | Self::ProviderObjectMissing(_) => StatusCode::BAD_GATEWAY,
+            Self::Provider(_)
+            | Self::ProviderObjectMissing(_)
+            | Self::AmountTooSmall(_)
+            | Self::Unconfirmed(_) => StatusCode::BAD_GATEWAY,
             Self::Internal(cause) => {
                 tracing::error!(cause, "a storefront request failed");
                 StatusCode::INTERNAL_SERVER_ERROR

@@ -20,6 +20,7 @@ mod poster;
 mod reconciliation;
 mod release;
 mod revision;
+mod revocation_queue;
 mod server;
 mod site;
 mod state;

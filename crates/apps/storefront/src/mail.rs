@@ -6,13 +6,13 @@ use anyhow::Context;
 use lettre::{
     AsyncSmtpTransport, AsyncTransport, Message, Tokio1Executor,
     message::{Mailbox, header::ContentType},
+    transport::smtp::response::Category,
 };
 use reqwest::Url;
 
 use crate::{
     clock::format_time,
     error::{ApiError, ApiResult},
-    http::create_viewer,
     state::Storefront,
     store::{Purchase, Receipt, ViewerId},
 };
@@ -101,12 +101,7 @@ impl Mailer {
         Ok(Some(Self { transport: builder.build(), sender, public_url: public_url.join("/")? }))
     }
 
-    fn create_message(
-        &self,
-        site_name: &str,
-        receipt: &Receipt,
-        token: &str,
-    ) -> anyhow::Result<Message> {
+    fn create_message(&self, site_name: &str, receipt: &Receipt) -> anyhow::Result<Message> {
         let [subject, order, voucher, explanation] = get_texts(&receipt.language);
         let mut text = format!("{subject} · {site_name}\n\n");
         for Purchase { name, created_at, payment } in &receipt.purchases {
@@ -119,7 +114,7 @@ impl Mailer {
                 &format_time(*created_at)[..10]
             );
         }
-        text += &format!("{explanation}\n{}#rentals={token}\n", self.public_url);
+        text += &format!("{explanation}\n{}#rentals={}\n", self.public_url, receipt.link.to_code());
         let id =
             format!("<{}@{}>", hex::encode(rand::random::<[u8; 16]>()), self.sender.email.domain());
         let builder = (Message::builder().message_id(Some(id)).from(self.sender.clone()))
@@ -141,14 +136,17 @@ impl Storefront {
         Ok(())
     }
 
+    /// Succeeds if the mail server refuses only this mail.
     async fn send_receipt(&self, mailer: &Mailer, viewer: ViewerId) -> ApiResult<()> {
-        let (link_viewer, token) = create_viewer();
-        let start = self.database.transact(move |store| store.start_receipt(viewer, link_viewer));
+        let start = self.database.transact(move |store| store.start_receipt(viewer));
         let Some(receipt) = start.await? else { return Ok(()) };
-        let message = mailer
-            .create_message(&self.site.site_name, &receipt, &token)
-            .map_err(ApiError::internal)?;
-        let cause = match tokio::time::timeout(SEND_TIMEOUT, mailer.transport.send(message)).await {
+        let message =
+            mailer.create_message(&self.site.site_name, &receipt).map_err(ApiError::internal)?;
+        let result = tokio::time::timeout(SEND_TIMEOUT, mailer.transport.send(message)).await;
+        // By RFC 5321, the replies 45x and 55x are about a mailbox or a mail.
+        let is_refusal = matches!(&result, Ok(Err(error))
+            if error.status().is_some_and(|code| code.category == Category::MailSystem));
+        let cause = match result {
             Ok(Ok(_)) => {
                 self.lock_status().mail_error = None;
                 return self.database.transact(move |store| store.finish_receipt(&receipt)).await;
@@ -161,6 +159,6 @@ impl Storefront {
         };
         let cause = format!("The mail server did not accept the latest receipt: {cause}");
         self.lock_status().mail_error = Some(cause.clone());
-        Err(ApiError::Internal(cause))
+        if is_refusal { Ok(()) } else { Err(ApiError::Internal(cause)) }
     }
 }

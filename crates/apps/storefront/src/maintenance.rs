@@ -30,6 +30,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 
 const RECEIPT_INTERVAL: Duration = Duration::from_secs(3);
 
+const CODE_PRUNE_INTERVAL: Duration = Duration::from_secs(60);
+
 const AUDIENCE_INTERVAL: Duration = Duration::from_secs(5);
 
 const REFUND_INTERVAL: Duration = Duration::from_secs(10);
@@ -333,8 +335,11 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             &mut last_read
         )
         .await),
-        repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations(None).await),
+        repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations().await),
         repeat_job("refund", REFUND_INTERVAL, async || send_refunds(&storefront).await),
+        repeat_job("TV codes", CODE_PRUNE_INTERVAL, async || {
+            database.transact(|store| store.prune_television_codes()).await
+        }),
         repeat_job("receipt", RECEIPT_INTERVAL, async || storefront.send_receipts().await),
         repeat_job("audience", AUDIENCE_INTERVAL, async || storefront.save_audience_counts().await),
         register_delegations(&storefront),

@@ -1,6 +1,6 @@
 //! Prometheus metrics, on an address of their own that the public proxy does not reach.
 
-use std::{path::PathBuf, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Instant};
 
 use axum::{
     Router,
@@ -98,13 +98,11 @@ impl Metrics {
         }
         self.backup_time_s.set(read_backup_time_s(&self.data_directory) as i64);
         let has_storage_fault = database.check_health().await.is_err();
-        let status = self.storefront.lock_status();
-        for (kind, has_fault) in [
-            ("storage", has_storage_fault),
-            ("routers", status.router_error.is_some()),
-            ("refunds", status.refund_error.is_some() || status.reconciliation_error.is_some()),
-            ("clock", status.clock.get_recent_step_s().is_some()),
-        ] {
+        let mut kinds = BTreeMap::from([("storage", has_storage_fault)]);
+        for (kind, cause) in self.storefront.lock_status().list_faults() {
+            *kinds.entry(kind).or_default() |= cause.is_some();
+        }
+        for (kind, has_fault) in kinds {
             self.faults.with_label_values(&[kind]).set(has_fault.into());
         }
     }

@@ -19,7 +19,7 @@ use crate::{
     metrics::Metrics,
     site::SiteOptions,
     state::Storefront,
-    store::{Database, DatabaseOptions, InstanceId},
+    store::{ClientQueues, Database, DatabaseOptions, InstanceId},
     stripe::Stripe,
     territories::CountryDatabase,
 };
@@ -29,6 +29,12 @@ const MAX_WORKER_THREAD_COUNT: usize = 4;
 
 /// Threads for database transactions, of which at most 12 run at a time, and for reading pages.
 const MAX_BLOCKING_THREAD_COUNT: usize = 40;
+
+/// Checks of titles that one address waits for at a time. A pass has up to 100 films.
+const MAX_CHECK_COUNT_PER_CLIENT: usize = 128;
+
+/// For the save of the audience counts at the exit.
+const FINAL_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ServerOptions {
@@ -125,6 +131,9 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         mailer: Mailer::from_options(options.mail, options.public_url.as_ref())?,
         public_url: options.public_url,
         trusted_proxies: options.trusted_proxies,
+        check_queues: ClientQueues::new(MAX_CHECK_COUNT_PER_CLIENT),
+        owner_limits: Default::default(),
+        screener_openings: Default::default(),
         releases: Default::default(),
         popular_titles: Default::default(),
         grace: options.grace,
@@ -167,6 +176,7 @@ async fn serve_requests(
         storefront.database.transact(|store| Ok(store.signing_key.get_public_key().to_string()));
     let public_key = public_key.await.ok();
     tracing::info!(address = %listener.local_addr()?, public_key, "the storefront is listening");
+    tokio::spawn(record_cookie_name(storefront.clone()));
     let routes = metrics.measure_requests(create_router(storefront.clone(), web_directory));
     if let Some(address) = metrics_address {
         let listener = (tokio::net::TcpListener::bind(address).await)
@@ -174,7 +184,25 @@ async fn serve_requests(
         tokio::spawn(axum::serve(listener, metrics.into_routes()).into_future());
     }
     tokio::select! {
-        result = serve_connections(listener, routes, termination) => Ok(result?),
-        () = run_maintenance(storefront) => Ok(()),
+        result = serve_connections(listener, routes, termination) => result?,
+        () = run_maintenance(storefront.clone()) => {}
+    }
+    let result = tokio::time::timeout(FINAL_SAVE_TIMEOUT, storefront.save_audience_counts()).await;
+    if result != Ok(Ok(())) {
+        tracing::warn!(?result, "cannot save the latest audience counts");
+    }
+    Ok(())
+}
+
+/// Repeats the write until the database accepts it.
+async fn record_cookie_name(storefront: Arc<Storefront>) {
+    let is_https = storefront.is_https();
+    while storefront
+        .database
+        .transact(move |store| store.record_cookie_name(is_https))
+        .await
+        .is_err()
+    {
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }

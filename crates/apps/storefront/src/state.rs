@@ -14,12 +14,13 @@ use reqwest::Url;
 use crate::{
     clock::ClockMonitor,
     failed_reads::FailedReads,
+    http::{OwnerRequestLimits, ScreenerOpenings},
     mail::Mailer,
     popular_titles::PopularTitles,
     release::Releases,
     revision::RevisionId,
     site::SiteOptions,
-    store::{AudienceCounts, Database, InstanceId},
+    store::{AudienceCounts, ClientQueues, Database, InstanceId},
     stripe::Stripe,
     territories::CountryDatabase,
     webhook::WebhookSecret,
@@ -32,6 +33,9 @@ pub(crate) struct Storefront {
     pub(crate) router_session: SharedSession,
     pub(crate) public_url: Option<Url>,
     pub(crate) trusted_proxies: Vec<IpAddr>,
+    pub(crate) check_queues: ClientQueues,
+    pub(crate) owner_limits: OwnerRequestLimits,
+    pub(crate) screener_openings: ScreenerOpenings,
     pub(crate) releases: Releases,
     pub(crate) popular_titles: PopularTitles,
     pub(crate) grace: Option<Duration>,
@@ -70,15 +74,31 @@ pub(crate) struct Status {
     pub(crate) failed_reads: FailedReads,
     /// Reports that the database lacks.
     pub(crate) audience_counts: AudienceCounts,
-    /// When the routers were last asked about the screener of an unknown title.
-    pub(crate) screener_opened_at: Option<Instant>,
     pub(crate) refund_error: Option<String>,
     pub(crate) mail_error: Option<String>,
     pub(crate) reconciliation_error: Option<String>,
     pub(crate) clock: ClockMonitor,
 }
 
+impl Status {
+    /// Returns each possible fault but the database's, as its kind in the metrics and its present cause.
+    pub(crate) fn list_faults(&self) -> [(&'static str, Option<String>); 5] {
+        let step_s = self.clock.get_recent_step_s();
+        [
+            ("routers", self.router_error.clone()),
+            ("refunds", self.refund_error.clone()),
+            ("mail", self.mail_error.clone()),
+            ("refunds", self.reconciliation_error.clone()),
+            ("clock", step_s.map(|step_s| format!("The wall clock has stepped by {step_s} s."))),
+        ]
+    }
+}
+
 impl Storefront {
+    pub(crate) fn is_https(&self) -> bool {
+        self.public_url.as_ref().is_some_and(|url| url.scheme() == "https")
+    }
+
     pub(crate) fn list_unsaved_denials(
         &self,
         title_id: TitleId,

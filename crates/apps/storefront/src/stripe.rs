@@ -17,6 +17,24 @@ use crate::{
 const API_VERSION: &str = "2025-03-31.basil";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// How long a request that exceeds the account's rate limit is repeated.
+const MAX_RATE_LIMIT_WAIT: Duration = Duration::from_secs(15);
+
+/// Stripe has not executed a request that it answers with 429, so that is repeated after random
+/// delays. All attempts together have `REQUEST_TIMEOUT`.
+async fn send_within_rate_limit(request: RequestBuilder) -> reqwest::Result<reqwest::Response> {
+    let start = std::time::Instant::now();
+    loop {
+        let attempt = request.try_clone().expect("the body is a form, not a stream");
+        let response =
+            attempt.timeout(REQUEST_TIMEOUT.saturating_sub(start.elapsed())).send().await?;
+        if response.status().as_u16() != 429 || start.elapsed() >= MAX_RATE_LIMIT_WAIT {
+            return Ok(response);
+        }
+        tokio::time::sleep(Duration::from_millis(rand::random_range(200..1500))).await;
+    }
+}
+
 /// A value of Stripe's metadata has up to 500 characters, and an order's ID has 32.
 const ORDER_IDS_PER_VALUE: usize = 15;
 
@@ -270,7 +288,7 @@ impl Stripe {
     async fn send_request<T: DeserializeOwned>(&self, request: RequestBuilder) -> ApiResult<T> {
         let convert_error = |error| ApiError::Provider(format!("{:#}", anyhow::Error::new(error)));
         let request = request.bearer_auth(&self.api_key).header("Stripe-Version", API_VERSION);
-        let response = request.send().await.map_err(convert_error)?;
+        let response = send_within_rate_limit(request).await.map_err(convert_error)?;
         let status = response.status();
         if status.is_success() {
             return response.json().await.map_err(convert_error);
@@ -282,6 +300,9 @@ impl Stripe {
         let message = message.map_or_else(|| format!("status {status}"), Into::into);
         if status.as_u16() == 404 && body["error"]["code"] == "resource_missing" {
             return Err(ApiError::ProviderObjectMissing(message));
+        }
+        if body["error"]["code"] == "amount_too_small" {
+            return Err(ApiError::AmountTooSmall(message));
         }
         Err(ApiError::Provider(message))
     }

@@ -1,6 +1,6 @@
 //! Players' reports of their progress. They are added up in memory, so a premiere writes few rows.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::{
     Json,
@@ -11,7 +11,10 @@ use blindcast_format::{PublicKey, Ticket, TitleId};
 use blindcast_keys::decode_ticket;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until, timeout},
+};
 
 use super::{
     extract::{SharedState, parse_id},
@@ -21,12 +24,25 @@ use crate::{
     clock::get_unix_seconds,
     error::{ApiError, ApiResult},
     state::Storefront,
-    store::Progress,
+    store::{ClientQueues, Progress},
 };
 
 /// Anyone can sign a ticket, and each question opens a session, of which routers admit few.
 const MIN_OPENING_INTERVAL: Duration = Duration::from_secs(1);
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(6);
+
+/// The reports that wait for a question about their title. Addresses take turns.
+pub(crate) struct ScreenerOpenings {
+    clients: ClientQueues,
+    next_time: Mutex<Option<Instant>>,
+}
+
+impl Default for ScreenerOpenings {
+    fn default() -> Self {
+        Self { clients: ClientQueues::new(1), next_time: Mutex::default() }
+    }
+}
 
 #[derive(Deserialize)]
 pub(super) struct ProgressReport {
@@ -43,13 +59,14 @@ async fn fetch_owner(
     ticket: Ticket,
 ) -> ApiResult<PublicKey> {
     ticket.verify_signatures().map_err(ApiError::invalid)?;
-    {
-        let (mut status, now) = (storefront.lock_status(), Instant::now());
-        if status.screener_opened_at.is_some_and(|time| now < time + MIN_OPENING_INTERVAL) {
-            return Err(ApiError::Busy);
-        }
-        status.screener_opened_at = Some(now);
-    }
+    let wait_for_turn = async {
+        let _slot = storefront.screener_openings.clients.acquire_slot().await?;
+        let mut next_time = storefront.screener_openings.next_time.lock().await;
+        sleep_until(next_time.unwrap_or_else(Instant::now)).await;
+        *next_time = Some(Instant::now() + MIN_OPENING_INTERVAL);
+        ApiResult::Ok(())
+    };
+    timeout(MAX_QUEUE_DURATION, wait_for_turn).await.map_err(|_| ApiError::TooManyRequests)??;
     let opening = timeout(OPENING_TIMEOUT, storefront.open_ticket(ticket)).await;
     let (_, header) = opening.map_err(|_| ApiError::Busy)??.map_err(ApiError::Withdrawn)?;
     if header.get_title_id() != title_id {

@@ -20,8 +20,13 @@ pub(super) async fn renew_lease(
 ) -> ApiResult<Json<Value>> {
     let (title_id, (device, _)) =
         (parse_id(&title_id, "title")?, identify_viewer(&storefront, jar));
-    storefront.database.transact(move |store| store.acquire_device_lease(device, title_id)).await?;
-    Ok(Json(json!({})))
+    let database = &storefront.database;
+    let is_needed =
+        database.read_rows(move |store| store.needs_device_lease(device, title_id)).await?;
+    if is_needed {
+        database.transact(move |store| store.acquire_device_lease(device, title_id)).await?;
+    }
+    Ok(Json(json!({ "needs_device_lease": is_needed })))
 }
 
 pub(super) async fn release_lease(

@@ -10,18 +10,7 @@ pub(super) async fn get_health(State(storefront): SharedState) -> (StatusCode, S
     let storage_error = storefront.database.check_health().await.err();
     let code =
         if storage_error.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
-    let status = storefront.lock_status();
-    let faults = [
-        storage_error.map(|error| error.to_string()),
-        status.router_error.clone(),
-        status.refund_error.clone(),
-        status.mail_error.clone(),
-        status.reconciliation_error.clone(),
-        status
-            .clock
-            .get_recent_step_s()
-            .map(|step_s| format!("The wall clock has stepped by {step_s} s.")),
-    ];
-    let faults: Vec<_> = faults.into_iter().flatten().collect();
+    let causes = storefront.lock_status().list_faults().into_iter().filter_map(|(_, cause)| cause);
+    let faults = Vec::from_iter(storage_error.iter().map(ToString::to_string).chain(causes));
     (code, if faults.is_empty() { "ok".into() } else { faults.join("\n") })
 }

@@ -3,6 +3,7 @@
 mod audience;
 mod browse;
 mod co_producers;
+mod cookie;
 mod devices;
 mod embedding;
 mod extract;
@@ -10,6 +11,7 @@ mod fallback;
 mod health;
 mod listener;
 mod owner;
+mod owner_body;
 mod passes;
 mod payment;
 mod player_policy;
@@ -23,6 +25,7 @@ mod television;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
+pub(crate) use audience::ScreenerOpenings;
 use axum::{
     Json, Router,
     body::to_bytes,
@@ -32,11 +35,10 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{delete, get, post, put},
 };
-use blindcast_listing::MAX_POSTER_LENGTH;
 use extract::SharedState;
 pub(crate) use listener::{bind_listener, serve_connections};
+pub(crate) use owner_body::OwnerRequestLimits;
 use serde_json::{Value, json};
-pub(crate) use session::create_viewer;
 use tower_http::{services::ServeDir, timeout::TimeoutLayer};
 #[cfg(test)]
 pub(crate) use {browse::summarize_title, rent::describe_viewer_titles};
@@ -53,39 +55,16 @@ const FILE_READ_LENGTH: usize = 512 << 10;
 /// Bytes of a claim or a payment event.
 const MAX_BODY_LENGTH: usize = 64 << 10;
 
-/// Bytes of an owner's request: a poster, the longest revision header and a listing.
-const MAX_OWNER_BODY_LENGTH: usize = MAX_POSTER_LENGTH + (2 << 20);
-
 /// Covers an owner's upload of a poster and a request to the routers.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 
 pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<PathBuf>) -> Router {
-    let owner_route =
-        post(owner::handle_request).layer(DefaultBodyLimit::max(MAX_OWNER_BODY_LENGTH));
-    let router = Router::new()
-        .route("/healthz", get(health::get_health))
-        .route("/config.json", get(get_config).layer(middleware::map_response(allow_any_origin)))
-        .route("/api/titles", get(browse::list_titles))
-        .route(
-            "/api/facets",
-            get(browse::list_facets).layer(middleware::map_response(allow_any_origin)),
-        )
-        .route("/api/names", get(browse::list_names))
-        .route("/api/titles/{title}", get(browse::get_title))
-        .route("/api/titles/{title}/poster", get(browse::get_poster))
+    let viewer_routes = Router::new()
         .route("/api/titles/{title}/access", get(rent::get_access))
         .route("/api/titles/{title}/rentals", get(rent::get_title_rentals))
-        .route("/api/titles/{title}/showing.ics", get(showing::get_calendar))
-        .route("/api/releases/{showing}/{key}", get(showing::get_release))
-        .route(
-            "/api/oembed",
-            get(embedding::get_oembed).layer(middleware::map_response(allow_any_origin)),
-        )
         .route("/api/tv", get(television::get_own_state).post(television::create_code))
         .route("/api/tvs", get(television::list_televisions).post(television::connect_television))
         .route("/api/tvs/{code}", delete(television::disconnect_television))
-        .route("/api/time", get(showing::get_time))
-        .route("/api/branding", get(get_branding))
         .route("/api/recovery", get(session::get_recovery_code).post(session::redeem_recovery_code))
         .route("/api/passes", get(passes::list_passes))
         .route("/api/passes/{pass}", get(passes::get_pass))
@@ -102,9 +81,32 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
             "/api/offers/{offer}/checkout",
             get(sale::start_checkout).delete(sale::cancel_checkout),
         )
+        .route_layer(middleware::from_fn_with_state(storefront.clone(), cookie::select_token));
+    let router = viewer_routes
+        .route("/healthz", get(health::get_health))
+        .route("/config.json", get(get_config).layer(middleware::map_response(allow_any_origin)))
+        .route("/api/titles", get(browse::list_titles))
+        .route(
+            "/api/facets",
+            get(browse::list_facets).layer(middleware::map_response(allow_any_origin)),
+        )
+        .route("/api/names", get(browse::list_names))
+        .route("/api/titles/{title}", get(browse::get_title))
+        .route("/api/titles/{title}/poster", get(browse::get_poster))
+        .route("/api/titles/{title}/showing.ics", get(showing::get_calendar))
+        .route("/api/releases/{showing}/{key}", get(showing::get_release))
+        .route(
+            "/api/oembed",
+            get(embedding::get_oembed).layer(middleware::map_response(allow_any_origin)),
+        )
+        .route("/api/time", get(showing::get_time))
+        .route("/api/branding", get(get_branding))
         .route("/api/webhooks/stripe", post(payment::handle_stripe_event))
         .route("/api/webhooks/payment", post(payment::handle_event))
-        .route("/api/owner", owner_route.layer(middleware::map_response(allow_any_origin)));
+        .route(
+            "/api/owner",
+            post(owner::handle_request).layer(middleware::map_response(allow_any_origin)),
+        );
     let router = match &storefront.site.branding_dir {
         Some(directory) => router.nest_service("/branding", ServeDir::new(directory)),
         None => router,
@@ -136,7 +138,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
     router
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, REQUEST_TIMEOUT))
-        .layer(middleware::from_fn(session::accept_token_header))
+        .layer(middleware::from_fn_with_state(storefront.clone(), session::attribute_request))
         .layer(middleware::from_fn(convert_api_errors))
         .layer(middleware::map_response(add_headers))
         .with_state(storefront)

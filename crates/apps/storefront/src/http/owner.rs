@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use axum::{Json, body::Bytes, extract::State};
+use axum::{Json, body::Body, extract::State};
 use blindcast_format::{PublicKey, RentalId, TitleId};
 use blindcast_listing::{
-    Action, Amount, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, Scope, decode_request,
+    Action, Amount, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, Scope,
     detect_poster_type,
 };
 use futures_util::future::try_join_all;
@@ -24,6 +24,7 @@ use crate::{
     error::{ApiError, ApiResult},
     poster::acquire_scaler,
     revision::Revision,
+    revocation_queue::Gaps,
     state::Storefront,
     statement::describe_due_refund,
     store::{Earnings, Store, StoredTitle},
@@ -34,9 +35,9 @@ const CLOCK_TOLERANCE_S: u64 = 600;
 
 pub(super) async fn handle_request(
     State(storefront): SharedState,
-    body: Bytes,
+    body: Body,
 ) -> ApiResult<Json<Value>> {
-    let signed = decode_request(&body).map_err(ApiError::Invalid)?;
+    let (signed, _reservation) = storefront.owner_limits.read_request(body).await?;
     let request = signed.verify().map_err(|error| ApiError::Forbidden(error.to_string()))?.clone();
     let OwnerRequest { storefront: addressee, created_at, nonce, title_id, action, membership } =
         request;
@@ -44,6 +45,12 @@ pub(super) async fn handle_request(
         return Err(ApiError::Forbidden(format!("your clock is {skew_s} s off the storefront's")));
     }
     let signer = signed.get_signer();
+    drop(signed);
+    if membership.get_signer() != signer {
+        return Err(ApiError::Forbidden(
+            "the request has another member's proof of membership".into(),
+        ));
+    }
     let is_open = action.is_open_to_co_producers();
     let has_title = !matches!(action, Action::ListCoProductions);
     // Returns the revision on sale, and whether the signer is a co-producer.
@@ -63,27 +70,22 @@ pub(super) async fn handle_request(
             Ok((current, true))
         }
     };
-    let (current, is_co_producer) = storefront.database.transact(authorize_request).await?;
+    let (current, is_co_producer) = storefront.database.read_rows(authorize_request).await?;
     let is_co_production_change =
         matches!(action, Action::CoProduction(_)) && !action.is_read_only();
     if let Some(current) = current.as_deref().filter(|_| is_co_producer || is_co_production_change)
     {
-        if membership.get_signer() != signer {
-            return Err(ApiError::Forbidden(
-                "the request has another member's proof of membership".into(),
-            ));
-        }
-        storefront.refresh_co_producers(current, membership).await?;
+        storefront.refresh_co_producers(current, membership.clone()).await?;
     }
     let owner = current
         .as_ref()
         .filter(|_| is_co_producer)
         .map_or(signer, |current| current.issuer.header.get_owner());
-    let (mut is_restoration, mut scaled_posters) = (false, Vec::new());
+    let (mut effect, mut scaled_posters) = (PublicationEffect::Listing, Vec::new());
     let mut denial = None;
     match (&action, &current) {
         (Action::Publish(publication), _) => {
-            is_restoration =
+            effect =
                 check_publication(&storefront, owner, title_id, publication, current.as_deref())
                     .await?;
             if current.is_some() {
@@ -95,18 +97,18 @@ pub(super) async fn handle_request(
             }
         }
         (Action::GetSummary, None) | (Action::ListCoProductions, _) => {}
-        (Action::ListAudiences, _) => storefront.save_audience_counts().await?,
+        (Action::ListAudiences, _) => {
+            storefront.check_signer(membership).await?;
+            storefront.save_audience_counts().await?;
+        }
         (Action::GetSummary, Some(_)) => {
-            denial = storefront.refresh_title(title_id, CHECK_VALIDITY).await?.denial;
+            let title = storefront.refresh_title(title_id, CHECK_VALIDITY);
+            denial = tokio::try_join!(title, storefront.check_signer(membership))?.0.denial;
         }
         (_, None) => return Err(ApiError::NotFound("title")),
-        (_, Some(current)) if action.is_read_only() => storefront.check_membership(current).await?,
+        (_, Some(_)) if action.is_read_only() => storefront.check_signer(membership).await?,
         (_, Some(current)) => storefront.check_owner(current).await?,
     }
-    let revoked_id = match action {
-        Action::RevokeRental { rental_id } => Some(rental_id),
-        _ => None,
-    };
     let state = storefront.clone();
     let is_publication = matches!(action, Action::Publish(_));
     let apply_request = move |store: &Store| {
@@ -117,7 +119,7 @@ pub(super) async fn handle_request(
         let showing = store.find_showing(title_id)?.filter(|_| is_publication);
         let mut ids = Vec::new();
         let request = (title_id, signer, action.clone());
-        let reply = apply_action(&state, store, request, is_restoration, &mut ids)?;
+        let reply = apply_action(&state, store, request, effect, &mut ids)?;
         store.add_scaled_posters(title_id, &scaled_posters)?;
         let marker = showing.map_or(Ok(None), |showing| store.find_showing_marker(showing.id))?;
         Ok((reply, marker, ids))
@@ -127,7 +129,18 @@ pub(super) async fn handle_request(
         false => storefront.database.transact(apply_request).await?,
     };
     reply["is_co_producer"] = json!(is_co_producer);
-    try_join_all(ids.into_iter().map(|id| storefront.send_revocation(title_id, id))).await?;
+    if !ids.is_empty() {
+        let requests =
+            ids.into_iter().map(|steps| storefront.send_revocation_steps(title_id, steps));
+        let gaps = try_join_all(requests)
+            .await
+            .map_err(|error| ApiError::Unconfirmed(error.to_string()))?;
+        if let (Some(reply), Value::Object(gaps)) =
+            (reply.as_object_mut(), json!(Gaps::from_iter(gaps)))
+        {
+            reply.extend(gaps);
+        }
+    }
     if let Some(denial) = denial {
         reply["denial"] = json!(denial);
     }
@@ -137,22 +150,33 @@ pub(super) async fn handle_request(
     {
         tracing::warn!(?error, %title_id, "the routers lack the change of a showing");
     }
-    if revoked_id.is_some() {
-        storefront.send_revocations(revoked_id).await?;
-    }
     Ok(Json(reply))
 }
 
-/// Returns whether the publication replaces a revision that the routers no longer deliver.
+/// What a publication that the routers allow does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PublicationEffect {
+    /// It puts a revision on sale that plays.
+    Listing,
+    /// Like `Listing`, and the routers no longer deliver the revision that it replaces.
+    Restoration,
+    /// It changes only the showing of a revision that does not play, and which stays unavailable.
+    Showing,
+}
+
 async fn check_publication(
     storefront: &Storefront,
     owner: PublicKey,
     title_id: TitleId,
     publication: &Publication,
     current: Option<&Revision>,
-) -> ApiResult<bool> {
+) -> ApiResult<PublicationEffect> {
     publication.poster.as_deref().map(detect_poster_type).transpose().map_err(ApiError::Invalid)?;
-    let signing_key = storefront.database.transact(|store| Ok(store.signing_key.clone())).await?;
+    let (signing_key, has_showing) = (storefront.database)
+        .read_rows(move |store| {
+            Ok((store.signing_key.clone(), store.find_showing(title_id)?.is_some()))
+        })
+        .await?;
     let added = publication
         .delegated
         .as_ref()
@@ -163,27 +187,36 @@ async fn check_publication(
     if (header.get_owner(), header.get_title_id()) != (owner, title_id) {
         return Err(ApiError::Forbidden("only a title's owner may publish it".into()));
     }
+    // This needs no session of its own, of which routers admit few, so it refuses strangers first.
+    storefront.check_owner(revision).await?;
     // Opening the revision also registers its delegation, but a stale router may accept it.
     let denial = match storefront.find_denial(revision).await? {
         None => storefront.fetch_title_status(revision).await?.denial.map(|denial| denial.reason),
         denial => denial,
     };
     if let Some(denial) = denial {
+        if has_showing && publication.changes_only_showing() {
+            return Ok(PublicationEffect::Showing);
+        }
         let hint = if added.is_none() { "; after `undelete`, pass --latest" } else { "" };
         return Err(ApiError::Withdrawn(denial + hint));
     }
-    storefront.check_owner(revision).await?;
-    let Some(replaced) = current.filter(|_| added.is_some()) else { return Ok(false) };
-    Ok(storefront.fetch_title_status(replaced).await?.denial.is_some_and(|denial| denial.is_final))
+    let Some(replaced) = current.filter(|_| added.is_some()) else {
+        return Ok(PublicationEffect::Listing);
+    };
+    Ok(match storefront.fetch_title_status(replaced).await?.denial {
+        Some(denial) if denial.is_final => PublicationEffect::Restoration,
+        _ => PublicationEffect::Listing,
+    })
 }
 
-/// `router_ids` gets the IDs that the routers must record before the reply is sent.
+/// `router_ids` gets the IDs that the routers must record before the reply is sent, each list in its order.
 fn apply_action(
     storefront: &Storefront,
     store: &Store,
     (title_id, signer, action): (TitleId, PublicKey, Action),
-    is_restoration: bool,
-    router_ids: &mut Vec<RentalId>,
+    effect: PublicationEffect,
+    router_ids: &mut Vec<Vec<RentalId>>,
 ) -> ApiResult<Value> {
     Ok(match action {
         Action::Publish(publication) => {
@@ -191,7 +224,10 @@ fn apply_action(
             if base_version != store.find_listing_version(title_id)? {
                 return Err(ApiError::StaleListing);
             }
-            store.publish_title(title_id, delegated.as_ref(), changes, is_restoration)?;
+            if effect != PublicationEffect::Showing {
+                let is_restoration = effect == PublicationEffect::Restoration;
+                store.publish_title(title_id, delegated.as_ref(), changes, is_restoration)?;
+            }
             store.change_showing(title_id, showing)?;
             poster.map(|image| store.set_poster(title_id, &image)).transpose()?;
             let title = store.get_title(title_id)?;
@@ -219,8 +255,7 @@ fn apply_action(
                 )));
             }
             let offer = OfferId { title_id, scope };
-            let codes: Vec<_> =
-                (0..count).map(|_| store.create_voucher(&offer)).collect::<Result<_, _>>()?;
+            let codes = store.create_vouchers(&offer, count)?;
             json!({ "offer": offer.to_string(), "codes": codes })
         }
         Action::GetSummary => {
@@ -255,13 +290,16 @@ fn apply_action(
         }),
         Action::ListCoProductions => describe_co_productions(store, signer)?,
         Action::CoProduction(action) => {
-            let reply;
-            (reply, *router_ids) = apply_co_production_action(store, title_id, signer, &action)?;
+            let (reply, ids) = apply_co_production_action(store, title_id, signer, &action)?;
+            router_ids.extend(ids.into_iter().map(|id| vec![id]));
             reply
         }
         Action::Pass(action) => apply_pass_action(store, title_id, action)?,
         Action::RevokeRental { rental_id } => {
             store.repeat_revocation(title_id, rental_id)?;
+            for (_, id) in store.list_pending_revocations(Some(rental_id))? {
+                router_ids.push(store.list_revocation_steps(title_id, id)?);
+            }
             json!({ "revoked": rental_id })
         }
     })

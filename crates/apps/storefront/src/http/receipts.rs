@@ -28,6 +28,16 @@ pub(super) struct ReceiptRequest {
     language: String,
 }
 
+/// Converts the domain to ASCII, which every mail server accepts.
+fn parse_address(text: &str) -> Option<lettre::Address> {
+    let address: lettre::Address = text.trim().parse().ok()?;
+    let url = reqwest::Url::parse(&format!("http://{}", address.domain())).ok()?;
+    // A local host or an IP address would reach machines behind the mail server.
+    let is_public = |domain: &&str| domain.trim_end_matches('.').contains('.');
+    let address = lettre::Address::new(address.user(), url.domain().filter(is_public)?).ok()?;
+    (address.to_string().len() <= MAX_ADDRESS_LENGTH).then_some(address)
+}
+
 /// Sends nothing by itself. Requires a JSON body, which a form on another site cannot send.
 pub(super) async fn set_address(
     State(storefront): SharedState,
@@ -36,13 +46,7 @@ pub(super) async fn set_address(
 ) -> ApiResult<(CookieJar, Json<Value>)> {
     storefront.mailer.as_ref().ok_or(ApiError::NotFound("mail server"))?;
     let Json(ReceiptRequest { address, language }) = request.map_err(ApiError::invalid)?;
-    // A local host or an IP address would reach machines behind the mail server.
-    let has_public_domain = |address: &lettre::Address| {
-        let suffix = address.domain().rsplit_once('.').map(|(_, suffix)| suffix);
-        suffix.is_some_and(|suffix| suffix.starts_with(char::is_alphabetic))
-    };
-    let address = (Some(address.trim()).filter(|text| text.len() <= MAX_ADDRESS_LENGTH))
-        .and_then(|text| text.parse().ok().filter(has_public_domain))
+    let address = parse_address(&address)
         .ok_or_else(|| ApiError::invalid("This is not an email address."))?;
     let language = String::from_iter(language.chars().take(2));
     let (viewer, jar) = identify_buyer(&storefront, &headers)?;
@@ -66,4 +70,16 @@ pub(super) async fn save_position(
         .transact(move |store| store.save_position(viewer, title_id, position))
         .await?;
     Ok(Json(json!({})))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn address_has_a_public_domain_in_ascii() {
+        let parse = |text| super::parse_address(text).map(|address| address.to_string());
+        assert_eq!(parse(" Ana@Müller.example ").unwrap(), "Ana@xn--mller-kva.example");
+        for text in ["ana@localhost", "ana@10.0.0.1", "ana@[10.0.0.1]", "ana@[::1]", "ana"] {
+            assert_eq!(parse(text), None, "{text}");
+        }
+    }
 }

@@ -182,7 +182,8 @@ fn describe_credit(store: &Store, viewer: ViewerId, title_id: TitleId) -> ApiRes
     }
     let amounts = [Some(credit.amount), credit.reduce_price(price, &title.listing.currency)];
     let [amount, price] = amounts.map(|amount| title.listing.format_price(amount));
-    Ok(json!({ "amount": amount, "price": price }))
+    let terms = format!("{}-{}", title.hash_terms(title.get_offer(&Scope::Film)?), credit.amount.0);
+    Ok(json!({ "amount": amount, "price": price, "terms": terms }))
 }
 
 fn describe_access(

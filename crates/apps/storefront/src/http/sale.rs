@@ -51,6 +51,15 @@ impl Product {
         }
     }
 
+    async fn is_free(&self, storefront: &Storefront) -> ApiResult<bool> {
+        let Self::Offer(offer) = self.clone() else { return Ok(false) };
+        let read = storefront.database.read_rows(move |store| {
+            let listing = store.get_title(offer.title_id)?.listing;
+            Ok(listing.find_offer(&offer.scope).is_none_or(|offer| offer.price.is_none()))
+        });
+        read.await
+    }
+
     async fn list_titles(&self, storefront: &Storefront) -> ApiResult<Vec<TitleId>> {
         match self.clone() {
             Self::Offer(offer) => Ok(vec![offer.title_id]),
@@ -96,7 +105,7 @@ impl SaleRequest {
                 }?;
                 state.check_territory(&title.listing, self.address)?;
                 if let Product::Offer(offer) = &self.product {
-                    title.check_terms(&offer.scope, self.terms.as_deref())?;
+                    store.check_terms(self.viewer, &title, &offer.scope, self.terms.as_deref())?;
                 }
             }
             sell(store, &self)
@@ -106,7 +115,6 @@ impl SaleRequest {
 
     /// Returns the order with its description for the payment page.
     fn start_order(&self, store: &Store) -> ApiResult<(Payment, OrderTerms, String)> {
-        store.refuse_television(self.viewer)?;
         let ((payment, terms), name, label) = match &self.product {
             Product::Pass(id) => {
                 let order = store.start_pass_order(self.viewer, id)?;
@@ -145,7 +153,8 @@ pub(super) async fn claim_offer(
     let Json(Claim { voucher, terms }) = claim.map_err(ApiError::invalid)?;
     let (product, (viewer, jar)) =
         (Product::from_text(&offer)?, identify_buyer(&storefront, &headers)?);
-    let max_age = if voucher.is_some() { Duration::ZERO } else { CHECK_VALIDITY };
+    // A voucher or a credit is spent only on a current answer.
+    let max_age = if product.is_free(&storefront).await? { CHECK_VALIDITY } else { Duration::ZERO };
     let claim = move |store: &Store, request: &SaleRequest| match (&request.product, &voucher) {
         (Product::Offer(offer), code) => store.claim_offer(viewer, offer, code.as_deref()),
         (Product::Pass(id), Some(code)) => store.redeem_pass_voucher(viewer, id, code),
@@ -202,10 +211,20 @@ async fn create_checkout(
         return Err(ApiError::NotFound("payment page"));
     }
     let (viewer, jar) = identify_buyer(storefront, headers)?;
+    let page_url = product.get_page_url();
     let request = SaleRequest { viewer, address, product, terms };
     let order = request.run_sale(storefront, Duration::ZERO, |store, sale| sale.start_order(store));
     let (payment, terms, description) = order.await?;
-    Ok((jar, Redirect::to(&storefront.create_payment_page(payment, &terms, &description).await?)))
+    let remainder = payment.amount;
+    let url = match storefront.create_payment_page(payment, &terms, &description).await {
+        // The minimum depends on the account's own currency and on the exchange rate.
+        Err(ApiError::AmountTooSmall(_)) if terms.credit.amount.0 > 0 => {
+            let waive = move |store: &Store| store.waive_remainder(viewer, &terms.offer, remainder);
+            storefront.database.transact(waive).await.map(|()| page_url)?
+        }
+        result => result?,
+    };
+    Ok((jar, Redirect::to(&url)))
 }
 
 /// Ends the wait for a payment that the viewer has abandoned.

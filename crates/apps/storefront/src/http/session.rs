@@ -8,54 +8,26 @@ use std::{
 use axum::{
     Json,
     extract::{FromRequestParts, Request, State, rejection::JsonRejection},
-    http::{HeaderMap, HeaderValue, header, request::Parts},
+    http::{HeaderMap, header, request::Parts},
     middleware::Next,
     response::Response,
 };
-use axum_extra::extract::cookie::{Cookie, CookieJar, SameSite};
+use axum_extra::extract::CookieJar;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::extract::SharedState;
+use super::{
+    cookie::{create_cookie, find_token, hash_token, parse_token},
+    extract::SharedState,
+};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     state::Storefront,
-    store::ViewerId,
+    store::{ReceiptLink, ViewerId, run_for_client},
 };
 
-const COOKIE_NAME: &str = "blindcast_viewer";
-
-/// Has the token of a TV, or of an embedded player, which may get no cookies. No other origin can send it.
-const TOKEN_HEADER: &str = "x-blindcast-viewer";
-
-type Token = [u8; 16];
-
-fn parse_token(text: &str) -> Option<Token> {
-    hex::decode(text).ok()?.try_into().ok()
-}
-
-fn find_token(jar: &CookieJar) -> Option<Token> {
-    parse_token(jar.get(COOKIE_NAME)?.value())
-}
-
-/// Treats the token in [`TOKEN_HEADER`] as the request's cookie, without replacing the browser's own.
-pub(super) async fn accept_token_header(mut request: Request, next: Next) -> Response {
-    let token =
-        request.headers().get(TOKEN_HEADER).and_then(|value| parse_token(value.to_str().ok()?));
-    let Some(token) = token else { return next.run(request).await };
-    let cookie = HeaderValue::try_from(format!("{COOKIE_NAME}={}", hex::encode(token)));
-    request.headers_mut().insert(header::COOKIE, cookie.expect("hexadecimal digits are valid"));
-    let mut response = next.run(request).await;
-    response.headers_mut().remove(header::SET_COOKIE);
-    response
-}
-
-fn hash_token(token: Token) -> ViewerId {
-    ViewerId(blake3::derive_key("blindcast v1 viewer", &token))
-}
-
-/// Returns a new viewer and its token, for [`TOKEN_HEADER`].
-pub(crate) fn create_viewer() -> (ViewerId, String) {
+/// Returns a new viewer and its token.
+pub(super) fn create_viewer() -> (ViewerId, String) {
     let token = rand::random();
     (hash_token(token), hex::encode(token))
 }
@@ -65,13 +37,7 @@ pub(crate) fn create_viewer() -> (ViewerId, String) {
 /// The viewer can become an alias at any time, so the store resolves it in each transaction.
 pub(super) fn identify_viewer(storefront: &Storefront, jar: CookieJar) -> (ViewerId, CookieJar) {
     let token = find_token(&jar).unwrap_or_else(rand::random);
-    let cookie = Cookie::build((COOKIE_NAME, hex::encode(token)))
-        .path("/api")
-        .http_only(true)
-        .same_site(SameSite::Lax)
-        .secure(storefront.public_url.as_ref().is_some_and(|url| url.scheme() == "https"))
-        .permanent();
-    (hash_token(token), jar.add(cookie))
+    (hash_token(token), jar.add(create_cookie(storefront.is_https(), token)))
 }
 
 /// The address of the connection's peer, or the one that it reports if it is a trusted proxy.
@@ -95,6 +61,15 @@ impl FromRequestParts<Arc<Storefront>> for ClientAddress {
             header.and_then(|value| value.to_str().ok()?.rsplit(',').next()?.trim().parse().ok());
         Ok(Self(reported.filter(|_| storefront.trusted_proxies.contains(&peer)).unwrap_or(peer)))
     }
+}
+
+/// Counts the request's work toward the share of its address.
+pub(super) async fn attribute_request(
+    ClientAddress(address): ClientAddress,
+    request: Request,
+    next: Next,
+) -> Response {
+    run_for_client(Some(address.into()), next.run(request)).await
 }
 
 /// Returns whether a browser sent the request. Other clients get their cookie with any response.
@@ -136,12 +111,15 @@ pub(super) async fn redeem_recovery_code(
     headers: HeaderMap,
     recovery: Result<Json<Recovery>, JsonRejection>,
 ) -> ApiResult<(CookieJar, Json<Value>)> {
-    let token = parse_token(&recovery.map_err(ApiError::invalid)?.code)
-        .ok_or_else(|| ApiError::invalid("This link is incomplete. Copy all of it again."))?;
+    let code = recovery.map_err(ApiError::invalid)?.0.code;
     let (viewer, jar) = identify_buyer(&storefront, &headers)?;
-    storefront
-        .database
-        .transact(move |store| store.merge_viewers(viewer, hash_token(token)))
-        .await?;
+    let open_link = storefront.database.transact(move |store| {
+        match (parse_token(&code), ReceiptLink::from_code(&code)) {
+            (Some(token), _) => store.merge_viewers(viewer, hash_token(token)),
+            (_, Some(link)) => store.open_receipt_link(viewer, link),
+            _ => Err(ApiError::invalid("This link is incomplete. Copy all of it again.")),
+        }
+    });
+    open_link.await?;
     Ok((jar, Json(json!({}))))
 }

@@ -31,7 +31,7 @@ pub(super) async fn get_own_state(
 ) -> ApiResult<Json<Value>> {
     let (viewer, _) = identify_viewer(&storefront, jar);
     let television =
-        storefront.database.transact(move |store| store.find_television(viewer)).await?;
+        storefront.database.read_rows(move |store| store.find_television(viewer)).await?;
     Ok(Json(json!(television.ok_or(ApiError::NotFound("TV"))?)))
 }
 
@@ -41,7 +41,7 @@ pub(super) async fn list_televisions(
 ) -> ViewerResponse {
     let (viewer, jar) = identify_viewer(&storefront, jar);
     let televisions =
-        storefront.database.transact(move |store| store.list_televisions(viewer)).await?;
+        storefront.database.read_rows(move |store| store.list_televisions(viewer)).await?;
     Ok((jar, Json(json!({ "televisions": televisions }))))
 }
 

@@ -80,11 +80,20 @@ impl StorefrontClient {
     }
 }
 
+/// Returns the lines that say where the revocations of `reply` have not arrived yet.
+pub(super) fn describe_reply_gaps(reply: &Value) -> String {
+    let routers: Vec<_> =
+        serde_json::from_value(reply["skipped_routers"].clone()).unwrap_or_default();
+    blindcast_authoring::outcome::describe_gaps(reply["is_archive_pending"] != true, &routers)
+}
+
 async fn fetch_json(request: RequestBuilder) -> anyhow::Result<Value> {
     let response = request.send().await.context("cannot reach the storefront")?;
     let status = response.status();
     let body: Value = response.json().await.unwrap_or_default();
     match body["error"].as_str() {
+        // The storefront may have applied the request, and says so.
+        Some(cause) if status == StatusCode::BAD_GATEWAY => bail!("{cause}"),
         Some(cause) => Err(Refusal { status, cause: cause.into() }.into()),
         None if !status.is_success() || !body.is_object() => {
             bail!("the storefront's reply has status {status} and is not the expected JSON")

@@ -134,8 +134,6 @@ pub(crate) fn manage_co_producers(
         return Ok(Report { json, text });
     }
     let lines = format_lists(&json);
-    Ok(Report {
-        json,
-        text: if lines.is_empty() { "No co-productions.".into() } else { lines.join("\n") },
-    })
+    let text = if lines.is_empty() { "No co-productions.".into() } else { lines.join("\n") };
+    Ok(Report { text: text + &super::client::describe_reply_gaps(&json), json })
 }

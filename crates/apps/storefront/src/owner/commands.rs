@@ -17,7 +17,7 @@ use reqwest::{StatusCode, Url};
 use serde_json::{Value, json};
 
 use super::{
-    client::{Refusal, StorefrontClient},
+    client::{Refusal, StorefrontClient, describe_reply_gaps},
     schedule::{ScheduleOptions, format_local_time},
 };
 use crate::clock::{format_interval_start, format_time, get_unix_seconds};
@@ -231,7 +231,8 @@ pub(crate) fn manage_rentals(
 ) -> anyhow::Result<Report> {
     if let Some(rental_id) = options.revoke {
         let json = options.title.send_action(config_path, Action::RevokeRental { rental_id })?;
-        return Ok(Report { json, text: format!("Revoked rental {rental_id}.") });
+        let text = format!("Revoked rental {rental_id}.{}", describe_reply_gaps(&json));
+        return Ok(Report { json, text });
     }
     let json = options.title.send_action(config_path, Action::ListRentals)?;
     let format_row =

@@ -50,6 +50,12 @@ fn parse_time(text: &str, zone: &TimeZone) -> anyhow::Result<u64> {
         "{text:?} has no time of day: expected a time such as \"2027-03-01 20:00\""
     );
     if let Ok(time) = text.parse() {
+        let (local, zone_local) = (text.parse::<DateTime>().ok(), zone.to_datetime(time));
+        // The parser reads the end of "20:00-22:00" as an offset.
+        ensure!(
+            local.is_none_or(|local| local >= TimeZone::UTC.to_datetime(time) || local == zone_local),
+            "{text:?} ends with an offset that its time zone does not have: expected one time, such as \"2027-03-01 20:00\", and --time-zone"
+        );
         return to_unix_seconds(time);
     }
     // The parser would ignore it.
@@ -158,6 +164,9 @@ mod tests {
             ("2027-03-28 02:30", false, None),
             ("2027-10-31 02:30", false, None),
             ("2027-07-01T20:00[America/New_York]", false, None),
+            ("2027-03-01 20:00-22:00", false, None),
+            ("2027-03-01 10:00-12:00", false, None),
+            ("2027-03-01T20:00Z", false, Some("2027-03-01T20:00:00Z")),
             ("2027-10-31 02:30+01:00", false, Some("2027-10-31T01:30:00Z")),
         ] {
             assert_eq!(parse(text, is_end).as_deref(), expected, "{text}");

@@ -48,6 +48,9 @@ fn require(condition: bool, conflict: Conflict) -> ApiResult<()> {
 impl Store<'_> {
     /// Returns the seat that the sale takes, or why it is refused. Writes nothing.
     pub(super) fn admit_sale(&self, sale: Sale) -> ApiResult<Seat> {
+        if matches!(sale.tender, Tender::Checkout | Tender::Credit) {
+            self.refuse_television(sale.viewer)?;
+        }
         let title = self.get_title(sale.offer.title_id)?;
         match sale.pass {
             Some(pass) => self.check_pass_terms(sale, pass)?,

@@ -6,14 +6,18 @@ use std::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, Ordering},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use blindcast_format::PublicKey;
 use blindcast_process::files::{read_backup_time_s, write_file};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::timeout,
+};
 
 use super::{
+    client_queues::ClientQueues,
     heartbeat::HeartbeatFile,
     postgres::{DatabaseUrl, MAX_CONNECTION_COUNT, Postgres},
     sqlite::{FILE_NAME, Sqlite},
@@ -28,6 +32,13 @@ const MARKER_FILE_NAME: &str = "database-created";
 
 /// A few seconds of work. Further requests are refused at once instead of timing out.
 const MAX_QUEUED_TRANSACTION_COUNT: usize = 4096;
+
+/// A transaction that has waited this long for a connection is refused.
+const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Transactions of one client that run or wait beside the others'. One client can still use every
+/// connection, and on SQLite its writes still share commits.
+const SLOT_COUNT_PER_CLIENT: usize = 12;
 
 /// Where a storefront keeps its state.
 #[derive(Clone, clap::Args)]
@@ -75,6 +86,7 @@ pub(super) struct Shared {
     /// The storefront's key and the database's clock in the latest transaction, and when that was.
     latest: Mutex<Option<(PublicKey, u64, Instant)>>,
     queue_slots: Semaphore,
+    client_queues: ClientQueues,
     /// Waiting transactions hold no thread, which the pages' files need.
     connection_slots: Arc<Semaphore>,
     /// SQLite's writers wait here instead.
@@ -129,6 +141,7 @@ impl Database {
             has_failed: AtomicBool::new(false),
             latest: Mutex::default(),
             queue_slots: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
+            client_queues: ClientQueues::new(SLOT_COUNT_PER_CLIENT),
             connection_slots: Arc::new(Semaphore::new(connection_count)),
             write_queue: WriteQueue::default(),
         })))
@@ -208,17 +221,44 @@ impl Database {
         self.spawn_transaction(Locking::Exclusive, operation).await
     }
 
-    /// Runs `operation` on a thread, once a connection is free.
     async fn spawn_transaction<T: Send + 'static>(
         &self,
         locking: Locking,
         operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let _queue_slot = self.0.queue_slots.try_acquire().map_err(|_| ApiError::Busy)?;
-        if !self.is_shared() && matches!(locking, Locking::Optimistic | Locking::Exclusive) {
-            return self.queue_write(locking == Locking::Exclusive, operation).await;
+        let (start, is_write) =
+            (Instant::now(), matches!(locking, Locking::Optimistic | Locking::Exclusive));
+        let run = async {
+            let _queue_slot = self.0.queue_slots.try_acquire().map_err(|_| ApiError::Busy)?;
+            let _client_slot = self.0.client_queues.acquire_slot().await?;
+            match is_write && !self.is_shared() {
+                true => self.queue_write(locking == Locking::Exclusive, operation).await,
+                false => self.run_on_thread(locking, start, operation).await,
+            }
+        };
+        match &self.0.backend {
+            Backend::Postgres(postgres) if is_write => tokio::select! {
+                biased;
+                error = postgres.wait_for_held_commit() => self.observe_result(Err(error)),
+                result = run => result,
+            },
+            _ => run.await,
         }
-        let slot = self.0.connection_slots.clone().acquire_owned().await;
+    }
+
+    /// Runs `operation`, which was requested at `start`, once a connection is free.
+    async fn run_on_thread<T: Send + 'static>(
+        &self,
+        locking: Locking,
+        start: Instant,
+        operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let remaining = CONNECTION_WAIT_TIMEOUT.saturating_sub(start.elapsed());
+        let slot = timeout(remaining, self.0.connection_slots.clone().acquire_owned()).await;
+        if let Backend::Postgres(postgres) = &self.0.backend {
+            postgres.check_failure_since(start)?;
+        }
+        let slot = slot.map_err(|_| ApiError::Busy)?;
         let database = self.clone();
         // The thread holds the slot, because it continues when its request is dropped.
         let run_task = move || {

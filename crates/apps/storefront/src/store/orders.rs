@@ -178,8 +178,8 @@ impl Store<'_> {
         self.send_write(
             "INSERT INTO orders
                 (id, viewer, title_id, scope, revision_id, amount, currency, rental_period_s, created_at,
-                    subtitle_sequence, showing_id, chapter_credit)
-                VALUES (?, ?, ?, ?, ?, ?, upper(?), ?, ?, ?, ?, ?)",
+                    subtitle_sequence, showing_id, chapter_credit, buyer)
+                VALUES (?, ?, ?, ?, ?, ?, upper(?), ?, ?, ?, ?, ?, ?)",
             (
                 &payment.order_id,
                 self.resolve_viewer(viewer)?.0,
@@ -193,6 +193,7 @@ impl Store<'_> {
                 self.get_subtitle_sequence()?,
                 showing_id,
                 terms.credit.amount.0,
+                viewer.0,
             ),
         )?;
         self.insert_credit(&payment.order_id, &terms.credit)

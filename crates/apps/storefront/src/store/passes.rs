@@ -8,9 +8,9 @@ use super::{
     revocations::Origin,
     shares::divide_amount,
     transaction::Store,
-    values::{Row, parse_column},
+    values::{Row, Value, parse_column},
     viewers::ViewerId,
-    vouchers::{generate_voucher_code, hash_voucher_code},
+    vouchers::hash_voucher_code,
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -193,12 +193,8 @@ impl Store<'_> {
                 "the pass allows {limit} vouchers, of which {remaining_count} remain"
             )));
         }
-        let create_voucher = |_| {
-            let (sql, code) =
-                ("INSERT INTO pass_vouchers VALUES (?, ?, FALSE)", generate_voucher_code());
-            self.execute(sql, (hash_voucher_code(&code), pass_id)).map(|_| code)
-        };
-        (0..count).map(create_voucher).collect()
+        let values = [Value::Text(pass_id.into()), Value::Integer(0)];
+        self.insert_voucher_codes("pass_vouchers (code_hash, pass_id, is_used)", values, count)
     }
 
     /// Repeating it has no further effect.

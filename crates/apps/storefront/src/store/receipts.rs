@@ -6,14 +6,21 @@ use blindcast_format::TitleId;
 use blindcast_listing::Scope;
 use serde::{Deserialize, Serialize};
 
-use super::{rentals::Rental, shares::get_paid_order_id, transaction::Store, viewers::ViewerId};
+use super::{
+    receipt_links::ReceiptLink, rentals::Rental, shares::get_paid_order_id, transaction::Store,
+    viewers::ViewerId,
+};
 use crate::error::{ApiError, ApiResult};
 
 /// Seconds for which an address is kept. A bank debit can take this long.
 pub(super) const ADDRESS_LIFETIME_S: u64 = 14 * 24 * 3600;
 
-/// Anyone can give an address, so the oldest beyond this count are deleted.
-const MAX_ADDRESS_COUNT: u64 = 100_000;
+/// Anyone can give an address, so beyond this count, the oldest without a purchase are deleted.
+pub(super) const MAX_ADDRESS_COUNT: u64 = 100_000;
+
+/// Beyond this many addresses, a viewer's further one gets only the receipts of later purchases. One
+/// purchase could otherwise send mail to any number of strangers.
+const MAX_CORRECTED_ADDRESS_COUNT: usize = 5;
 
 /// Attempts for each address. Further purchases wait, and then share one receipt.
 pub(super) const MAX_DAILY_MAIL_COUNT: u64 = 10;
@@ -37,6 +44,7 @@ pub(crate) struct Receipt {
     pub(crate) viewer: ViewerId,
     pub(crate) address: String,
     pub(crate) language: String,
+    pub(crate) link: ReceiptLink,
     pub(crate) purchases: Vec<Purchase>,
     pub(crate) rental_ids: Vec<u64>,
 }
@@ -51,6 +59,7 @@ pub(crate) struct Position {
 }
 
 impl Store<'_> {
+    /// Another address ends the links that were mailed to earlier ones, and gets the running rentals' receipt.
     pub(crate) fn set_receipt_address(
         &self,
         viewer: ViewerId,
@@ -58,16 +67,27 @@ impl Store<'_> {
         language: &str,
     ) -> ApiResult<()> {
         self.refuse_television(viewer)?;
-        let sql = "INSERT INTO receipt_addresses VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (viewer)
-            DO UPDATE SET address = ?2, language = ?3, given_at = ?4";
-        self.execute(sql, (self.resolve_viewer(viewer)?.0, address, language, self.now_s)).map(drop)
+        let link_count = self.revoke_other_links(self.create_receipt_link(viewer, address))?;
+        let holder = self.resolve_viewer(viewer)?;
+        let is_correction = link_count.is_some_and(|count| count <= MAX_CORRECTED_ADDRESS_COUNT);
+        if is_correction {
+            let sql = "UPDATE rentals SET has_receipt = FALSE WHERE viewer = ? AND has_receipt AND expires_at + 0 > ?";
+            self.execute(sql, (holder.0, self.now_s))?;
+        }
+        let sql =
+            "INSERT INTO receipt_addresses VALUES (?1, ?2, ?3, ?4, 0, ?5) ON CONFLICT (viewer)
+            DO UPDATE SET address = ?2, language = ?3, given_at = ?4, sender = ?5,
+                retry_at = iif(?6, 0, receipt_addresses.retry_at)";
+        self.execute(sql, (holder.0, address, language, self.now_s, viewer.0, is_correction))
+            .map(drop)
     }
 
-    /// Returns viewers with an address and a purchase that no receipt has named.
+    /// Returns viewers with an address and a purchase that no receipt has named. Repetitions come last.
     pub(crate) fn list_receipt_viewers(&self, limit: usize) -> ApiResult<Vec<ViewerId>> {
         let sql = format!(
             "SELECT viewer FROM receipt_addresses WHERE retry_at <= ? AND (SELECT 1 FROM rentals
-                WHERE rentals.viewer = receipt_addresses.viewer AND {UNMAILED_CONDITION} LIMIT 1) = 1 LIMIT ?"
+                WHERE rentals.viewer = receipt_addresses.viewer AND {UNMAILED_CONDITION} LIMIT 1) = 1
+            ORDER BY retry_at, given_at LIMIT ?"
         );
         self.query_rows(&sql, (self.now_s, limit), |row| row.get(0).map(ViewerId))
     }
@@ -99,20 +119,16 @@ impl Store<'_> {
     }
 
     /// Returns the viewer's due receipt, unless another instance is sending it or its address has
-    /// had too many. The token of `link_viewer` then names the viewer.
-    pub(crate) fn start_receipt(
-        &self,
-        viewer: ViewerId,
-        link_viewer: ViewerId,
-    ) -> ApiResult<Option<Receipt>> {
+    /// had too many.
+    pub(crate) fn start_receipt(&self, viewer: ViewerId) -> ApiResult<Option<Receipt>> {
         let sql =
             "UPDATE receipt_addresses SET retry_at = ?2 + ?3 WHERE viewer = ?1 AND retry_at <= ?2
-            RETURNING address, language";
-        let mut rows: Vec<(String, String)> =
+            RETURNING address, language, sender";
+        let mut rows: Vec<(String, String, ViewerId)> =
             self.query_rows(sql, (viewer.0, self.now_s, RETRY_DELAY_S), |row| {
-                Ok((row.get(0)?, row.get(1)?))
+                Ok((row.get(0)?, row.get(1)?, ViewerId(row.get(2)?)))
             })?;
-        let Some((address, language)) = rows.pop() else { return Ok(None) };
+        let Some((address, language, sender)) = rows.pop() else { return Ok(None) };
         let sql = "SELECT count(*) FROM sent_mails WHERE address_hash = ? AND sent_at + ? > ?";
         let mail_count: u64 =
             self.query_value(sql, (self.hash_address(&address), DAY_S, self.now_s))?;
@@ -129,14 +145,19 @@ impl Store<'_> {
             .iter()
             .map(|rental| self.describe_purchase(rental))
             .collect::<ApiResult<_>>()?;
-        self.execute("INSERT INTO viewer_aliases VALUES (?, ?)", (link_viewer.0, viewer.0))?;
+        let link = self.create_receipt_link(sender, &address);
+        self.record_receipt_link(link)?;
         let sql = "INSERT INTO sent_mails VALUES (?, ?, ?)";
-        self.execute(sql, (link_viewer.0, self.hash_address(&address), self.now_s))?;
-        Ok(Some(Receipt { viewer, address, language, purchases, rental_ids }))
+        self.execute(sql, (rand::random::<[u8; 32]>(), self.hash_address(&address), self.now_s))?;
+        Ok(Some(Receipt { viewer, address, language, link, purchases, rental_ids }))
     }
 
     /// Records that the mail server has accepted `receipt`.
     pub(crate) fn finish_receipt(&self, receipt: &Receipt) -> ApiResult<()> {
+        // The address has been corrected meanwhile.
+        if self.is_receipt_link_revoked(receipt.link)? {
+            return Ok(());
+        }
         for id in &receipt.rental_ids {
             self.execute("UPDATE rentals SET has_receipt = TRUE WHERE id = ?", [id])?;
         }
@@ -148,7 +169,9 @@ impl Store<'_> {
     pub(crate) fn prune_addresses(&self) -> ApiResult<()> {
         self.execute("DELETE FROM sent_mails WHERE sent_at + ? <= ?", (DAY_S, self.now_s))?;
         let sql = "DELETE FROM receipt_addresses WHERE given_at + ? <= ?
-            OR given_at <= (SELECT given_at FROM receipt_addresses ORDER BY given_at DESC LIMIT 1 OFFSET ?)";
+            OR given_at <= (SELECT given_at FROM receipt_addresses ORDER BY given_at DESC LIMIT 1 OFFSET ?)
+                AND NOT EXISTS (SELECT 1 FROM orders WHERE viewer = receipt_addresses.viewer)
+                AND NOT EXISTS (SELECT 1 FROM rentals WHERE viewer = receipt_addresses.viewer AND source != 'free')";
         self.execute(sql, (ADDRESS_LIFETIME_S, self.now_s, MAX_ADDRESS_COUNT)).map(drop)
     }
 

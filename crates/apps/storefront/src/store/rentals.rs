@@ -223,8 +223,8 @@ impl Store<'_> {
             "INSERT INTO rentals
                 (viewer, title_id, scope, revision_id, source, created_at, expires_at, public_id,
                     first_rental_id, starts_at, loss_sequence, record_index, record_tag, subtitle_sequence,
-                    showing_id, is_waiting, delay_s, extension_s, has_device_limit)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?17, ?17, TRUE) RETURNING id",
+                    showing_id, is_waiting, delay_s, extension_s, has_device_limit, buyer)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?17, ?17, TRUE, ?) RETURNING id",
             (
                 self.resolve_viewer(viewer)?.0,
                 offer.title_id.to_string(),
@@ -243,6 +243,7 @@ impl Store<'_> {
                 showing_id,
                 showing_id.is_none() && wait_s > 0,
                 wait_s,
+                viewer.0,
             ),
         )
     }

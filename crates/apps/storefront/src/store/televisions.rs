@@ -13,8 +13,8 @@ const CODE_ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const CODE_LENGTH: usize = 9;
 pub(super) const CODE_LIFETIME_S: u64 = 600;
 
-/// Anyone can ask for a code, so their rows are bounded. A further code replaces the oldest, because
-/// a refusal would let one address block every TV. At nginx's limit, a code still lasts 100 s.
+/// Anyone can ask for a code, so their rows are bounded. The oldest give way, because a refusal would
+/// let one address block every TV.
 pub(super) const MAX_PENDING_COUNT: u64 = 100_000;
 const MAX_COUNT_PER_VIEWER: usize = 20;
 
@@ -44,14 +44,6 @@ impl Store<'_> {
 
     /// `television` must be a new token.
     pub(crate) fn create_television(&self, television: ViewerId) -> ApiResult<Television> {
-        let sql = "DELETE FROM televisions WHERE connected_at IS NULL AND expires_at <= ?";
-        self.execute(sql, [self.now_s])?;
-        let sql = "SELECT count(*) FROM televisions WHERE connected_at IS NULL";
-        if self.query_row(sql, (), |row| row.get::<u64>(0))? >= MAX_PENDING_COUNT {
-            let sql = "DELETE FROM televisions WHERE connected_at IS NULL AND code IN
-                (SELECT code FROM televisions WHERE connected_at IS NULL ORDER BY expires_at LIMIT 1)";
-            self.execute(sql, ())?;
-        }
         let digits: [u8; CODE_LENGTH] = rand::random();
         let code = String::from_iter(
             digits.map(|digit| char::from(CODE_ALPHABET[usize::from(digit % 32)])),
@@ -59,6 +51,13 @@ impl Store<'_> {
         let sql = "INSERT INTO televisions (code, viewer, expires_at) VALUES (?, ?, ?)";
         self.execute(sql, (code.clone(), television.0, self.now_s + CODE_LIFETIME_S))?;
         Ok(Television { code, connected_at: None })
+    }
+
+    /// Deletes the expired codes, and the oldest beyond `MAX_PENDING_COUNT`.
+    pub(crate) fn prune_television_codes(&self) -> ApiResult<()> {
+        let sql = "DELETE FROM televisions WHERE connected_at IS NULL AND expires_at <= max(?, coalesce(
+            (SELECT expires_at FROM televisions WHERE connected_at IS NULL ORDER BY expires_at DESC LIMIT 1 OFFSET ?), 0))";
+        self.execute(sql, (self.now_s, MAX_PENDING_COUNT)).map(drop)
     }
 
     /// A TV only plays. If it could share its rentals, it would keep them after it is disconnected.
@@ -100,8 +99,7 @@ impl Store<'_> {
             ApiError::invalid("This code is wrong or has expired. Check it on the TV.")
         })?;
         self.execute("UPDATE televisions SET connected_at = ? WHERE code = ?", (self.now_s, code))?;
-        let sql = "INSERT INTO viewer_aliases VALUES (?1, ?2)";
-        self.execute(sql, (television.0, self.resolve_viewer(viewer)?.0)).map(drop)
+        self.add_join(television, (television, viewer), None)
     }
 
     /// Does nothing unless the TV belongs to `viewer`.
@@ -109,6 +107,7 @@ impl Store<'_> {
         if self.list_televisions(viewer)?.iter().any(|television| television.code == code) {
             for sql in [
                 "DELETE FROM viewer_aliases WHERE viewer IN (SELECT viewer FROM televisions WHERE code = ?)",
+                "DELETE FROM viewer_joins WHERE guest IN (SELECT viewer FROM televisions WHERE code = ?)",
                 "DELETE FROM televisions WHERE code = ?",
             ] {
                 self.execute(sql, [code])?;

@@ -7,7 +7,7 @@ use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{Listing, ListingChanges, Offer, Scope};
 
-use super::{showings::Showing, transaction::Store, values::parse_column};
+use super::{showings::Showing, transaction::Store, values::parse_column, viewers::ViewerId};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::{Revision, RevisionId},
@@ -52,18 +52,30 @@ impl StoredTitle {
         terms.extend(self.showing.iter().map(|showing| format!(" {}", showing.starts_at)));
         blake3::hash(terms.as_bytes()).to_hex()[..16].into()
     }
-
-    /// Refuses an offer that has changed since the viewer saw it with `terms`.
-    pub(crate) fn check_terms(&self, scope: &Scope, terms: Option<&str>) -> ApiResult<()> {
-        let current = self.hash_terms(self.get_offer(scope)?);
-        terms
-            .is_none_or(|terms| terms == current)
-            .then_some(())
-            .ok_or(Conflict::TermsChanged.into())
-    }
 }
 
 impl Store<'_> {
+    /// Refuses an offer that has changed since the viewer saw it with `terms`, or whose credit has
+    /// shrunk. They are the offer's hash, and a hyphen and the credit if the viewer had any.
+    pub(crate) fn check_terms(
+        &self,
+        viewer: ViewerId,
+        title: &StoredTitle,
+        scope: &Scope,
+        terms: Option<&str>,
+    ) -> ApiResult<()> {
+        let current = title.hash_terms(title.get_offer(scope)?);
+        let is_unchanged = match terms.map(|terms| (terms, terms.split_once('-'))) {
+            None => true,
+            Some((hash, None)) => hash == current,
+            Some((_, Some((hash, shown)))) => {
+                let (_, credit) = self.get_price_and_credit(viewer, title, scope)?;
+                hash == current && shown.parse().is_ok_and(|shown| credit.amount.0 >= shown)
+            }
+        };
+        is_unchanged.then_some(()).ok_or(Conflict::TermsChanged.into())
+    }
+
     /// Unlike `get_revision`, it verifies and decrypts nothing. Its publication has verified it.
     pub(crate) fn read_delegated_title(&self, id: RevisionId) -> ApiResult<DelegatedTitle> {
         let sql = "SELECT delegated_title FROM revisions WHERE id = ?";

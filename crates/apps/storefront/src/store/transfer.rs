@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 38] = [
+pub(super) const TABLES: [(&str, &str); 40] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -52,6 +52,8 @@ pub(super) const TABLES: [(&str, &str); 38] = [
     ("device_leases", "device, title_id"),
     ("revocations", "title_id, public_id"),
     ("viewer_aliases", "viewer"),
+    ("viewer_joins", "guest, host"),
+    ("receipt_links", "sender, address_hash"),
     ("televisions", "code"),
     ("nonces", "nonce"),
     ("leases", "name"),

@@ -175,7 +175,7 @@ macro_rules! implement_tuple_parameters {
     };
 }
 
-implement_tuple_parameters!(A B C D E F G H I J K L M N O P Q);
+implement_tuple_parameters!(A B C D E F G H I J K L M N O P Q R);
 
 pub(super) struct Row {
     pub(super) columns: Arc<[String]>,

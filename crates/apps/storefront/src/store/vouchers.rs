@@ -6,13 +6,17 @@ use data_encoding::BASE32_NOPAD;
 
 use super::{
     admission::{Sale, Tender},
+    credit::Credit,
     revocations::Origin,
     titles::StoredTitle,
     transaction::Store,
-    values::parse_column,
+    values::{Arguments, Value, parse_column},
     viewers::ViewerId,
 };
-use crate::error::{ApiError, ApiResult};
+use crate::error::{ApiError, ApiResult, Conflict};
+
+/// Vouchers that one statement inserts.
+const INSERT_ROW_COUNT: usize = 500;
 
 /// Ignores case and separators, and reads digits that base 32 lacks as the letters they resemble.
 pub(super) fn hash_voucher_code(code: &str) -> [u8; 32] {
@@ -22,7 +26,7 @@ pub(super) fn hash_voucher_code(code: &str) -> [u8; 32] {
 }
 
 /// Returns a new code of 80 random bits, such as `K7QD-M2XA-PLR4-WZ6T`.
-pub(super) fn generate_voucher_code() -> String {
+fn generate_voucher_code() -> String {
     let text = BASE32_NOPAD.encode(&rand::random::<[u8; 10]>());
     [&text[..4], &text[4..8], &text[8..12], &text[12..]].join("-")
 }
@@ -37,13 +41,42 @@ impl Store<'_> {
         voucher: Option<&str>,
     ) -> ApiResult<()> {
         let title = self.get_title(offer.title_id)?;
-        let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
         let (price, credit) = self.get_price_and_credit(viewer, &title, &offer.scope)?;
         if let Some(code) = voucher.filter(|_| price.is_some()) {
             return self.redeem_voucher(viewer, offer, code, &title);
         } else if credit.reduce_price(price, &title.listing.currency).is_some() {
             return Err(ApiError::PaymentRequired);
-        } else if !offer.scope.is_playable()
+        }
+        self.add_claimed_rental(viewer, offer, &title, (price, credit))
+    }
+
+    /// Like `claim_offer`, if no more than `remainder` is left of the price. The payment provider has
+    /// refused that as too small.
+    pub(crate) fn waive_remainder(
+        &self,
+        viewer: ViewerId,
+        offer: &OfferId,
+        remainder: Amount,
+    ) -> ApiResult<()> {
+        let title = self.get_title(offer.title_id)?;
+        let (price, credit) = self.get_price_and_credit(viewer, &title, &offer.scope)?;
+        if credit.amount.0 == 0
+            || credit.reduce_price(price, &title.listing.currency) > Some(remainder)
+        {
+            return Err(Conflict::TermsChanged.into());
+        }
+        self.add_claimed_rental(viewer, offer, &title, (price, credit))
+    }
+
+    fn add_claimed_rental(
+        &self,
+        viewer: ViewerId,
+        offer: &OfferId,
+        title: &StoredTitle,
+        (price, credit): (Option<Amount>, Credit),
+    ) -> ApiResult<()> {
+        let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
+        if !offer.scope.is_playable()
             || self.find_active_rental(viewer, offer, revision_id)?.is_some()
         {
             return Ok(());
@@ -55,7 +88,7 @@ impl Store<'_> {
         let id = self.find_unused_rental_id(offer.title_id, origin)?;
         let rental_id = self.add_rental(viewer, offer, revision_id, source, period_s, id)?;
         if price.is_some() {
-            let (payment, _) = self.add_order(viewer, &title, &offer.scope, Amount(0), credit)?;
+            let (payment, _) = self.add_order(viewer, title, &offer.scope, Amount(0), credit)?;
             let sql = "UPDATE orders SET paid_at = ?, rental_id = ? WHERE id = ?";
             self.execute(sql, (self.now_s, rental_id, payment.order_id))?;
         }
@@ -69,12 +102,12 @@ impl Store<'_> {
         code: &str,
         title: &StoredTitle,
     ) -> ApiResult<()> {
-        let (code_hash, viewer) = (hash_voucher_code(code), self.resolve_viewer(viewer)?);
+        let (code_hash, holder) = (hash_voucher_code(code), self.resolve_viewer(viewer)?);
         let sql = "SELECT vouchers.title_id, vouchers.scope,
                 rental_id IS NOT NULL AND NOT (is_returned AND (is_revoked OR expires_at <= ?3)) AS is_used,
                 coalesce(viewer = ?2 AND expires_at > ?3 AND NOT is_revoked, FALSE) AS is_repeated
             FROM vouchers LEFT JOIN rentals ON id = rental_id WHERE code_hash = ?1";
-        let mut vouchers = self.query_rows(sql, (code_hash, viewer.0, self.now_s), |row| {
+        let mut vouchers = self.query_rows(sql, (code_hash, holder.0, self.now_s), |row| {
             let (title_id, scope) = (parse_column(row, "title_id")?, parse_column(row, "scope")?);
             Ok((OfferId { title_id, scope }, row.get("is_used")?, row.get("is_repeated")?))
         })?;
@@ -113,12 +146,27 @@ impl Store<'_> {
         self.query_value(sql, [title_id.to_string()])
     }
 
-    pub(crate) fn create_voucher(&self, offer: &OfferId) -> ApiResult<String> {
-        let code = generate_voucher_code();
-        self.execute(
-            "INSERT INTO vouchers (code_hash, title_id, scope) VALUES (?, ?, ?)",
-            (hash_voucher_code(&code), offer.title_id.to_string(), offer.scope.to_string()),
-        )?;
-        Ok(code)
+    pub(crate) fn create_vouchers(&self, offer: &OfferId, count: u32) -> ApiResult<Vec<String>> {
+        let values = [offer.title_id.to_string(), offer.scope.to_string()].map(Value::Text);
+        self.insert_voucher_codes("vouchers (code_hash, title_id, scope)", values, count)
+    }
+
+    /// Returns `count` new codes. Each gets a row of `table` with its hash and `values`.
+    pub(super) fn insert_voucher_codes(
+        &self,
+        table: &str,
+        values: [Value; 2],
+        count: u32,
+    ) -> ApiResult<Vec<String>> {
+        let codes = Vec::from_iter((0..count).map(|_| generate_voucher_code()));
+        for batch in codes.chunks(INSERT_ROW_COUNT) {
+            let sql =
+                format!("INSERT INTO {table} VALUES {}", vec!["(?, ?, ?)"; batch.len()].join(", "));
+            let rows = batch.iter().flat_map(|code| {
+                [Value::Bytes(hash_voucher_code(code).into())].into_iter().chain(values.clone())
+            });
+            self.execute(&sql, Arguments { values: rows.collect(), types: Vec::new() })?;
+        }
+        Ok(codes)
     }
 }

@@ -4,6 +4,7 @@
 //! one that keeps losing can take that lock exclusively, and then cannot lose again.
 
 mod schema;
+mod servers;
 mod session;
 mod url;
 
@@ -29,8 +30,19 @@ use super::{
 };
 use crate::error::{ApiError, ApiResult};
 
-/// Per instance. PostgreSQL's default of 100 connections then serves seven instances and a backup.
-pub(super) const MAX_CONNECTION_COUNT: usize = 12;
+/// Per instance, beside one for probes. PostgreSQL's default of 100 connections then serves seven
+/// instances and a backup.
+pub(super) const MAX_CONNECTION_COUNT: usize = 11;
+
+/// All later transactions wait behind one that asks for the exclusive lock, so it asks for only a
+/// second at a time, with this delay in between.
+const EXCLUSIVE_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Longer than a paused or dead instance keeps its locks.
+const MAX_EXCLUSIVE_WAIT: Duration = Duration::from_secs(15);
+
+const STANDBY_ERROR: &str =
+    "PostgreSQL holds every commit until a synchronous standby has it (SyncRep), and none answers";
 
 /// Time after which a transaction that keeps losing takes the exclusive lock. That stalls all others,
 /// so a purchase with a few conflicts must not.
@@ -44,8 +56,10 @@ pub(super) const INSTANCE_LOCK: &str =
     "hashtext('blindcast instances'), hashtext(current_schema())";
 
 /// A paused or disconnected instance must not keep its locks, for which the others would wait.
+/// Only `tcp_user_timeout` applies while the server sends a result.
 const INSTANCE_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s';
-    SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 2; SET tcp_keepalives_count = 5";
+    SET lock_timeout = '10s'; SET tcp_user_timeout = '5s'; SET tcp_keepalives_idle = 10;
+    SET tcp_keepalives_interval = 2; SET tcp_keepalives_count = 5";
 
 /// Takes the transaction's snapshot.
 const START_SQL: &str =
@@ -92,7 +106,8 @@ impl Session {
                 "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '10min'"
             }
             Locking::Exclusive => {
-                "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN EXCLUSIVE MODE"
+                "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL lock_timeout = '1s';
+                LOCK identity IN EXCLUSIVE MODE; SET LOCAL lock_timeout = '10s'"
             }
         })
     }
@@ -168,18 +183,42 @@ impl Postgres {
         Ok(Instance { session, identity })
     }
 
+    /// Fails if connecting has since `time`, so that the transactions which waited for that attempt
+    /// do not repeat it one after another.
+    pub(super) fn check_failure_since(&self, time: Instant) -> ApiResult<()> {
+        self.url.0.check_failure_since(time)
+    }
+
+    /// Returns as soon as a commit is known to wait for a standby. Any further one would wait too.
+    pub(super) async fn wait_for_held_commit(&self) -> ApiError {
+        _ = self.url.0.held_commit_count.subscribe().wait_for(|count| *count > 0).await;
+        ApiError::Storage(STANDBY_ERROR.into())
+    }
+
     /// Returns a connection with a new transaction.
     fn begin_transaction(&self, locking: Locking) -> ApiResult<(Instance, Start)> {
-        let idle = self.lock_idle_connections().pop();
-        if let Some(connection) = idle {
+        let first_attempt = Instant::now();
+        loop {
+            let idle = self.lock_idle_connections().pop();
+            let is_new = idle.is_none();
+            let connection = idle.map_or_else(|| self.connect(), Ok)?;
             match connection.session.begin_transaction(locking) {
                 Ok(start) => return Ok((connection, start)),
+                Err(ApiError::Busy) => {
+                    connection.session.roll_back()?;
+                    self.lock_idle_connections().push(connection);
+                    if locking != Locking::Exclusive
+                        || first_attempt.elapsed() >= MAX_EXCLUSIVE_WAIT
+                    {
+                        return Err(ApiError::Busy);
+                    }
+                    sleep(EXCLUSIVE_RETRY_DELAY);
+                }
+                Err(error) if is_new => return Err(error),
                 // The server may have restarted since the connections' last use.
                 Err(_) => self.lock_idle_connections().clear(),
             }
         }
-        let connection = self.connect()?;
-        connection.session.begin_transaction(locking).map(|start| (connection, start))
     }
 
     /// If the connection fails during the commit, the error does not say whether that took effect.
@@ -206,7 +245,11 @@ impl Postgres {
                 Err(ApiError::Storage(_)) => false,
                 Err(_) => session.roll_back().is_ok(),
             };
-            self.lock_idle_connections().extend(is_reusable.then_some(connection));
+            match is_reusable {
+                true => self.lock_idle_connections().push(connection),
+                // Each of the others would take as long to find its server dead.
+                false => self.lock_idle_connections().clear(),
+            }
             match result {
                 Err(ApiError::Serialization(cause)) if locking != Locking::Exclusive => {
                     conflict_count += 1;

@@ -1,5 +1,7 @@
 //! The creation and the migration of PostgreSQL's tables (journal/postgres-migrations.md).
 
+use std::time::Duration;
+
 use super::Session;
 use crate::{
     error::{ApiError, ApiResult},
@@ -15,6 +17,9 @@ pub(in crate::store) const POSTGRES_MIGRATIONS: [&str; SCHEMA_VERSION - FIRST_VE
     include_str!("../migrations/postgres/8.sql"),
     include_str!("../migrations/postgres/9.sql"),
 ];
+
+/// A migration may rewrite every table.
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// An advisory lock.
 const SCHEMA_LOCK: &str = "hashtext('blindcast schema'), hashtext(current_schema())";
@@ -54,7 +59,7 @@ impl Session {
     pub(in crate::store) fn begin_schema_change(&self) -> ApiResult<bool> {
         // Each statement must see what the previous holder of the lock has committed.
         self.run_batch(&format!(
-            "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL enable_seqscan = on;
+            "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL enable_seqscan = on; SET LOCAL lock_timeout = 0;
             SELECT pg_advisory_xact_lock({SCHEMA_LOCK})"
         ))?;
         if !self.has_tables()? {
@@ -78,7 +83,9 @@ impl Session {
     }
 
     fn run_migrations(&self, migrations: &[&str]) -> ApiResult<()> {
+        let timeout = self.query_timeout.replace(MIGRATION_TIMEOUT);
         migrations.iter().try_for_each(|sql| self.run_batch(sql).map(drop))?;
+        self.query_timeout.set(timeout);
         self.run_batch(&format!("UPDATE schema_version SET version = {SCHEMA_VERSION}")).map(drop)
     }
 

@@ -1,17 +1,26 @@
 //! One connection to PostgreSQL, with blocking calls.
 
-use std::{cell::RefCell, collections::HashMap, error::Error, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::HashMap,
+    error::Error,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::BytesMut;
 use futures_util::future::{try_join, try_join_all};
-use tokio::{runtime::Runtime, time::timeout};
+use tokio::{runtime::Runtime, time::sleep};
 use tokio_postgres::{
     Client, SimpleQueryMessage, Statement,
     error::SqlState,
     types::{FromSql, IsNull, ToSql, Type, to_sql_checked},
 };
 
-use super::DatabaseUrl;
+use super::{
+    DatabaseUrl,
+    servers::{Endpoint, PROBE_INTERVAL, Servers},
+};
 use crate::{
     error::{ApiError, ApiResult},
     store::{
@@ -20,12 +29,7 @@ use crate::{
     },
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Ends a connection whose peer's machine has died.
-const NETWORK_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Ends a query to a server that has stopped. Covers an update of all rentals.
+/// Ends a statement whose server still answers probes. Covers an update of all rentals.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// - A confirmed purchase is on disk, whatever the server's default is.
@@ -78,7 +82,7 @@ impl FromSql<'_> for Value {
     }
 }
 
-fn convert_error(error: tokio_postgres::Error) -> ApiError {
+pub(super) fn convert_error(error: tokio_postgres::Error) -> ApiError {
     let code = error.code().cloned();
     let cause = match error.as_db_error() {
         Some(error) => error.message().into(),
@@ -91,6 +95,7 @@ fn convert_error(error: tokio_postgres::Error) -> ApiError {
             | SqlState::T_R_DEADLOCK_DETECTED
             | SqlState::UNIQUE_VIOLATION,
         ) => ApiError::Serialization(cause),
+        Some(SqlState::LOCK_NOT_AVAILABLE) => ApiError::Busy,
         Some(SqlState::UNDEFINED_TABLE | SqlState::INSUFFICIENT_PRIVILEGE) => {
             ApiError::Storage(cause)
         }
@@ -129,6 +134,11 @@ type PreparedQuery = (Statement, Arc<[String]>);
 
 pub(in crate::store) struct Session {
     client: Client,
+    servers: Arc<Servers>,
+    endpoint: Endpoint,
+    /// That of the server's backend.
+    process_id: String,
+    pub(super) query_timeout: Cell<Duration>,
     /// Drives the connection during each call. `None` only in `drop`.
     runtime: Option<Runtime>,
     queries: RefCell<HashMap<(String, Vec<Type>), PreparedQuery>>,
@@ -144,23 +154,34 @@ impl Drop for Session {
 }
 
 impl Session {
-    pub(in crate::store) fn connect(DatabaseUrl { config, tls }: &DatabaseUrl) -> ApiResult<Self> {
+    pub(in crate::store) fn connect(DatabaseUrl(servers): &DatabaseUrl) -> ApiResult<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| ApiError::Storage(error.to_string()))?;
-        let mut config = config.clone();
-        config.connect_timeout(CONNECT_TIMEOUT).tcp_user_timeout(NETWORK_TIMEOUT);
-        config.keepalives_idle(CONNECT_TIMEOUT).keepalives_interval(Duration::from_secs(1));
-        let connect_timeout = CONNECT_TIMEOUT * (config.get_hosts().len() as u32 + 1);
-        let (client, connection) =
-            wait_for(&runtime, connect_timeout, config.connect(tls.clone()))?;
-        runtime.spawn(connection);
-        let session = Self {
+        let (client, process_id, endpoint) = runtime.block_on(servers.connect(SESSION_SETTINGS))?;
+        Ok(Self {
             client,
+            servers: servers.clone(),
+            endpoint,
+            process_id,
+            query_timeout: Cell::new(QUERY_TIMEOUT),
             runtime: Some(runtime),
             queries: RefCell::default(),
             unsent_writes: RefCell::default(),
-        };
-        session.run_batch(SESSION_SETTINGS).map(|_| session)
+        })
+    }
+
+    /// Returns when the running statement must be given up. A commit that waits for a standby never
+    /// is: its backend would keep its locks and its connection.
+    async fn watch_statement(&self) -> ApiError {
+        let (start, timeout, mut held_commit) = (Instant::now(), self.query_timeout.get(), None);
+        while held_commit.is_some() || start.elapsed() < timeout {
+            sleep(PROBE_INTERVAL).await;
+            match self.servers.probe_backend(&self.endpoint, &self.process_id).await {
+                Ok(commit) => held_commit = commit,
+                Err(error) => return error,
+            }
+        }
+        ApiError::Storage(format!("PostgreSQL has not answered within {timeout:?}"))
     }
 
     fn wait_for<T>(
@@ -172,8 +193,13 @@ impl Session {
             writes.iter().map(|(statement, values)| self.client.execute_raw(statement, values));
         // The driver sends requests in the order in which they are first polled.
         let requests = try_join(try_join_all(writes), request);
-        Ok(wait_for(self.runtime.as_ref().expect("the session is open"), QUERY_TIMEOUT, requests)?
-            .1)
+        self.runtime.as_ref().expect("the session is open").block_on(async {
+            tokio::select! {
+                biased;
+                result = requests => result.map(|(_, value)| value).map_err(convert_error),
+                error = self.watch_statement() => Err(error),
+            }
+        })
     }
 
     pub(super) fn roll_back(&self) -> ApiResult<()> {
@@ -230,16 +256,6 @@ impl Session {
         self.queries.borrow_mut().insert(key, query.clone());
         Ok(query)
     }
-}
-
-fn wait_for<T>(
-    runtime: &Runtime,
-    duration: Duration,
-    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
-) -> ApiResult<T> {
-    (runtime.block_on(async { timeout(duration, request).await }))
-        .map_err(|_| ApiError::Storage(format!("PostgreSQL has not answered within {duration:?}")))?
-        .map_err(convert_error)
 }
 
 impl Connection for Session {

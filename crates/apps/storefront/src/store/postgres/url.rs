@@ -1,16 +1,56 @@
 //! `--database-url`, and the TLS that it implies.
 
-use std::{net::IpAddr, str::FromStr, sync::Arc};
+use std::{net::IpAddr, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::servers::{CONNECT_TIMEOUT, Servers};
+
+const DEFAULT_PORT: u16 = 5432;
+
+/// Ends a connection whose peer's machine has died.
+const NETWORK_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Clone)]
-pub(in crate::store) struct DatabaseUrl {
-    pub(super) config: tokio_postgres::Config,
-    pub(super) tls: MakeRustlsConnect,
+pub(in crate::store) struct DatabaseUrl(pub(super) Arc<Servers>);
+
+/// Returns one configuration for each host. The driver would give all of them one deadline.
+fn split_hosts(config: &tokio_postgres::Config) -> anyhow::Result<Vec<tokio_postgres::Config>> {
+    let (hosts, addresses, ports) =
+        (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
+    ensure!(
+        [0, hosts.len()].contains(&addresses.len()) && [0, 1, hosts.len()].contains(&ports.len()),
+        "invalid --database-url: expected one port and one hostaddr for each of its {} hosts",
+        hosts.len()
+    );
+    let mut shared = tokio_postgres::Config::new();
+    config.get_user().map(|user| shared.user(user));
+    config.get_password().map(|password| shared.password(password));
+    config.get_dbname().map(|name| shared.dbname(name));
+    config.get_options().map(|options| shared.options(options));
+    shared.ssl_mode(config.get_ssl_mode()).ssl_negotiation(config.get_ssl_negotiation());
+    shared.channel_binding(config.get_channel_binding()).application_name("blindcast-storefront");
+    shared.target_session_attrs(match config.get_target_session_attrs() {
+        // An instance stays with the first host that accepts it, which must not be a standby.
+        TargetSessionAttrs::Any if hosts.len() > 1 => TargetSessionAttrs::ReadWrite,
+        attributes => attributes,
+    });
+    shared.tcp_user_timeout(NETWORK_TIMEOUT);
+    shared.keepalives_idle(CONNECT_TIMEOUT).keepalives_interval(Duration::from_secs(1));
+    let configs = hosts.iter().enumerate().map(|(index, host)| {
+        let mut config = shared.clone();
+        match host {
+            Host::Tcp(name) => config.host(name),
+            Host::Unix(path) => config.host_path(path),
+        };
+        addresses.get(index).map(|address| config.hostaddr(*address));
+        config.port(*ports.get(index).or(ports.first()).unwrap_or(&DEFAULT_PORT));
+        config
+    });
+    Ok(configs.collect())
 }
 
 fn is_local(config: &tokio_postgres::Config) -> bool {
@@ -74,8 +114,8 @@ impl FromStr for DatabaseUrl {
             Some(mode) => bail!("invalid --database-url: unknown sslmode {mode:?}"),
         };
         config.ssl_mode(if has_tls { SslMode::Require } else { SslMode::Disable });
-        config.application_name("blindcast-storefront");
-        Ok(Self { config, tls: configure_tls(root_path.as_deref())? })
+        let tls = configure_tls(root_path.as_deref())?;
+        Ok(Self(Servers::new(split_hosts(&config)?, tls).into()))
     }
 }
 
@@ -96,7 +136,9 @@ mod tests {
             ("mysql://user:secret@localhost/films", Err("expected postgres://")),
         ] {
             match (url.parse::<DatabaseUrl>(), expected) {
-                (Ok(parsed), Ok(mode)) => assert_eq!(parsed.config.get_ssl_mode(), mode, "{url}"),
+                (Ok(parsed), Ok(mode)) => {
+                    assert_eq!(parsed.0.configs[0].get_ssl_mode(), mode, "{url}")
+                }
                 (Err(error), Err(cause)) => {
                     let message = format!("{error:#}");
                     assert!(message.contains(cause) && !message.contains("secret"), "{message}");

@@ -245,3 +245,36 @@ fn credit_is_not_spent_beside_a_pending_payment_for_the_film() {
     fixture.change_listing(change_offers("film=2")).unwrap();
     assert_eq!(fixture.claim_offer(0, VIEWER, "film", None), Err(Conflict::PaymentPending.into()));
 }
+
+#[test]
+fn terms_with_a_credit_are_refused_once_that_has_shrunk() {
+    let (fixture, [chapter, _]) = create_paid_chapters("1");
+    let check_terms = || {
+        fixture.database.transact_at(0, |store| {
+            let title = store.get_title(TITLE_ID)?;
+            let terms = format!("{}-2000", title.hash_terms(title.get_offer(&Scope::Film)?));
+            store.check_terms(VIEWER, &title, &Scope::Film, Some(&terms))
+        })
+    };
+    assert_eq!(check_terms(), Ok(()));
+    fixture.transact(|store| store.refund_order(&chapter.order_id));
+    assert_eq!(check_terms(), Err(Conflict::TermsChanged.into()));
+}
+
+#[test]
+fn only_the_remainder_that_the_provider_has_refused_is_waived_and_not_on_a_television() {
+    let ((fixture, _), television) = (create_paid_chapters("1.50"), ViewerId([9; 32]));
+    fixture.transact(|store| {
+        store.connect_television(VIEWER, &store.create_television(television)?.code)
+    });
+    let waive = |viewer, amount| {
+        fixture.database.transact_at(0, |store| {
+            store.waive_remainder(viewer, &parse_offer("film"), Amount(amount))
+        })
+    };
+    assert_eq!(waive(VIEWER, 499), Err(Conflict::TermsChanged.into()));
+    assert_eq!(waive(OTHER_VIEWER, 3500), Err(Conflict::TermsChanged.into()));
+    assert!(matches!(waive(television, 500), Err(ApiError::Forbidden(_))));
+    assert_eq!(waive(VIEWER, 500), Ok(()));
+    assert_eq!(fixture.create_order("film"), Err(Conflict::AlreadyRented.into()));
+}

@@ -33,7 +33,7 @@ fn prunes_by_uptime_so_that_no_clock_step_deletes_a_row() {
 #[test]
 fn issues_links_while_writes_fail_and_reports_the_cause_until_one_succeeds() {
     let fixture = Fixture::new();
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let check_health = || runtime.block_on(fixture.database.check_health());
     let set_read_only = |is_read_only: bool| {
         fixture.transact(|store| {

@@ -7,6 +7,7 @@ mod co_producers;
 mod conservation;
 mod credit;
 mod databases;
+mod deadlines;
 mod devices;
 mod discovery;
 mod faults;
@@ -151,6 +152,10 @@ impl Store<'_> {
     fn create_order(&self, viewer: ViewerId, offer: &OfferId) -> ApiResult<Payment> {
         let address = *viewer.0.first_chunk::<4>().unwrap();
         Ok(self.start_order(viewer, offer, address.into())?.0)
+    }
+
+    fn create_voucher(&self, offer: &OfferId) -> ApiResult<String> {
+        Ok(self.create_vouchers(offer, 1)?.remove(0))
     }
 
     fn refund_order(&self, order_id: &str) -> ApiResult<()> {

@@ -1,7 +1,8 @@
 //! When receipts are due, and what their links restore.
 
 use super::{
-    super::receipts::{ADDRESS_LIFETIME_S, MAX_DAILY_MAIL_COUNT, RETRY_DELAY_S},
+    super::receipts::{ADDRESS_LIFETIME_S, MAX_ADDRESS_COUNT, MAX_DAILY_MAIL_COUNT, RETRY_DELAY_S},
+    super::viewers::MAX_GROUP_LENGTH,
     *,
 };
 
@@ -10,19 +11,37 @@ impl Fixture {
         self.transact(|store| store.set_receipt_address(viewer, address, "en"));
     }
 
-    /// Acts as the mail job. Returns each receipt with the viewer of its link.
-    fn start_receipts(&self, now_s: u64) -> Vec<(Receipt, ViewerId)> {
+    /// Acts as the mail job. Returns each receipt with its link.
+    fn start_receipts(&self, now_s: u64) -> Vec<(Receipt, ReceiptLink)> {
         let start = |store: &Store| {
             let mut receipts = Vec::new();
             for viewer in store.list_receipt_viewers(100)? {
-                let link_viewer = ViewerId(rand::random());
-                receipts.extend(
-                    store.start_receipt(viewer, link_viewer)?.map(|receipt| (receipt, link_viewer)),
-                );
+                receipts.extend(store.start_receipt(viewer)?.map(|receipt| {
+                    let link = ReceiptLink::from_code(&receipt.link.to_code()).unwrap();
+                    (receipt, link)
+                }));
             }
             Ok(receipts)
         };
         self.database.transact_at(now_s, start).unwrap()
+    }
+
+    /// Returns the link of the one receipt that `viewer` gets at `address`.
+    fn mail_link(&self, viewer: ViewerId, address: &str) -> ReceiptLink {
+        self.give_address(viewer, address);
+        let [(receipt, link)] = &self.start_receipts(0)[..] else { panic!("expected one receipt") };
+        assert_eq!(receipt.address, address);
+        self.transact(|store| store.finish_receipt(receipt));
+        *link
+    }
+
+    fn open_link(&self, viewer: ViewerId, link: ReceiptLink) -> ApiResult<()> {
+        self.database.transact_at(0, |store| store.open_receipt_link(viewer, link))
+    }
+
+    fn list_scopes(&self, viewer: ViewerId) -> String {
+        let rentals = self.transact(|store| store.list_active_rentals(viewer, TITLE_ID));
+        Vec::from_iter(rentals.iter().map(|rental| rental.scope.to_string())).join(" ")
     }
 }
 
@@ -40,7 +59,7 @@ fn only_a_purchase_gets_a_receipt_which_is_repeated_until_it_is_accepted() {
         Vec::from_iter(receipt.purchases.iter().map(|purchase| purchase.payment.clone()));
     assert_eq!(payments, [Some((payment.order_id, "3.50 EUR".into()))]);
     fixture.transact(|store| store.finish_receipt(&receipt));
-    fixture.give_address(VIEWER, "other@example.org");
+    fixture.give_address(VIEWER, "Ana@example.org");
     assert!(fixture.start_receipts(2 * RETRY_DELAY_S).is_empty());
     fixture.rent_subtitles(0);
     fixture.database.transact_at(ADDRESS_LIFETIME_S, |store| store.prune_addresses()).unwrap();
@@ -74,14 +93,111 @@ fn position_needs_a_receipt_and_follows_merged_viewers() {
     fixture.pay_offer("film");
     assert!(save_position().is_err());
     fixture.give_address(VIEWER, "ana@example.org");
-    let (receipt, link_viewer) = fixture.start_receipts(0).pop().unwrap();
+    let (receipt, link) = fixture.start_receipts(0).pop().unwrap();
     fixture.transact(|store| store.finish_receipt(&receipt));
     save_position().unwrap();
     fixture.claim_offer(0, OTHER_VIEWER, "chapter:2", None).unwrap();
     fixture.transact(|store| store.merge_viewers(VIEWER, OTHER_VIEWER));
     let phone = ViewerId([9; 32]);
-    fixture.transact(|store| store.merge_viewers(phone, link_viewer));
+    fixture.open_link(phone, link).unwrap();
     assert_eq!(fixture.transact(|store| store.find_position(phone, TITLE_ID)), Some(position));
     fixture.rent_subtitles(0);
     assert_eq!(fixture.start_receipts(0).len(), 1);
+}
+
+#[test]
+fn corrected_address_ends_the_earlier_link_and_all_access_through_it() {
+    let [stranger, friend, television, phone] = [5, 6, 7, 8].map(|byte| ViewerId([byte; 32]));
+    // The stranger's friend joins the viewer, or the viewer's rows move to that friend.
+    for (guest, host) in [(friend, stranger), (stranger, friend)] {
+        let fixture = Fixture::new();
+        fixture.pay_offer("film");
+        fixture.transact(|store| store.merge_viewers(phone, VIEWER));
+        fixture.claim_offer(0, friend, "chapter:2", None).unwrap();
+        let mistyped = fixture.mail_link(VIEWER, "anna@example.org");
+        fixture.open_link(stranger, mistyped).unwrap();
+        fixture.transact(|store| {
+            store.merge_viewers(guest, host)?;
+            store.connect_television(stranger, &store.create_television(television)?.code)?;
+            store.settle_order(&store.create_order(stranger, &parse_offer("subtitle:fr"))?)
+        });
+        let forwarded = fixture.mail_link(stranger, "stranger@example.org");
+        assert_eq!(fixture.list_scopes(VIEWER), "subtitle:fr chapter:2 film");
+        let corrected = fixture.mail_link(phone, "ana@example.org");
+        assert!(fixture.open_link(OTHER_VIEWER, mistyped).is_err());
+        fixture.open_link(OTHER_VIEWER, forwarded).unwrap();
+        for viewer in [stranger, friend, television, OTHER_VIEWER] {
+            assert_eq!(fixture.list_scopes(viewer), "subtitle:fr chapter:2");
+        }
+        let tablet = ViewerId([9; 32]);
+        fixture.open_link(tablet, corrected).unwrap();
+        assert_eq!([VIEWER, phone, tablet].map(|viewer| fixture.list_scopes(viewer)), ["film"; 3]);
+    }
+}
+
+#[test]
+fn receipt_that_is_on_its_way_to_a_mistyped_address_is_sent_again() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.give_address(VIEWER, "anna@example.org");
+    let (receipt, _) = fixture.start_receipts(0).pop().unwrap();
+    fixture.give_address(VIEWER, "ana@example.org");
+    fixture.transact(|store| store.finish_receipt(&receipt));
+    assert_eq!(fixture.start_receipts(0).len(), 1);
+}
+
+#[test]
+fn link_opens_after_a_restore_that_lacks_it_and_only_if_it_is_authentic() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.save_backup();
+    let link = fixture.mail_link(VIEWER, "ana@example.org");
+    let fixture = fixture.restore_backup();
+    let mut forged = link;
+    forged.address_hash[0] ^= 1;
+    assert!(fixture.open_link(OTHER_VIEWER, forged).is_err());
+    fixture.open_link(OTHER_VIEWER, link).unwrap();
+    assert_eq!(fixture.list_scopes(OTHER_VIEWER), "film");
+}
+
+#[test]
+fn flood_of_addresses_evicts_none_with_an_order() {
+    let fixture = Fixture::new();
+    fixture.give_address(VIEWER, "ana@example.org");
+    let payment = fixture.create_order("film").unwrap();
+    let sql = "INSERT INTO receipt_addresses VALUES (?1, 'a@example.org', 'en', 1, 0, ?1)";
+    fixture.transact(|store| {
+        (0..=MAX_ADDRESS_COUNT)
+            .try_for_each(|index| store.send_write(sql, [index.to_le_bytes()]))?;
+        store.prune_addresses()?;
+        store.settle_order(&payment)
+    });
+    let sql = "SELECT count(*) FROM receipt_addresses";
+    assert!(fixture.transact(|store| store.query_value::<u64>(sql, ())) <= MAX_ADDRESS_COUNT);
+    assert_eq!(fixture.start_receipts(0).len(), 1);
+}
+
+#[test]
+fn viewer_has_a_limited_number_of_browsers() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    let joined_count = fixture.transact(|store| {
+        let tokens = (0..MAX_GROUP_LENGTH).map(|index| blake3::hash(&index.to_le_bytes()).into());
+        Ok(tokens.filter(|token| store.merge_viewers(ViewerId(*token), VIEWER).is_ok()).count())
+    });
+    assert_eq!(joined_count as u64, MAX_GROUP_LENGTH - 1);
+}
+
+#[test]
+fn earlier_cookie_counts_only_for_a_purchase_before_the_renaming() {
+    let fixture = Fixture::new();
+    fixture.create_order("film").unwrap();
+    for now_s in [10, 30] {
+        fixture.database.transact_at(now_s, |store| store.record_cookie_name(true)).unwrap();
+    }
+    fixture.claim_offer(20, OTHER_VIEWER, "chapter:2", None).unwrap();
+    let is_accepted = |viewer| fixture.transact(|store| store.has_purchase_before_renaming(viewer));
+    assert_eq!([VIEWER, OTHER_VIEWER].map(is_accepted), [true, false]);
+    fixture.transact(|store| store.record_cookie_name(false));
+    assert!(is_accepted(OTHER_VIEWER));
 }

@@ -1,6 +1,15 @@
 use super::*;
 
 #[test]
+fn each_voucher_of_a_large_batch_is_stored() {
+    let fixture = Fixture::new();
+    let codes = fixture.transact(|store| store.create_vouchers(&parse_offer("film"), 1001));
+    let sql = "SELECT count(*) FROM vouchers";
+    assert_eq!(fixture.transact(|store| store.query_value::<u64>(sql, ())), 1001);
+    fixture.claim_offer(0, VIEWER, "film", Some(&codes[1000])).unwrap();
+}
+
+#[test]
 fn expires_each_rental_separately_and_grants_grace_only_to_issued_links() {
     let fixture = Fixture::new();
     assert_eq!(fixture.claim_offer(0, VIEWER, "film", None), Err(ApiError::PaymentRequired));

@@ -7,3 +7,21 @@ BEGIN
     UPDATE schema_version SET catalog_version = tag WHERE catalog_version != tag;
     RETURN NULL;
 END $$;
+
+ALTER TABLE rentals ADD COLUMN buyer BYTEA;
+ALTER TABLE orders ADD COLUMN buyer BYTEA;
+
+CREATE TABLE viewer_joins (guest BYTEA NOT NULL, host BYTEA NOT NULL, address_hash BYTEA, PRIMARY KEY (guest, host));
+INSERT INTO viewer_joins SELECT viewer, target, NULL FROM viewer_aliases;
+
+ALTER TABLE receipt_addresses ADD COLUMN sender BYTEA;
+UPDATE receipt_addresses SET sender = viewer;
+
+CREATE TABLE receipt_links (
+    sender BYTEA NOT NULL,
+    address_hash BYTEA NOT NULL,
+    is_revoked BOOLEAN NOT NULL,
+    PRIMARY KEY (sender, address_hash)
+);
+
+ALTER TABLE clock ADD COLUMN cookie_renamed_at BIGINT;

@@ -1,0 +1,201 @@
+//! The choice of a server, and the check that one which is slow to answer is still alive
+//! (journal/postgres-deadlines.md).
+
+use std::{
+    collections::BTreeMap,
+    net::IpAddr,
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use tokio::{sync::watch, time::timeout};
+use tokio_postgres::{Client, Config, SimpleQueryMessage, config::Host};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::session::convert_error;
+use crate::error::{ApiError, ApiResult};
+
+/// For a host's name, and for the handshake and first query at each of its addresses.
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a statement runs before its server is probed, and the time between further probes.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+const WAIT_EVENTS_SQL: &str = "SELECT pid, coalesce(wait_event, '') FROM pg_stat_activity
+    WHERE application_name = current_setting('application_name')";
+
+/// One address of one host.
+#[derive(Clone)]
+pub(super) struct Endpoint {
+    config: Config,
+    host_index: usize,
+}
+
+/// The wait event of each of the storefront's backends, by process ID.
+type WaitEvents = BTreeMap<String, String>;
+
+/// The hosts of one `--database-url`, and what its connections have found out about them.
+pub(super) struct Servers {
+    /// One for each host.
+    pub(super) configs: Vec<Config>,
+    tls: MakeRustlsConnect,
+    /// That of the latest connection, which the next one tries first.
+    host_index: AtomicUsize,
+    /// Why no host could be reached, and when the last had been tried.
+    latest_failure: Mutex<Option<(ApiError, Instant)>>,
+    /// Locked during a probe, so that all slow statements share one connection.
+    latest_probe: tokio::sync::Mutex<Option<(Config, Instant, ApiResult<WaitEvents>)>>,
+    /// The commits that have waited for a synchronous standby for `PROBE_INTERVAL` or longer.
+    pub(super) held_commit_count: watch::Sender<usize>,
+}
+
+/// Counts toward `held_commit_count` until it is dropped.
+pub(super) struct HeldCommit<'a>(&'a Servers);
+
+impl Drop for HeldCommit<'_> {
+    fn drop(&mut self) {
+        self.0.held_commit_count.send_modify(|count| *count -= 1);
+    }
+}
+
+async fn limit_duration<T>(request: impl Future<Output = ApiResult<T>>) -> ApiResult<T> {
+    timeout(CONNECT_TIMEOUT, request).await.unwrap_or_else(|_| {
+        Err(ApiError::Storage(format!("PostgreSQL has not answered within {CONNECT_TIMEOUT:?}")))
+    })
+}
+
+/// Returns one configuration for each address of the one host of `config`.
+async fn resolve_addresses(config: &Config) -> ApiResult<Vec<Config>> {
+    let ([Host::Tcp(name)], []) = (config.get_hosts(), config.get_hostaddrs()) else {
+        return Ok(vec![config.clone()]);
+    };
+    let addresses = match timeout(CONNECT_TIMEOUT, blindcast_native::resolve_host(name, 0)).await {
+        Ok(result) => result.map_err(|error| error.to_string()),
+        Err(_) => Err(format!("cannot resolve {name:?} within {CONNECT_TIMEOUT:?}")),
+    };
+    let add_address = |address: IpAddr| config.clone().hostaddr(address).clone();
+    Ok(addresses.map_err(ApiError::Storage)?.iter().map(|each| add_address(each.ip())).collect())
+}
+
+fn list_rows(messages: &[SimpleQueryMessage]) -> impl Iterator<Item = Vec<String>> {
+    messages.iter().filter_map(|message| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some((0..row.len()).map(|index| row.get(index).unwrap_or_default().into()).collect())
+        }
+        _ => None,
+    })
+}
+
+impl Servers {
+    pub(super) fn new(configs: Vec<Config>, tls: MakeRustlsConnect) -> Self {
+        Self {
+            configs,
+            tls,
+            host_index: AtomicUsize::new(0),
+            latest_failure: Mutex::default(),
+            latest_probe: Default::default(),
+            held_commit_count: watch::Sender::new(0),
+        }
+    }
+
+    fn lock_failure(&self) -> MutexGuard<'_, Option<(ApiError, Instant)>> {
+        self.latest_failure.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Fails if no host could be reached after `time`, and none has been since.
+    pub(super) fn check_failure_since(&self, time: Instant) -> ApiResult<()> {
+        match &*self.lock_failure() {
+            Some((error, failed_at)) if *failed_at > time => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Opens a connection, which the current runtime drives, and runs `settings` on it. Returns it
+    /// with the process ID of its backend.
+    pub(super) async fn connect(&self, settings: &str) -> ApiResult<(Client, String, Endpoint)> {
+        let (first_index, count) = (self.host_index.load(Ordering::Relaxed), self.configs.len());
+        let mut causes = Vec::new();
+        for host_index in (first_index..count).chain(0..first_index) {
+            let configs = resolve_addresses(&self.configs[host_index]).await;
+            for config in configs.map_err(|error| causes.push(error)).unwrap_or_default() {
+                let endpoint = Endpoint { config, host_index };
+                match limit_duration(self.open_backend(&endpoint, settings)).await {
+                    Ok((client, process_id)) => {
+                        self.host_index.store(host_index, Ordering::Relaxed);
+                        *self.lock_failure() = None;
+                        return Ok((client, process_id, endpoint));
+                    }
+                    Err(error) => causes.push(error),
+                }
+            }
+        }
+        let mut causes = Vec::from_iter(causes.into_iter().map(|error| match error {
+            ApiError::Storage(cause) | ApiError::Internal(cause) => cause,
+            error => error.to_string(),
+        }));
+        causes.dedup();
+        let error = ApiError::Storage(causes.join("; "));
+        *self.lock_failure() = Some((error.clone(), Instant::now()));
+        Err(error)
+    }
+
+    async fn open_backend(&self, endpoint: &Endpoint, sql: &str) -> ApiResult<(Client, String)> {
+        let (client, connection) =
+            endpoint.config.connect(self.tls.clone()).await.map_err(convert_error)?;
+        tokio::spawn(connection);
+        let messages = client.simple_query(&format!("{sql}; SELECT pg_backend_pid()")).await;
+        let row = list_rows(&messages.map_err(convert_error)?).last();
+        Ok((client, row.unwrap_or_default().concat()))
+    }
+
+    /// Returns no backends if the server refuses the connection itself, as at its `max_connections`.
+    async fn list_wait_events(&self, endpoint: &Endpoint) -> ApiResult<WaitEvents> {
+        let (client, connection) = match endpoint.config.connect(self.tls.clone()).await {
+            Err(error) if error.as_db_error().is_some() => return Ok(WaitEvents::new()),
+            result => result.map_err(convert_error)?,
+        };
+        let messages = tokio::select! {
+            messages = client.simple_query(WAIT_EVENTS_SQL) => messages.map_err(convert_error)?,
+            _ = connection => return Err(ApiError::Storage("connection closed".into())),
+        };
+        Ok(list_rows(&messages).map(|row| (row[0].clone(), row[1].clone())).collect())
+    }
+
+    /// Fails if the server at `endpoint` does not answer a new connection. Returns a value if its
+    /// backend `process_id` waits for a synchronous standby.
+    pub(super) async fn probe_backend(
+        &self,
+        endpoint: &Endpoint,
+        process_id: &str,
+    ) -> ApiResult<Option<HeldCommit<'_>>> {
+        let (start, mut latest) = (Instant::now(), self.latest_probe.lock().await);
+        let recent = (latest.take()).filter(|(config, time, _)| {
+            *config == endpoint.config && *time + PROBE_INTERVAL / 2 > start
+        });
+        let probe = match recent {
+            Some(probe) => probe,
+            None => {
+                let result = limit_duration(self.list_wait_events(endpoint)).await;
+                (endpoint.config.clone(), Instant::now(), result)
+            }
+        };
+        let events = latest.insert(probe).2.as_ref().map_err(|error| {
+            // The next connection starts with another host.
+            let (index, order) = (endpoint.host_index, Ordering::Relaxed);
+            _ = self.host_index.compare_exchange(
+                index,
+                (index + 1) % self.configs.len(),
+                order,
+                order,
+            );
+            error.clone()
+        })?;
+        Ok(events.get(process_id).filter(|event| *event == "SyncRep").map(|_| {
+            self.held_commit_count.send_modify(|count| *count += 1);
+            HeldCommit(self)
+        }))
+    }
+}

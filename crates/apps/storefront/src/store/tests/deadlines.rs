@@ -1,0 +1,150 @@
+//! How long transactions wait for PostgreSQL, and for other clients.
+
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    net::{IpAddr, TcpListener},
+    os::unix::net::UnixStream,
+    process::{Command, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    thread,
+};
+
+use futures_util::{FutureExt, future::join_all};
+
+use super::{
+    super::{client_queues::MAX_COUNT_PER_CLIENT, database::Locking, postgres::Session},
+    *,
+};
+
+fn create_runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+/// Returns a port that leads to the socket in `directory`. It forwards nothing once `is_silent` is set.
+fn start_proxy(directory: &str, is_silent: &Arc<AtomicBool>) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (port, is_silent) = (listener.local_addr().unwrap().port(), is_silent.clone());
+    let path = format!("{directory}/.s.PGSQL.5432");
+    let forward = move |mut source: Box<dyn Read + Send>, mut target: Box<dyn Write + Send>| {
+        let (is_silent, mut buffer) = (is_silent.clone(), [0; 4096]);
+        thread::spawn(move || {
+            while let Ok(length @ 1..) = source.read(&mut buffer) {
+                _ = is_silent.load(Ordering::SeqCst) || target.write_all(&buffer[..length]).is_ok();
+            }
+        });
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = UnixStream::connect(&path).unwrap();
+            forward(Box::new(client.try_clone().unwrap()), Box::new(server.try_clone().unwrap()));
+            forward(Box::new(server), Box::new(client));
+        }
+    });
+    port
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn instance_leaves_a_host_that_accepts_connections_but_does_not_answer() {
+    let (schema, directory) = (TestSchema::require(), tempfile::tempdir().unwrap());
+    let socket_directory = schema.url.split(['?', '&']).find_map(|pair| pair.strip_prefix("host="));
+    let is_silent = Arc::new(AtomicBool::new(false));
+    let port = start_proxy(socket_directory.unwrap(), &is_silent);
+    let url = schema.url.replace('?', &format!("?host=127.0.0.1&port={port},5432&"));
+    let options = DatabaseOptions { data_dir: directory.path().into(), database_url: Some(url) };
+    let running = Database::open(&options).unwrap();
+    is_silent.store(true, Ordering::SeqCst);
+    for database in [running, Database::open(&options).unwrap()] {
+        assert_eq!(database.transact_at(0, |store| store.record_nonce(rand::random())), Ok(()));
+    }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn writes_fail_with_the_cause_while_no_synchronous_standby_answers() {
+    // The setting applies to a whole server, so this test has its own.
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/with-postgres");
+    let mut command = Command::new(script);
+    command.args(["sh", "-c", r#"echo "$BLINDCAST_TEST_DATABASE_URL"; cat"#]);
+    let mut server = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(server.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let url = lines.find(|line| line.starts_with("postgres://")).unwrap();
+    let (session, directory) =
+        (Session::connect(&url.parse().unwrap()).unwrap(), tempfile::tempdir().unwrap());
+    let set_standby = |name| {
+        session
+            .run_batch(&format!("ALTER SYSTEM SET synchronous_standby_names = '{name}'"))
+            .unwrap();
+        session.run_batch("SELECT pg_reload_conf()").unwrap();
+    };
+    let options = DatabaseOptions { data_dir: directory.path().into(), database_url: Some(url) };
+    let (database, runtime) = (Database::open(&options).unwrap(), create_runtime());
+    let write = || runtime.block_on(database.transact(|store| store.record_nonce(rand::random())));
+    set_standby("absent");
+    let error = std::iter::repeat_with(write).find_map(Result::err).unwrap();
+    assert!(error.to_string().contains("synchronous standby"), "{error}");
+    assert!((0..50).all(|_| write() == Err(error.clone())));
+    assert_eq!(runtime.block_on(database.check_health()), Err(error));
+    assert_eq!(runtime.block_on(database.read_rows(|store| store.get_latest_rental_id())), Ok(0));
+    let sql = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    assert_eq!(session.run_batch(sql), Ok(Some("1".into())));
+    set_standby("");
+    while write().is_err() {
+        thread::sleep(Duration::from_millis(10));
+    }
+    drop(server.stdin.take());
+    server.wait().unwrap();
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn transaction_that_waits_for_the_exclusive_lock_lets_others_pass() {
+    let fixture = Fixture::create_empty(Some(TestSchema::require()));
+    let holder = Session::connect(&fixture.schema.as_ref().unwrap().url.parse().unwrap()).unwrap();
+    holder.run_batch("BEGIN; LOCK identity IN ROW SHARE MODE").unwrap();
+    let run = |locking| fixture.database.run_transaction(locking, Some(0), |_| Ok(()));
+    thread::scope(|scope| {
+        let exclusive = scope.spawn(|| run(Locking::Exclusive));
+        let sql = "SELECT 1 FROM pg_locks WHERE relation = 'identity'::regclass AND NOT granted";
+        while holder.run_batch(sql).unwrap().is_none() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let result = run(Locking::Optimistic);
+        holder.run_batch("COMMIT").unwrap();
+        assert_eq!([result, exclusive.join().unwrap()], [Ok(()), Ok(())]);
+    });
+}
+
+#[test]
+fn transaction_waits_for_few_of_those_that_another_address_has_queued() {
+    let (fixture, runtime, (sender, receiver)) =
+        (Fixture::create_in_sqlite(), create_runtime(), mpsc::channel());
+    let _guard = runtime.enter();
+    let gate = Arc::new(std::sync::RwLock::new(()));
+    let create_request = |address: &str| {
+        let (address, sender, gate): (IpAddr, _, _) =
+            (address.parse().unwrap(), sender.clone(), gate.clone());
+        let transaction = fixture.database.transact(move |_| {
+            drop(gate.read());
+            sender.send(address.is_ipv4()).map_err(ApiError::internal)
+        });
+        Box::pin(run_for_client(Some(address.into()), transaction))
+    };
+    let closed_gate = gate.write().unwrap();
+    let mut requests = Vec::from_iter(
+        (0..MAX_COUNT_PER_CLIENT).map(|index| create_request(&format!("2001:db8::{index}"))),
+    );
+    requests.push(create_request("192.0.2.1"));
+    assert!(requests.iter_mut().all(|request| request.now_or_never().is_none()));
+    assert_eq!(create_request("2001:db8::1").now_or_never(), Some(Err(ApiError::TooManyRequests)));
+    drop(closed_gate);
+    // The first 200 are enough to show the order.
+    requests.drain(200..MAX_COUNT_PER_CLIENT);
+    assert!(runtime.block_on(join_all(requests)).iter().all(Result::is_ok));
+    let index = receiver.try_iter().position(|is_other| is_other).unwrap();
+    assert!(index < 100, "{index}");
+}
