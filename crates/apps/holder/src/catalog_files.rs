@@ -187,24 +187,33 @@ impl CatalogFiles {
         writer.shutdown().await?;
         self.files.push(file);
         self.has_conflicted = false;
-        while self.files.len() > self.list_current_files().len() {
-            self.objects.delete(&self.files.remove(0).get_path()).await?;
+        // The archive polls no router meanwhile, so the requests are concurrent or merged.
+        let replaced_count = self.files.len() - self.list_current_files().len();
+        if replaced_count > 0 {
+            let paths =
+                Vec::from_iter(self.files.drain(..replaced_count).map(|file| Ok(file.get_path())));
+            let deletions = self.objects.delete_stream(stream::iter(paths).boxed());
+            deletions.try_for_each(async |_| Ok(())).await?;
         }
         Ok(())
     }
 
     /// Fails if a file that a restore needs is missing, unreadable or damaged.
-    pub(crate) async fn verify_files(&self) -> anyhow::Result<()> {
-        ensure!(self.is_contiguous(), "a log segment is missing");
-        for path in self.list_current_files().iter().map(CatalogFile::get_path) {
-            let mut content = self.objects.get(&path).await?.into_stream();
-            let mut verifier = ChecksumVerifier::default();
-            while let Some(bytes) = content.try_next().await? {
-                verifier.update(&bytes);
+    pub(crate) fn verify_files(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
+        let (objects, is_contiguous) = (self.objects.clone(), self.is_contiguous());
+        let paths = Vec::from_iter(self.list_current_files().iter().map(CatalogFile::get_path));
+        async move {
+            ensure!(is_contiguous, "a log segment is missing");
+            for path in paths {
+                let mut content = objects.get(&path).await?.into_stream();
+                let mut verifier = ChecksumVerifier::default();
+                while let Some(bytes) = content.try_next().await? {
+                    verifier.update(&bytes);
+                }
+                verifier.finish().with_context(|| format!("{path} is damaged"))?;
             }
-            verifier.finish().with_context(|| format!("{path} is damaged"))?;
+            Ok(())
         }
-        Ok(())
     }
 
     /// Returns the segments with the entries after `backup`, if their log provably continues it.
@@ -263,12 +272,19 @@ impl ChecksumVerifier {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::{
+        fmt,
+        sync::atomic::{AtomicUsize, Ordering},
+        time::Duration,
+    };
 
     use blindcast_format::{ClusterId, PackId, PackRef, PackSerial};
     use blindcast_holder_core::store::format_record_name;
     use blindcast_protocol::archive::PositionProof;
+    use futures_util::stream::BoxStream;
     use object_store::{
+        CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, PutMultipartOptions,
+        PutOptions, PutPayload, PutResult, Result,
         memory::InMemory,
         throttle::{ThrottleConfig, ThrottledStore},
     };
@@ -386,6 +402,72 @@ mod tests {
         let files = CatalogFiles::open(objects, None).await.unwrap();
         assert_eq!(files.get_position(), Some(create_label(2, 11).position));
         assert!(!files.needs_snapshot());
+    }
+
+    /// Counts the calls that delete objects, each of which a bucket takes in one request.
+    #[derive(Debug, Default)]
+    struct CountingStore(InMemory, AtomicUsize);
+
+    impl fmt::Display for CountingStore {
+        fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            self.0.fmt(formatter)
+        }
+    }
+
+    #[async_trait::async_trait]
+    impl ObjectStore for CountingStore {
+        fn delete_stream(
+            &self,
+            paths: BoxStream<'static, Result<Path>>,
+        ) -> BoxStream<'static, Result<Path>> {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            self.0.delete_stream(paths)
+        }
+
+        fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+            self.0.list(prefix)
+        }
+
+        async fn put_opts(
+            &self,
+            path: &Path,
+            payload: PutPayload,
+            options: PutOptions,
+        ) -> Result<PutResult> {
+            self.0.put_opts(path, payload, options).await
+        }
+
+        async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+            self.0.get_opts(path, options).await
+        }
+
+        async fn put_multipart_opts(
+            &self,
+            path: &Path,
+            options: PutMultipartOptions,
+        ) -> Result<Box<dyn MultipartUpload>> {
+            self.0.put_multipart_opts(path, options).await
+        }
+
+        async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+            self.0.list_with_delimiter(prefix).await
+        }
+
+        async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+            self.0.copy_opts(from, to, options).await
+        }
+    }
+
+    #[tokio::test]
+    async fn deletes_the_replaced_files_together() {
+        let (objects, bytes) = (Arc::new(CountingStore::default()), *blake3::hash(b"").as_bytes());
+        objects.put(&IDENTITY_NAME.into(), "".into()).await.unwrap();
+        let mut files = CatalogFiles::open(objects.clone(), None).await.unwrap();
+        for index in 10..=20 {
+            append_bytes(&mut files, index, &bytes).await.unwrap();
+        }
+        assert_eq!(objects.1.load(Ordering::Relaxed), 1);
+        assert_eq!(CatalogFiles::open(objects, None).await.unwrap().files.len(), 1);
     }
 
     /// The store takes an hour to list each object.

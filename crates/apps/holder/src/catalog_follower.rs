@@ -104,6 +104,8 @@ pub struct CatalogFollower {
     /// Has no read timeout, because the answer follows an upload of any length.
     replay_client: Client,
     next_verification: Instant,
+    /// Runs beside the polls, because a restore and each command wait only seconds for one.
+    verification: JoinSet<anyhow::Result<()>>,
     is_damaged: bool,
     pub(crate) fault: FollowerFault,
     pub(crate) keys: KeyHistory,
@@ -132,6 +134,7 @@ impl CatalogFollower {
             poll_client: configure_client(certificates)?.read_timeout(READ_TIMEOUT).build()?,
             replay_client: configure_client(certificates)?.build()?,
             next_verification: Instant::now(),
+            verification: JoinSet::new(),
             is_damaged: false,
             fault: FollowerFault::default(),
             keys: KeyHistory::default(),
@@ -194,7 +197,7 @@ impl CatalogFollower {
                     slot.insert(CatalogFiles::open(self.objects.clone(), last_name).await?)
                 }
             };
-            self.verify_when_due(files).await;
+            self.verify_when_due(files);
             let (client, url) = (self.poll_client.clone(), self.router_urls[0].clone());
             let discovery = OptionFuture::from(
                 needs_discovery
@@ -218,20 +221,26 @@ impl CatalogFollower {
             let label: FileLabel = label.to_str()?.parse()?;
             let result = files.append_file(label, response.bytes_stream()).await;
             result.inspect_err(|_| *slot = None)?;
-            self.is_damaged &= !label.is_snapshot;
+            if label.is_snapshot {
+                // It has replaced the files that are being verified.
+                (self.is_damaged, self.verification) = (false, JoinSet::new());
+            }
             // The file may have changed the routers.
             needs_discovery = true;
             self.fault.clear();
         }
     }
 
-    async fn verify_when_due(&mut self, files: &CatalogFiles) {
+    fn verify_when_due(&mut self, files: &CatalogFiles) {
+        if let Some(result) = self.verification.try_join_next()
+            && let Err(error) = result.unwrap_or_else(|error| Err(error.into()))
+        {
+            tracing::warn!("requesting a new snapshot of the catalog, because {error:#}");
+            self.is_damaged = true;
+        }
         if Instant::now() >= self.next_verification {
             self.next_verification = Instant::now() + VERIFICATION_INTERVAL;
-            if let Err(error) = files.verify_files().await {
-                tracing::warn!("requesting a new snapshot of the catalog, because {error:#}");
-                self.is_damaged = true;
-            }
+            self.verification.spawn(files.verify_files());
         }
     }
 
@@ -260,7 +269,10 @@ impl CatalogFollower {
         if response.status() == StatusCode::PRECONDITION_REQUIRED {
             tracing::info!("sending the catalog to a router that is being restored");
             let body = Body::wrap_stream(files.stream_files(decode_text(&response.text().await?)));
-            response = create_request(&self.replay_client, REPLAY_PATH)?.body(body).send().await?;
+            response = tokio::select! {
+                response = create_request(&self.replay_client, REPLAY_PATH)?.body(body).send() => response?,
+                error = wait_for_silence(&self.poll_client, &self.router_urls[0]) => return Err(error),
+            };
         } else if response.status().is_success() || response.status() == StatusCode::GONE {
             files.set_retired(response.status() == StatusCode::GONE).await?;
         }
@@ -296,6 +308,19 @@ async fn probe_router(client: &Client, url: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns once the router at `url` has answered no probe for [`READ_TIMEOUT`].
+async fn wait_for_silence(client: &Client, url: &str) -> anyhow::Error {
+    let mut last_response = Instant::now();
+    loop {
+        sleep(POLL_TIMEOUT).await;
+        match probe_router(client, url).await {
+            Ok(()) => last_response = Instant::now(),
+            Err(error) if last_response.elapsed() >= READ_TIMEOUT => return error,
+            Err(_) => {}
+        }
+    }
+}
+
 async fn fetch_router_urls(client: &Client, url: &str) -> anyhow::Result<Vec<String>> {
     #[derive(serde::Deserialize)]
     struct PageConfig {
@@ -307,7 +332,59 @@ async fn fetch_router_urls(client: &Client, url: &str) -> anyhow::Result<Vec<Str
 
 #[cfg(test)]
 mod tests {
+    use blindcast_holder_core::store::IDENTITY_NAME;
+    use object_store::{
+        ObjectStoreExt,
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+    use tokio::{
+        io::{AsyncBufReadExt, BufReader},
+        net::TcpListener,
+    };
+
     use super::*;
+
+    #[tokio::test]
+    async fn polls_while_it_verifies_its_files() {
+        let throttle =
+            ThrottleConfig { wait_get_per_byte: VERIFICATION_INTERVAL, ..Default::default() };
+        let objects = Arc::new(ThrottledStore::new(InMemory::new(), throttle));
+        let label: FileLabel = format!("{}02030104.backup", "01".repeat(16)).parse().unwrap();
+        for name in [IDENTITY_NAME.to_owned(), format!("catalog-000000000000-{label}")] {
+            objects.put(&name.into(), "content".into()).await.unwrap();
+        }
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("ws://{}", listener.local_addr().unwrap());
+        let client = configure_client(None).unwrap().build().unwrap();
+        let mut follower = CatalogFollower {
+            objects,
+            name: String::new(),
+            identity: SigningKey::from_seed(&[1; 32]),
+            cluster: None,
+            token: String::new(),
+            router_urls: vec![url],
+            poll_client: client.clone(),
+            replay_client: client,
+            next_verification: Instant::now(),
+            verification: JoinSet::new(),
+            is_damaged: false,
+            fault: FollowerFault::default(),
+            keys: KeyHistory::default(),
+            poll_id: PollId::default(),
+            duplicate_detector: DuplicateDetector::default(),
+            duplicate_signal: Arc::default(),
+        };
+        tokio::spawn(async move { follower.follow_router(&mut None).await });
+        let accept_poll = async {
+            let mut line = String::new();
+            while !line.contains(POLL_PATH) {
+                let stream = listener.accept().await.unwrap().0;
+                BufReader::new(stream).read_line(&mut line).await.unwrap();
+            }
+        };
+        timeout(READ_TIMEOUT, accept_poll).await.unwrap();
+    }
 
     #[test]
     fn routers_that_missed_different_polls_of_an_ended_process_show_no_duplicate() {
