@@ -21,6 +21,8 @@ pub enum RangeMessage {
     /// Also ends the membership of an edge whose token has expired or has been revoked.
     JoinRefused {
         reason: String,
+        /// The refusal rests on the sender's clock.
+        is_expiry: bool,
     },
     /// From an edge to its routers, several times per second.
     Load(ServerLoad),

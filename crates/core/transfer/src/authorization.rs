@@ -13,6 +13,10 @@ use rustc_hash::FxHashMap;
 /// Verified capabilities that are remembered per connection: those of a reader's concurrent fetches.
 const VERIFIED_COUNT_PER_CONNECTION: usize = 4;
 
+/// A session ends before its first report is this late, so a larger difference from the earlier
+/// sessions' reports shows a suspension of the router.
+const MAX_FIRST_REPORT_DELAY: Duration = Duration::from_secs(10);
+
 /// What a node knows about the routers that issue capabilities.
 pub trait Issuers {
     fn is_capability_key(&self, key: PublicKey) -> bool;
@@ -78,7 +82,7 @@ struct Report {
     router: RouterId,
     connection: ConnectionId,
     received_at: Timestamp,
-    /// How much later the report arrived than the session's previous one predicts.
+    /// How much later the report arrived than the earlier ones predict.
     delay: Duration,
     clocks: RouterClocks,
 }
@@ -106,6 +110,11 @@ impl ReportedClocks {
             let carried_delay = if elapsed < LIFETIME { previous.delay } else { Duration::ZERO };
             let expected = previous.clocks.readings.first()?.time + elapsed + carried_delay;
             Some(expected - clocks.readings.first()?.time)
+        });
+        let delay = delay.or_else(|| {
+            let reading = clocks.readings.first()?;
+            let delay = self.read_clock(now, reading.clock)? - reading.time;
+            (delay < MAX_FIRST_REPORT_DELAY).then_some(delay)
         });
         let delay = delay.unwrap_or_default();
         self.0.retain(|report| report.router != router && current_routers.contains(&report.router));
@@ -172,6 +181,7 @@ mod tests {
     fn delayed_reports_do_not_set_a_clock_back() {
         let reports = [(1, 0, 0), (1, 68, 60), (1, 68, 62), (1, 70, 70)];
         assert_eq!(list_clock_times(&reports), [0, 68, 68, 70]);
+        assert_eq!(list_clock_times(&[(1, 0, 0), (2, 40, 37)]), [0, 40], "on a new connection");
     }
 
     #[test]

@@ -11,6 +11,8 @@ use blindcast_protocol::{
 
 use crate::{Delivery, context::Context};
 
+const EXPIRY_REASON: &str = "the edge token has expired";
+
 /// The verified token of an edge's session.
 pub(crate) struct JoinedEdge {
     url: Arc<str>,
@@ -35,7 +37,7 @@ impl JoinedEdge {
         {
             return Err("the operator has revoked the edge token");
         }
-        (context.wall_time < self.expires).then_some(()).ok_or("the edge token has expired")
+        (context.wall_time < self.expires).then_some(()).ok_or(EXPIRY_REASON)
     }
 
     /// A restarted edge keeps its ID, and so the key of its viewers' tokens.
@@ -84,7 +86,7 @@ impl Delivery {
 
     fn refuse_edge(&mut self, context: &mut Context, connection: ConnectionId, reason: &str) {
         self.edges.remove(&connection);
-        let reason = reason.to_owned();
-        context.network.send_control(connection, RangeMessage::JoinRefused { reason });
+        let (is_expiry, reason) = (reason == EXPIRY_REASON, reason.to_owned());
+        context.network.send_control(connection, RangeMessage::JoinRefused { reason, is_expiry });
     }
 }

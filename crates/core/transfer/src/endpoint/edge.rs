@@ -19,6 +19,9 @@ use crate::{Fetcher, Proxy, RangeGate, SendOrder, ServerQueue};
 /// Period of load reports and of pings. Routers offer an edge only while its reports arrive.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Period of the requests to a router that has refused the token, perhaps by a wrong clock.
+const REJOIN_INTERVAL: Duration = Duration::from_secs(10);
+
 /// Backlog above which a reader that has another path is refused. Until then the offers' price
 /// regulates the load, because a refusal costs a seek several round trips.
 const MAX_OPTIONAL_BACKLOG: Duration = Duration::from_millis(900);
@@ -55,6 +58,8 @@ pub enum EdgeEvent {
     Refused {
         router: RouterId,
         reason: String,
+        /// The refusal rests on that router's clock. The edge keeps asking it.
+        is_expiry: bool,
     },
 }
 
@@ -68,6 +73,7 @@ pub struct Edge {
     joined_routers: Vec<RouterId>,
     refused_count: u64,
     report_at: Timestamp,
+    rejoin_at: Timestamp,
     events: VecDeque<EdgeEvent>,
 }
 
@@ -89,6 +95,7 @@ impl Edge {
             joined_routers: Vec::new(),
             refused_count: 0,
             report_at: now,
+            rejoin_at: now + REJOIN_INTERVAL,
             events: VecDeque::new(),
         }
     }
@@ -171,16 +178,20 @@ impl Edge {
                 EndpointEvent::SessionsChanged { .. } => {
                     let routers = self.endpoint.list_routers();
                     self.joined_routers.retain(|router| routers.contains(router));
-                    for router in routers {
-                        let join = RangeMessage::Join(Box::new(self.token.clone()));
-                        self.endpoint.send_to_router(router, Priority::Control, join);
-                    }
+                    self.send_joins(routers);
                 }
                 EndpointEvent::Message { router, message: Message::Range(message) } => {
                     self.handle_router_message(router, message)
                 }
                 _ => {}
             }
+        }
+    }
+
+    fn send_joins(&mut self, routers: Vec<RouterId>) {
+        for router in routers {
+            let join = RangeMessage::Join(Box::new(self.token.clone()));
+            self.endpoint.send_to_router(router, Priority::Control, join);
         }
     }
 
@@ -193,9 +204,9 @@ impl Edge {
                     self.events.push_back(EdgeEvent::Joined { router });
                 }
             }
-            RangeMessage::JoinRefused { reason } => {
+            RangeMessage::JoinRefused { reason, is_expiry } => {
                 self.joined_routers.retain(|joined| *joined != router);
-                self.events.push_back(EdgeEvent::Refused { router, reason });
+                self.events.push_back(EdgeEvent::Refused { router, reason, is_expiry });
             }
             _ => {}
         }
@@ -225,6 +236,12 @@ impl Node for Edge {
             let load = self.get_load(now);
             for &router in &self.joined_routers {
                 self.endpoint.send_to_router(router, Priority::Control, RangeMessage::Load(load));
+            }
+            if self.rejoin_at <= now {
+                self.rejoin_at = now + REJOIN_INTERVAL;
+                let mut routers = self.endpoint.list_routers();
+                routers.retain(|router| !self.joined_routers.contains(router));
+                self.send_joins(routers);
             }
             // Without viewers, nothing else would show that both routers are silent.
             self.endpoint.check_routers(now);
