@@ -39,7 +39,7 @@ pub fn bootstrap_with_revisions(
     config.validate()?;
     let store = Store::open(config)?;
     check_store_is_empty(&store)?;
-    let cluster = start_history(config, &store, |file| {
+    let cluster = start_history(config, &store, get_wall_time(), |file| {
         let command = Command::SetCluster(Cluster { id: ClusterId(rand::random()), operator });
         file.write(|tables| Ok(apply(tables, get_wall_time(), &command)?.result?))?;
         let mut revisions = revisions.peekable();
@@ -103,6 +103,7 @@ pub(crate) fn check_store_is_empty(store: &Store) -> anyhow::Result<()> {
 pub(crate) fn start_history(
     config: &RouterConfig,
     store: &Store,
+    command_time: WallTime,
     write_content: impl FnOnce(&mut SnapshotFile) -> anyhow::Result<()>,
 ) -> anyhow::Result<ClusterId> {
     let mut file = SnapshotFile::create(&config.data_directory)?;
@@ -117,7 +118,7 @@ pub(crate) fn start_history(
         tables.update_live_serials(tables.read_pack_set_version()?, &[])?;
         // A router recognizes a restored cluster by its later time, also if the clock is behind.
         let min_created = tables.read_ancestors()?.last().map_or(0, |parent| parent.history + 1);
-        let created = get_wall_time().max(WallTime(min_created));
+        let created = command_time.max(WallTime(min_created));
         tables.write_meta(&CatalogMeta {
             history: Some(History { cluster, created }),
             last_applied: log_id,

@@ -17,7 +17,7 @@ use blindcast_catalog::{
 use blindcast_format::{ClusterId, PublicKey};
 use blindcast_native::get_wall_time;
 use blindcast_process::files::{read_json, write_json};
-use blindcast_protocol::archive::LogPosition;
+use blindcast_protocol::{WallTime, archive::LogPosition};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -50,6 +50,9 @@ pub(crate) struct PendingRestore {
     pub(crate) skipped_archives: Vec<PublicKey>,
     /// The restore may end although no archive has a catalog.
     pub(crate) is_backup_sufficient: bool,
+    /// Of the latest `catalog restore`, which dates the history whenever a catalog is adopted.
+    #[serde(default = "get_wall_time")]
+    pub(crate) command_time: WallTime,
     /// Each repeat reads it anew.
     pub(crate) saved_summary: Option<SavedSummary>,
     /// What 0.3.0 stored instead of `saved_summary`.
@@ -64,6 +67,15 @@ impl PendingRestore {
         self.skipped_archives.sort();
         self.skipped_archives.dedup();
         self.is_backup_sufficient |= earlier.is_backup_sufficient;
+    }
+
+    /// Returns the time after which a history is that of a later restore than this one.
+    pub(crate) fn compute_start_time(&self, store: &Store) -> anyhow::Result<WallTime> {
+        let origin = store.catalog.get_version().tables.read_origin()?;
+        let backup_history =
+            origin.and_then(|origin| origin.backup_position).map(|position| position.history);
+        // The clock may be behind that of the backup's cluster.
+        Ok(self.command_time.max(WallTime(backup_history.unwrap_or(0))))
     }
 
     pub(crate) fn to_plan(&self) -> RestorePlan {
@@ -100,7 +112,8 @@ pub(crate) fn restore(
     backup_path: Option<&Path>,
     restore: &mut PendingRestore,
 ) -> anyhow::Result<Option<ClusterId>> {
-    let (store, directory) = (Store::open(config)?, &config.data_directory);
+    // An interrupted restore can leave an incomplete file.
+    let (store, directory) = (Store::open_or_quarantine(config)?, &config.data_directory);
     let requested_operator = restore.new_operator;
     match PendingRestore::read(directory)? {
         Some(earlier) => restore.add_choices(earlier),
@@ -179,12 +192,9 @@ pub(crate) fn install_restored_catalog(
     restore: &PendingRestore,
     write_content: impl FnOnce(&mut SnapshotFile) -> anyhow::Result<RestoreOrigin>,
 ) -> anyhow::Result<ClusterId> {
-    start_history(config, store, |file| {
+    start_history(config, store, restore.command_time, |file| {
         let origin = write_content(file)?;
         file.write(|tables| {
-            if origin.archive.is_none() {
-                hold_deleted_titles(tables, RetentionHold::AwaitsCollection)?;
-            }
             tables.record_ancestor(origin)?;
             tables.get_raw_table_mut(PROPOSAL_TABLE)?.retain(|_, _| false)?;
             prepare_restored_catalog(tables, get_wall_time())?;
@@ -199,6 +209,12 @@ fn apply_choices(
     config: &RouterConfig,
     restore: &PendingRestore,
 ) -> anyhow::Result<()> {
+    // Otherwise the restore ends only once the archives have shown that it lacks no undeletion.
+    if (restore.is_backup_sufficient || !restore.skipped_archives.is_empty())
+        && tables.read_origin()?.is_none_or(|origin| origin.archive.is_none())
+    {
+        hold_deleted_titles(tables, RetentionHold::AwaitsCollection)?;
+    }
     let key = config.cluster_secret.to_position_key().get_public_key();
     let apply_command = |tables: &mut WritableTables<'_>, command| {
         anyhow::Ok(apply_entry(tables, 0, 0, get_wall_time(), &command)?.result?)
@@ -221,4 +237,88 @@ fn apply_choices(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use blindcast_catalog::{
+        DeletedTitle, Title,
+        schema::{DeletedTitles, RetentionHolds},
+    };
+    use blindcast_format::{MerkleRoot, TitleId};
+    use blindcast_protocol::RouterId;
+
+    use super::*;
+    use crate::{
+        Secret,
+        archive::replay::Replay,
+        bootstrap,
+        store::{DiskState, backup::write_backup, files::CATALOG_FILE_NAME},
+    };
+
+    const KEY: PublicKey = PublicKey([1; 32]);
+
+    /// Returns an unused router's configuration, and a backup with one deleted title.
+    fn create_backup(directory: &Path) -> (RouterConfig, PathBuf) {
+        let [lost, config] = ["lost", "restored"].map(|name| {
+            let address = ([127, 0, 0, 1], 1).into();
+            RouterConfig::new(RouterId(0), directory.join(name), address, Secret::generate())
+        });
+        bootstrap(&lost, KEY).unwrap();
+        let (catalog, path) = (Store::open(&lost).unwrap().catalog, directory.join("backup"));
+        let record =
+            Title { owner: KEY, revisions: Vec::new(), stored_bytes: 0, updated: WallTime(0) };
+        let deleted =
+            DeletedTitle { record, revision_numbers: vec![0], purge_time: Default::default() };
+        let key = ((KEY, TitleId([1; 16])), MerkleRoot([1; 32]));
+        catalog.write(|tables| Ok(tables.insert::<DeletedTitles>(key, deleted)?)).unwrap();
+        write_backup(&catalog.get_version(), File::create(&path).unwrap()).unwrap();
+        (config, path)
+    }
+
+    fn create_choices(is_backup_sufficient: bool) -> PendingRestore {
+        PendingRestore {
+            new_operator: None,
+            skipped_archives: Vec::new(),
+            is_backup_sufficient,
+            command_time: get_wall_time(),
+            saved_summary: None,
+            retired_archives_v4: None,
+        }
+    }
+
+    #[test]
+    fn deleted_titles_await_collection_only_if_no_archive_confirms_the_backup() {
+        let directory = tempfile::tempdir().unwrap();
+        let (config, path) = create_backup(directory.path());
+        for (is_backup_sufficient, expected) in
+            [(false, None), (true, Some(RetentionHold::AwaitsCollection))]
+        {
+            restore(&config, Some(&path), &mut create_choices(is_backup_sufficient)).unwrap();
+            let version = Store::open(&config).unwrap().catalog.get_version();
+            assert_eq!(version.tables.get::<RetentionHolds>(&0).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn interrupted_restore_is_repeated_and_ends_as_an_original_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let (config, path) = create_backup(directory.path());
+        fs::create_dir(&config.data_directory).unwrap();
+        fs::write(config.data_directory.join(CATALOG_FILE_NAME), [0; 4096]).unwrap();
+        let mut choices = create_choices(true);
+        restore(&config, Some(&path), &mut choices).unwrap();
+        // As after a kill between an adoption and its marker.
+        let paths =
+            fs::read_dir(&config.data_directory).unwrap().map(|entry| entry.unwrap().path());
+        let mut markers = paths.filter(|path| path.to_string_lossy().contains("/marker-"));
+        fs::remove_file(markers.next().unwrap()).unwrap();
+        let replay = Replay::new(config.clone(), choices, Store::open(&config).unwrap());
+        while replay.finish().is_err() {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        assert_eq!(Store::open(&config).unwrap().initial_state, DiskState::Original);
+    }
 }

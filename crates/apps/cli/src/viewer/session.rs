@@ -185,9 +185,14 @@ impl Session {
         }
     }
 
-    /// Like `open`, but waits for unreachable routers to return.
+    /// Like `open`, but waits for unreachable routers, or their leader, to return.
     pub(super) async fn open_for_download(config: &SessionConfig) -> anyhow::Result<Self> {
-        let is_outage = |error: &ReadError| matches!(error, ReadError::RouterUnreachable(_));
+        let is_outage = |error: &ReadError| {
+            matches!(
+                error,
+                ReadError::RouterUnreachable(_) | ReadError::Denied(Denial::Unavailable)
+            )
+        };
         retry_transient_failures(is_outage, || Self::open(config.clone())).await
     }
 

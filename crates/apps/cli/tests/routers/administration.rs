@@ -52,6 +52,10 @@ fn deletion_of_an_earlier_version_keeps_the_title() {
     let error = create_runtime().unwrap().block_on(client.execute(&command)).unwrap_err();
     assert!(error.to_string().contains("is kept"), "{error}");
     fixture.assert_recovery(3);
+    // The owner's deletion after the operator's lookup bars no undeletion.
+    fixture.cluster.run_command(&["delete", &fixture.files[0].0.title_id, "--force"]);
+    let error = create_runtime().unwrap().block_on(client.execute(&command)).unwrap_err();
+    assert!(error.to_string().contains("not in the catalog"), "{error}");
 }
 
 fn start_fourth_router(fixture: &Fixture) -> Router {

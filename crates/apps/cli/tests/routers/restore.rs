@@ -144,6 +144,24 @@ fn routers_that_keep_their_directories_and_quorum_exit_beside_a_restored_one() {
 }
 
 #[test]
+fn router_with_an_abandoned_restore_exits_beside_a_later_one() {
+    let mut fixture = Fixture::start(2);
+    let mut archive = Archive::enroll(&fixture, "archive");
+    lose_routers(&mut fixture);
+    for index in 0..2 {
+        fixture.cluster.run_command(&["catalog", "restore", &fixture.get_config_argument(index)]);
+    }
+    fixture.routers[1].start();
+    fixture.routers[1].wait_for_response("/ready", "200 OK");
+    archive.process = None;
+    fixture.routers[0].start();
+    archive.start(&fixture);
+    fixture.routers[0].wait_for_exit();
+    assert!(fs::read_to_string(&fixture.routers[0].log).unwrap().contains("was restored"));
+    fixture.cluster.run_command(&["member", "list"]);
+}
+
+#[test]
 fn edit_that_a_restore_drops_while_it_waits_for_the_archive_is_saved_again() {
     let mut fixture = Fixture::start(1);
     let mut archive = Archive::enroll(&fixture, "archive");

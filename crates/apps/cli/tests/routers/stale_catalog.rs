@@ -1,11 +1,13 @@
 //! Routers that restart while there is no leader, and may have missed commands.
 
+use std::{fs, process::Stdio};
+
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
     fixture::{Fixture, TAB_COUNT},
-    support::{Node, wait_until},
+    support::{ChildGuard, Node, wait_until},
 };
 
 impl Fixture {
@@ -125,4 +127,25 @@ fn rebooted_routers_repair_beside_a_dead_voter_and_serve_once_confirmed() {
     fixture.cluster.run_command(&["routers", "remove", "2"]);
     fixture.save_file();
     fixture.assert_recovery(2);
+}
+
+#[test]
+fn download_waits_for_a_leader_if_the_only_router_lacks_its_revision() {
+    let mut fixture = Fixture::start(3);
+    let [leader, follower, stale] = fixture.list_roles();
+    fixture.routers[stale].send_signal(Signal::STOP);
+    fixture.save_file();
+    [leader, follower].into_iter().for_each(|index| fixture.routers[index].stop(Signal::KILL));
+    fixture.routers[stale].send_signal(Signal::CONT);
+    let log_path = fixture.cluster.get_path("download.log");
+    let mut command =
+        fixture.cluster.create_command(&["download", &fixture.files[1].0.link, "--output=a.bin"]);
+    command.stdout(Stdio::null()).stderr(fs::File::create(&log_path).unwrap());
+    let mut download = ChildGuard(command.spawn().unwrap());
+    wait_until("the download retries or ends", || {
+        fs::read_to_string(&log_path).unwrap().contains("retrying")
+            || download.0.try_wait().unwrap().is_some()
+    });
+    [leader, follower].into_iter().for_each(|index| fixture.routers[index].start());
+    assert!(download.0.wait().unwrap().success());
 }

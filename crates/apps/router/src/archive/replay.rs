@@ -240,6 +240,7 @@ impl Replay {
             "the restore waits for archive nodes"
         );
         // The archives have just been compared, and no other router has this history.
+        state.store.iter().try_for_each(Store::mark_original)?;
         state.store.iter().try_for_each(Store::mark_current)?;
         PendingRestore::remove(&self.config.data_directory)?;
         state.store = None;
@@ -284,6 +285,7 @@ mod tests {
             new_operator: None,
             skipped_archives: Vec::new(),
             is_backup_sufficient: true,
+            command_time: WallTime::default(),
             saved_summary: None,
             retired_archives_v4: None,
         };

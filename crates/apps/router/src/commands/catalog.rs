@@ -8,6 +8,7 @@ use std::{
 use anyhow::ensure;
 use blindcast_catalog::{CatalogNode, Command};
 use blindcast_format::{ClusterId, PublicKey, TitleId};
+use blindcast_native::get_wall_time;
 use blindcast_protocol::RouterId;
 use bytesize::ByteSize;
 use serde_json::json;
@@ -170,6 +171,7 @@ impl CatalogCommand {
                     new_operator,
                     skipped_archives,
                     is_backup_sufficient: backup_only,
+                    command_time: get_wall_time(),
                     saved_summary: read_saved_summary(operator_path)?,
                     retired_archives_v4: None,
                 };

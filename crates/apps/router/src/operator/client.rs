@@ -125,18 +125,34 @@ impl OperatorClient {
         status.unwrap_or_else(|_| Err(anyhow!("no response within {STATUS_TIMEOUT:?}")))
     }
 
-    /// Returns the first router that is ready and has a leader, or else the best that answers.
+    /// Returns the status of the router at `url`, and whether it is ready and reaches a leader. A
+    /// follower can hear its leader although its own connections to it fail.
+    async fn assess_router(&self, url: &str) -> anyhow::Result<(RouterStatus, bool)> {
+        let status = self.get_status(url).await?;
+        let read = timeout(
+            STATUS_TIMEOUT,
+            self.get_json::<Vec<RouterRecord>>(url, COMMITTED_ROUTERS_PATH),
+        );
+        let is_usable = status.has_leader
+            && status.is_ready
+            && (status.is_leader || matches!(read.await, Ok(Ok(_))));
+        Ok((status, is_usable))
+    }
+
+    /// Returns the first router that is ready and reaches a leader, or else the best that answers.
     async fn find_router(&self) -> anyhow::Result<&str> {
         let mut statuses: FuturesUnordered<_> = self
             .router_urls
             .iter()
-            .map(|url| async move { (url, self.get_status(url).await) })
+            .map(|url| async move { (url, self.assess_router(url).await) })
             .collect();
         let (mut fallback, mut errors) = (None, Vec::new());
         while let Some((url, status)) = statuses.next().await {
             match status {
-                Ok(status) if status.has_leader && status.is_ready => return Ok(url),
-                Ok(status) => fallback = fallback.max(Some((status.has_leader, url.as_str()))),
+                Ok((_, true)) => return Ok(url),
+                Ok((status, false)) => {
+                    fallback = fallback.max(Some((status.has_leader, url.as_str())))
+                }
                 Err(error) => errors.push(format!("{url}: {}", error.root_cause())),
             }
         }

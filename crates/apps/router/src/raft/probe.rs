@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use blindcast_catalog::{CatalogView, RouterRecord};
 use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
@@ -18,7 +18,11 @@ use super::{
 };
 use crate::{
     raft_types::{LogId, NodeId},
-    store::{DiskState, tables::History},
+    store::{
+        DiskState,
+        successor::{create_successor_error, record_successor},
+        tables::History,
+    },
 };
 
 /// Exceeds the time for which a leader without a quorum tries to confirm its leadership.
@@ -26,20 +30,20 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 const HISTORY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
-fn create_successor_error(url: &str) -> anyhow::Error {
-    anyhow!(
-        "router {url} has a catalog that was restored after this one was created; move this \
-         router's data directory away, then start it again"
-    )
-}
-
 impl Rpc {
     /// Returns the answers of the known routers and of those at `configured_urls`, by URL.
     pub(crate) async fn probe_all_routers(
         &self,
         configured_urls: &[String],
     ) -> BTreeMap<String, Probe> {
-        let calls = self.merge_urls(configured_urls).into_iter().map(async |url| {
+        self.probe_urls(self.merge_urls(configured_urls)).await
+    }
+
+    pub(crate) async fn probe_urls(
+        &self,
+        urls: impl IntoIterator<Item = String>,
+    ) -> BTreeMap<String, Probe> {
+        let calls = urls.into_iter().map(async |url| {
             match self.call_url(&url, None, &Request::Probe, PROBE_TIMEOUT).await {
                 Ok(Response::Probe(probe)) => Some((url, *probe)),
                 _ => None,
@@ -97,10 +101,8 @@ impl Replica {
         {
             // The record precedes the exit. The channel's lock admits one writer.
             self.successor_url.send_modify(|successor_url| {
-                if successor_url.replace(url.to_owned()).is_none()
-                    && let Err(error) = self.store.record_successor(url)
-                {
-                    tracing::error!("cannot record that the catalog is replaced: {error:#}");
+                if successor_url.replace(url.to_owned()).is_none() {
+                    record_successor(&self.config.data_directory, url);
                 }
             });
             return Err(create_successor_error(url));

@@ -194,11 +194,19 @@ impl Replica {
         }
         let needs_propagation = command.changes_access();
         let is_bookkeeping = command.is_bookkeeping();
-        let is_deletion = matches!(command, Command::DeleteTitleVersion { .. });
+        let deletion = match command {
+            Command::DeleteTitleVersion { requester, title, .. } => Some((requester, title)),
+            _ => None,
+        };
         let (index, mut result) = self.append_command(id, command).await?;
         drop((removal_guard, conflict_guard));
-        // A repeated deletion finds no title, and must still report the skipped routers.
-        if is_deletion && matches!(result, Err(Rejection::TitleNotFound { .. })) {
+        // A repeated deletion finds no title, and must still report the skipped routers. The owner's
+        // deletion does not stand for the operator's, which also bars an undeletion.
+        if matches!(result, Err(Rejection::TitleNotFound { .. }))
+            && deletion.is_some_and(|(requester, title)| {
+                self.store.catalog.is_deleted_for(requester, title)
+            })
+        {
             result = Ok(Outcome::Done);
         }
         let needs_application = !is_bookkeeping && result.is_ok();
@@ -306,6 +314,18 @@ mod tests {
                 replica.propose(command).await.unwrap();
             }
         });
+    }
+
+    #[test]
+    fn operator_avoids_the_followers_that_do_not_reach_their_leader() {
+        let TestCluster { routers, client, runtime, .. } = &TestCluster::<3>::start();
+        let replicas = routers.iter().map(|router| &router.server.replica);
+        let followers = replicas.filter(|replica| !replica.raft.is_leader());
+        let _barriers =
+            Vec::from_iter(followers.map(|replica| replica.last_barrier.blocking_lock()));
+        for _ in 0..10 {
+            runtime.block_on(client.list_members()).unwrap();
+        }
     }
 
     #[test]

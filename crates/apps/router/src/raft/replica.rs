@@ -97,7 +97,6 @@ impl Replica {
         store: Store,
         faults: Faults,
     ) -> anyhow::Result<Arc<Self>> {
-        store.check_successor()?;
         let raft_config = openraft::Config {
             cluster_name: "blindcast".to_owned(),
             heartbeat_interval: config.raft.heartbeat_interval_ms.into(),

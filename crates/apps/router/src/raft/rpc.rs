@@ -82,6 +82,8 @@ pub(crate) struct Rpc {
     /// URLs that routers reported themselves. They take precedence over the catalog's.
     learned_urls: Mutex<BTreeMap<NodeId, String>>,
     pub(super) clocks: RouterClocks,
+    /// Requests name no history, so that no router exits because of them.
+    pub(crate) is_history_hidden: bool,
     /// Benchmarks set these to model a partition. Messages wait while their direction is blocked.
     pub(crate) is_inbound_blocked: watch::Sender<bool>,
     pub(crate) is_outbound_blocked: watch::Sender<bool>,
@@ -104,6 +106,7 @@ impl Rpc {
             catalog,
             learned_urls: Mutex::default(),
             clocks: RouterClocks::default(),
+            is_history_hidden: false,
             is_inbound_blocked: watch::Sender::new(false),
             is_outbound_blocked: watch::Sender::new(false),
             shaper: Default::default(),
@@ -194,7 +197,7 @@ impl Rpc {
             sender: self.id,
             sender_url: self.url.clone(),
             receiver,
-            history: self.get_history()?,
+            history: self.get_history()?.filter(|_| !self.is_history_hidden),
             process_id: self.process_id,
             nonce: rand::random(),
             body_hash: blake3::hash(&body).into(),

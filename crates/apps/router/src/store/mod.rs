@@ -12,7 +12,7 @@ mod overlay;
 pub(crate) mod revoked_tokens;
 mod rollback_stamp;
 pub(crate) mod snapshot;
-mod successor;
+pub(crate) mod successor;
 pub(crate) mod tables;
 mod verification;
 
