@@ -1,5 +1,15 @@
-# An operator replacement is undone
+# A second restore undid `--replace-operator`
 
-A model-run test lost all routers directly after a restore with `--replace-operator`. No archive had copied that command
-yet, so the next restore had the former operator. After a wait of 3 s the replacement survived. A command that no
-surviving copy has cannot be restored.
+**Found by** an independent model-run test.
+
+**Symptom.** If all routers were lost within seconds of the restore, the archives still had the former operator.
+
+**Cause.** The restored router was ready before any archive had its catalog. This was first listed as a limit, because a
+command that no copy has cannot be restored, but a wait of 3 s had already avoided it.
+
+**Fix.** It is not ready, and so `routers wait` does not end, until an enrolled archive has stored that catalog. This
+covers `--without-archive` too.
+
+**Cost.** The end of a restore is reported later, by the time of one snapshot. The router serves meanwhile.
+
+**Test.** `restored_router_is_ready_only_once_an_archive_has_its_new_operator`.
