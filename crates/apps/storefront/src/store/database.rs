@@ -73,7 +73,7 @@ pub(super) enum Locking {
 }
 
 pub(super) enum Backend {
-    Sqlite(Sqlite),
+    Sqlite(Box<Sqlite>),
     Postgres(Postgres),
 }
 
@@ -121,7 +121,7 @@ impl Database {
         let is_new = !has_earlier_state(directory);
         let heartbeat_file = HeartbeatFile::in_directory(directory);
         let (backend, connection_count) = match options.parse_url()? {
-            None => (Backend::Sqlite(Sqlite::open(directory, is_new)?), MAX_READER_COUNT),
+            None => (Backend::Sqlite(Sqlite::open(directory, is_new)?.into()), MAX_READER_COUNT),
             Some(url) => {
                 let path = directory.join(FILE_NAME);
                 anyhow::ensure!(
