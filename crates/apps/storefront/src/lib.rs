@@ -22,6 +22,7 @@ mod reconciliation;
 mod refunding;
 mod release;
 mod revision;
+mod revocation_queue;
 mod server;
 mod site;
 mod state;

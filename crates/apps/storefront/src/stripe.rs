@@ -25,6 +25,24 @@ const PAYMENT_EVENT_TYPES: [&str; 2] =
     ["checkout.session.completed", "checkout.session.async_payment_succeeded"];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// How long a request that exceeds the account's rate limit is repeated.
+const MAX_RATE_LIMIT_WAIT: Duration = Duration::from_secs(15);
+
+/// Stripe has not executed a request that it answers with 429, so that is repeated after random
+/// delays. All attempts together have `REQUEST_TIMEOUT`.
+async fn send_within_rate_limit(request: RequestBuilder) -> reqwest::Result<reqwest::Response> {
+    let start = std::time::Instant::now();
+    loop {
+        let attempt = request.try_clone().expect("the body is a form, not a stream");
+        let response =
+            attempt.timeout(REQUEST_TIMEOUT.saturating_sub(start.elapsed())).send().await?;
+        if response.status().as_u16() != 429 || start.elapsed() >= MAX_RATE_LIMIT_WAIT {
+            return Ok(response);
+        }
+        tokio::time::sleep(Duration::from_millis(rand::random_range(200..1500))).await;
+    }
+}
+
 /// A value of Stripe's metadata has up to 500 characters, and the ID of an order or a title has 32.
 const MAX_VALUE_LENGTH: usize = 500;
 const IDS_PER_VALUE: usize = MAX_VALUE_LENGTH / 33;
@@ -336,7 +354,7 @@ impl Stripe {
     async fn send_request<T: DeserializeOwned>(&self, request: RequestBuilder) -> ApiResult<T> {
         let convert_error = |error| ApiError::Provider(format!("{:#}", anyhow::Error::new(error)));
         let request = request.bearer_auth(&self.api_key).header("Stripe-Version", API_VERSION);
-        let response = request.send().await.map_err(convert_error)?;
+        let response = send_within_rate_limit(request).await.map_err(convert_error)?;
         let status = response.status();
         if status.is_success() {
             return response.json().await.map_err(convert_error);
@@ -354,6 +372,9 @@ impl Stripe {
         }
         if body["error"]["code"] == "charge_disputed" {
             return Err(ApiError::PaymentDisputed);
+        }
+        if body["error"]["code"] == "amount_too_small" {
+            return Err(ApiError::AmountTooSmall(message));
         }
         Err(ApiError::Provider(message))
     }

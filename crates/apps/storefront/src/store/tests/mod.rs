@@ -7,6 +7,7 @@ mod co_producers;
 mod conservation;
 mod credit;
 mod databases;
+mod deadlines;
 mod devices;
 mod discovery;
 mod evidence;
@@ -163,6 +164,10 @@ impl Store<'_> {
         currency: Option<&str>,
     ) -> ApiResult<()> {
         self.record_refund_event(order_id, (amount, currency), "event")
+    }
+
+    fn create_voucher(&self, offer: &OfferId) -> ApiResult<String> {
+        Ok(self.create_vouchers(offer, 1)?.remove(0))
     }
 
     fn refund_order(&self, order_id: &str) -> ApiResult<()> {
