@@ -3,6 +3,7 @@
 //! Transactions are serializable, and are repeated after a conflict. Each holds a shared lock, so
 //! one that keeps losing can take that lock exclusively, and then cannot lose again.
 
+mod rollback;
 mod schema;
 mod servers;
 mod session;
@@ -63,18 +64,22 @@ const INSTANCE_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s';
 
 /// Takes the transaction's snapshot.
 const START_SQL: &str =
-    "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint, catalog_version, version
+    "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint, catalog_version, version,
+        tableoid::bigint
     FROM schema_version";
 
 /// What a transaction reads when it begins.
 struct Start {
     now_ms: u64,
     catalog_tag: Arc<str>,
+    table_id: u64,
 }
 
 struct Instance {
     session: Session,
     identity: Identity,
+    /// `pg_restore` replaces the tables, and ends no connection.
+    table_id: u64,
 }
 
 pub(super) struct Postgres {
@@ -90,7 +95,7 @@ impl Session {
         let row = row.ok_or_else(|| ApiError::Storage("it has no schema version".into()))?;
         // Another release may have migrated the tables since this connection was opened.
         check_version(row.get(2)?)?;
-        Ok(Start { now_ms: row.get(0)?, catalog_tag: row.get(1)? })
+        Ok(Start { now_ms: row.get(0)?, catalog_tag: row.get(1)?, table_id: row.get(3)? })
     }
 
     /// The lock precedes the first query, which takes the snapshot.
@@ -165,7 +170,7 @@ impl Postgres {
         self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// PostgreSQL's own restores and failovers end all connections, so each new one checks for them.
+    /// Each new connection checks for PostgreSQL's own restores and failovers.
     fn connect(&self) -> ApiResult<Instance> {
         let session = Session::connect(&self.url)?;
         session.run_batch(&format!(
@@ -173,14 +178,17 @@ impl Postgres {
         ))?;
         session.migrate_tables()?;
         let (identity, cache) = (Identity::read_from(&session)?, RevisionCache::default());
-        if Store::new(&session, &identity, &cache, 0).is_behind_file(&self.heartbeat_file)? {
+        let table_id = session.read_start_after("SELECT 1")?.table_id;
+        if session.has_other_origin()? != Some(false)
+            || Store::new(&session, &identity, &cache, 0).is_behind_file(&self.heartbeat_file)?
+        {
             session.run_batch("SET idle_in_transaction_session_timeout = '10min'")?;
             let now_ms = session.begin_transaction(Locking::Exclusive)?.now_ms;
             let store = Store::new(&session, &identity, &cache, now_ms);
-            store.complete_restoration(&self.heartbeat_file)?;
+            session.complete_rollback(&store, &self.heartbeat_file)?;
             session.run_batch(&format!("COMMIT; {INSTANCE_SETTINGS}"))?;
         }
-        Ok(Instance { session, identity })
+        Ok(Instance { session, identity, table_id })
     }
 
     /// Fails if connecting has since `time`, so that the transactions which waited for that attempt
@@ -203,7 +211,10 @@ impl Postgres {
             let is_new = idle.is_none();
             let connection = idle.map_or_else(|| self.connect(), Ok)?;
             match connection.session.begin_transaction(locking) {
-                Ok(start) => return Ok((connection, start)),
+                Ok(start) if start.table_id == connection.table_id => {
+                    return Ok((connection, start));
+                }
+                Ok(_) => self.lock_idle_connections().clear(),
                 Err(ApiError::Busy) => {
                     connection.session.roll_back()?;
                     self.lock_idle_connections().push(connection);
@@ -233,9 +244,9 @@ impl Postgres {
         loop {
             let is_starved = conflict_count > 1 && start.elapsed() >= MAX_OPTIMISTIC_DURATION;
             let locking = if is_starved { Locking::Exclusive } else { locking };
-            let (connection, Start { now_ms: clock_ms, catalog_tag }) =
+            let (connection, Start { now_ms: clock_ms, catalog_tag, .. }) =
                 self.begin_transaction(locking)?;
-            let Instance { session, identity } = &connection;
+            let Instance { session, identity, .. } = &connection;
             let store = Store::new(session, identity, cache, now_ms.unwrap_or(clock_ms));
             store.catalog.replace(Some((&self.catalog_cache, catalog_tag)));
             let result =

@@ -413,3 +413,28 @@ fn prefetch_changes_no_result_and_a_sent_write_precedes_the_next_read() {
         1
     );
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn new_timeline_or_new_tables_are_a_restore_for_any_instance() {
+    let fixture = Fixture::create_empty(Some(TestSchema::require())).publish_first_revision();
+    let count_intervals = |database: &Database| {
+        database.transact_at(0, |store| store.list_lost_intervals()).unwrap().len()
+    };
+    let schema = fixture.schema.as_ref().unwrap();
+    assert_eq!(count_intervals(&fixture.open_instance("first")), 0);
+    // The instance has no heartbeat file.
+    schema.run_batch(
+        "UPDATE schema_version SET origin = replace(origin, ' 00000001 ', ' 00000000 ')",
+    );
+    assert_eq!(
+        ["second", "third"].map(|name| count_intervals(&fixture.open_instance(name))),
+        [1, 1]
+    );
+    // The instance stays connected.
+    schema.run_batch(
+        "ALTER TABLE schema_version RENAME TO dumped_version;
+        CREATE TABLE schema_version AS SELECT * FROM dumped_version",
+    );
+    assert_eq!(count_intervals(&fixture.database), 2);
+}

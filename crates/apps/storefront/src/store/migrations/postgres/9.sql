@@ -70,3 +70,6 @@ CREATE UNIQUE INDEX wrong_payments ON orders (intended_order_id, amount, currenc
 ALTER TABLE clock ADD superseded_at BIGINT;
 
 ALTER TABLE pass_films ADD consent_changed_ms BIGINT NOT NULL DEFAULT 0;
+
+-- The server, the timeline and the table on which an instance last ran. See `postgres/rollback.rs`.
+ALTER TABLE schema_version ADD origin TEXT;
