@@ -1,5 +1,6 @@
 //! The owner's commands against real routers and tabs.
 
+mod importing;
 mod support;
 
 use std::{

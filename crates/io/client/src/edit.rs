@@ -11,10 +11,10 @@ use blindcast_authoring::{
     tracks::rename_added_tracks,
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig};
-use blindcast_format::{Fingerprint, TitleId};
+use blindcast_format::{Fingerprint, MerkleRoot, TitleId};
 use blindcast_keys::RootSecret;
 use blindcast_media::{PackageOptions, package_tracks};
-use blindcast_protocol::owner::RequestError;
+use blindcast_protocol::owner::{RequestError, TitleSummary};
 use blindcast_title::Metadata;
 
 use crate::{
@@ -22,6 +22,7 @@ use crate::{
     input::TrackFiles,
     latest::{TrackRemovals, save_on_latest},
     progress::ProgressDisplay,
+    request::fetch_summary,
     save::{create_report, create_upload_config, save_revision},
     source::{create_source, package_for_repair},
 };
@@ -36,10 +37,33 @@ pub struct EditOptions {
     package: PackageOptions,
     #[command(flatten)]
     removals: TrackRemovals,
+    /// The only revision that may be edited
+    #[arg(skip)]
+    base_root: Option<MerkleRoot>,
+}
+
+impl EditOptions {
+    pub(crate) fn for_import(
+        title_id: TitleId,
+        base_root: MerkleRoot,
+        package: PackageOptions,
+    ) -> Self {
+        Self { title_id, package, removals: TrackRemovals::default(), base_root: Some(base_root) }
+    }
+}
+
+/// Returns whether `latest_root` is the result of the edit with `fingerprint` on `base_root`.
+fn is_saved_edit(
+    summary: &TitleSummary,
+    [base_root, latest_root]: [MerkleRoot; 2],
+    fingerprint: Fingerprint,
+) -> bool {
+    summary.roots.ends_with(&[base_root, latest_root])
+        && summary.header.get_unverified().description.source_fingerprint == fingerprint
 }
 
 pub(crate) fn edit_title(config: &ClientConfig, options: EditOptions) -> anyhow::Result<Report> {
-    let EditOptions { title_id, ref package, ref removals } = options;
+    let EditOptions { title_id, ref package, ref removals, base_root } = options;
     ensure!(
         package.renditions.is_empty() && !package.no_renditions,
         "renditions are encoded from the video file: use `upload FILE --revision-of {title_id}`, or --remove-track"
@@ -56,6 +80,15 @@ pub(crate) fn edit_title(config: &ClientConfig, options: EditOptions) -> anyhow:
         owner.compute_fingerprint(title_id, &postcard::to_vec(&("edit", changes, &package.name))?);
     let saved = save_on_latest(config, title_id, |base, latest| {
         latest.ok_or(RequestError::TitleNotFound(title_id)).context(NOT_SAVED)?;
+        if let Some((base_root, latest_root)) = base_root.zip(base.root) {
+            let roots = [base_root, latest_root];
+            ensure!(
+                latest_root == base_root
+                    || is_saved_edit(&fetch_summary(config, title_id)?, roots, fingerprint),
+                "title {title_id} has a later revision that is not on sale: put that on sale with \
+                 `publish {title_id} --latest` first"
+            );
+        }
         let upload = create_upload_config(config, title_id, fingerprint)?;
         let upload = UploadConfig { base: Some(base), is_revision: true, ..upload };
         let (options, files, source_display) = (options.clone(), files.clone(), display.clone());

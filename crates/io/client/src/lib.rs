@@ -4,6 +4,7 @@ mod access;
 mod config;
 mod deletion;
 mod edit;
+pub mod importing;
 mod input;
 mod keygen;
 mod latest;
@@ -34,7 +35,7 @@ pub use crate::{
     runner::{RunnerConfig, run_upload},
     spool::FileSpool,
     state::DeviceState,
-    upload::{SubtitleDownloader, upload_film},
+    upload::SubtitleDownloader,
 };
 
 #[derive(clap::Subcommand)]

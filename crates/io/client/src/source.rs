@@ -9,6 +9,7 @@ use blindcast_authoring::{
 use blindcast_client_core::owner::{Source, SourceRequest};
 use blindcast_format::{Revision, SegmentIndex, TrackIndex};
 use blindcast_media::{PackageOptions, PackagedFilm};
+use blindcast_packaging::{EXACT_CUT_VERSION, INVENTORY_VERSION};
 use blindcast_title::Metadata;
 
 use crate::input::InputFile;
@@ -32,20 +33,24 @@ pub(crate) fn create_source(
 }
 
 /// Packages the sources of `healed`. An edit keeps its title's packaging version, so only the saved
-/// chunks show whether a dub was cut at whole packets.
+/// chunks show by which version's rules a dub was packaged.
 pub(crate) fn package_for_repair(
     history: &TitleHistory,
     healed: &Revision,
     options: &PackageOptions,
     package: impl Fn(&PackageOptions) -> anyhow::Result<PackagedFilm>,
 ) -> anyhow::Result<PackagedFilm> {
-    let film = Arc::new(FilmTracks(package(options)?));
-    let cut_dubs = &film.0.cut_dubs;
-    if cut_dubs.is_empty() || cut_dubs.iter().any(|name| history.is_reproduced(&film, healed, name))
-    {
-        return Ok(Arc::into_inner(film).expect("no source refers to the film").0);
+    let package_with = |version| {
+        package(&PackageOptions { repaired_dub_version: Some(version), ..options.clone() })
+    };
+    for version in [INVENTORY_VERSION, EXACT_CUT_VERSION] {
+        let film = Arc::new(FilmTracks(package_with(version)?));
+        let dubs = &film.0.versioned_dubs;
+        if dubs.is_empty() || dubs.iter().any(|name| history.is_reproduced(&film, healed, name)) {
+            return Ok(Arc::into_inner(film).expect("no source refers to the film").0);
+        }
     }
-    package(&PackageOptions { cuts_dubs_at_packets: true, ..options.clone() })
+    package_with(EXACT_CUT_VERSION - 1)
 }
 
 pub(crate) struct FilmTracks(pub(crate) PackagedFilm);

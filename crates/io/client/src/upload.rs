@@ -16,7 +16,7 @@ use blindcast_authoring::{
     tracks::{StreamAssignment, resolve_file_name},
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
-use blindcast_format::{Fingerprint, MerkleRoot, Revision, TicketId, TitleId};
+use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
 use blindcast_packaging::{PACKAGING_VERSION, UHD_VERSION};
@@ -25,6 +25,7 @@ use blindcast_title::{Metadata, Track};
 
 use crate::{
     ClientConfig, Report,
+    importing::ExpectedTitle,
     input::{InputFile, TrackFiles},
     latest::{TrackRemovals, save_on_latest},
     progress::ProgressDisplay,
@@ -55,6 +56,9 @@ pub struct UploadOptions {
     /// Encrypt under new keys, which no earlier link or storefront has
     #[arg(long)]
     rotate_keys: bool,
+    /// With it, the track files only serve to create or to repair the title
+    #[arg(skip)]
+    imported_title: Option<ExpectedTitle>,
 }
 
 /// Returns the subtitle track that a link grants, as one WebVTT document. It is called on a blocking
@@ -73,19 +77,10 @@ struct Upload {
     download_subtitles: SubtitleDownloader,
 }
 
-/// Acts as `upload FILE` with the options of `package`, and returns the title's ID and the root of
-/// the revision that has these files.
-pub fn upload_film(
-    config: &ClientConfig,
-    file: &Path,
-    package: PackageOptions,
-    revision_of: Option<TitleId>,
-    download_subtitles: SubtitleDownloader,
-) -> anyhow::Result<(TitleId, MerkleRoot)> {
-    let options = UploadOptions { file: file.into(), package, revision_of, ..Default::default() };
-    let mut json = upload_file(config, options, download_subtitles)?.json;
-    let title_id = serde_json::from_value(json["title_id"].take())?;
-    Ok((title_id, serde_json::from_value(json["merkle_root"].take())?))
+impl UploadOptions {
+    pub(crate) fn for_import(file: &Path, package: PackageOptions, title: ExpectedTitle) -> Self {
+        Self { file: file.into(), package, imported_title: Some(title), ..Default::default() }
+    }
 }
 
 pub(crate) fn upload_file(
@@ -99,6 +94,14 @@ pub(crate) fn upload_file(
     let (mut is_new_title, mut has_other_name) = (true, false);
     let mut save_on_base = |base, latest: Option<Metadata>| {
         is_new_title = latest.is_none();
+        ensure!(
+            !(is_new_title && options.rotate_keys && options.revision_of.is_none()),
+            "{NOT_SAVED}: this file is not the first file of a title, so name the title whose keys to \
+             rotate with --revision-of, or omit --rotate-keys to save a new title"
+        );
+        if is_new_title && options.imported_title.is_some_and(|title| title.is_saved) {
+            return Err(UploadError::TitleDeleted).context(NOT_SAVED);
+        }
         latest.iter().try_for_each(|latest| upload.check_kind(latest)).context(NOT_SAVED)?;
         has_other_name = latest.as_ref().is_some_and(|latest| upload.is_renaming(latest));
         let upload_config = UploadConfig {
@@ -172,6 +175,11 @@ impl Upload {
         // A write during the hashing would have made the digest that of a mixture.
         input.check_version()?;
         let title_id = options.revision_of.unwrap_or(input.content.digest.to_title_id());
+        ensure!(
+            options.imported_title.is_none_or(|title| title.id == title_id),
+            "{} changed during the import",
+            options.file.display()
+        );
         let config = config.clone();
         Ok(Self {
             options,
@@ -235,9 +243,9 @@ impl Upload {
 
     /// Returns whether the command names nothing that it could change in an existing title.
     fn is_repair(&self) -> bool {
-        let UploadOptions { revision_of, rotate_keys, .. } = self.options;
+        let UploadOptions { revision_of, rotate_keys, imported_title, .. } = self.options;
         let is_plain = self.compute_source_fingerprint() == self.compute_plain_fingerprint();
-        is_plain && revision_of.is_none() && !rotate_keys
+        (is_plain || imported_title.is_some()) && revision_of.is_none() && !rotate_keys
     }
 
     /// Returns the fingerprint of the file without options.

@@ -44,11 +44,10 @@ pub(super) struct CatalogRow {
     pub(super) package: PackageOptions,
     pub(super) poster: Option<PathBuf>,
     pub(super) trailer: Option<PathBuf>,
-    pub(super) changes: ListingChanges,
 }
 
 impl CatalogRow {
-    fn list_videos(&self) -> impl Iterator<Item = &PathBuf> {
+    pub(super) fn list_videos(&self) -> impl Iterator<Item = &PathBuf> {
         [&self.file].into_iter().chain(&self.trailer)
     }
 }
@@ -61,7 +60,7 @@ pub(super) struct CatalogOptions {
     #[arg(long, value_name = "NAME", default_value = "UTF-8")]
     #[arg(value_parser = |name: &str| parse_encoding(name.as_bytes()))]
     encoding: &'static Encoding,
-    /// Character encoding of the subtitles in one language, such as fr=windows-1252 [default: UTF-8]
+    /// Character encoding of the subtitles in one language, such as fr=windows-1252. It applies to those that are not UTF-8
     #[arg(long = "subtitle-encoding", value_name = "LANG=NAME")]
     subtitle_encodings: Vec<SubtitleEncoding>,
 }
@@ -139,7 +138,8 @@ fn normalize_price(text: &str, currency: Option<&str>) -> anyhow::Result<String>
     Ok(price)
 }
 
-fn parse_changes(cells: &Cells) -> anyhow::Result<ListingChanges> {
+/// Only the cells of a trailer's listing have the further column `trailer_of`.
+pub(super) fn parse_changes(cells: &Cells) -> anyhow::Result<ListingChanges> {
     let get_cell = |column| cells.get(column).cloned();
     let currency = get_cell("currency").map(|code| code.to_ascii_uppercase());
     let mut offers = Vec::new();
@@ -149,7 +149,6 @@ fn parse_changes(cells: &Cells) -> anyhow::Result<ListingChanges> {
             offers.push(offer.parse().map_err(anyhow::Error::msg)?);
         }
     }
-    ensure!(!offers.is_empty(), "it has no price; write 0 for a free film");
     let rental_period = cells.get("rental_period").map(|text| {
         humantime::parse_duration(text)
             .map_err(|_| anyhow!("invalid rental_period {text:?}: expected one such as 48h"))
@@ -170,11 +169,10 @@ fn parse_changes(cells: &Cells) -> anyhow::Result<ListingChanges> {
             collections: get_cell("collections"),
             territories: get_cell("territories"),
             devices: get_cell("devices"),
-            trailer_of: None,
+            trailer_of: get_cell("trailer_of"),
         },
         ..Default::default()
     };
-    changes.check_without_film().map_err(anyhow::Error::msg)?;
     Ok(changes)
 }
 
@@ -206,16 +204,12 @@ fn parse_row(options: &CatalogOptions, number: usize, cells: Cells) -> anyhow::R
         subtitles.push(TrackFile { language: language.into(), path: find_file(name)? });
     }
     let subtitle_encodings = options.subtitle_encodings.clone();
-    let package = PackageOptions { subtitles, subtitle_encodings, ..Default::default() };
-    Ok(CatalogRow {
-        number,
-        changes: parse_changes(&cells)?,
-        cells,
-        file,
-        package,
-        poster,
-        trailer,
-    })
+    let package =
+        PackageOptions { subtitles, subtitle_encodings, prefers_utf8: true, ..Default::default() };
+    let changes = parse_changes(&cells)?;
+    ensure!(!changes.offers.is_empty(), "it has no price; write 0 for a free film");
+    changes.check_without_film().map_err(anyhow::Error::msg)?;
+    Ok(CatalogRow { number, cells, file, package, poster, trailer })
 }
 
 /// Fails with a line for each invalid row. Paths are relative to the file's directory.

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use blindcast_client::{ClientConfig, fetch_title};
-use blindcast_format::TitleId;
+use blindcast_format::{MerkleRoot, TitleId};
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{
     Action, ListingChanges, MAX_POSTER_LENGTH, MAX_VOUCHER_COUNT, Publication, Scope,
@@ -54,6 +54,9 @@ pub struct PublishOptions {
     /// JPEG, PNG or WebP image, best in the proportions 2:3
     #[arg(long, value_name = "FILE")]
     poster: Option<PathBuf>,
+    /// The only revisions that may be put on sale
+    #[arg(skip)]
+    releasable_roots: Option<Vec<MerkleRoot>>,
 }
 
 #[derive(clap::Args)]
@@ -78,14 +81,16 @@ pub struct RentalOptions {
 }
 
 impl PublishOptions {
-    pub(super) fn for_latest_revision(
-        title_id: TitleId,
-        storefront: Url,
-        changes: ListingChanges,
-        poster: Option<PathBuf>,
+    /// With `is_released`, puts the revision `saved_root` on sale. No other revision can get on sale.
+    pub(super) fn for_import(
+        title: TitleOptions,
+        (changes, poster): (ListingChanges, Option<PathBuf>),
+        saved_root: Option<MerkleRoot>,
+        is_released: bool,
     ) -> Self {
-        let title = TitleOptions { title_id, storefront: Some(storefront) };
-        Self { title, latest: true, changes, schedule: ScheduleOptions::default(), poster }
+        let (schedule, releasable_roots) =
+            (ScheduleOptions::default(), Some(Vec::from_iter(saved_root)));
+        Self { title, latest: is_released, changes, schedule, poster, releasable_roots }
     }
 }
 
@@ -154,6 +159,13 @@ fn attempt_publication(options: PublishOptions, config: &ClientConfig) -> anyhow
         issuer.as_ref().is_none_or(|issuer| published_root == json!(issuer.header.get_root()));
     // The storefront gets the key of a revision only when that revision goes on sale.
     let is_released = !is_latest_published && (options.latest || published_root.is_null());
+    if let Some((issuer, roots)) = issuer.as_ref().zip(options.releasable_roots) {
+        ensure!(
+            !is_released || roots.contains(&issuer.header.get_root()),
+            "the latest revision of title {title_id} is not from this import, so it stays private: \
+             put it on sale with `publish {title_id} --latest` first"
+        );
+    }
     let owner = config.get_owner()?;
     let delegated = issuer
         .filter(|_| is_released)

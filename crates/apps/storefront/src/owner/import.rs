@@ -2,23 +2,27 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    fs,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
-use blindcast_client::{ClientConfig, SubtitleDownloader, fetch_title, upload_film};
-use blindcast_format::TitleId;
-use blindcast_listing::{DetailChanges, ListingChanges};
-use blindcast_media::{PackageOptions, TrackFile};
-use blindcast_process::files::write_file;
+use anyhow::{Context, bail, ensure};
+use blindcast_client::{
+    ClientConfig, SubtitleDownloader, fetch_title,
+    importing::{ExpectedTitle, add_subtitles, find_status, identify_film, save_or_repair_film},
+};
+use blindcast_format::{MerkleRoot, TitleId};
+use blindcast_listing::Action;
+use blindcast_media::{PackageOptions, read_subtitle_text};
+use blindcast_protocol::{health::TitleState, owner::Status};
 use reqwest::Url;
 use serde_json::json;
 
 use super::{
-    catalog_file::{CatalogOptions, CatalogRow, read_catalog},
+    catalog_file::{CatalogOptions, CatalogRow, Cells, parse_changes, read_catalog},
     client::StorefrontClient,
-    commands::{PublishOptions, Report, URL_VARIABLE, publish_title},
+    commands::{PublishOptions, Report, TitleOptions, URL_VARIABLE, publish_title},
+    import_progress::{Progress, StepMatch, TitleRecord},
 };
 
 #[derive(clap::Args)]
@@ -35,107 +39,243 @@ pub struct ImportOptions {
 
 struct Importer {
     config: ClientConfig,
-    storefront: Url,
+    client: StorefrontClient,
     download_subtitles: SubtitleDownloader,
-    /// The owner's and the storefront's keys. Steps that were done for others do not count.
-    identity: String,
-    progress_path: PathBuf,
-    /// The title of each finished step, by its kind and the hash of its inputs, and of each saved revision.
-    finished_steps: BTreeMap<String, TitleId>,
+    progress: Progress,
 }
 
-/// Returns a text that changes with the file, without reading it.
-fn describe_file(path: &Path) -> io::Result<String> {
-    let metadata = fs::metadata(path)?;
-    Ok(format!("{:?} {} {:?}", path.canonicalize()?, metadata.len(), metadata.modified()?))
+/// The film or the trailer of a row.
+struct ImportedTitle<'a> {
+    id: TitleId,
+    file: &'a Path,
+    package: &'a PackageOptions,
+    /// Those of the listing, with the hash of the poster in place of its path.
+    cells: Cells,
+    poster: Option<&'a PathBuf>,
+    /// The hash of each subtitle file's text, by language.
+    subtitles: BTreeMap<String, String>,
+    /// See [`Progress::match_steps`].
+    step_description: String,
+}
+
+impl<'a> ImportedTitle<'a> {
+    fn from_film(id: TitleId, row: &'a CatalogRow) -> anyhow::Result<Self> {
+        let CatalogRow { file, package, poster, .. } = row;
+        let mut cells = row.cells.clone();
+        cells.retain(|column, _| !["file", "subtitles", "trailer"].contains(column));
+        if let Some(path) = poster {
+            cells.insert("poster", blake3::hash(&fs::read(path)?).to_string());
+        }
+        let mut subtitles = BTreeMap::new();
+        for file in &package.subtitles {
+            let hash = blake3::hash(read_subtitle_text(file, package)?.as_bytes());
+            subtitles.insert(file.language.clone(), hash.to_string());
+        }
+        let (poster, step_description) = (poster.as_ref(), format!("{:?}", row.cells));
+        Ok(Self { id, file, package, cells, poster, subtitles, step_description })
+    }
+
+    fn create_recorded_cells(&self) -> BTreeMap<String, String> {
+        self.cells.iter().map(|(column, text)| (column.to_string(), text.clone())).collect()
+    }
+
+    /// Returns the cells that differ from `record`. A price means nothing without its currency.
+    fn list_changed_cells(&self, record: &TitleRecord) -> Cells {
+        let is_changed = |column: &str| {
+            let recorded = record.cells.as_ref().and_then(|cells| cells.get(column));
+            self.cells.get(column).is_some_and(|text| Some(text) != recorded)
+        };
+        let mut cells = self.cells.clone();
+        cells.retain(|column, _| match *column {
+            "currency" => ["currency", "price", "chapter_price"].into_iter().any(is_changed),
+            "price" | "chapter_price" => is_changed(column) || is_changed("currency"),
+            _ => is_changed(column),
+        });
+        cells
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    OnSale,
+    /// The owner has deleted or unpublished the title since its import.
+    Withdrawn,
+}
+
+fn is_unreadable(state: Option<TitleState>) -> bool {
+    state.is_some_and(TitleState::is_unreadable)
 }
 
 impl Importer {
-    /// Runs `step` unless an earlier run has finished it with the same `inputs`. Returns its title.
-    fn run_step(
-        &mut self,
-        kind: &str,
-        inputs: &str,
-        step: impl FnOnce(&mut Self) -> anyhow::Result<TitleId>,
-    ) -> anyhow::Result<TitleId> {
-        let key =
-            format!("{kind} {}", blake3::hash(format!("{} {inputs}", self.identity).as_bytes()));
-        if let Some(title_id) = self.finished_steps.get(&key) {
-            return Ok(*title_id);
-        }
-        let title_id = step(self)?;
-        // An earlier state of the row must be applied again if it returns.
-        self.finished_steps.retain(|other, id| *id != title_id || !other.starts_with(kind));
-        self.finished_steps.insert(key, title_id);
-        self.save_progress().map(|()| title_id)
+    fn upload_title(&self, title: &ImportedTitle, is_saved: bool) -> anyhow::Result<MerkleRoot> {
+        let (package, expected) = (title.package.clone(), ExpectedTitle { id: title.id, is_saved });
+        save_or_repair_film(&self.config, title.file, package, expected, self.download_subtitles)
     }
 
-    fn save_progress(&self) -> anyhow::Result<()> {
-        write_file(&self.progress_path, &serde_json::to_vec(&self.finished_steps)?)
-    }
-
-    fn upload_title(&mut self, file: &Path, package: &PackageOptions) -> anyhow::Result<TitleId> {
-        let upload = |revision_of| {
-            upload_film(&self.config, file, package.clone(), revision_of, self.download_subtitles)
-        };
-        let format_key = |root| format!("revision {root}");
-        let (title_id, mut root) = upload(None)?;
-        if package.subtitles.is_empty() {
-            return Ok(title_id);
-        }
-        let latest_root = fetch_title(&self.config, title_id)?.header.get_root();
-        // Files that an earlier revision has only confirm it. Replace only what an import has saved.
-        if root != latest_root {
-            if self.finished_steps.contains_key(&format_key(latest_root)) {
-                (_, root) = upload(Some(title_id))?;
-            } else {
-                eprintln!("A later revision keeps its subtitles; `edit {title_id}` replaces them.");
+    /// Restores what the row's files can. Fails if the title's latest revision then lacks packs, or
+    /// if the one on sale may.
+    fn repair_title(
+        &self,
+        title: &ImportedTitle,
+        published_root: Option<MerkleRoot>,
+    ) -> anyhow::Result<()> {
+        let result = self.upload_title(title, true);
+        let Status { state, latest_state, .. } =
+            find_status(&self.config, title.id)?.context("the title has been deleted")?;
+        let latest_root = fetch_title(&self.config, title.id)?.header.get_root();
+        let is_latest_on_sale = published_root.is_none_or(|root| root == latest_root);
+        match result {
+            Err(error)
+                if latest_state.is_some() && !is_unreadable(latest_state) && is_latest_on_sale =>
+            {
+                eprintln!("The latest revision is whole, but {error:#}");
             }
+            Err(error) => return Err(error),
+            Ok(_) => ensure!(
+                !is_unreadable(if is_latest_on_sale { latest_state } else { state }),
+                "title {} has lost packs of a revision from another file: repeat the command that saved that",
+                title.id
+            ),
         }
-        self.finished_steps.insert(format_key(root), title_id);
-        Ok(title_id)
+        Ok(())
     }
 
-    /// `description` must change with `changes`.
-    fn import_title(
+    fn match_steps(&self, title: &ImportedTitle) -> anyhow::Result<Option<StepMatch>> {
+        let subtitles = title.package.subtitles.iter();
+        let subtitles = subtitles.map(|file| (Some(&*file.language), &*file.path));
+        let files = Vec::from_iter([(None, title.file)].into_iter().chain(subtitles));
+        self.progress.match_steps(title.id, &files, (&title.step_description, title.poster))
+    }
+
+    /// Saves the subtitle files that differ from `record` on top of the revision that is on sale, or
+    /// that this import is to put there.
+    fn save_subtitles(
         &mut self,
-        (file, package): (&Path, &PackageOptions),
-        (changes, poster): (ListingChanges, Option<&PathBuf>),
-        description: &str,
-    ) -> anyhow::Result<TitleId> {
-        let mut inputs = describe_file(file)?;
-        for TrackFile { language, path } in &package.subtitles {
-            inputs += &format!(" {language} {}", describe_file(path)?);
+        title: &ImportedTitle,
+        record: &mut TitleRecord,
+        published_root: Option<MerkleRoot>,
+    ) -> anyhow::Result<()> {
+        let mut package = title.package.clone();
+        (package.subtitles).retain(|file| {
+            record.subtitles.get(&file.language) != title.subtitles.get(&file.language)
+        });
+        if !package.subtitles.is_empty() {
+            let pending_root = record.saved_root.filter(|_| record.is_release_pending);
+            let base_root = (pending_root.or(published_root).or(record.saved_root))
+                .with_context(|| format!("run `publish {}` first", title.id))?;
+            record.saved_root = Some(add_subtitles(&self.config, title.id, base_root, package)?);
+            record.is_release_pending = true;
         }
-        let title_id =
-            self.run_step("upload", &inputs, |importer| importer.upload_title(file, package))?;
-        inputs +=
-            &format!(" {description} {:?}", poster.map(|path| describe_file(path)).transpose()?);
-        self.run_step("publish", &inputs, |importer| {
-            let options = PublishOptions::for_latest_revision(
-                title_id,
-                importer.storefront.clone(),
-                changes,
-                poster.cloned(),
-            );
-            publish_title(options, &importer.config).map(|_| title_id)
-        })
+        record.subtitles.clone_from(&title.subtitles);
+        self.progress.save_record(title.id, record)
     }
 
-    fn import_row(&mut self, row: &CatalogRow) -> anyhow::Result<TitleId> {
-        let listing = (row.changes.clone(), row.poster.as_ref());
-        let title_id =
-            self.import_title((&row.file, &row.package), listing, &format!("{:?}", row.cells))?;
-        if let Some(file) = &row.trailer {
-            let details =
-                DetailChanges { trailer_of: Some(title_id.to_string()), ..Default::default() };
-            let changes =
-                ListingChanges { name: row.changes.name.clone(), details, ..Default::default() };
-            let description = format!("{title_id} {:?}", changes.name);
-            self.import_title((file, &PackageOptions::default()), (changes, None), &description)
-                .context("the film is published, but not its trailer")?;
+    fn publish_changes(
+        &mut self,
+        title: &ImportedTitle,
+        record: &mut TitleRecord,
+    ) -> anyhow::Result<()> {
+        let cells = title.list_changed_cells(record);
+        if !cells.is_empty() || record.is_release_pending || record.cells.is_none() {
+            let poster = title.poster.filter(|_| cells.contains_key("poster")).cloned();
+            let options = PublishOptions::for_import(
+                TitleOptions { title_id: title.id, storefront: Some(self.client.url.clone()) },
+                (parse_changes(&cells)?, poster),
+                record.saved_root,
+                record.is_release_pending,
+            );
+            publish_title(options, &self.config)?;
         }
-        Ok(title_id)
+        (record.cells, record.is_release_pending) = (Some(title.create_recorded_cells()), false);
+        self.progress.save_record(title.id, record)
+    }
+
+    fn import_title(&mut self, title: &ImportedTitle) -> anyhow::Result<Outcome> {
+        let (id, stored) = (title.id, self.progress.find_record(title.id));
+        let steps = if stored.is_none() { self.match_steps(title)? } else { None };
+        let was_published =
+            steps.is_some() || stored.as_ref().is_some_and(|record| record.cells.is_some());
+        let status = find_status(&self.config, id)?;
+        if status.is_none() && was_published {
+            eprintln!("Title {id} has been deleted since its import, and stays so.");
+            return Ok(Outcome::Withdrawn);
+        }
+        let mut summary = self.client.send_action(id, Action::GetSummary)?;
+        let published_root: Option<MerkleRoot> =
+            serde_json::from_value(summary["merkle_root"].take())?;
+        let is_withdrawn =
+            was_published && published_root.is_some() && summary["is_listed"] == false;
+        let mut repair = Ok(());
+        if status.as_ref().is_some_and(|status| is_unreadable(status.state)) {
+            repair = self.repair_title(title, published_root);
+        }
+        if is_withdrawn {
+            eprintln!(
+                "Title {id} has been unpublished, so its row applies only after `publish {id}`."
+            );
+            return repair.map(|()| Outcome::Withdrawn);
+        }
+        let mut record = match (stored, steps.filter(|_| published_root.is_some())) {
+            _ if status.is_none() => TitleRecord {
+                cells: None,
+                subtitles: title.subtitles.clone(),
+                saved_root: Some(self.upload_title(title, false)?),
+                is_release_pending: true,
+            },
+            (Some(record), _) => record,
+            (None, Some(StepMatch { has_same_files: true, has_same_cells })) => TitleRecord {
+                cells: has_same_cells.then(|| title.create_recorded_cells()),
+                subtitles: title.subtitles.clone(),
+                ..TitleRecord::default()
+            },
+            (None, Some(_)) => bail!(
+                "an earlier release imported it, and its record does not show what has changed: import \
+                 it once with its earlier files and paths, or remove the row for one run, after which \
+                 all its cells are published again"
+            ),
+            (None, None) => TitleRecord {
+                saved_root: Some(self.upload_title(title, true)?),
+                ..TitleRecord::default()
+            },
+        };
+        if published_root.is_none() {
+            record.cells = None;
+        } else if record.is_release_pending {
+            // The owner may have published the pending revision, or a later one.
+            let latest_root = fetch_title(&self.config, id)?.header.get_root();
+            record.is_release_pending =
+                ![record.saved_root, Some(latest_root)].contains(&published_root);
+        }
+        self.progress.save_record(id, &record)?;
+        // A price must not wait for subtitles or a repair.
+        let subtitles = self.save_subtitles(title, &mut record, published_root);
+        self.publish_changes(title, &mut record)?;
+        repair.and(subtitles.context("its subtitles are not saved")).map(|()| Outcome::OnSale)
+    }
+
+    fn import_row(
+        &mut self,
+        row: &CatalogRow,
+        title_ids: &BTreeMap<&PathBuf, TitleId>,
+    ) -> anyhow::Result<Outcome> {
+        let film_id = title_ids[&row.file];
+        let outcome = self.import_title(&ImportedTitle::from_film(film_id, row)?)?;
+        if let Some(file) = row.trailer.as_ref().filter(|_| outcome == Outcome::OnSale) {
+            let name = row.cells.get("name");
+            let mut cells = Cells::from([("trailer_of", film_id.to_string())]);
+            cells.extend(name.map(|name| ("name", name.clone())));
+            let trailer = ImportedTitle {
+                id: title_ids[file],
+                file,
+                package: &PackageOptions::default(),
+                cells,
+                poster: None,
+                subtitles: BTreeMap::new(),
+                step_description: format!("{film_id} {name:?}"),
+            };
+            self.import_title(&trailer).context("the film is published, but not its trailer")?;
+        }
+        Ok(outcome)
     }
 }
 
@@ -153,33 +293,23 @@ pub(crate) fn import_catalog(
     }
     let config = ClientConfig::load(config_path)?;
     let client = StorefrontClient::connect(&config, options.storefront)?;
-    let progress_path = options.catalog.file.with_added_extension("progress");
-    // Without it, each file is hashed again and found to be saved.
-    let finished_steps =
-        fs::read(&progress_path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
-    let mut importer = Importer {
-        identity: format!(
-            "{} {}",
-            config.get_owner()?.derive_signing_key().get_public_key(),
-            client.public_key
-        ),
-        storefront: client.url,
-        finished_steps: finished_steps.unwrap_or_default(),
-        config,
-        download_subtitles,
-        progress_path,
-    };
-    importer.save_progress()?;
-    let (mut titles, mut errors) = (Vec::new(), Vec::new());
+    let owner_key = config.get_owner()?.derive_signing_key().get_public_key();
+    let mut progress =
+        Progress::open(&options.catalog.file, format!("{owner_key} {}", client.public_key))?;
+    let title_ids =
+        progress.identify_videos(rows.iter().flat_map(CatalogRow::list_videos), |path| {
+            eprintln!("Reading {path:?}");
+            identify_film(&config, path)
+        })?;
+    let mut importer = Importer { config, client, download_subtitles, progress };
+    let (mut titles, mut withdrawn_titles, mut errors) = (Vec::new(), Vec::new(), Vec::new());
     for (index, row) in rows.iter().enumerate() {
-        eprintln!(
-            "[{}/{}] {:?}",
-            index + 1,
-            rows.len(),
-            row.changes.name.as_ref().unwrap_or(&row.cells["file"])
-        );
-        match importer.import_row(row) {
-            Ok(title_id) => titles.push(json!({ "row": row.number, "title_id": title_id })),
+        let name = row.cells.get("name").unwrap_or(&row.cells["file"]);
+        eprintln!("[{}/{}] {name:?}", index + 1, rows.len());
+        let entry = json!({ "row": row.number, "title_id": title_ids[&row.file] });
+        match importer.import_row(row, &title_ids) {
+            Ok(Outcome::OnSale) => titles.push(entry),
+            Ok(Outcome::Withdrawn) => withdrawn_titles.push(entry),
             Err(error) => {
                 errors.push(format!("row {}: {error:#}", row.number));
                 eprintln!("It failed: {error:#}");
@@ -193,6 +323,9 @@ pub(crate) fn import_catalog(
         rows.len(),
         errors.join("\n")
     );
-    let text = format!("Films published at {}: {}", importer.storefront, titles.len());
-    Ok(Report { json: json!({ "titles": titles }), text })
+    let mut text = format!("Films published at {}: {}", importer.client.url, titles.len());
+    if !withdrawn_titles.is_empty() {
+        text += &format!("\nFilms that stay deleted or unpublished: {}", withdrawn_titles.len());
+    }
+    Ok(Report { json: json!({ "titles": titles, "withdrawn_titles": withdrawn_titles }), text })
 }

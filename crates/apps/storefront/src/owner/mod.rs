@@ -6,5 +6,6 @@ mod client;
 pub(crate) mod co_producers;
 pub(crate) mod commands;
 pub(crate) mod import;
+mod import_progress;
 pub(crate) mod passes;
 mod schedule;

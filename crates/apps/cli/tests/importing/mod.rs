@@ -1,0 +1,157 @@
+//! A repeated `import` applies what its rows have changed, and undoes nothing else.
+
+use std::fs;
+
+use blindcast_holder_core::store::parse_record_name;
+use serde_json::Value;
+
+use crate::support::{Cluster, run_program, wait_until};
+
+/// Writes the film `NAME.mp4` to the catalog's directory.
+fn generate_film(cluster: &Cluster, name: &str, duration_s: u32) {
+    fs::create_dir_all(cluster.get_path("catalog")).unwrap();
+    let options =
+        format!("-f lavfi -i testsrc2=s=32x32:d={duration_s} -metadata title={name} {{}}");
+    run_program("ffmpeg", &options, &[&cluster.get_path(&format!("catalog/{name}.mp4"))]);
+}
+
+fn write_cue(cluster: &Cluster, name: &str, text: &[u8]) {
+    let document = [b"1\n00:00:00,100 --> 00:00:00,900\n", text, b"\n"].concat();
+    fs::write(cluster.get_path(&format!("catalog/{name}.srt")), document).unwrap();
+}
+
+const IMPORT: [&str; 2] = ["import", "catalog/catalog.csv"];
+
+fn write_catalog(cluster: &Cluster, text: &str) {
+    fs::write(cluster.get_path(IMPORT[1]), text).unwrap();
+}
+
+/// Returns the title ID of each row that is on sale.
+#[track_caller]
+fn import_catalog(cluster: &Cluster, text: &str, options: &[&str]) -> Vec<String> {
+    write_catalog(cluster, text);
+    let reply = cluster.run_command(&[&IMPORT, options].concat());
+    let titles = reply["titles"].as_array().unwrap().iter();
+    titles.map(|title| title["title_id"].as_str().unwrap().into()).collect()
+}
+
+fn fetch_listing(cluster: &Cluster, title_id: &str) -> Value {
+    let base_url: reqwest::Url = cluster.storefront.url.as_ref().unwrap().parse().unwrap();
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let request = client.get(base_url.join(&format!("api/titles/{title_id}")).unwrap());
+    request.send().unwrap().json().unwrap()
+}
+
+fn fetch_price(cluster: &Cluster, title_id: &str) -> Option<String> {
+    Some(fetch_listing(cluster, title_id)["offers"][0]["price"].as_str()?.into())
+}
+
+fn download_cue(cluster: &Cluster, title_id: &str, track: &str) -> String {
+    let link = cluster.grant_link(title_id, &["--track", track]);
+    let document = cluster.read_subtitles(cluster.download_link(&link, "download.vtt"));
+    document.lines().last().unwrap().into()
+}
+
+#[test]
+fn moved_catalog_applies_only_its_changed_cells() {
+    let cluster = Cluster::start(1, 3);
+    ["a", "b", "c", "d"].into_iter().for_each(|name| generate_film(&cluster, name, 1));
+    let ids = import_catalog(&cluster, "file,price,name\na.mp4,3,A\nb.mp4,3,B\nc.mp4,3,C", &[]);
+    cluster.run_command(&["publish", &ids[0], "--offer=film=9"]);
+    cluster.run_command(&["unpublish", &ids[1]]);
+    cluster.run_command(&["delete", &ids[2], "--yes"]);
+    // The copies have other paths and modification times.
+    fs::create_dir(cluster.get_path("catalog/films")).unwrap();
+    for name in ["a", "b", "c"] {
+        let [from, to] = ["", "films/"].map(|prefix| format!("catalog/{prefix}{name}.mp4"));
+        fs::copy(cluster.get_path(&from), cluster.get_path(&to)).unwrap();
+    }
+    let rows = "file,price,name\nfilms/a.mp4,3,New\nfilms/b.mp4,3,New\nfilms/c.mp4,3,New\nd.mp4,3";
+    let new_ids = import_catalog(&cluster, rows, &[]);
+
+    assert_eq!(fetch_price(&cluster, &ids[0]).unwrap(), "9.00 EUR");
+    assert_eq!(fetch_listing(&cluster, &ids[0])["name"], "New");
+    assert_eq!(fetch_price(&cluster, &ids[1]), None);
+    assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 3);
+    assert_eq!((new_ids.len(), &new_ids[0]), (2, &ids[0]));
+
+    // A row that returns to a replaced film is a new row.
+    import_catalog(&cluster, "file,price\nd.mp4,3", &[]);
+    import_catalog(&cluster, "file,price\nb.mp4,3", &[]);
+    assert_eq!(fetch_price(&cluster, &ids[1]).unwrap(), "3.00 EUR");
+}
+
+#[test]
+fn changed_row_keeps_subtitle_edits_and_private_revisions() {
+    let cluster = Cluster::start(1, 3);
+    generate_film(&cluster, "a", 1);
+    generate_film(&cluster, "rough-cut", 1);
+    for name in ["fr", "de", "en", "corrected"] {
+        write_cue(&cluster, name, name.as_bytes());
+    }
+    let create_text = |price, languages: &[&str]| {
+        let files = languages.iter().map(|language| format!("{language}={language}.srt;"));
+        format!("file,price,subtitles\na.mp4,{price},{}", String::from_iter(files))
+    };
+    let id = &import_catalog(&cluster, &create_text(3, &["fr", "de"]), &[])[0];
+    let edit = ["--subtitle=fr=catalog/corrected.srt", "--remove-track=subtitle:de"];
+    cluster.run_command(&["edit", id, edit[0], edit[1]]);
+    cluster.run_command(&["publish", id, "--latest"]);
+    import_catalog(&cluster, &create_text(3, &["fr", "de", "en"]), &[]);
+    assert_eq!(download_cue(&cluster, id, "subtitle:fr"), "corrected");
+    let expected = fetch_listing(&cluster, id);
+    assert_eq!(expected["subtitle_labels"], serde_json::json!(["French", "English"]));
+
+    let options = ["--revision-of", id, "--remove-track=subtitle:fr"];
+    let rough_cut = cluster.upload_file(&cluster.get_path("catalog/rough-cut.mp4"), &options);
+    import_catalog(&cluster, &create_text(4, &["fr", "de", "en"]), &[]);
+    write_cue(&cluster, "en", b"changed");
+    write_catalog(&cluster, &create_text(5, &["fr", "de", "en"]));
+    cluster.assert_failure(&IMPORT, "--latest");
+    assert_eq!(fetch_price(&cluster, id).unwrap(), "5.00 EUR");
+    assert_eq!(fetch_listing(&cluster, id)["subtitle_labels"], expected["subtitle_labels"]);
+    assert_eq!(cluster.run_command(&["list"])["titles"][0]["merkle_root"], rough_cut.merkle_root);
+
+    // Nor does an import without its progress file publish that revision.
+    fs::remove_file(cluster.get_path("catalog/catalog.csv.progress")).unwrap();
+    import_catalog(&cluster, &create_text(5, &[]), &[]);
+    assert_eq!(fetch_listing(&cluster, id)["subtitle_labels"], expected["subtitle_labels"]);
+}
+
+#[test]
+fn named_encoding_spares_utf_8_rows_and_can_be_corrected() {
+    let cluster = Cluster::start(1, 3);
+    ["a", "b"].into_iter().for_each(|name| generate_film(&cluster, name, 1));
+    write_cue(&cluster, "a", "Да".as_bytes());
+    write_cue(&cluster, "b", b"\xc4\xe0");
+    let text = "file,price,subtitles\na.mp4,3,ru=a.srt\nb.mp4,3,ru=b.srt";
+    for (encoding, expected) in [("windows-1252", "Äà"), ("windows-1251", "Да")] {
+        let ids = import_catalog(&cluster, text, &[&format!("--subtitle-encoding=ru={encoding}")]);
+        let actual = Vec::from_iter(ids.iter().map(|id| download_cue(&cluster, id, "subtitle:ru")));
+        assert_eq!(actual, ["Да", expected]);
+    }
+}
+
+#[test]
+fn repeated_import_repairs_a_lost_film_and_adds_no_revision() {
+    let cluster = Cluster::start(1, 3);
+    generate_film(&cluster, "a", 1);
+    ["fr", "en"].into_iter().for_each(|name| write_cue(&cluster, name, name.as_bytes()));
+    import_catalog(&cluster, "file,price,subtitles\na.mp4,3,fr=fr.srt", &[]);
+    let text = "file,price,subtitles\na.mp4,3,fr=fr.srt;en=en.srt";
+    let id = &import_catalog(&cluster, text, &[])[0];
+    let expected = cluster.run_command(&["edit", id, "--name=Edited"])["merkle_root"].take();
+    for entry in cluster.tabs.iter().flat_map(|tab| fs::read_dir(&tab.data_dir).unwrap()).flatten()
+    {
+        if parse_record_name(entry.file_name().to_str().unwrap()).is_some() {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let cluster = cluster.crash_and_restart();
+    wait_until("the title is lost", || cluster.run_command(&["status", id])["state"] == "lost");
+
+    import_catalog(&cluster, text, &[]);
+    assert_ne!(cluster.run_command(&["status", id])["state"], "lost");
+    assert_eq!(download_cue(&cluster, id, "subtitle:en"), "en");
+    assert_eq!(cluster.run_command(&["list"])["titles"][0]["merkle_root"], expected);
+}

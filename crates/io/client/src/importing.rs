@@ -1,0 +1,72 @@
+//! What `import` does with a title. It saves a revision only on top of one that it knows.
+
+use std::path::Path;
+
+use blindcast_authoring::{identity::InputKind, summary::create_mismatch_error};
+use blindcast_format::{MerkleRoot, TitleId};
+use blindcast_media::PackageOptions;
+use blindcast_protocol::owner::{Request, RequestError, Response, Status};
+
+use crate::{
+    ClientConfig, Report, SubtitleDownloader,
+    edit::{EditOptions, edit_title},
+    input::InputFile,
+    progress::ProgressDisplay,
+    request::{execute_request, fetch_summary},
+    upload::{UploadOptions, upload_file},
+};
+
+/// Returns the ID of the title whose first file is the film at `path`.
+pub fn identify_film(config: &ClientConfig, path: &Path) -> anyhow::Result<TitleId> {
+    let input =
+        InputFile::open(path, config.get_owner()?, InputKind::Film, &ProgressDisplay::new())?;
+    input.check_version()?;
+    Ok(input.content.digest.to_title_id())
+}
+
+/// Returns the health of `title`, or `None` if it has no live revision.
+pub fn find_status(config: &ClientConfig, title: TitleId) -> anyhow::Result<Option<Status>> {
+    match fetch_summary(config, title) {
+        Err(error) if error.downcast_ref() == Some(&RequestError::TitleNotFound(title)) => Ok(None),
+        Err(error) => Err(error),
+        Ok(_) => match execute_request(config, Request::GetStatus { title: Some(title) })? {
+            Response::Status(status) => Ok(Some(status)),
+            _ => Err(create_mismatch_error()),
+        },
+    }
+}
+
+/// The title of a file that has been hashed before.
+#[derive(Clone, Copy)]
+pub struct ExpectedTitle {
+    pub id: TitleId,
+    pub is_saved: bool,
+}
+
+/// Saves `file` as a new title, or else confirms and repairs its title without adding a revision.
+/// Returns the root of the revision that `file` created.
+pub fn save_or_repair_film(
+    config: &ClientConfig,
+    file: &Path,
+    package: PackageOptions,
+    expected_title: ExpectedTitle,
+    download_subtitles: SubtitleDownloader,
+) -> anyhow::Result<MerkleRoot> {
+    let options = UploadOptions::for_import(file, package, expected_title);
+    extract_root(upload_file(config, options, download_subtitles)?)
+}
+
+/// Applies the subtitle files of `package` to the revision `base_root`, and returns the result's root.
+/// Fails if another revision has followed that one.
+pub fn add_subtitles(
+    config: &ClientConfig,
+    title_id: TitleId,
+    base_root: MerkleRoot,
+    package: PackageOptions,
+) -> anyhow::Result<MerkleRoot> {
+    extract_root(edit_title(config, EditOptions::for_import(title_id, base_root, package))?)
+}
+
+fn extract_root(mut report: Report) -> anyhow::Result<MerkleRoot> {
+    Ok(serde_json::from_value(report.json["merkle_root"].take())?)
+}
