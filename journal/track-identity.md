@@ -50,5 +50,5 @@ that is only gained, so `remove_unread_titles` is gone too.
 Of the 52 real-process tests of revisions, five now pass `--map` for an export that 0.3.0 guessed. Three of them
 omit one of two untitled streams and change the other.
 
-Order can still be wrong: if two untitled streams with equal flags change both their content and their positions, nothing in the
-file shows it. Refusing every order would refuse each re-export of such a film. `--map` overrides it.
+Order was wrong if two untitled streams with equal flags changed both their content and their positions. Such an export is
+[now refused](bugs/identical-streams-exchange-tracks.md), and the stored mapping is [applied by position](stream-inventory.md).

@@ -11,6 +11,10 @@ export interface ChosenUpload {
   keepsOriginal: boolean;
   /** The file is an original of this film, and not a film itself. */
   filmId?: string;
+  /** That film was saved from this file. */
+  isFilmFile?: boolean;
+  /** The title of an original, known once its file has been read. */
+  originalId?: string;
   /** Known once a film's file has been read. */
   titleId?: string;
 }

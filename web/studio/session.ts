@@ -77,8 +77,9 @@ export class Session {
     });
   }
 
-  async saveOriginal(filmId: string, file: File, control: TaskControl): Promise<void> {
-    const { titleId } = await this.runTask({ kind: "original", file, filmId }, control);
+  async saveOriginal(task: Task & { kind: "original" }, control: TaskControl): Promise<void> {
+    const { filmId } = task;
+    const { titleId } = await this.runTask(task, control);
     const saved = (await this.listTitles()).find(({ id }) => id === titleId);
     if (saved && !isOriginalOf(saved, filmId)) {
       // The file was first saved by the command line, or for another film.

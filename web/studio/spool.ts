@@ -103,8 +103,8 @@ export class Spool {
 
   constructor(
     readonly file: TemporaryFile,
-    /** Without them, no step is stored. */
-    readonly records?: Records,
+    /** Without it, no step is stored. A step's result depends on the packaging version. */
+    readonly store?: { records: Records; packagingVersion: number },
   ) {}
 
   get length(): number {
@@ -120,8 +120,9 @@ export class Spool {
 
   /** Returns the stored result of step `name` if its bytes are intact, and otherwise runs it. */
   async runStep<T>(name: string, run: () => Promise<T>): Promise<T> {
-    const [id, start] = [`${this.file.entry.name}/${name}`, this.#length];
-    let step = (await this.records?.get("step", id)) as Step<T> | undefined;
+    const id = [this.file.entry.name, this.store?.packagingVersion, name].join("/");
+    const start = this.#length;
+    let step = (await this.store?.records.get("step", id)) as Step<T> | undefined;
     if (
       step?.start !== start ||
       step.end > this.file.handle.getSize() ||
@@ -134,7 +135,7 @@ export class Spool {
         end: this.#length,
         digest: await this.#hashRange(start, this.#length),
       };
-      await this.records?.set("step", id, step);
+      await this.store?.records.set("step", id, step);
     }
     this.#length = step.end;
     return step.result;

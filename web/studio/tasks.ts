@@ -25,7 +25,14 @@ export type Task =
       upload: ChosenUpload;
       isNewVersion?: boolean;
     }
-  | { kind: "original"; file: File; filmId: string }
+  | {
+      kind: "original";
+      file: File;
+      filmId: string;
+      uploadId: string;
+      /** False if this page has just saved the film from `file`. */
+      isResumed: boolean;
+    }
   | {
       kind: "edit";
       titleId: string;
@@ -139,6 +146,14 @@ async function runUpload({ progress }: TaskContext, upload: Upload): Promise<boo
   return upload.runJobs().finally(() => clearInterval(timer));
 }
 
+/** `expectedId` is the title of the file with which the upload started, if that is known. */
+function checkResumedFile(hashed: InputFile, expectedId: string | undefined): void {
+  if (expectedId !== undefined && hashed.getTitleId() !== expectedId) {
+    const message = "This is not the file of the unfinished upload, or it has been changed.";
+    throw Object.assign(new Error(message), { name: "WrongFileError" });
+  }
+}
+
 async function uploadFilm(
   context: TaskContext,
   packs: TemporaryFile,
@@ -150,10 +165,7 @@ async function uploadFilm(
     new Records(studio.getPublicKey()),
   ];
   const titleId = hashed.getTitleId();
-  if (titleId !== (chosen.titleId ?? titleId)) {
-    const message = "This is not the file of the unfinished upload, or it has been changed.";
-    throw Object.assign(new Error(message), { name: "WrongFileError" });
-  }
+  checkResumedFile(hashed, chosen.titleId);
   await records.set("pending", titleId, { ...chosen, titleId, fileName: file.name });
   await records.delete("waiting", chosen.uploadId);
   const isNewTitle = (await studio.listTitles()).titles.every(({ id }) => id !== titleId);
@@ -162,8 +174,8 @@ async function uploadFilm(
   if (await runUpload(context, upload)) {
     notes.push("This file is already saved, so nothing was sent again.");
   } else {
-    const spool = new Spool(await TemporaryFile.open(titleId), records);
     const packagingVersion = upload.getPackagingVersion();
+    const spool = new Spool(await TemporaryFile.open(titleId), { records, packagingVersion });
     const packaging = packageFilm(
       { spool, progress, notes, packagingVersion },
       file,
@@ -197,15 +209,24 @@ async function uploadFilm(
 async function uploadOriginal(
   context: TaskContext,
   packs: TemporaryFile,
-  { file, filmId }: Task & { kind: "original" },
+  { file, filmId, uploadId, isResumed }: Task & { kind: "original" },
 ): Promise<TaskResult> {
+  const records = new Records(context.studio.getPublicKey());
+  const chosen = await records.get("waiting", uploadId);
+  if (isResumed && chosen?.isFilmFile && chosen.originalId === undefined) {
+    checkResumedFile(await hashFile(context, file, "film"), filmId);
+  }
   const hashed = await hashFile(context, file, "raw");
+  checkResumedFile(hashed, chosen?.originalId);
+  const titleId = hashed.getTitleId();
+  if (chosen) {
+    await records.set("waiting", uploadId, { ...chosen, originalId: titleId, fileName: file.name });
+  }
   const upload = await Upload.startFile(context.studio, context.createHost(), packs, hashed, false);
   if (!(await runUpload(context, upload))) {
     upload.setRawFile(hashed, file.name, createOriginalLabel([filmId]));
     await runUpload(context, upload);
   }
-  const titleId = hashed.getTitleId();
   if (!(await isLatestRevision(context, titleId, file))) {
     throw new Error(
       `this file was saved before, and another file has replaced it: restore it on the command line with "upload --raw --revision-of ${titleId}", and add it again`,

@@ -164,24 +164,25 @@ export class Transfers {
           return filmReport;
         }
         filmId = titleId;
-        await session.records.set("waiting", uploadId, { ...upload, filmId, titleId: undefined });
+        const original = { ...upload, filmId, isFilmFile: true, titleId: undefined };
+        await session.records.set("waiting", uploadId, original);
         await session.records.delete("pending", titleId);
         this.handleCompletion();
       }
+      const isResumed = filmReport === undefined;
+      const task = { kind: "original", file, filmId, uploadId, isResumed } as const;
       if (filmReport === undefined) {
-        await session.saveOriginal(filmId, file, control);
+        await session.saveOriginal(task, control);
         return ["Saved byte for byte."];
       }
       const reportProgress = ({ stage, ratio }: Progress) =>
         control.reportProgress?.({ stage: `Original: ${stage}`, ratio });
-      await session
-        .saveOriginal(filmId, file, { ...control, reportProgress })
-        .catch((cause: unknown) => {
-          const reason = formatError(cause).replace(/^the upload is not saved[:;] /, "");
-          throw new Error(`The film is saved. Keeping its original file failed: ${reason}`, {
-            cause,
-          });
+      await session.saveOriginal(task, { ...control, reportProgress }).catch((cause: unknown) => {
+        const reason = formatError(cause).replace(/^the upload is not saved[:;] /, "");
+        throw new Error(`The film is saved. Keeping its original file failed: ${reason}`, {
+          cause,
         });
+      });
       return filmReport;
     };
   }

@@ -110,6 +110,56 @@ test("an original that exceeds the quota leaves its film saved", async () => {
   await getCard("large.mp4").waitFor({ state: "detached" });
 });
 
+test("a resumed original must be the file of its film", async () => {
+  await page.getByLabel("Also keep the original file").check();
+  const path = await copyFilm("master.mp4", 12e6);
+  await chooseFile(page, "Choose a file", path);
+  await getCard("master.mp4").getByRole("alert").waitFor();
+  await setQuota("1GB");
+  await reloadStudio();
+  await chooseFile(page, "Resume", await copyFilm("other.mp4"));
+  await page.getByRole("article").locator("[role=alert], [role=status]").waitFor();
+  assert.match(await page.getByRole("article").innerText(), /master.mp4.*not the file of the/s);
+  await chooseFile(page, "Resume", path);
+  assert.match(await finishTransfer(page), /Saved byte for byte/);
+});
+
+/** Renames each stored step, and makes its result unusable. Returns the number of steps. */
+function renameSteps(pattern, replacement) {
+  return page.evaluate(
+    async ([pattern, replacement]) => {
+      const toPromise = (request) =>
+        new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+      const database = await toPromise(indexedDB.open("keyval-store"));
+      const store = database.transaction("keyval", "readwrite").objectStore("keyval");
+      const keys = (await toPromise(store.getAllKeys())).filter((key) => key.includes("/step/"));
+      for (const key of keys) {
+        const step = await toPromise(store.get(key));
+        await toPromise(store.delete(key));
+        await toPromise(
+          store.put({ ...step, result: {} }, key.replace(RegExp(pattern), replacement)),
+        );
+      }
+      database.close();
+      return keys.length;
+    },
+    [pattern, replacement],
+  );
+}
+
+test("an upload resumes no step of another packaging version", async () => {
+  await setQuota("1kB");
+  const path = await copyFilm("upgraded.mp4");
+  await chooseFile(page, "Choose a file", path);
+  await getCard("upgraded.mp4").getByRole("alert").waitFor();
+  await setQuota("1GB");
+  await reloadStudio();
+  // Release 0.4.0 named a step only by its title and its track.
+  assert.ok((await renameSteps("/\\d+/(?=[^/]*$)", "/")) > 0);
+  await chooseFile(page, "Resume", path);
+  assert.match(await finishTransfer(page), /Saved. It stays private/);
+});
+
 test("a failed upload survives the wrong file, and Dismiss deletes its unencrypted copy", async () => {
   await setQuota("1kB");
   // Studio copies the video of a film whose chapters start at keyframes.

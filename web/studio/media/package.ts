@@ -2,22 +2,27 @@
 
 import {
   ADTS,
+  asc,
   CustomSource,
   FLAC,
   Input,
+  type InputAudioTrack,
   type InputFormat,
   type InputTrack,
   MATROSKA,
   MP3,
   MP4,
   OGG,
+  prefer,
   QTFF,
   WAVE,
   WEBM,
 } from "mediabunny";
 
 import {
+  AudioStreams,
   checkVideoFormat,
+  checkWaveLength,
   checkZeroFill,
   type ContainerView,
   countMatroskaTracks,
@@ -54,6 +59,9 @@ declare class FileReaderSync {
 const MATROSKA_FORMATS: InputFormat[] = [MATROSKA, WEBM];
 const FILM_FORMATS = [MP4, QTFF, ...MATROSKA_FORMATS];
 const AUDIO_FORMATS = [...FILM_FORMATS, WAVE, FLAC, OGG, MP3, ADTS];
+
+/** The first packaging version whose streams are those of the command line. */
+const INVENTORY_VERSION = 6;
 
 const MAX_DURATION_S = 24 * 3600;
 const MAX_SUBTITLE_FILE_LENGTH = 64 << 20;
@@ -100,6 +108,19 @@ function openInput(
   return new Input({ source, formats });
 }
 
+/** Of equal candidates, the demuxer would prefer the densest, and the command line takes the first. */
+function findVideoTrack(input: Input, packagingVersion: number) {
+  return packagingVersion < INVENTORY_VERSION
+    ? input.getPrimaryVideoTrack()
+    : input.getPrimaryVideoTrack({
+        sortBy: async (track) => [
+          prefer((await track.getDisposition()).default),
+          prefer(!(await track.hasOnlyKeyPackets())),
+          asc(track.number),
+        ],
+      });
+}
+
 function findMovieTrack(container: ContainerView | undefined, track: InputTrack) {
   return container?.tracks.find(({ id }) => id === track.id);
 }
@@ -139,6 +160,14 @@ function noteZeroFill(context: PackagingContext, hashed: InputFile) {
   }
 }
 
+function checkDeclaredEnd(actualEnd: number, declaredS: number): void {
+  if (actualEnd < toMicroseconds(declaredS) - MAX_MISSING_DURATION) {
+    throw new Error(
+      `it is incomplete: it ends after ${Math.round(actualEnd / SECOND)} of ${Math.round(declaredS)} s`,
+    );
+  }
+}
+
 export async function packageFilm(
   context: PackagingContext,
   file: File,
@@ -150,7 +179,7 @@ export async function packageFilm(
   if (!(await input.canRead())) {
     throw new Error("it is not an MP4, MOV, MKV or WebM file");
   }
-  const videoTrack = await input.getPrimaryVideoTrack();
+  const videoTrack = await findVideoTrack(input, packagingVersion);
   if (videoTrack === null) {
     throw new Error("it has no video, or is incomplete");
   }
@@ -159,9 +188,10 @@ export async function packageFilm(
     throw new Error("it is longer than 24 hours");
   }
   const video = await VideoSource.open(videoTrack, packagingVersion);
-  const audioTracks = await listAudioTracks(input, hashed, notes);
-  noteZeroFill(context, hashed);
   const isMatroska = MATROSKA_FORMATS.includes(await input.getFormat());
+  const audioStreams = new AudioStreams(hashed, isMatroska);
+  const audioTracks = await listAudioTracks(input, hashed, notes, packagingVersion, audioStreams);
+  noteZeroFill(context, hashed);
   const container = readContainer(hashed, isMatroska, packagingVersion);
   const subtitles = new SubtitleStreams(hashed, isMatroska);
   const { aperture, display_size: displaySize } = findMovieTrack(container, videoTrack) ?? {};
@@ -195,13 +225,8 @@ export async function packageFilm(
   const actualEnd = container.tracks.length > 0 ? scan.packets.end_time : end;
   const hasOtherStreams =
     subtitles.getCount() > 0 || (await input.getTracks()).length > 1 + audioTracks.length;
-  if (
-    actualEnd < toMicroseconds(declaredS) - MAX_MISSING_DURATION &&
-    !(hasOtherStreams && container.is_complete_matroska)
-  ) {
-    throw new Error(
-      `it is incomplete: it ends after ${Math.round(actualEnd / SECOND)} of ${Math.round(declaredS)} s`,
-    );
+  if (!(hasOtherStreams && container.is_complete_matroska)) {
+    checkDeclaredEnd(actualEnd, declaredS);
   }
   const tag = (await input.getMetadataTags()).title?.trim() ?? "";
   const name = tag === "" ? file.name.replace(/(?<=.)\.[^.]*$/, "") : tag;
@@ -242,18 +267,13 @@ export async function packageFilm(
     notes.unshift(`Video: re-encoded at ${main.size.join("x")}, because ${cause}.`);
   }
   checkQuota(spool.length - videoOffset);
-  // In an MP4 file, the code 0 is a placeholder, not English.
-  const isQuickTime = (await input.getFormat()) === QTFF;
+  audioStreams.recordStreams(tracks);
   for (const [index, track] of audioTracks.entries()) {
-    const macintoshLanguage = isQuickTime
-      ? findMovieTrack(container, track)?.macintosh_language
-      : undefined;
-    const language = macintoshLanguage ?? (await track.getLanguageCode());
-    const labels = {
-      name: index === 0 ? "audio" : `audio:${index + 1}`,
-      language: language === "und" ? undefined : language,
-      title: (await track.getName()) ?? undefined,
-    };
+    const labels = audioStreams.describeStream(track.id);
+    // Earlier versions numbered only the streams that they saved.
+    if (packagingVersion < INVENTORY_VERSION) {
+      labels.name = index === 0 ? "audio" : `audio:${index + 1}`;
+    }
     await addAudioTrack(context, tracks, {
       file: hashed,
       track,
@@ -352,15 +372,28 @@ async function planFormatDeclaration(
     : {};
 }
 
-/** Returns the streams that the browser can decode, the default one first. */
-async function listAudioTracks(input: Input, hashed: InputFile, notes: string[]) {
+/**
+ * Returns the streams that the browser can decode, the default one first. A file that is no
+ * container of films has no `streams`.
+ */
+async function listAudioTracks(
+  input: Input,
+  hashed: InputFile,
+  notes: string[],
+  packagingVersion: number,
+  streams: AudioStreams | undefined,
+) {
   const disabled = listDisabledTracks(hashed);
   const isEnabled = (track: InputTrack) => disabled.every(({ id }) => id !== track.id);
+  const sortBy =
+    streams && packagingVersion >= INVENTORY_VERSION
+      ? (track: InputAudioTrack) => asc(streams.describeStream(track.id).number)
+      : undefined;
   const primary =
-    (await input.getPrimaryAudioTrack({ filter: isEnabled })) ??
-    (await input.getPrimaryAudioTrack());
+    (await input.getPrimaryAudioTrack({ filter: isEnabled, sortBy })) ??
+    (await input.getPrimaryAudioTrack({ sortBy }));
   const tracks = [];
-  for (const track of await input.getAudioTracks()) {
+  for (const track of await input.getAudioTracks({ sortBy })) {
     const codec = (await track.getCodec()) ?? String(await track.getInternalCodecId());
     const channelCount = await track.getNumberOfChannels();
     const noteOmission = (cause: string) =>
@@ -416,15 +449,26 @@ export async function addTrackFile(
   }
   const hashed = await hashFile();
   const input = openInput(context, file, hashed, AUDIO_FORMATS);
-  const [track, ...others] = (await input.canRead())
-    ? await listAudioTracks(input, hashed, context.notes)
+  const format = (await input.canRead()) ? await input.getFormat() : undefined;
+  const streams =
+    format && FILM_FORMATS.includes(format)
+      ? new AudioStreams(hashed, MATROSKA_FORMATS.includes(format))
+      : undefined;
+  // An edit is never repeated, so its file is read by the current rules.
+  const [track, ...others] = format
+    ? await listAudioTracks(input, hashed, context.notes, INVENTORY_VERSION, streams)
     : [];
-  if (track === undefined) {
+  if (format === undefined || track === undefined) {
     throw new Error("it is not a WAV, FLAC, MP3, AAC or Opus file");
   }
   noteZeroFill(context, hashed);
+  checkWaveLength(hashed);
+  // The other formats declare no duration, or one that also covers other streams.
+  if (format === FLAC || format === MP3) {
+    const declaredS = (await input.getDurationFromMetadata([track])) ?? 0;
+    checkDeclaredEnd(toMicroseconds(await track.computeDuration()), declaredS);
+  }
   await noteUnlistedAudio(context, input, hashed);
-  const format = await input.getFormat();
   const container =
     format === MP4 || format === QTFF
       ? readContainer(hashed, false, context.packagingVersion)

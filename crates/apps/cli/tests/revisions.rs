@@ -545,7 +545,10 @@ fn replaced_stream_does_not_overwrite_a_track_with_the_same_title() {
     let title_id = first["title_id"].as_str().unwrap();
     let repeat = cluster.run_command(&["upload", "a.mkv", "--revision-of", title_id, subtitle]);
     assert_eq!(repeat["merkle_root"], first["merkle_root"]);
-    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id, subtitle]);
+    // No revision has the replaced stream's cues, so nothing shows which stream has changed.
+    let command = ["upload", "b.mkv", "--revision-of", title_id, subtitle];
+    let choices = ["subtitle:und=subtitle:und", "subtitle:und:2=subtitle:und:2"];
+    upload_with_choices(&cluster, &command, &choices);
     assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
 }
 
@@ -609,7 +612,8 @@ fn omitting_one_of_two_hearing_impaired_flags_swaps_no_tracks() {
         "-disposition:s:1 hearing_impaired",
     );
     let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
-    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+    let choices = ["subtitle:und=subtitle:und", "subtitle:und:2=subtitle:und:2"];
+    upload_with_choices(&cluster, &["upload", "b.mkv", "--revision-of", title_id], &choices);
     assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
 }
 
@@ -1198,4 +1202,61 @@ fn encoded_hdr_film_is_repaired_after_its_h264_rendition_was_removed() {
     {
         assert_eq!(hash_frames("", &cluster.download_link(link, name)), expected);
     }
+}
+
+#[test]
+fn rotation_with_a_later_export_needs_its_title() {
+    let cluster = Cluster::start(1, 3);
+    generate_export(&cluster, "first.mp4", "");
+    generate_export(&cluster, "second.mp4", "-vf negate");
+    let title_id = &*cluster.upload_file(&cluster.get_path("first.mp4"), &[]).title_id;
+    cluster.run_command(&["upload", "second.mp4", "--revision-of", title_id]);
+    cluster.assert_failure(&["upload", "second.mp4", "--rotate-keys"], "--revision-of");
+    assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn equal_streams_that_both_changed_need_a_choice() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "first.mkv", &["A", "B"], "");
+    generate_subtitled_export(&cluster, "second.mkv", &["B2", "A2"], "");
+    let title_id = &*cluster.upload_file(&cluster.get_path("first.mkv"), &[]).title_id;
+    let choices = ["subtitle:und=subtitle:und:2", "subtitle:und:2=subtitle:und"];
+    upload_with_choices(&cluster, &["upload", "second.mkv", "--revision-of", title_id], &choices);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
+}
+
+#[test]
+fn hevc_export_gets_its_h264_rendition_although_that_size_was_removed() {
+    let cluster = Cluster::start(1, 3);
+    generate_export(&cluster, "first.mp4", "-s 128x128");
+    generate_export(&cluster, "hevc.mp4", "-s 64x64 -c:v libx265 -x265-params log-level=error");
+    let first = cluster.upload_file(&cluster.get_path("first.mp4"), &["--rendition=64p"]);
+    cluster.run_command(&["edit", &first.title_id, "--remove-track=video:64p"]);
+    cluster.run_command(&["upload", "hevc.mp4", "--revision-of", &first.title_id]);
+    assert_eq!(get_title(&cluster)["tracks"], json!(["video", "video:64p"]));
+}
+
+#[test]
+fn encoding_of_an_embedded_stream_can_be_corrected_repeatedly() {
+    let cluster = Cluster::start(1, 3);
+    fs::write(cluster.get_path("a.srt"), b"1\n00:00:01,000 --> 00:00:01,500\n\xc4\xe0\n").unwrap();
+    generate_export(&cluster, "a.mkv", "-i DIRECTORY/a.srt -c:s copy -metadata:s:s language=rus");
+    let path = cluster.get_path("a.mkv");
+    let title_id = &*cluster.upload_file(&path, &["--subtitle-encoding=rus=latin1"]).title_id;
+    for option in ["--subtitle-encoding=rus=koi8-r", "--subtitle-encoding=rus=windows-1251"] {
+        cluster.upload_file(&path, &["--revision-of", title_id, option]);
+    }
+    assert_eq!(list_cue_texts(&cluster, title_id), ["Да"]);
+}
+
+#[test]
+fn download_prefers_a_copy_with_wide_pixels_to_its_rendition() {
+    let cluster = Cluster::start(1, 3);
+    let options = "-s 64x64 -aspect 2 -c:v libx265 -x265-params log-level=error";
+    generate_export(&cluster, "a.mp4", options);
+    let link = cluster.upload_file(&cluster.get_path("a.mp4"), &[]).link;
+    assert_eq!(get_title(&cluster)["tracks"], json!(["video", "video:64p"]));
+    let reply = cluster.run_command(&["download", &link, "--output", "download.mp4"]);
+    assert_eq!(reply["tracks"], json!(["video"]));
 }

@@ -1,4 +1,4 @@
-//! The speakers of an audio stream of six channels, which WebCodecs does not report.
+//! The speakers of an audio stream, which WebCodecs does not report and ffmpeg 5 does not reorder.
 
 use std::{
     f32::consts::FRAC_1_SQRT_2,
@@ -12,12 +12,18 @@ use self::Speaker::{Center, Left, LeftSurround, LowFrequency, Right, RightSurrou
 use crate::{
     PackagingError,
     h264::{BitReader, to_bits},
-    mp4::{find_box, read_movie_tracks},
+    mp4::{MovieTrack, find_box, read_movie_tracks},
     zero_fill::read_range,
 };
 
 const FLAC_COMMENT_BLOCK_TYPE: u8 = 4;
 const FLAC_MASK_PREFIX: &str = "WAVEFORMATEXTENSIBLE_CHANNEL_MASK=0X";
+
+/// The label of each `OutputChannelPosition` of ISO/IEC 23091-3.
+const POSITION_LABELS: [u32; 15] = [1, 2, 3, 4, 5, 6, 7, 8, 33, 34, 9, 10, 11, 10, 11];
+
+/// The left and the right total of a matrix-encoded downmix.
+const DOWNMIX_LABELS: [u32; 2] = [38, 39];
 
 #[derive(Debug, PartialEq, Serialize)]
 pub enum ChannelLayout {
@@ -62,12 +68,6 @@ impl Speaker {
         })
     }
 
-    /// `position` is an `OutputChannelPosition` of ISO/IEC 23091-3.
-    fn from_position(position: u8) -> Option<Self> {
-        let labels = [1, 2, 3, 4, 5, 6, 7, 8, 33, 34, 9, 10, 11, 10, 11];
-        Self::from_label(*labels.get(usize::from(position))?)
-    }
-
     /// Returns the coefficients of ITU-R BS.775.
     fn get_gains(self) -> [f32; 2] {
         match self {
@@ -107,8 +107,12 @@ impl ChannelLayout {
     }
 
     fn from_mask(mask: u32) -> Self {
-        Self::from_labels((1..=18).filter(|label| mask >> (label - 1) & 1 == 1))
+        Self::from_labels(iter_mask_labels(mask))
     }
+}
+
+fn iter_mask_labels(mask: u32) -> impl Iterator<Item = u32> {
+    (1..=18).filter(move |label| mask >> (label - 1) & 1 == 1)
 }
 
 /// `codec` and `description` are those of the track's WebCodecs configuration.
@@ -210,31 +214,65 @@ fn read_wave_mask(reader: &mut (impl Read + Seek)) -> io::Result<Option<u32>> {
     Ok(None)
 }
 
-/// Reads MP4's `chnl` box or QuickTime's `chan` box of an audio sample entry.
-fn read_sample_entry_layout(entry: &[u8]) -> Option<ChannelLayout> {
-    // The boxes follow the fields of version 0, 1 or 2 of the entry.
-    let find_child = |name| {
-        [28, 44, 64].into_iter().find_map(|offset| find_box(entry.get(offset..)?, name).ok())
-    };
-    if let Some([0, _, _, _, 1, 0, positions @ ..]) = find_child("chnl") {
-        let speakers = positions.iter().copied().map(Speaker::from_position);
-        return Some(ChannelLayout::from_speakers(speakers));
+/// Returns the body of a child of an audio sample entry, whose fields have version 0, 1 or 2.
+fn find_entry_child<'a>(entry: &'a [u8], name: &str) -> Option<&'a [u8]> {
+    [28, 44, 64].into_iter().find_map(|offset| find_box(entry.get(offset..)?, name).ok())
+}
+
+/// Reads the label of each channel in MP4's `chnl` box or QuickTime's `chan` box of an audio sample
+/// entry. The error is a layout tag that is not in the table.
+fn read_entry_labels(entry: &[u8]) -> Option<Result<Vec<u32>, u32>> {
+    if let Some([0, _, _, _, 1, 0, positions @ ..]) = find_entry_child(entry, "chnl") {
+        let get_label = |position: &u8| POSITION_LABELS.get(usize::from(*position)).unwrap_or(&0);
+        return Some(Ok(positions.iter().map(get_label).copied().collect()));
     }
-    let (words, _) = find_child("chan")?.as_chunks();
+    let (words, _) = find_entry_child(entry, "chan")?.as_chunks();
     let words: Vec<_> = words.iter().copied().map(u32::from_be_bytes).collect();
     let [_version, tag, mask, _count, descriptions @ ..] = &words[..] else { return None };
     // The upper half of Core Audio's `AudioChannelLayoutTag` identifies the layout.
-    Some(match tag >> 16 {
-        0 => ChannelLayout::from_labels(descriptions.iter().copied().step_by(5)),
-        1 => ChannelLayout::from_mask(*mask),
-        110 | 139 => ChannelLayout::from_labels([1, 2, 5, 6, 3, 9]),
-        121 => ChannelLayout::Standard,
-        122 => ChannelLayout::from_labels([1, 2, 5, 6, 3, 4]),
-        123 => ChannelLayout::from_labels([1, 3, 2, 5, 6, 4]),
-        124 => ChannelLayout::from_labels([3, 1, 2, 5, 6, 4]),
-        141 => ChannelLayout::from_labels([3, 1, 2, 5, 6, 9]),
-        147 | 0xffff => ChannelLayout::Unlabeled,
-        _ if tag & 0xffff != 6 => ChannelLayout::Unlabeled,
-        _ => ChannelLayout::Unsupported,
+    Some(Ok(match tag >> 16 {
+        0 => descriptions.iter().copied().step_by(5).collect(),
+        1 => iter_mask_labels(*mask).collect(),
+        110 | 139 => vec![1, 2, 5, 6, 3, 9],
+        114 => vec![3, 1, 2],
+        116 => vec![3, 1, 2, 9],
+        118 => vec![1, 2, 5, 6, 3],
+        119 => vec![1, 3, 2, 5, 6],
+        120 => vec![3, 1, 2, 5, 6],
+        121 => vec![1, 2, 3, 4, 5, 6],
+        122 => vec![1, 2, 5, 6, 3, 4],
+        123 => vec![1, 3, 2, 5, 6, 4],
+        124 => vec![3, 1, 2, 5, 6, 4],
+        127 => vec![3, 7, 8, 1, 2, 5, 6, 4],
+        129 => vec![1, 2, 5, 6, 3, 4, 7, 8],
+        141 => vec![3, 1, 2, 5, 6, 9],
+        _ => return Some(Err(*tag)),
+    }))
+}
+
+fn read_sample_entry_layout(entry: &[u8]) -> Option<ChannelLayout> {
+    Some(match read_entry_labels(entry)? {
+        Ok(labels) => ChannelLayout::from_labels(labels),
+        Err(tag) if matches!(tag >> 16, 147 | 0xffff) || tag & 0xffff != 6 => {
+            ChannelLayout::Unlabeled
+        }
+        Err(_) => ChannelLayout::Unsupported,
     })
+}
+
+/// Returns the channels of each speaker of 5.1, in the standard order, if `track` declares
+/// `channel_count` channels in another order than that of a WAVE file.
+pub fn read_reordered_channels(track: &MovieTrack, channel_count: u32) -> Option<[Vec<usize>; 6]> {
+    let labels = read_entry_labels(&track.sample_entry)?.ok()?;
+    let speakers: Vec<_> =
+        labels.iter().map(|label| Speaker::from_label(*label)).collect::<Option<_>>()?;
+    let list_channels = |speaker| {
+        // A stereo downmix beside the mix itself must not be added to it.
+        let is_of_speaker = |index: &usize| {
+            speakers[*index] == speaker && !DOWNMIX_LABELS.contains(&labels[*index])
+        };
+        (0..labels.len()).filter(is_of_speaker).collect()
+    };
+    (labels.len() == channel_count as usize && !labels.is_sorted())
+        .then(|| STANDARD_SPEAKERS.map(list_channels))
 }

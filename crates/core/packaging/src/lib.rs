@@ -9,6 +9,7 @@ mod edit_list;
 mod error;
 pub mod formats;
 pub mod h264;
+pub mod inventory;
 pub mod ladder;
 pub mod language;
 pub mod layout;
@@ -32,7 +33,7 @@ pub use track::SegmentedTrack;
 
 /// Version of the rules that turn a source into stored segments. A repair uses the version of the
 /// saved revision, so that it reproduces that revision's chunks.
-pub const PACKAGING_VERSION: u32 = 5;
+pub const PACKAGING_VERSION: u32 = 6;
 
 /// The first packaging version that cuts audio at the exact samples of an edit list. Everything else
 /// has the chunks of the version before it.
@@ -42,6 +43,11 @@ pub const EXACT_CUT_VERSION: u32 = 4;
 /// streams and encodes 5.1 sound. Other films have the chunks of the version before it.
 /// See journal/uhd-and-hdr.md.
 pub const UHD_VERSION: u32 = 5;
+
+/// The first packaging version that numbers a file's streams by its [`inventory`], follows the declared
+/// order of PCM channels, tone-maps with one peak, and refuses a file that ends within a packet. Other
+/// films have the chunks of the version before it. See journal/stream-inventory.md.
+pub const INVENTORY_VERSION: u32 = 6;
 
 /// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.
 pub const MAX_HD_SEGMENT_LENGTH: u64 = 3 << 20;

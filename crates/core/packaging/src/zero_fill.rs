@@ -1,7 +1,10 @@
 //! Finds zeros where a source's container must have a header, as an interrupted copy into a
 //! preallocated file leaves them. Demuxers skip such zeros, or stop at them, without an error.
 
-use std::io::{self, Read, Seek, SeekFrom};
+use std::{
+    io::{self, Read, Seek, SeekFrom},
+    ops::RangeInclusive,
+};
 
 use crate::matroska::{CLUSTER_ID, SEGMENT_ID, read_varint};
 
@@ -10,6 +13,10 @@ const HEADER_LENGTH: u64 = 96;
 
 /// Bytes of a DV frame from one header block to the next (IEC 61834).
 const DIF_SEQUENCE_LENGTH: u64 = 12_000;
+
+/// A program that writes WAVE to a pipe declares about the largest signed or unsigned length.
+const WAVE_PLACEHOLDER_LENGTHS: [RangeInclusive<u64>; 2] =
+    [0x7fff_0000..=0x8000_0000, 0xffff_0000..=0xffff_ffff];
 
 /// The value of `Layout::media_end` for a container that declares no length.
 const UNDECLARED_END: u64 = u64::MAX;
@@ -160,6 +167,27 @@ fn is_zero_from(reader: &mut (impl Read + Seek), mut offset: u64) -> io::Result<
         }
         offset += block.len() as u64;
     }
+}
+
+/// Returns whether a WAVE file is shorter than its `data` chunk declares.
+pub fn is_cut_wave(reader: &mut (impl Read + Seek)) -> io::Result<bool> {
+    let (mut offset, file_length) = (12, reader.seek(SeekFrom::End(0))?);
+    let (is_wave, mut long_length) = (read_range(reader, 8, 4)? == b"WAVE", None);
+    while is_wave && let Ok(header) = <[u8; 24]>::try_from(read_range(reader, offset, 24)?) {
+        let length = decode_integer(header[4..8].iter().rev());
+        match &header[..4] {
+            b"ds64" => long_length = Some(decode_integer(header[16..].iter().rev())),
+            b"data" => {
+                let is_declared =
+                    !WAVE_PLACEHOLDER_LENGTHS.iter().any(|range| range.contains(&length));
+                let length = long_length.or(is_declared.then_some(length));
+                return Ok(length.is_some_and(|length| length > file_length - offset - 8));
+            }
+            _ => {}
+        }
+        offset += 8 + length.next_multiple_of(2);
+    }
+    Ok(false)
 }
 
 /// Follows the container's elements to the first one that is zeros or cut. Any other invalid

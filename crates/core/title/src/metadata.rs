@@ -12,8 +12,9 @@ use blindcast_format::{Fingerprint, SegmentIndex, TrackIndex, VerifiedHeader};
 use serde::{Deserialize, Serialize};
 
 /// Metadata is encoded in the earliest version that has its fields, so that a repeated edit yields the
-/// saved bytes. Version 2 lacks the origin's streams, and version 1 the origin and chapter sources.
-pub const METADATA_VERSION: u8 = 3;
+/// saved bytes. Version 3 lacks the origin's subtitle encodings, version 2 also its streams, and
+/// version 1 the origin and chapter sources.
+pub const METADATA_VERSION: u8 = 4;
 
 /// A seek fetches and decodes a segment from its start, so its latency grows with this duration.
 /// It admits a keyframe interval of 3 s and a short remainder.
@@ -71,9 +72,15 @@ pub struct FilmOrigin {
     pub removed_streams: Vec<Track>,
     /// By track name, the audio lead with which kept subtitles were added, if it was another.
     pub subtitle_leads_ms: BTreeMap<String, u32>,
-    /// The file's audio and subtitle streams in its order. Empty before 0.4.0, and from Studio.
+    /// The file's audio and subtitle streams in its order. Empty before 0.4.0, and from its Studio.
+    /// From packaging version 6 on, it also has those that were left out: a stream that no revision
+    /// has a track for, and that is not in `removed_streams`, was not removed by the owner.
     #[serde(skip)]
     pub streams: Vec<FileStream>,
+    /// By the file's language code, the encoding other than UTF-8 in which its subtitle streams were
+    /// read. Empty before packaging version 6.
+    #[serde(skip)]
+    pub subtitle_encodings: BTreeMap<String, String>,
 }
 
 /// What a video file says about an audio or subtitle stream. Labels derive from it.
@@ -157,6 +164,11 @@ impl Track {
             TrackKind::Video { width, height, .. } => u64::from(width) * u64::from(height),
             _ => 0,
         }
+    }
+
+    /// Orders video tracks by quality. A copy with wide pixels stores fewer than its rendition.
+    pub fn get_quality_rank(&self) -> (bool, u64) {
+        (self.name == "video", self.count_pixels())
     }
 
     /// Returns the codec string and the peak bits per second of a video or audio track.
@@ -257,8 +269,13 @@ impl Metadata {
     pub fn encode(&self) -> Vec<u8> {
         let bytes = match (&self.origin, &self.chapter_sources[..]) {
             (None, []) => postcard::to_vec(&(1u8, self)),
+            (origin @ Some(FilmOrigin { streams, subtitle_encodings: encodings, .. }), sources)
+                if !encodings.is_empty() =>
+            {
+                postcard::to_vec(&(METADATA_VERSION, self, origin, sources, streams, encodings))
+            }
             (origin @ Some(FilmOrigin { streams, .. }), sources) if !streams.is_empty() => {
-                postcard::to_vec(&(METADATA_VERSION, self, origin, sources, streams))
+                postcard::to_vec(&(3u8, self, origin, sources, streams))
             }
             (origin, sources) => postcard::to_vec(&(2u8, self, origin, sources)),
         };
@@ -276,7 +293,17 @@ impl Metadata {
                     ..metadata
                 })
             }
-            Some((&METADATA_VERSION, body)) => {
+            Some((&METADATA_VERSION, body)) => postcard::from_bytes(body).map(
+                |(metadata, origin, chapter_sources, streams, subtitle_encodings)| {
+                    let origin = Option::map(origin, |origin| FilmOrigin {
+                        streams,
+                        subtitle_encodings,
+                        ..origin
+                    });
+                    Self { origin, chapter_sources, ..metadata }
+                },
+            ),
+            Some((3, body)) => {
                 postcard::from_bytes(body).map(|(metadata, origin, chapter_sources, streams)| {
                     let origin = Option::map(origin, |origin| FilmOrigin { streams, ..origin });
                     Self { origin, chapter_sources, ..metadata }
@@ -496,11 +523,13 @@ pub(crate) mod tests {
     #[test]
     fn rejects_other_versions_truncation_and_inconsistent_chapters() {
         let streams = vec![FileStream { is_accessible: true, ..FileStream::default() }];
+        let subtitle_encodings = BTreeMap::from([("rus".into(), "KOI8-R".into())]);
         for (version, origin, source_count) in [
             (1, None, 0),
             (2, None, 2),
             (2, Some(FilmOrigin::default()), 2),
-            (3, Some(FilmOrigin { streams, ..FilmOrigin::default() }), 2),
+            (3, Some(FilmOrigin { streams: streams.clone(), ..FilmOrigin::default() }), 2),
+            (4, Some(FilmOrigin { streams, subtitle_encodings, ..FilmOrigin::default() }), 2),
         ] {
             let chapter_sources = vec![Fingerprint([1; 16]); source_count];
             let metadata = Metadata { origin, chapter_sources, ..create_metadata() };
@@ -510,7 +539,7 @@ pub(crate) mod tests {
                 assert!(Metadata::decode(&bytes[..length]).is_err());
             }
         }
-        assert_eq!(Metadata::decode(&[4]), Err(MetadataError::UnsupportedVersion { actual: 4 }));
+        assert_eq!(Metadata::decode(&[5]), Err(MetadataError::UnsupportedVersion { actual: 5 }));
         let metadata =
             Metadata { chapter_sources: vec![Fingerprint([1; 16])], ..create_metadata() };
         assert!(Metadata::decode(&metadata.encode()).is_err());

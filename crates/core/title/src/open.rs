@@ -116,7 +116,7 @@ impl OpenTitle {
         let find_track = |has_kind: fn(&Track) -> bool| {
             (self.metadata.iter_tracks())
                 .filter(|(index, track)| has_kind(track) && self.grant.allows(*index, segment))
-                .min_by_key(|(_, track)| std::cmp::Reverse(track.count_pixels()))
+                .min_by_key(|(_, track)| std::cmp::Reverse(track.get_quality_rank()))
         };
         let tracks = [Track::is_video, Track::is_audio].into_iter().filter_map(find_track);
         tracks.map(|(index, _)| (index, segment)).collect()

@@ -260,7 +260,8 @@ pub(crate) fn create_conversion_filter(audio: &AudioStream, origin: i64) -> Stri
         "asetpts=PTS-({:.6})/TB,{}aresample={SAMPLE_RATE},\
          aformat=sample_fmts=s32:channel_layouts={}c,atrim=start=0",
         to_seconds(origin),
-        create_downmix_filter(audio).unwrap_or_else(|| get_layout_filter(audio).into()),
+        (create_routing_filter(audio).or_else(|| create_downmix_filter(audio)))
+            .unwrap_or_else(|| get_layout_filter(audio).into()),
         get_encoded_channel_count(audio),
     )
 }
@@ -341,6 +342,17 @@ pub(crate) fn get_encoded_channel_count(audio: &AudioStream) -> u32 {
 
 fn is_unlabeled(layout_name: &str) -> bool {
     layout_name == "unknown" || layout_name.ends_with(" channels")
+}
+
+/// Returns a filter that sends each channel to its declared speaker. ffmpeg 5 keeps only the set of
+/// speakers, and takes the channels to be in the standard order.
+fn create_routing_filter(audio: &AudioStream) -> Option<String> {
+    let speakers = audio.decoded.speaker_channels.as_ref()?.iter().enumerate();
+    let outputs = speakers.filter(|(_, channels)| !channels.is_empty()).map(|(index, channels)| {
+        let terms = Vec::from_iter(channels.iter().map(|channel| format!("c{channel}")));
+        format!("|c{index}<{}", terms.join("+"))
+    });
+    Some(format!("pan=5.1{},", String::from_iter(outputs)))
 }
 
 /// Returns a filter, or none, that keeps the channels which ffmpeg's downmix would drop.

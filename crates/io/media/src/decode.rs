@@ -92,6 +92,10 @@ pub(crate) struct DecodedAudio {
     /// The first error message of any decoder of this stream's codec.
     pub(crate) error: Option<String>,
     pub(crate) first_time: Option<i64>,
+    pub(crate) last_time: Option<i64>,
+    /// The channels of each speaker of 5.1, if the container declares another order than the standard one.
+    #[serde(skip)]
+    pub(crate) speaker_channels: Option<[Vec<usize>; 6]>,
     sample_count: i64,
 }
 
@@ -236,6 +240,7 @@ pub(crate) fn decode_audio(
         if let Some(time) = row.get_time(stream) {
             let expected = rescale(audio.sample_count, SECOND, stream.get_sample_rate());
             let actual = time.saturating_sub(*audio.first_time.get_or_insert(time));
+            audio.last_time = audio.last_time.max(Some(time));
             audio.max_drift = audio.max_drift.max(actual.saturating_sub(expected).saturating_abs());
         }
         audio.sample_count += row.get_field::<i64>("nb_samples");

@@ -57,7 +57,7 @@ impl Export {
         let directory =
             tempfile::tempdir_in(request.output_path.parent().unwrap_or(Path::new(".")))?;
         let metadata_path = directory.path().join("metadata");
-        // Matroska has no edit list, so ffmpeg delays all streams by the audio's lead.
+        // Matroska has no edit list, so all streams and the chapters are delayed by the audio's lead.
         let is_matroska = request.container == Container::Matroska;
         let delay_ms = if is_matroska { rescale(muxer.get_lead(), 1, 1000) as u64 } else { 0 };
         std::fs::write(&metadata_path, write_metadata(request, delay_ms))?;
@@ -84,6 +84,7 @@ impl Export {
                 .add_argument(&option, format!("title={}", subtitle.label.replace('\0', "")));
         }
         let process = invocation
+            .add_options(&format!("-output_ts_offset {delay_ms}ms"))
             .add_options(match request.container {
                 // In the default time base, a pause of 36 minutes overflows a sample's duration.
                 Container::Mp4 => "-c:s mov_text -time_base:s 1/1000 -f mp4",

@@ -41,10 +41,14 @@ pub(crate) fn extract_text(
     .run("extracting subtitles");
     match result {
         // ffmpeg's decoder accepts only UTF-8, so the samples are read here, without their styles.
-        Err(MediaError::ProgramFailed { diagnostics, .. }) if diagnostics.contains("UTF-8") => {
+        Err(error @ MediaError::ProgramFailed { .. }) => {
             let samples =
                 map_stream().add_options("-c copy -f data -").run("extracting subtitles")?;
-            std::fs::write(path, convert_samples(stream, &table, &samples, offset))?;
+            let document = convert_samples(stream, &table, &samples, offset);
+            if str::from_utf8(&document).is_ok_and(|text| !text.starts_with('\u{feff}')) {
+                return Err(error);
+            }
+            std::fs::write(path, document)?;
         }
         result => drop(result?),
     }

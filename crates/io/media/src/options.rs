@@ -52,9 +52,13 @@ pub struct PackageOptions {
     /// By track name, the other audio leads of that revision's subtitle files
     #[arg(skip)]
     pub subtitle_leads_ms: BTreeMap<String, u32>,
-    /// Cut audio files at whole packets, to reproduce a dub from before `EXACT_CUT_VERSION`
+    /// In a repair, the packaging version by which audio files are cut and their channels routed.
+    /// A repair also accepts the truncated audio files that earlier versions did
     #[arg(skip)]
-    pub cuts_dubs_at_packets: bool,
+    pub repaired_dub_version: Option<u32>,
+    /// Apply `subtitle_encodings` only to text that is not UTF-8
+    #[arg(skip)]
+    pub prefers_utf8: bool,
     /// Also package a subtitle stream that has the name of a file, as `NAME:1`, because it may
     /// belong to another track of the title
     #[arg(skip)]

@@ -4,7 +4,9 @@ use std::{io, path::Path};
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::{
-    EXACT_CUT_VERSION, PackagingError, SegmentedTrack, UHD_VERSION,
+    EXACT_CUT_VERSION, INVENTORY_VERSION, PACKAGING_VERSION, PackagingError, SegmentedTrack,
+    UHD_VERSION,
+    inventory::split_number,
     ladder::{DecoderSupport, EncodingTarget, Ladder},
     language::{SHADOWED_STREAM_SUFFIX, describe_track, get_display_title},
     number_duplicate_labels,
@@ -12,7 +14,7 @@ use blindcast_packaging::{
     subtitles::{create_segment, shift_cues},
     to_seconds,
 };
-use blindcast_title::{FileStream, FilmOrigin, Metadata, Track, TrackKind};
+use blindcast_title::{FilmOrigin, Metadata, Track, TrackKind};
 
 use crate::{
     MediaError, PackageOptions, PackagingProgress, TrackFile, WorkDirectory,
@@ -20,10 +22,11 @@ use crate::{
     decode::decode_video,
     error::separate_copy_failure,
     input::Input,
+    inventory::create_inventory,
     pool::create_pool,
     progress::{ProgressCallback, ProgressTracker},
     renditions::choose_renditions,
-    source::{Film, Source, check_track_count, read_headers},
+    source::{AudioStream, Film, Source, check_track_count, read_headers},
     spool::SpooledTrack,
     subtitles::{SubtitleTracks, add_embedded_tracks, read_files},
     video::{VideoEncoder, copy_video},
@@ -45,8 +48,8 @@ pub struct PackagedFilm {
     pub metadata: Metadata,
     /// One line for the uploader about each stream: copied, re-encoded or left out, and why.
     pub notes: Vec<String>,
-    /// The tracks from audio files whose edit list has a cut.
-    pub cut_dubs: Vec<String>,
+    /// The tracks from audio files that `PackageOptions::repaired_dub_version` can change.
+    pub versioned_dubs: Vec<String>,
     tracks: Vec<TrackContent>,
     /// Holds the encoded samples of `tracks`.
     _work: WorkDirectory,
@@ -100,8 +103,8 @@ pub fn package_tracks(
     let work = WorkDirectory::create_temporary()?;
     let files = TrackFiles::read(options, &work)?;
     let metadata = Metadata { tracks: Vec::new(), ..metadata.clone() };
-    let (notes, cut_dubs, tracks) = Default::default();
-    PackagedFilm { metadata, notes, cut_dubs, tracks, _work: work }.add_track_files(
+    let (notes, versioned_dubs, tracks) = Default::default();
+    PackagedFilm { metadata, notes, versioned_dubs, tracks, _work: work }.add_track_files(
         files,
         options,
         &|_| (),
@@ -126,7 +129,9 @@ impl<'a> TrackFiles<'a> {
             }
             let mut notes = Vec::new();
             let input = Input::open(&name, path, work)?;
-            let source = Source::scan(input, "audio", options.get_packaging_version(), &mut notes)?;
+            let (version, is_strict) =
+                (options.get_packaging_version(), options.repaired_dub_version.is_none());
+            let source = Source::scan(input, "audio", version, is_strict, &mut notes)?;
             files.audio.push((language, source, notes));
         }
         Ok(files)
@@ -141,8 +146,9 @@ fn package_source(
     report_progress: ProgressCallback,
 ) -> Result<PackagedFilm, MediaError> {
     let mut notes = Vec::new();
-    let source = Source::scan(input, "video", options.get_packaging_version(), &mut notes)?;
-    if source.allows_single_pass(options.get_packaging_version()) {
+    let version = options.get_packaging_version();
+    let source = Source::scan(input, "video", version, version >= INVENTORY_VERSION, &mut notes)?;
+    if source.allows_single_pass(version) {
         let subtitles = files.subtitles.clone();
         let result = package_streams(&source, options, files, notes.clone(), true, report_progress);
         if let Ok(film) = separate_copy_failure(result)? {
@@ -172,18 +178,16 @@ fn package_streams(
     let audio_lead_ms =
         options.audio_lead_ms.unwrap_or_else(|| source.measure_audio_lead_ms(&film));
     notes.extend(describe_audio_lead("audio", audio_lead_ms));
-    let mut streams = add_embedded_tracks(
-        &mut files.subtitles,
-        source,
-        film.container_origin,
-        options,
-        &mut notes,
-    )?;
-    let subtitle_streams = streams.values().map(|stream| stream.name.clone()).collect();
-    for (index, audio) in film.audio.iter().enumerate() {
-        let description = audio.stream.describe(get_audio_name(index), film.packaging_version);
-        streams.insert(audio.stream.index, FileStream { is_default: index == 0, ..description });
+    let streams = create_inventory(source, &film.audio, film.packaging_version)?;
+    film.audio.sort_by_key(|audio| split_number(&streams[&audio.stream.index].name).1);
+    if film.packaging_version >= INVENTORY_VERSION {
+        source.apply_channel_orders(&mut film.audio)?;
     }
+    let origin = film.container_origin;
+    let subtitle_encodings =
+        add_embedded_tracks(&mut files.subtitles, source, &streams, origin, options, &mut notes)?;
+    let subtitles = streams.values().filter(|stream| !stream.is_audio());
+    let subtitle_streams = subtitles.map(|stream| stream.name.clone()).collect();
     notes.extend(source.list_other_streams());
     let chapters = source.list_chapters(film.packaging_version, &mut notes)?;
     let VideoPlan { plan, copy, mark_count } =
@@ -192,7 +196,7 @@ fn package_streams(
         notes.push(format!("chapters: {dropped_count} left out as too short or past the end"));
     }
 
-    let encoder = VideoEncoder::new(&film);
+    let mut encoder = VideoEncoder::new(&film);
     if is_single_pass
         && let Err(reason) = &copy
         && !encoder.can_verify_frames()
@@ -235,8 +239,8 @@ fn package_streams(
             target
         }
     };
-    for index in 0..film.audio.len() {
-        notes.push(format!("{}: {}", get_audio_name(index), audio.describe_stream(index)));
+    for (index, AudioStream { stream, .. }) in film.audio.iter().enumerate() {
+        notes.push(format!("{}: {}", streams[&stream.index].name, audio.describe_stream(index)));
     }
     let default_sides =
         ladder.list_default_sides(main.peak_bit_s, audio.get_max_bit_s(), film.packaging_version);
@@ -266,6 +270,7 @@ fn package_streams(
     // Earlier versions keep their seeks, so that a repair runs the commands that made its chunks.
     let seeks_exactly =
         copy.is_ok() && source.probe.format.has_index() && film.packaging_version >= UHD_VERSION;
+    encoder.read_hdr_metadata(&targets)?;
     let total_cost = encoder.estimate_cost(&targets) + audio.estimate_cost();
     let tracker = ProgressTracker::new("Encoding", total_cost, report_progress);
     let (audio_tracks, encoded_tracks) = rayon::join(
@@ -281,6 +286,7 @@ fn package_streams(
         packaging_version: options.get_packaging_version(),
         origin: Some(FilmOrigin {
             subtitle_streams,
+            subtitle_encodings,
             streams: streams.values().cloned().collect(),
             ..FilmOrigin::from_audio_lead(audio_lead_ms)
         }),
@@ -292,16 +298,16 @@ fn package_streams(
     let mut output = PackagedFilm {
         metadata,
         notes,
-        cut_dubs: Vec::new(),
+        versioned_dubs: Vec::new(),
         tracks: Vec::new(),
         _work: film.input.work.clone(),
     };
     let main_track = video_tracks.next().expect("the main track is copied or encoded");
     output.add_video_track("video".into(), main.size, main_track)?;
-    for (index, (audio, track)) in film.audio.iter().zip(audio_tracks?).enumerate() {
-        let (language, title) =
-            (audio.stream.get_language(), get_display_title(&streams[&audio.stream.index]));
-        output.add_audio_track(get_audio_name(index), language, title, track)?;
+    for (audio, track) in film.audio.iter().zip(audio_tracks?) {
+        let stream = &streams[&audio.stream.index];
+        let (language, title) = (audio.stream.get_language(), get_display_title(stream));
+        output.add_audio_track(stream.name.clone(), language, title, track)?;
     }
     for ((name, target), track) in renditions.into_iter().zip(video_tracks) {
         output.add_video_track(name, target.size, track)?;
@@ -381,10 +387,6 @@ fn describe_audio_lead(track_name: &str, lead_ms: u32) -> Option<String> {
         .then(|| format!("{track_name}: the {lead_s:.3} s before the first frame are left out"))
 }
 
-fn get_audio_name(index: usize) -> String {
-    if index == 0 { "audio".into() } else { format!("audio:{}", index + 1) }
-}
-
 /// Warns about a master that stores each channel of one mix as a stream.
 fn describe_separate_channels(metadata: &Metadata) -> Option<String> {
     let tracks: Vec<_> = metadata.tracks.iter().filter(|track| track.is_audio()).collect();
@@ -440,7 +442,15 @@ impl PackagedFilm {
         let version = self.metadata.packaging_version;
         for (language, source, mut notes) in files.audio {
             let name = format!("audio:{language}");
-            let streams = source.decode_audio(&mut notes, &mut |_| ())?;
+            let mut streams = source.decode_audio(&mut notes, &mut |_| ())?;
+            // An edit keeps its title's packaging version, and must be able to correct a dub.
+            let dub_version = options.repaired_dub_version.unwrap_or(PACKAGING_VERSION);
+            if options.repaired_dub_version.is_none() {
+                source.check_decoded_end(&streams[0])?;
+            }
+            if dub_version >= INVENTORY_VERSION {
+                source.apply_channel_orders(&mut streams[..1])?;
+            }
             let omissions = streams[1..].iter().map(|audio| {
                 audio
                     .stream
@@ -464,10 +474,11 @@ impl PackagedFilm {
             origin += i64::from(lead_ms) * 1000;
             let mut audio =
                 AudioPackager::copy_streams(&source.input, &streams[..1], origin, &plan, version)?;
-            // An edit keeps its title's packaging version, and must be able to correct a dub.
             let edits = source.list_audio_edits(&streams[..1])?;
-            if !edits[0].is_empty() && !options.cuts_dubs_at_packets {
-                self.cut_dubs.push(name.clone());
+            if !edits[0].is_empty() || streams[0].decoded.speaker_channels.is_some() {
+                self.versioned_dubs.push(name.clone());
+            }
+            if dub_version >= EXACT_CUT_VERSION {
                 audio.set_edits(edits);
             }
             notes.insert(0, audio.describe_stream(0));

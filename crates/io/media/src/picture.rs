@@ -280,12 +280,14 @@ impl PictureFormat {
     }
 
     /// Returns filters that make frames of this format upright, convert them to `output_color` and
-    /// center them, with their aspect ratio, in a picture of `output_size`.
+    /// center them, with their aspect ratio, in a picture of `output_size`. Without `peak_nits`, each
+    /// frame is tone-mapped by its own metadata, which a container gives only the first one.
     pub(crate) fn create_conversion_filters(
         &self,
         orientation: Orientation,
         output_size: [u32; 2],
         output_color: &Color,
+        peak_nits: Option<f64>,
     ) -> String {
         let mut size = fit_size(self.get_display_size(orientation), output_size);
         // Rounding of the output's sides must not leave a thin border.
@@ -316,7 +318,9 @@ impl PictureFormat {
             return filters.join(",");
         }
         if color.needs_linear_conversion() {
-            let tone_mapping = if color.is_hdr() { "tonemap=hable:desat=0," } else { "" };
+            let peak = peak_nits.map_or(String::new(), |nits| format!(":peak={}", nits / 100.0));
+            let tone_mapping =
+                if color.is_hdr() { &format!("tonemap=hable:desat=0{peak},") } else { "" };
             filters.push(format!(
                 "{},zscale=w={width}:h={height}:t=linear:npl=100:m=gbr,format=gbrpf32le,zscale=p=bt709,\
                  {tone_mapping}zscale=t=bt709:m=bt709:r=tv,format=yuv420p",

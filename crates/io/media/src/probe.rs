@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, fs::File, io::Read};
 
-use blindcast_packaging::language::convert_to_bcp47;
 use blindcast_packaging::schedule::Rational;
 use blindcast_packaging::{
     SECOND, language::is_specified_language, matroska::Crop, plan::SourceChapter, rescale,
@@ -123,14 +122,14 @@ impl Tags {
 
 impl Stream {
     /// Describes an audio or subtitle stream. Flags are read from packaging version 3 on.
-    pub(crate) fn describe(&self, name: String, packaging_version: u32) -> FileStream {
+    pub(crate) fn describe(&self, packaging_version: u32) -> FileStream {
         let has_flag = |flag| packaging_version >= 3 && self.has_disposition(flag);
         let is_audio = self.codec_type == "audio";
         FileStream {
-            name,
-            language: self.get_language().map(convert_to_bcp47),
+            name: String::new(),
+            language: self.get_language().map(Into::into),
             title: self.tags.get_text("title").map(Into::into),
-            is_default: false,
+            is_default: self.has_disposition("default"),
             is_forced: !is_audio && has_flag("forced"),
             is_accessible: has_flag(if is_audio { "visual_impaired" } else { "hearing_impaired" }),
         }

@@ -7,7 +7,9 @@ use std::{
 
 use blindcast_format::MAX_TRACK_COUNT;
 use blindcast_packaging::{
-    PackagingError, SECOND, UHD_VERSION, check_limit,
+    PackagingError, SECOND, UHD_VERSION,
+    channels::read_reordered_channels,
+    check_limit,
     checks::MAX_CHAPTER_COUNT,
     language::{convert_to_bcp47, convert_to_container_code},
     matroska::{DefaultEdition, read_chapters, read_picture_crop},
@@ -33,6 +35,7 @@ use crate::{
     probe::{Probe, Stream},
     progress::{ProgressCallback, ProgressTracker},
     scan::{FileScan, StreamScan, check_duration, scan_packets},
+    subtitles::TTML_OMISSION,
 };
 
 /// Audio that starts earlier than this before the video is part of the film, not encoder delay.
@@ -91,15 +94,17 @@ pub(crate) struct Film<'a> {
 }
 
 impl Source {
-    /// Reads the packets of `input`, which must have a stream of `codec_type`.
+    /// Reads the packets of `input`, which must have a stream of `codec_type`. `is_strict` adds the
+    /// checks for truncation that packaging versions before `INVENTORY_VERSION` lack.
     pub(crate) fn scan(
         input: Input,
         codec_type: &str,
         packaging_version: u32,
+        is_strict: bool,
         notes: &mut Vec<String>,
     ) -> Result<Self, MediaError> {
         let mut source =
-            Self::scan_packets(input, codec_type)?.check_zero_fill(packaging_version)?;
+            Self::scan_packets(input, codec_type, is_strict)?.check_zero_fill(packaging_version)?;
         if packaging_version >= 3 && source.probe.format.is_mp4() {
             source.apply_movie_tracks(codec_type)?;
         }
@@ -139,7 +144,7 @@ impl Source {
         if join_recordings(input, probe, scans, &streams, *primary_index, &path)? {
             notes.push(format!("timestamps: made continuous, because they jump at {time_s:.1} s"));
         }
-        let remux = Self::scan_packets(input.open_remux(path), codec_type)?;
+        let remux = Self::scan_packets(input.open_remux(path), codec_type, false)?;
         Ok(Self { _remux_directory: Some(directory), ..remux }.report_damage(notes))
     }
 
@@ -237,9 +242,7 @@ impl Source {
                 "data" if stream.codec_tag_string == "text" && !self.probe.chapters.is_empty() => {
                     return None;
                 }
-                "data" if stream.codec_tag_string == "stpp" => {
-                    "ffmpeg cannot read TTML subtitles; add them with --subtitle"
-                }
+                "data" if stream.codec_tag_string == "stpp" => TTML_OMISSION,
                 "video" => "a title has only the default video stream",
                 _ => "it is not video, audio or subtitles",
             }))
@@ -276,10 +279,10 @@ impl Source {
         scan.visible_times.filter(|_| scan.has_hidden_packets && packaging_version >= 3)
     }
 
-    fn scan_packets(input: Input, codec_type: &str) -> Result<Self, MediaError> {
+    fn scan_packets(input: Input, codec_type: &str, is_strict: bool) -> Result<Self, MediaError> {
         let (probe, primary_index) = read_headers(&input, codec_type)?;
         let FileScan { streams: scans, unlisted_count, damage } =
-            scan_packets(&input, &probe, &probe.streams[primary_index])?;
+            scan_packets(&input, &probe, &probe.streams[primary_index], is_strict)?;
         Ok(Self {
             input,
             probe,
@@ -457,6 +460,39 @@ impl Source {
             track.map(|track| std::mem::take(&mut track.edits)).unwrap_or_default()
         };
         Ok(streams.iter().map(take_edits).collect())
+    }
+
+    /// Records the declared order of the channels of each PCM stream in an MP4 or QuickTime file.
+    pub(crate) fn apply_channel_orders(
+        &self,
+        streams: &mut [AudioStream],
+    ) -> Result<(), MediaError> {
+        for AudioStream { stream, decoded, .. } in streams {
+            if self.probe.format.is_mp4()
+                && stream.codec_name.starts_with("pcm_")
+                && stream.channels > 2
+            {
+                decoded.speaker_channels = self.read_movie_track(stream, |_, track| {
+                    Ok(read_reordered_channels(&track, stream.channels))
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the end of `audio` does not decode, as after an interrupted copy into a preallocated file.
+    pub(crate) fn check_decoded_end(&self, audio: &AudioStream) -> Result<(), MediaError> {
+        if let Some((error, last_time)) = audio.decoded.error.as_ref().zip(audio.decoded.last_time)
+            && last_time.saturating_add(MAX_UNDECODED_TAIL)
+                < audio.scan.last_time.min(audio.scan.end_time)
+        {
+            let [actual_s, expected_s] =
+                [last_time, audio.scan.end_time].map(|time| to_seconds(time - audio.get_start()));
+            let cause =
+                format!("only {actual_s:.1} of its {expected_s:.1} s of audio decode ({error})");
+            return Err(MediaError::Truncated { path: self.input.original_path.clone(), cause });
+        }
+        Ok(())
     }
 
     fn read_movie_track<T>(

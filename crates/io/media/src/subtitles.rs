@@ -1,22 +1,27 @@
-//! Reads subtitle files and embedded text streams, and names their tracks.
+//! Reads subtitle files and embedded text streams.
 
 use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
 
 use blindcast_packaging::{
-    PackagingError,
+    INVENTORY_VERSION, PackagingError,
     language::{SHADOWED_STREAM_SUFFIX, get_display_title},
     rescale,
     subtitles::{
-        Cue, MAX_DOCUMENT_LENGTH, ParsedSubtitles, ShiftedExtraction, StreamNamer, align_cues,
+        Cue, MAX_DOCUMENT_LENGTH, ParsedSubtitles, ShiftedExtraction, align_cues,
         compute_extraction_offsets, has_film_times, parse_extracted_subtitles, parse_subtitles,
     },
 };
 use blindcast_title::FileStream;
+use encoding_rs::Encoding;
 
 use crate::{
     MediaError, PackageOptions, TrackFile, ffmpeg::Invocation, mp4_text::extract_text,
     probe::Stream, source::Source,
 };
+
+/// ffmpeg 5 takes such a stream for data.
+pub(crate) const TTML_OMISSION: &str =
+    "ffmpeg cannot read TTML subtitles; add them with --subtitle";
 
 #[derive(Clone)]
 pub(crate) struct SubtitleTrack {
@@ -25,6 +30,7 @@ pub(crate) struct SubtitleTrack {
     pub(crate) language: Option<String>,
     pub(crate) title: Option<String>,
     pub(crate) cues: Vec<Cue>,
+    encoding: &'static Encoding,
     /// Where the cues came from and what was repaired, for the uploader.
     pub(crate) origin: String,
 }
@@ -32,8 +38,38 @@ pub(crate) struct SubtitleTrack {
 /// Tracks by name.
 pub(crate) type SubtitleTracks = BTreeMap<String, SubtitleTrack>;
 
-/// Reads the text at `path`. Bytes do not reveal a legacy encoding, so none is guessed.
-/// An embedded stream has `shifted`: the path and the `first_offset_ms` of a [`ShiftedExtraction`].
+/// Returns the text at `path`, its encoding, and whether it has invalid bytes. Bytes do not reveal
+/// a legacy encoding, so none is guessed.
+fn read_document(
+    path: &Path,
+    origin: &str,
+    language: &str,
+    options: &PackageOptions,
+) -> Result<(String, &'static Encoding, bool), MediaError> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_DOCUMENT_LENGTH + 1).read_to_end(&mut bytes))
+        .map_err(|cause| MediaError::Unreadable { path: path.into(), cause })?;
+    if bytes.len() as u64 > MAX_DOCUMENT_LENGTH {
+        let cause = format!("the file is larger than {MAX_DOCUMENT_LENGTH} bytes");
+        return Err(PackagingError::InvalidSubtitles { origin: origin.into(), cause }.into());
+    }
+    // Bytes below 128 can also be UTF-16 or ISO-2022-JP.
+    let is_utf8 = options.prefers_utf8 && !bytes.is_ascii() && str::from_utf8(&bytes).is_ok();
+    let encoding = options.find_subtitle_encoding(language).filter(|_| !is_utf8);
+    let (text, encoding, has_invalid_bytes) = encoding.unwrap_or(encoding_rs::UTF_8).decode(&bytes);
+    Ok((text.into_owned(), encoding, has_invalid_bytes))
+}
+
+/// Returns the text that packaging reads from the subtitle file `file`.
+pub fn read_subtitle_text(
+    file: &TrackFile,
+    options: &PackageOptions,
+) -> Result<String, MediaError> {
+    Ok(read_document(&file.path, &format!("{:?}", file.path), &file.language, options)?.0)
+}
+
+/// Reads the cues at `path`. An embedded stream has `shifted`: the path and the `first_offset_ms` of a [`ShiftedExtraction`].
 fn read_track(
     path: &Path,
     shifted: Option<(&Path, i64)>,
@@ -44,20 +80,7 @@ fn read_track(
     let invalid = |cause| PackagingError::InvalidSubtitles { origin: origin.clone(), cause };
     let tag = language.unwrap_or("und");
     let named_encoding = options.find_subtitle_encoding(tag);
-    let read_text = |path: &Path| -> Result<_, MediaError> {
-        let mut bytes = Vec::new();
-        File::open(path)
-            .and_then(|file| file.take(MAX_DOCUMENT_LENGTH + 1).read_to_end(&mut bytes))
-            .map_err(|cause| MediaError::Unreadable { path: path.into(), cause })?;
-        if bytes.len() as u64 > MAX_DOCUMENT_LENGTH {
-            return Err(
-                invalid(format!("the file is larger than {MAX_DOCUMENT_LENGTH} bytes")).into()
-            );
-        }
-        let (text, encoding, has_invalid_bytes) =
-            named_encoding.unwrap_or(encoding_rs::UTF_8).decode(&bytes);
-        Ok((text.into_owned(), encoding, has_invalid_bytes))
-    };
+    let read_text = |path| read_document(path, &origin, tag, options);
     let (text, encoding, has_invalid_bytes) = read_text(path)?;
     let mut description = format!("{origin} ({})", encoding.name());
     let parsed = match shifted.filter(|_| options.get_packaging_version() >= 3) {
@@ -97,6 +120,7 @@ fn read_track(
         language: language.map(Into::into),
         title: None,
         cues,
+        encoding,
         origin: description,
     })
 }
@@ -129,11 +153,16 @@ fn get_extraction_options(stream: &Stream) -> Option<&'static str> {
     }
 }
 
+pub(crate) fn is_extractable(stream: &Stream) -> bool {
+    get_extraction_options(stream).is_some() || stream.codec_name == "mov_text"
+}
+
 fn describe_unreadable(stream: &Stream) -> String {
     match &*stream.codec_name {
         codec @ ("dvd_subtitle" | "dvb_subtitle" | "hdmv_pgs_subtitle" | "xsub") => {
             format!("{codec} subtitles are not text")
         }
+        "ttml" => TTML_OMISSION.into(),
         codec => {
             let codec = if codec.is_empty() { "unknown" } else { codec };
             format!(
@@ -143,33 +172,27 @@ fn describe_unreadable(stream: &Stream) -> String {
     }
 }
 
-/// Adds the source's text streams to `tracks`. A file replaces the stream that has its name.
-/// Returns the streams by index, including the replaced ones.
+/// Adds the text streams of `inventory` to `tracks`. A file replaces the stream that has its name.
+/// Returns the encodings other than UTF-8 by language code.
 pub(crate) fn add_embedded_tracks(
     tracks: &mut SubtitleTracks,
     source: &Source,
+    inventory: &BTreeMap<usize, FileStream>,
     origin: i64,
     options: &PackageOptions,
     notes: &mut Vec<String>,
-) -> Result<BTreeMap<usize, FileStream>, MediaError> {
-    let mut descriptions = BTreeMap::new();
-    let mut streams = source.probe.list_streams("subtitle");
-    // The plain name goes to a complete track rather than one with only the forced cues.
-    streams.sort_by_key(|stream| stream.has_disposition("forced"));
+) -> Result<BTreeMap<String, String>, MediaError> {
     let directory = source.input.work.create_scratch()?;
     let mut invocation = source.input.add_to(Invocation::new_ffmpeg().add_options("-copyts"));
     let offsets = compute_extraction_offsets(origin);
-    let (mut namer, mut outputs) = (StreamNamer::default(), Vec::new());
-    for stream in streams {
-        let (index, language) = (stream.index, stream.get_language());
-        let copy_options = get_extraction_options(stream);
-        if copy_options.is_none() && stream.codec_name != "mov_text" {
+    let mut outputs = Vec::new();
+    for stream in source.probe.list_streams("subtitle") {
+        let (index, copy_options) = (stream.index, get_extraction_options(stream));
+        if !is_extractable(stream) {
             notes.push(stream.describe_omission(&describe_unreadable(stream)));
             continue;
         }
-        let description = stream.describe(String::new(), options.get_packaging_version());
-        let mut name = namer.create_name(language, description.is_forced);
-        descriptions.insert(index, FileStream { name: name.clone(), ..description });
+        let mut name = inventory[&index].name.clone();
         let omission = (tracks.contains_key(&name))
             .then(|| stream.describe_omission(&format!("a file provides {name}")));
         if omission.is_some() {
@@ -197,6 +220,7 @@ pub(crate) fn add_embedded_tracks(
     if outputs.iter().any(|(_, stream, ..)| get_extraction_options(stream).is_some()) {
         invocation.add_options("-xerror").run("extracting subtitles")?;
     }
+    let mut encodings = BTreeMap::new();
     for (name, stream, [path, shifted_path], edits, omission) in outputs {
         let description = format!("{} stream {}", stream.codec_name, stream.index);
         let shifted = Some((&*shifted_path, rescale(offsets[0], 1, 1000)));
@@ -208,8 +232,16 @@ pub(crate) fn add_embedded_tracks(
         }
         let mut track = result?;
         track.cues = align_cues(track.cues, origin, edits.as_deref());
-        track.title = get_display_title(&descriptions[&stream.index]).map(Into::into);
+        track.title = get_display_title(&inventory[&stream.index]).map(Into::into);
+        if track.encoding != encoding_rs::UTF_8
+            && options.get_packaging_version() >= INVENTORY_VERSION
+        {
+            encodings.insert(
+                stream.get_language().unwrap_or("und").into(),
+                track.encoding.name().into(),
+            );
+        }
         tracks.insert(name, track);
     }
-    Ok(descriptions)
+    Ok(encodings)
 }

@@ -1,8 +1,8 @@
 //! Whether a file ends before its container says that it does.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
 
-use blindcast_packaging::{SECOND, matroska::is_complete, to_seconds};
+use blindcast_packaging::{SECOND, matroska::is_complete, to_seconds, zero_fill::is_cut_wave};
 
 use crate::{
     MediaError,
@@ -18,6 +18,9 @@ const TRUNCATION_MESSAGES: [&str; 3] = ["partial file", "File ended prematurely"
 /// Bytes per block in the search for the last page of an Ogg file, which has at most 65,307.
 const OGG_TAIL_LENGTH: u64 = 1 << 17;
 
+/// Bytes at the end of an MPEG stream that have its last packet, which has at most 65,541.
+const MPEG_TAIL_LENGTH: u64 = 1 << 17;
+
 /// Returns what shows that `input` is incomplete. `diagnostics` are the packet scan's messages.
 pub(crate) fn find_truncation(
     input: &Input,
@@ -25,11 +28,12 @@ pub(crate) fn find_truncation(
     primary: &Stream,
     scans: &[StreamScan],
     diagnostics: &str,
+    is_strict: bool,
 ) -> Result<Option<String>, MediaError> {
     let (scan, kind) = (&scans[primary.index], &primary.codec_type);
     let duration = scan.end_time.saturating_sub(scan.first_time);
     let end = format!("its {kind} ends after {:.1} s", to_seconds(duration));
-    // An MPEG stream has no end to miss. Its corrupt packets are damage, which decoding finds.
+    // The corrupt packets of an MPEG stream are damage, which decoding finds.
     // A WAV file's short last packet is reported as corrupt too.
     let is_exempt = probe.format.allows_clock_jumps() || primary.codec_name.starts_with("pcm_");
     let is_truncation = |line: &&str| TRUNCATION_MESSAGES.iter().any(|text| line.contains(text));
@@ -44,12 +48,22 @@ pub(crate) fn find_truncation(
     // ffprobe derives the duration of a cut ASF or Ogg file from what remains.
     let is_cut = match format_name {
         "asf" => File::open(&input.path).and_then(|file| is_cut_asf(&file)),
-        "ogg" if kind == "video" => File::open(&input.path).and_then(|file| is_cut_ogg(&file)),
+        "ogg" if is_strict || kind == "video" => {
+            File::open(&input.path).and_then(|file| is_cut_ogg(&file))
+        }
+        "wav" if is_strict => File::open(&input.path).and_then(|mut file| is_cut_wave(&mut file)),
         _ => Ok(false),
     };
     if is_cut.map_err(unreadable)? {
         return Ok(Some(format!("{end}, and the end of its container is missing")));
     }
+    if is_strict && ends_within_packet(&input.path, format_name).map_err(unreadable)? {
+        return Ok(Some(format!(
+            "{end}, within a packet; if nothing is missing, remux it with `ffmpeg -c copy`"
+        )));
+    }
+    let declares_audio_duration = is_strict
+        && (probe.format.is_mp4() || matches!(format_name, "aiff" | "flac" | "mp3" | "w64"));
     let (declared, compared_scans) = match format_name {
         _ if diagnostics.contains("Estimating duration from bitrate") => return Ok(None),
         // Matroska need not store the duration of a last frame that is held.
@@ -63,7 +77,9 @@ pub(crate) fn find_truncation(
         }
         // These declare only the duration of the longest stream.
         "matroska,webm" | "flv" | "asf" => (probe.format.duration, scans),
-        _ if probe.format.allows_clock_jumps() || kind != "video" => return Ok(None),
+        _ if probe.format.allows_clock_jumps() || !(kind == "video" || declares_audio_duration) => {
+            return Ok(None);
+        }
         _ => (primary.duration, std::slice::from_ref(scan)),
     };
     // Some muxers count a delayed start in the duration, and some omit the last frame's duration.
@@ -73,6 +89,68 @@ pub(crate) fn find_truncation(
     let min_duration = ends.max().unwrap_or(0).saturating_add(tolerance);
     let declared = declared.filter(|declared| scan.packet_count > 1 && declared.0 > min_duration);
     Ok(declared.map(|time| format!("{end}, but its header declares {:.1} s", to_seconds(time.0))))
+}
+
+/// The formats that declare no length consist of packets or frames, of which the last is whole.
+fn ends_within_packet(path: &Path, format_name: &str) -> io::Result<bool> {
+    let file = File::open(path)?;
+    let file_length = file.metadata()?.len();
+    let read_tail = || {
+        let mut tail = vec![0; file_length.min(MPEG_TAIL_LENGTH) as usize];
+        let offset = file_length - tail.len() as u64;
+        file.read_exact_at(&mut tail, offset).map(|()| tail)
+    };
+    Ok(match format_name {
+        "mpegts" => !ends_with_transport_packets(&read_tail()?),
+        "mpeg" => {
+            let tail = read_tail()?;
+            !(0..tail.len()).any(|offset| has_only_program_packets(&tail[offset..]))
+        }
+        "dv" => {
+            let (mut offset, mut header, mut frame_length) = (0, [0; 4], 120_000);
+            while offset + 4 <= file_length {
+                file.read_exact_at(&mut header, offset)?;
+                // The flag `DSF` selects 12 or 10 sequences for each channel (IEC 61834).
+                if let [0x1f, _, _, flags] = header {
+                    frame_length = if flags & 0x80 != 0 { 144_000 } else { 120_000 };
+                }
+                offset += frame_length;
+            }
+            offset != file_length
+        }
+        _ => false,
+    })
+}
+
+/// A packet has 188 bytes from its sync byte on. M2TS adds 4 bytes before it, and DVB 16 after it.
+fn ends_with_transport_packets(tail: &[u8]) -> bool {
+    [(188, 188), (192, 188), (204, 204)].into_iter().any(|(packet_length, sync_distance)| {
+        let sync_bytes = tail.iter().rev().skip(sync_distance - 1).step_by(packet_length);
+        sync_bytes.take(3).all(|byte| *byte == 0x47)
+    })
+}
+
+/// Returns whether `bytes` are one or more whole packets of a program stream (ISO/IEC 13818-1,
+/// 2.5.3), and then only the zeros that fill a disc's sector.
+fn has_only_program_packets(mut bytes: &[u8]) -> bool {
+    loop {
+        let length = match *bytes {
+            [0, 0, 1, 0xb9, ..] => 4,
+            [0, 0, 1, 0xba, marker, _, _, _, _, _, _, _, _, stuffing, ..] if marker >> 6 == 1 => {
+                14 + usize::from(stuffing & 7)
+            }
+            [0, 0, 1, 0xba, ..] => 12,
+            [0, 0, 1, 0xbb..=0xff, high, low, ..] => {
+                6 + usize::from(u16::from_be_bytes([high, low]))
+            }
+            _ => return false,
+        };
+        let Some(rest) = bytes.get(length..) else { return false };
+        if rest.iter().all(|byte| *byte == 0) {
+            return true;
+        }
+        bytes = rest;
+    }
 }
 
 /// An ASF file starts with its header and data objects, each with a GUID and a 64-bit length.

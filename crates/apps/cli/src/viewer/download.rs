@@ -110,7 +110,7 @@ fn select_tracks<'a>(
         ensure!(is_granted, "the link does not grant track {selector:?}");
     }
     ensure!(!tracks.is_empty(), "the link grants no track");
-    tracks.sort_by_key(|(_, track)| Reverse(track.count_pixels()));
+    tracks.sort_by_key(|(_, track)| Reverse(track.get_quality_rank()));
     tracks.dedup_by(|(_, next), (_, previous)| next.is_video() && previous.is_video());
     Ok(tracks)
 }

@@ -4,9 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Context;
 use blindcast_format::Revision;
-use blindcast_title::FilmOrigin;
 
-use super::{FilmChanges, FilmFile, TitleHistory, is_edit};
+use super::{FilmChanges, TitleHistory, is_edit};
 use crate::{
     source::PackagedTracks,
     tracks::{
@@ -51,29 +50,23 @@ impl TitleHistory {
                 None => ContentMatch::None,
             }
         };
+        let streams = packaged.origin.as_ref().map_or(&[][..], |origin| &origin.streams);
+        let is_omitted = |name: &&String| {
+            !file_names.contains(name) && find_packaged_name(packaged, file_names, name).is_none()
+        };
+        let omitted_names = streams.iter().map(|stream| &stream.name).filter(is_omitted);
         let streams = match_streams(&MatchRequest {
-            streams: packaged.origin.as_ref().map_or(&[], |origin| &origin.streams),
+            streams,
+            omitted_names: &Vec::from_iter(omitted_names.cloned()),
             saved: &saved,
             assignments,
-            stored_mapping: self.find_stored_mapping(changes.file),
+            stored_tracks: saved.find_stored_tracks(changes.file.plain_fingerprint, streams),
             file_tracks: &file_tracks,
             removed_tracks: &changes.removed_tracks,
             compare_content: &compare_content,
         })?;
         let files = file_names.iter().cloned().zip(file_tracks.into_iter().map(Some)).collect();
         Ok(TrackMapping { streams, files })
-    }
-
-    /// Returns the mapping with which all streams of `file` were last saved.
-    fn find_stored_mapping(&self, file: FilmFile) -> Option<TrackMapping> {
-        let has_all_streams = |origin: &FilmOrigin| {
-            origin.file == file.plain_fingerprint
-                && !origin.subtitle_streams.contains(FilmOrigin::UNKNOWN_SUBTITLE_STREAM)
-        };
-        (self.revisions.iter().map(|saved| &saved.metadata))
-            .rfind(|saved| saved.origin.as_ref().is_some_and(has_all_streams))
-            .or(self.get_latest().filter(|_| self.is_latest_from_file(file)))
-            .map(TrackMapping::from_saved)
     }
 
     /// Returns the mapping that `healed` stores, with a track for each of the added `file_names`. A

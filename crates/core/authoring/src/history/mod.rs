@@ -11,7 +11,8 @@ use blindcast_client_core::owner::{FilmMatcher, Source};
 use blindcast_format::{Fingerprint, Revision, Segment, TrackIndex};
 use blindcast_keys::RootSecret;
 use blindcast_packaging::{
-    EXACT_CUT_VERSION, PACKAGING_VERSION, UHD_VERSION, language::is_language_tag,
+    EXACT_CUT_VERSION, PACKAGING_VERSION, UHD_VERSION, ladder::DecoderSupport,
+    language::is_language_tag,
 };
 use blindcast_title::{FilmOrigin, Metadata, Track, TrackKind};
 
@@ -92,9 +93,14 @@ fn is_edit([before, after]: &RevisionPair) -> bool {
     })
 }
 
-/// Returns whether a change of the track `name` is the owner's, and not a video file's.
+/// Returns whether a change of the track `name` is the owner's, and not a video file's. A file that is
+/// read in another encoding has other subtitles.
 fn is_track_edit(pair: &RevisionPair, name: &str) -> bool {
-    is_edit(pair) || pair[1].has_override(name)
+    let [before, after] = pair.each_ref().map(|saved| {
+        let origin = saved.metadata.origin.as_ref();
+        origin.map(|origin| &origin.subtitle_encodings).filter(|encodings| !encodings.is_empty())
+    });
+    (is_edit(pair) && before == after) || pair[1].has_override(name)
 }
 
 /// Returns whether two packaging versions yield the same chapters, labels and subtitle chunks, as long
@@ -111,6 +117,12 @@ fn has_upgraded_video(saved: &Metadata, film: &Metadata) -> bool {
     };
     (saved.packaging_version < UHD_VERSION && film.packaging_version >= UHD_VERSION)
         && (saved.timeline != film.timeline || describe_video(saved) != describe_video(film))
+}
+
+/// Returns whether many devices cannot play the main track of `film`.
+fn has_limited_support(film: &Metadata) -> bool {
+    let codec = film.tracks[0].get_codec_and_rate().map(|(codec, _)| codec);
+    codec.is_some_and(|codec| matches!(DecoderSupport::from_codec(codec), DecoderSupport::Limited))
 }
 
 fn has_same_times(first: &Metadata, second: &Metadata) -> bool {
@@ -244,6 +256,14 @@ impl TitleHistory {
         })
     }
 
+    /// Returns whether a revision has the track `name`, or its upload removed that from the file.
+    fn has_had_track(&self, name: &str) -> bool {
+        self.revisions.iter().any(|SavedRevision { metadata, .. }| {
+            let removed = metadata.origin.iter().flat_map(|origin| &origin.removed_streams);
+            removed.chain(&metadata.tracks).any(|track| track.name == name)
+        })
+    }
+
     /// Returns whether an option removed the track `name` since the title last had it.
     fn is_removed_by_option(&self, name: &str) -> bool {
         (self.revisions.iter().rev())
@@ -371,7 +391,7 @@ impl TitleHistory {
                 notes,
             ));
         };
-        // With the same file and rules, every difference from the latest revision is the owner's.
+        // With the same file and rules, every change since its first revision is the owner's.
         let is_same_file = self.is_latest_from_file(changes.file)
             && (!changes.is_replacement
                 || has_comparable_rules(latest.packaging_version, PACKAGING_VERSION))
@@ -436,8 +456,13 @@ impl TitleHistory {
                     Some(find_track(metadata)?.language.filter(|_| !is_embedded(track)))
                 };
                 let is_by_owner = |pair: &RevisionPair| is_track_edit(pair, name);
-                if !is_named
-                    && (is_same_file
+                // The owner removed a rendition beside a main track that every device could play.
+                let is_new_fallback = track.is_video()
+                    && has_limited_support(packaged)
+                    && !has_limited_support(latest)
+                    && !added.iter().skip(1).any(Track::is_video);
+                if !(is_named || is_new_fallback)
+                    && ((is_same_file && self.has_had_track(name))
                         || self.is_removed_by_option(name)
                         || self.is_superseded(packaged, get_language, is_by_owner))
                 {

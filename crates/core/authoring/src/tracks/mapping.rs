@@ -6,7 +6,7 @@ use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::language::SHADOWED_STREAM_SUFFIX;
 use blindcast_title::{Metadata, Track};
 
-use super::names::{describe_renaming, get_audio_names, is_embedded, iter_numbered_names};
+use super::names::{describe_renaming, get_audio_names, iter_numbered_names};
 use crate::source::{PackagedTracks, SegmentedTrack};
 
 #[derive(Debug, Default)]
@@ -19,7 +19,8 @@ pub struct TrackMapping {
 }
 
 impl TrackMapping {
-    /// Returns the mapping that `saved` stores for its video file.
+    /// Returns the mapping that `saved` stores for its video file. Its stream names are those of its own
+    /// packaging version, and before `INVENTORY_VERSION` also of the program that saved it.
     pub fn from_saved(saved: &Metadata) -> Self {
         let audio = iter_numbered_names("audio").zip(get_audio_names(saved).iter().cloned());
         let subtitles = saved.origin.iter().flat_map(|origin| origin.subtitle_names.clone());
@@ -62,9 +63,10 @@ impl TrackMapping {
         }
         if let Some(origin) = &mut metadata.origin {
             let get_track = |name: &String| self.get_track(name).to_owned();
-            let audio = packaged.tracks.iter().filter(|track| is_embedded(track));
-            if audio.clone().any(|track| get_track(&track.name) != track.name) {
-                origin.audio_names = audio.map(|track| get_track(&track.name)).collect();
+            let audio_count = origin.streams.iter().filter(|stream| stream.is_audio()).count();
+            let audio = Vec::from_iter(iter_numbered_names("audio").take(audio_count));
+            if audio.iter().any(|name| get_track(name) != *name) {
+                origin.audio_names = audio.iter().map(get_track).collect();
             }
             origin.subtitle_names = (origin.subtitle_streams.iter())
                 .map(|name| (name.clone(), get_track(name)))

@@ -3,11 +3,13 @@
 use std::{cell::RefCell, collections::BTreeMap, fmt::Write, str::FromStr};
 
 use anyhow::{Context, bail, ensure};
-use blindcast_packaging::language::{create_label, create_stream_label};
+use blindcast_packaging::{
+    inventory::split_number,
+    language::{create_label, create_stream_label},
+};
 use blindcast_title::{FileStream, Track, TrackKind};
 
 use super::{
-    TrackMapping,
     names::{iter_new_names, resolve_file_name},
     saved::{SavedTrack, SavedTracks},
 };
@@ -41,10 +43,12 @@ pub(crate) enum ContentMatch {
 pub(crate) struct MatchRequest<'a> {
     /// In the file's order.
     pub(crate) streams: &'a [FileStream],
+    /// The streams that the packaging has left out.
+    pub(crate) omitted_names: &'a [String],
     pub(crate) saved: &'a SavedTracks,
     pub(crate) assignments: &'a [StreamAssignment],
-    /// The mapping of an earlier upload of the same file.
-    pub(crate) stored_mapping: Option<TrackMapping>,
+    /// By stream name, the tracks from an earlier upload of the same file.
+    pub(crate) stored_tracks: BTreeMap<String, String>,
     /// The tracks of the files that the command adds.
     pub(crate) file_tracks: &'a [String],
     /// The tracks that the command removes.
@@ -64,7 +68,8 @@ pub(crate) fn match_streams(request: &MatchRequest) -> anyhow::Result<BTreeMap<S
         comparisons: RefCell::default(),
     };
     matcher.apply_assignments()?;
-    matcher.apply_stored_mapping();
+    matcher.apply_stored_tracks();
+    let known_omissions = matcher.extract_known_omissions();
     matcher.match_unique(|matcher, stream, track| {
         is_in_group(stream, track) && matcher.has_same_content(stream, track)
     });
@@ -79,6 +84,8 @@ pub(crate) fn match_streams(request: &MatchRequest) -> anyhow::Result<BTreeMap<S
     for stream in request.streams {
         matcher.match_by_order(stream);
     }
+    matcher.streams.extend(known_omissions);
+    matcher.streams.sort_by_key(|stream| request.streams.iter().position(|other| other == *stream));
     matcher.add_remaining_streams()?;
     Ok(matcher.track_names)
 }
@@ -89,6 +96,11 @@ fn has_same_kind(stream: &FileStream, track: &SavedTrack) -> bool {
 
 fn has_same_language(stream: &FileStream, other: &FileStream) -> bool {
     (stream.is_audio(), &stream.language) == (other.is_audio(), &other.language)
+}
+
+fn has_same_tags(stream: &FileStream, other: &FileStream) -> bool {
+    (&stream.title, stream.is_forced, stream.is_accessible)
+        == (&other.title, other.is_forced, other.is_accessible)
 }
 
 fn has_compatible_language(stream: &FileStream, track: &SavedTrack) -> bool {
@@ -203,14 +215,31 @@ impl<'a> Matcher<'a> {
         Ok(())
     }
 
-    fn apply_stored_mapping(&mut self) {
-        let Some(mapping) = &self.request.stored_mapping else { return };
+    fn apply_stored_tracks(&mut self) {
         for stream in self.streams.clone() {
-            let track_name = mapping.get_track(&stream.name);
-            if self.tracks.iter().any(|track| track.stream.name == track_name) {
+            if let Some(track_name) = self.request.stored_tracks.get(&stream.name)
+                && !self.is_assigned(track_name)
+            {
                 self.assign(stream, track_name);
             }
         }
+    }
+
+    fn is_omitted(&self, stream: &FileStream) -> bool {
+        self.request.omitted_names.contains(&stream.name)
+    }
+
+    /// Removes and returns the streams that are left out as they were from the latest video file.
+    /// Any other omitted stream may be that of a track, which a readable one must not get instead.
+    fn extract_known_omissions(&mut self) -> Vec<&'a FileStream> {
+        let is_known = |stream: &&FileStream| {
+            self.is_omitted(stream)
+                && (self.request.saved.omitted_streams.iter())
+                    .any(|other| has_same_language(stream, other) && has_same_tags(stream, other))
+        };
+        let (known, others) = self.streams.iter().copied().partition(is_known);
+        self.streams = others;
+        known
     }
 
     /// Matches each pair that `is_match` accepts, if it accepts no other with that stream or track.
@@ -268,9 +297,24 @@ impl<'a> Matcher<'a> {
         if streams.len() == tracks.len()
             && !has_moved_flag(&pairs)
             && pairs.iter().all(is_plausible)
+            && !self.may_be_exchanged(&pairs)
         {
             pairs.iter().for_each(|(stream, track)| self.assign(stream, &track.stream.name));
         }
+    }
+
+    /// Returns whether two of `pairs` would fit as well with each other's tracks, so that nothing
+    /// would show an export that has exchanged their streams.
+    fn may_be_exchanged(&self, pairs: &[(&'a FileStream, &'a SavedTrack)]) -> bool {
+        let mut changed = pairs.to_vec();
+        changed.retain(|(stream, track)| self.compare_content(stream, track) == ContentMatch::None);
+        changed.iter().enumerate().any(|(index, (stream, track))| {
+            changed[..index].iter().any(|(other_stream, other_track)| {
+                (track.is_live || other_track.is_live)
+                    && (has_same_tags(stream, other_stream)
+                        || has_same_tags(&track.stream, &other_track.stream))
+            })
+        })
     }
 
     /// Returns whether the title keeps `track` and an earlier video file provided it.
@@ -349,7 +393,7 @@ impl<'a> Matcher<'a> {
         let mut choices = String::new();
         for stream in self.streams.clone() {
             let candidates = self.list_candidates(stream);
-            if candidates.is_empty() {
+            if candidates.is_empty() || self.is_omitted(stream) {
                 continue;
             }
             let (name, new_name) = (&stream.name, self.choose_new_name(stream));
@@ -369,6 +413,8 @@ impl<'a> Matcher<'a> {
             );
         }
         self.match_new_files();
+        // In a new title, each stream then keeps its own name.
+        self.streams.sort_by_key(|stream| split_number(&stream.name).1);
         for stream in self.streams.clone() {
             self.assign(stream, &self.choose_new_name(stream));
         }

@@ -1,6 +1,9 @@
 //! The names of audio and subtitle tracks, and the track that an added file replaces.
 
-use blindcast_packaging::language::{convert_to_bcp47, create_label, strip_label_number};
+use blindcast_packaging::{
+    inventory::split_number,
+    language::{convert_to_bcp47, create_label, strip_label_number},
+};
 use blindcast_title::{FileStream, Metadata, Track};
 
 /// Returns whether `track` has a name that only an audio stream can have created.
@@ -19,12 +22,6 @@ pub(super) fn iter_numbered_names(base: &str) -> impl Iterator<Item = String> + 
     let base = base.to_owned();
     (1..=u16::MAX)
         .map(move |number| if number == 1 { base.clone() } else { format!("{base}:{number}") })
-}
-
-/// Splits the name of a stream into its base and its number, which is 1 if it has none.
-pub(super) fn split_number(name: &str) -> (&str, u16) {
-    let parts = name.rsplit_once(':').and_then(|(base, number)| Some((base, number.parse().ok()?)));
-    parts.unwrap_or((name, 1))
 }
 
 pub(super) fn is_forced_name(name: &str) -> bool {

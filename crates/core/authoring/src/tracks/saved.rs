@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use blindcast_packaging::language::{create_stream_label, strip_label_number};
+use blindcast_format::Fingerprint;
+use blindcast_packaging::{
+    inventory::split_number,
+    language::{create_stream_label, strip_label_number},
+};
 use blindcast_title::{FileStream, Metadata, Track};
 
 use super::{
     TrackMapping,
-    names::{get_audio_names, is_embedded, is_forced_name, split_number},
+    names::{get_audio_names, is_embedded, is_forced_name},
 };
 
 #[derive(Default)]
@@ -29,6 +33,10 @@ pub(crate) struct SavedTracks {
     pub(super) tracks: BTreeMap<String, SavedTrack>,
     /// For each video file, oldest first, the track names of its streams in order.
     pub(super) stream_orders: Vec<Vec<String>>,
+    /// The streams of the latest video file that were left out, and so have no track.
+    pub(super) omitted_streams: Vec<FileStream>,
+    /// Oldest first, each recorded video file with its streams, and whether each has or had a track.
+    records: Vec<(Fingerprint, Vec<(FileStream, bool)>)>,
 }
 
 impl SavedTracks {
@@ -39,7 +47,18 @@ impl SavedTracks {
             .filter(|track| track.is_audio() || track.is_subtitle())
             .collect();
         let streams = match &revision.origin {
-            Some(origin) if !origin.streams.is_empty() => origin.streams.clone(),
+            Some(origin) if !origin.streams.is_empty() => {
+                let has_track = |FileStream { name, .. }: &FileStream| {
+                    self.tracks.contains_key(name) || tracks.iter().any(|track| track.name == *name)
+                };
+                let record =
+                    origin.streams.iter().map(|stream| (stream.clone(), has_track(stream)));
+                self.records.push((origin.file, record.collect()));
+                let (streams, omitted_streams) =
+                    origin.streams.iter().cloned().partition(has_track);
+                self.omitted_streams = omitted_streams;
+                streams
+            }
             None if is_edit => Vec::new(),
             _ => self.infer_streams(revision, &tracks, is_edit),
         };
@@ -64,6 +83,28 @@ impl SavedTracks {
         for (name, saved) in &mut self.tracks {
             saved.is_live = revision.find_track(name).is_some();
         }
+    }
+
+    /// Returns by stream name the tracks that `streams` had when `file` was last saved. Programs and
+    /// releases have numbered streams differently, so only the position in a complete record counts.
+    pub(crate) fn find_stored_tracks(
+        &self,
+        file: Fingerprint,
+        streams: &[FileStream],
+    ) -> BTreeMap<String, String> {
+        let mut tracks = BTreeMap::new();
+        let Some((_, record)) = self.records.iter().rfind(|(other, _)| *other == file) else {
+            return tracks;
+        };
+        for is_audio in [true, false] {
+            let record = record.iter().filter(|(stream, _)| stream.is_audio() == is_audio);
+            let streams = streams.iter().filter(|stream| stream.is_audio() == is_audio);
+            if record.clone().count() == streams.clone().count() {
+                let pairs = streams.zip(record).filter(|(_, (_, has_track))| *has_track);
+                tracks.extend(pairs.map(|(new, (old, _))| (new.name.clone(), old.name.clone())));
+            }
+        }
+        tracks
     }
 
     /// Reconstructs the streams of a revision that records none from the names and labels of `tracks`.

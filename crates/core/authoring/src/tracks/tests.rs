@@ -103,7 +103,8 @@ fn match_export(
         streams: &export.streams,
         saved,
         assignments: &assignments,
-        stored_mapping: None,
+        omitted_names: &[],
+        stored_tracks: BTreeMap::new(),
         file_tracks: &Vec::from_iter(file_tracks.map(String::from)),
         removed_tracks: &[],
         compare_content: &|stream_name, track_name| {
@@ -154,7 +155,7 @@ fn audio_and_subtitles_are_matched_by_the_same_rules() {
         ("en de", "en fr", "?"),
         ("en", "-", "?"),
         ("- fr", "fr -", "10"),
-        ("fra fra", "fre fre", "01"),
+        ("fra=a fra", "fre=a fre", "01"),
         ("en !fra", "en fre", "01"),
         // Content.
         ("en=a en=b", "en=b", "1"),
@@ -180,16 +181,22 @@ fn audio_and_subtitles_are_matched_by_the_same_rules() {
         ("en/A en/B", "en/C", "?"),
         ("en/A en/B", "en/A en/C", "?"),
         ("en/A en/A", "en/A", "?"),
-        ("en/A en/A", "en/A en/A", "01"),
+        ("en/A en/A", "en/A en/A", "?"),
         ("en/English_A en/B", "en/English_A", "0"),
         ("en/A en", "en en/B", "?"),
         // Order and flags.
-        ("en en", "en/A en", "01"),
+        ("en en", "en en", "?"),
+        ("en=a en", "en=a en", "01"),
+        ("en en~", "en en~", "01"),
+        ("en en", "en/A en", "?"),
+        ("en=a en", "en/A=a en", "01"),
         ("en en", "en", "?"),
         ("en", "en en", "?"),
-        ("en~ en~", "en en~", "01"),
-        ("en en~", "en~ en~", "01"),
-        ("en en~", "en en", "01"),
+        ("en~ en~", "en en~", "?"),
+        ("en en~", "en~ en~", "?"),
+        ("en en~", "en en", "?"),
+        ("en en~=b", "en en=b", "01"),
+        ("!en !en", "en en", "01"),
         ("en en~", "en~ en", "?"),
         ("en~=a en", "en=a en~", "01"),
         ("en en~", "en~", "?"),
@@ -198,7 +205,8 @@ fn audio_and_subtitles_are_matched_by_the_same_rules() {
         ("en !fr", "en de", "0+"),
         ("en !fr", "en -", "?"),
         ("en !fr fr", "en fr", "?"),
-        ("en !fr fr", "en fr fr", "012"),
+        ("en !fr fr", "en fr fr", "?"),
+        ("en !fr fr=a", "en fr fr=a", "012"),
         ("en +fr", "en fr", "01"),
         ("en +fr", "en de", "0+"),
         ("en +fr", "en fr~", "?"),
@@ -223,7 +231,8 @@ fn forced_and_complete_subtitles_replace_each_other_only_with_equal_cues() {
     [2, 3].into_iter().for_each(|version| assert_matches(false, version, &cases));
     // These revisions do not show which tracks are forced.
     let cases = [
-        ("en en", "en/A en~", "01"),
+        ("en en", "en/A en~", "?"),
+        ("en=a en", "en/A=a en~", "01"),
         ("en=a en=b", "en=a en^=b", "01"),
         ("en en", "en en^", "?"),
         ("en en", "en en en^", "?"),
@@ -249,12 +258,21 @@ fn new_subtitle_file_replaces_only_the_first_plain_stream_of_its_language() {
 
 #[test]
 fn order_is_that_of_the_latest_export_with_all_remaining_tracks() {
-    let mut first = Export::parse(false, "en en");
+    let mut first = Export::parse(false, "en=a=c en=b=d");
     let mut saved = save_export(&first, 3);
     first.streams.reverse();
+    first.words.reverse();
     saved.add_revision(&first.create_revision(3), false);
-    let actual = match_export(&saved, &first, &Export::parse(false, "en en"), &[]).unwrap();
+    let actual = match_export(&saved, &first, &Export::parse(false, "en=b en=a"), &[]).unwrap();
     assert_eq!(actual, ["subtitle:en:2", "subtitle:en"]);
+}
+
+#[test]
+fn first_upload_numbers_the_default_stream_first() {
+    let [first, mut export] = ["", "en fr"].map(|text| Export::parse(true, text));
+    export.streams.reverse();
+    let actual = match_export(&SavedTracks::default(), &first, &export, &[]).unwrap();
+    assert_eq!(actual, ["audio:2", "audio"]);
 }
 
 #[test]
@@ -268,6 +286,60 @@ fn moved_default_flag_contradicts_the_order() {
 fn default_stream_that_may_have_gained_or_lost_its_tag_replaces_no_other_track() {
     let cases = [("- fr", "fr", "?"), ("- +fr", "fr", "?"), ("en -", "-", "?"), ("- fr", "-", "0")];
     assert_matches(true, 3, &cases);
+}
+
+/// Returns the tracks of the streams of `export`, of which the packaging left out `omitted_names`.
+fn match_same_file(
+    saved: &SavedTracks,
+    export: &Export,
+    omitted_names: &[&str],
+) -> Option<Vec<String>> {
+    let names = match_streams(&MatchRequest {
+        streams: &export.streams,
+        omitted_names: &Vec::from_iter(omitted_names.iter().map(ToString::to_string)),
+        saved,
+        assignments: &[],
+        stored_tracks: saved.find_stored_tracks(Default::default(), &export.streams),
+        file_tracks: &[],
+        removed_tracks: &[],
+        compare_content: &|_, _| ContentMatch::None,
+    });
+    names
+        .ok()
+        .map(|names| export.streams.iter().map(|stream| names[&stream.name].clone()).collect())
+}
+
+#[test]
+fn numbers_from_another_program_select_no_track() {
+    for (saved_text, metadata_version, export_text, expected) in [
+        // Studio 0.4.0 recorded no streams. It left one out, or chose another default.
+        ("en fr", 2, "en de fr", Some("audio audio:3 audio:2")),
+        ("en fr", 2, "en en fr", None),
+        ("en fr", 2, "fr en", Some("audio:2 audio")),
+        ("- -", 2, "- -", None),
+        // The command line recorded only the streams that its ffmpeg could read.
+        ("- -", 3, "- -", Some("audio audio:2")),
+        ("- -", 3, "- - -", None),
+    ] {
+        let saved = save_export(&Export::parse(true, saved_text), metadata_version);
+        let actual = match_same_file(&saved, &Export::parse(true, export_text), &[]);
+        assert_eq!(actual.map(|names| names.join(" ")).as_deref(), expected, "{export_text:?}");
+    }
+}
+
+#[test]
+fn omitted_stream_has_no_track_but_keeps_another_from_its_own() {
+    let export = Export::parse(true, "en en");
+    let mut revision = export.create_revision(3);
+    revision.origin.as_mut().unwrap().file.0[0] = 1;
+    revision.tracks.pop();
+    let mut saved = SavedTracks::default();
+    saved.add_revision(&revision, false);
+    assert_eq!(match_same_file(&saved, &export, &["audio:2"]).unwrap(), ["audio", "audio:2"]);
+    assert_eq!(match_same_file(&saved, &export, &[]), None);
+    // The saved track may be from the stream that this program cannot read.
+    let saved = save_export(&Export::parse(true, "en"), 3);
+    assert_eq!(match_same_file(&saved, &export, &["audio"]), None);
 }
 
 #[test]
@@ -286,7 +358,6 @@ fn invalid_assignment_is_refused_with_its_cause() {
 }
 
 /// An export omits streams, changes content, and either reorders its streams or changes one flag.
-/// Streams with equal descriptions keep their order, because nothing could reveal an exchange.
 #[test]
 fn random_export_gets_its_own_tracks_or_options_that_select_them() {
     let mut outcome_counts = BTreeMap::new();
@@ -302,8 +373,7 @@ fn random_export_gets_its_own_tracks_or_options_that_select_them() {
         let mut indices = Vec::from_iter((0..words.len()).filter(|_| rng.random_ratio(4, 5)));
         let mut flipped_index = None;
         if rng.random() {
-            let keys: BTreeMap<_, u32> = words.iter().map(|word| (word, rng.random())).collect();
-            indices.sort_by_key(|index| keys[&words[*index]]);
+            indices.shuffle(&mut rng);
         } else {
             flipped_index = Some(rng.random_range(0..descriptions.len()));
         }
@@ -332,11 +402,12 @@ fn random_export_gets_its_own_tracks_or_options_that_select_them() {
         });
         assert_eq!(actual, expected, "seed {seed}: {:?} to {:?}", first.words, export.words);
     }
-    assert!(outcome_counts[&true] > 2000 && outcome_counts[&false] > 100, "{outcome_counts:?}");
+    assert!(outcome_counts[&true] > 1900 && outcome_counts[&false] > 100, "{outcome_counts:?}");
 }
 
 /// Exports reorder, omit, add, change and revert streams, and edits remove tracks. The two Italian
-/// streams differ only in content, so they exchange their positions only if one has saved content.
+/// streams differ only in content, so a choice may be needed if they exchange their positions, or if
+/// neither has saved content.
 #[test]
 fn stream_keeps_its_track_through_random_exports_and_removals() {
     let descriptions = ["it", "it", "-", "de", "fr", "en/Mix", "en/Commentary"];
@@ -361,9 +432,7 @@ fn stream_keeps_its_track_through_random_exports_and_removals() {
                 let versions = tracks.get(index).map(|(_, word)| word.split('=').skip(1));
                 let content = match Vec::from_iter(versions.into_iter().flatten()).choose(&mut rng)
                 {
-                    Some(&version) if (is_exchanged && *index == 0) || rng.random() => {
-                        version.into()
-                    }
+                    Some(&version) if rng.random() => version.into(),
                     _ => format!("{index}.{step}"),
                 };
                 format!("{}={content}", descriptions[*index])
@@ -377,7 +446,9 @@ fn stream_keeps_its_track_through_random_exports_and_removals() {
             let result = match_export(&saved, &history, &export, &[]);
             let names = result.unwrap_or_else(|error| {
                 let is_complete = tracks.keys().all(|index| indices.contains(index));
-                assert!(is_exchanged || !is_complete, "{context}: {error}");
+                let is_new = |word: &String| word.ends_with(&format!(".{step}"));
+                let is_all_new = export.words[position..][..2].iter().all(is_new);
+                assert!(is_exchanged || is_all_new || !is_complete, "{context}: {error}");
                 let error = error.to_string();
                 let find_option = |(stream, index): (&FileStream, &usize)| {
                     let prefix = format!("  --map {}=", stream.name);
@@ -406,7 +477,9 @@ fn stream_keeps_its_track_through_random_exports_and_removals() {
                         .push(Track { name: name.clone(), ..revision.tracks[position].clone() });
                 }
                 let (track, word) = tracks.get_mut(index).unwrap();
-                assert_eq!(name, track.name, "{context}");
+                // An exchange of two removed tracks saves nothing.
+                let is_live = |live: &Track| live.name == name || live.name == track.name;
+                assert!(name == track.name || !live_tracks.iter().any(is_live), "{context}");
                 if live_tracks.iter().any(|track| track.name == name) {
                     *word += &format!("={}", export.words[position].split_once('=').unwrap().1);
                 }

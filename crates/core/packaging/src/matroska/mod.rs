@@ -9,6 +9,7 @@ use std::{
 };
 
 pub use self::text::TextReader;
+pub(crate) use self::text::read_streams;
 use crate::{checks::MAX_CHAPTER_COUNT, plan::SourceChapter};
 
 const SIGNATURE: u64 = 0x1a45_dfa3;

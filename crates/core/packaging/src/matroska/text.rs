@@ -1,4 +1,4 @@
-//! The subtitle tracks of a Matroska file (RFC 9559), which Studio's demuxer omits.
+//! The tracks that a Matroska file (RFC 9559) declares, and its subtitles, which Studio's demuxer omits.
 
 use std::{
     collections::BTreeMap,
@@ -9,11 +9,12 @@ use std::{
 use blindcast_title::FileStream;
 
 use super::{
-    CLUSTER_ID, SEGMENT_ID, TRACK_NUMBER_ID, TRACK_TYPE_ID, find_children, find_grandchildren,
-    find_segment_child, find_track_entries, read_element, read_integer, read_integer_body,
-    read_integer_child, read_text, read_varint,
+    CLUSTER_ID, FLAG_ENABLED_ID, SEGMENT_ID, TRACK_NUMBER_ID, TRACK_TYPE_ID, find_children,
+    find_grandchildren, find_segment_child, find_track_entries, read_element, read_integer,
+    read_integer_body, read_integer_child, read_text, read_varint,
 };
 use crate::{
+    inventory::{DeclaredStream, StreamKind},
     language::is_specified_language,
     rescale,
     subtitles::{MAX_DOCUMENT_LENGTH, TextFormat, TextStream},
@@ -30,6 +31,7 @@ const LANGUAGE_ID: u64 = 0x22_b59c;
 const FLAG_DEFAULT_ID: u64 = 0x88;
 const FLAG_FORCED_ID: u64 = 0x55aa;
 const FLAG_HEARING_IMPAIRED_ID: u64 = 0x55ab;
+const FLAG_VISUAL_IMPAIRED_ID: u64 = 0x55ac;
 const TIMESTAMP_ID: u64 = 0xe7;
 const BLOCK_GROUP_ID: u64 = 0xa0;
 const BLOCK_ID: u64 = 0xa1;
@@ -38,6 +40,7 @@ const BLOCK_ADDITIONS_ID: u64 = 0x75a1;
 const BLOCK_MORE_ID: u64 = 0xa6;
 const BLOCK_ADDITIONAL_ID: u64 = 0xa5;
 
+const AUDIO_TRACK_TYPE: u64 = 2;
 const SUBTITLE_TRACK_TYPE: u64 = 17;
 const DEFAULT_TICK_NS: u64 = 1_000_000;
 
@@ -60,12 +63,19 @@ impl TextReader {
     pub fn open(reader: &mut (impl Read + Seek)) -> io::Result<Self> {
         let (mut streams, mut tracks) = (Vec::new(), BTreeMap::new());
         for entry in find_track_entries(reader)? {
-            if read_integer_child(reader, &entry, TRACK_TYPE_ID)? == SUBTITLE_TRACK_TYPE {
-                let (stream, codec) = read_entry(reader, &entry)?;
-                let number = read_integer_child(reader, &entry, TRACK_NUMBER_ID)?;
-                tracks.extend(stream.format.is_ok().then_some((number, (streams.len(), codec))));
-                streams.push(stream);
+            let declaration = read_declaration(reader, &entry)?;
+            let Some(declaration) = declaration.filter(|stream| stream.kind != StreamKind::Audio)
+            else {
+                continue;
+            };
+            let (format, codec) = read_format(reader, &entry)?;
+            let mut format = format
+                .ok_or_else(|| format!("its format {codec:?} is not SRT, WebVTT or ASS text"));
+            if format.is_ok() && !find_children(reader, &entry, CONTENT_ENCODINGS_ID)?.is_empty() {
+                format = Err("its container compresses or encrypts it".into());
             }
+            tracks.extend(format.is_ok().then_some((declaration.id, (streams.len(), codec))));
+            streams.push(TextStream { declaration, format, packets: Vec::new(), edits: None });
         }
         let info = find_segment_child(reader, INFO_ID)?.unwrap_or_default();
         let tick_ns = match read_integer_child(reader, &info, TIMESTAMP_SCALE_ID)? {
@@ -135,40 +145,69 @@ impl TextReader {
     }
 }
 
-/// Returns the stream of a `TrackEntry` without packets, and its `CodecID`.
-fn read_entry(
+/// Returns the audio and subtitle tracks. A file of another format has none.
+pub(crate) fn read_streams(reader: &mut (impl Read + Seek)) -> io::Result<Vec<DeclaredStream>> {
+    let entries = find_track_entries(reader)?;
+    entries.iter().filter_map(|entry| read_declaration(reader, entry).transpose()).collect()
+}
+
+fn read_declaration(
     reader: &mut (impl Read + Seek),
     entry: &Range<u64>,
-) -> io::Result<(TextStream, String)> {
-    let mut read_string = |id| {
-        let body = find_children(reader, entry, id)?.pop();
-        read_text(reader, body.as_ref())
+) -> io::Result<Option<DeclaredStream>> {
+    let kind = match read_integer_child(reader, entry, TRACK_TYPE_ID)? {
+        AUDIO_TRACK_TYPE => StreamKind::Audio,
+        SUBTITLE_TRACK_TYPE if read_format(reader, entry)?.0.is_some() => StreamKind::Text,
+        SUBTITLE_TRACK_TYPE => StreamKind::Other,
+        _ => return Ok(None),
     };
-    let (codec, title) = (read_string(CODEC_ID)?.unwrap_or_default(), read_string(NAME_ID)?);
-    let language = read_string(LANGUAGE_ID)?.or(Some("eng".into()));
+    let (id, is_audio) =
+        (read_integer_child(reader, entry, TRACK_NUMBER_ID)?, kind == StreamKind::Audio);
+    let title = read_string(reader, entry, NAME_ID)?;
+    let language = read_string(reader, entry, LANGUAGE_ID)?.or(Some("eng".into()));
+    let mut read_flag = |id, default_value| match find_children(reader, entry, id)?.pop() {
+        Some(body) if !body.is_empty() => read_integer_body(reader, &body).map(|value| value != 0),
+        _ => Ok(default_value),
+    };
+    let accessibility_id =
+        if is_audio { FLAG_VISUAL_IMPAIRED_ID } else { FLAG_HEARING_IMPAIRED_ID };
     let description = FileStream {
         name: String::new(),
         language: language.filter(|code| is_specified_language(code)),
         title,
-        is_default: find_children(reader, entry, FLAG_DEFAULT_ID)?.is_empty()
-            || read_integer_child(reader, entry, FLAG_DEFAULT_ID)? != 0,
-        is_forced: read_integer_child(reader, entry, FLAG_FORCED_ID)? != 0,
-        is_accessible: read_integer_child(reader, entry, FLAG_HEARING_IMPAIRED_ID)? != 0,
+        is_default: read_flag(FLAG_DEFAULT_ID, true)?,
+        is_forced: !is_audio && read_flag(FLAG_FORCED_ID, false)?,
+        is_accessible: read_flag(accessibility_id, false)?,
     };
-    let mut format = match &*codec {
-        "S_TEXT/UTF8" | "S_TEXT/ASCII" => Ok(TextFormat::SubRip),
-        "S_TEXT/WEBVTT" | "D_WEBVTT/SUBTITLES" | "D_WEBVTT/CAPTIONS" => Ok(TextFormat::WebVtt),
+    let is_disabled = !read_flag(FLAG_ENABLED_ID, true)?;
+    Ok(Some(DeclaredStream { id, kind, is_disabled, description }))
+}
+
+fn read_string(
+    reader: &mut (impl Read + Seek),
+    entry: &Range<u64>,
+    id: u64,
+) -> io::Result<Option<String>> {
+    let body = find_children(reader, entry, id)?.pop();
+    read_text(reader, body.as_ref())
+}
+
+/// Returns the format of a `TrackEntry` if that is text, and its `CodecID`.
+fn read_format(
+    reader: &mut (impl Read + Seek),
+    entry: &Range<u64>,
+) -> io::Result<(Option<TextFormat>, String)> {
+    let codec = read_string(reader, entry, CODEC_ID)?.unwrap_or_default();
+    let format = match &*codec {
+        "S_TEXT/UTF8" | "S_TEXT/ASCII" => Some(TextFormat::SubRip),
+        "S_TEXT/WEBVTT" | "D_WEBVTT/SUBTITLES" | "D_WEBVTT/CAPTIONS" => Some(TextFormat::WebVtt),
         "S_TEXT/ASS" | "S_TEXT/SSA" | "S_ASS" | "S_SSA" => {
             let header = find_children(reader, entry, CODEC_PRIVATE_ID)?.pop();
-            Ok(TextFormat::Ass(read_body(reader, &header.unwrap_or_default())?))
+            Some(TextFormat::Ass(read_body(reader, &header.unwrap_or_default())?))
         }
-        _ => Err(format!("its format {codec:?} is not SRT, WebVTT or ASS text")),
+        _ => None,
     };
-    let is_text = format.is_ok();
-    if is_text && !find_children(reader, entry, CONTENT_ENCODINGS_ID)?.is_empty() {
-        format = Err("its container compresses or encrypts it".into());
-    }
-    Ok((TextStream { description, format, is_text, packets: Vec::new(), edits: None }, codec))
+    Ok((format, codec))
 }
 
 fn read_body(reader: &mut (impl Read + Seek), body: &Range<u64>) -> io::Result<Vec<u8>> {

@@ -32,6 +32,9 @@ const HEVC_PARAMETER_SET_UNIT_TYPES: RangeInclusive<u8> = 32..=34;
 /// Bytes by which `hvcC` has the size of a NAL unit's length later than `avcC`.
 const HEVC_LENGTH_FIELD_SHIFT: usize = 17;
 
+/// Bytes of an `hvcC` body before its arrays of NAL units.
+const HEVC_ARRAYS_OFFSET: usize = 23;
+
 /// The `nal_ref_idc` bits of a NAL unit header.
 const REFERENCE_INDICATOR_MASK: u8 = 0x60;
 
@@ -99,6 +102,26 @@ impl TrackHeader {
             let offset = field.as_ptr().addr() - self.sample_description.as_ptr().addr();
             self.sample_description[offset..][..4].copy_from_slice(&OPUS_SAMPLE_RATE.to_be_bytes());
         }
+    }
+
+    /// Turns the sample entry `hev1` into `hvc1`, which says that it has all parameter sets. Only
+    /// [`Self::find_seek_hazard`] shows whether that is true.
+    pub fn convert_hev1_to_hvc1(&mut self) {
+        let Some(configuration) = self.find_configuration("hev1", "hvcC") else { return };
+        let mut arrays = configuration.get(HEVC_ARRAYS_OFFSET..).unwrap_or_default();
+        let mut flag_offsets = Vec::new();
+        while let [header, high, low, units @ ..] = arrays {
+            if HEVC_PARAMETER_SET_UNIT_TYPES.contains(&(header & 0x3f)) {
+                flag_offsets.push(arrays.as_ptr().addr() - self.sample_description.as_ptr().addr());
+            }
+            arrays = (0..u16::from_be_bytes([*high, *low])).fold(units, |units, _| {
+                let length = units.first_chunk().map_or(0, |field| u16::from_be_bytes(*field));
+                units.get(2 + usize::from(length)..).unwrap_or_default()
+            });
+        }
+        // The highest bit is `array_completeness`.
+        flag_offsets.into_iter().for_each(|offset| self.sample_description[offset] |= 0x80);
+        self.sample_description[12..16].copy_from_slice(b"hvc1");
     }
 
     /// Fails for AAC whose layout is in a program configuration element, which Chromium rejects.

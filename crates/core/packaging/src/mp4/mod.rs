@@ -10,6 +10,7 @@ pub(crate) use codec::split_unit;
 pub use movie::{CleanAperture, Edit, MovieTrack, read_first_fragment_time, read_movie_tracks};
 pub(crate) use read::{find_base_decode_time, find_box, parse_samples};
 pub use read::{parse_fragment, parse_initialization, read_box};
+pub(crate) use text::read_streams;
 pub use text::read_text_streams;
 pub use write::{
     FRAGMENT_SIGNATURE, write_flagged_initialization, write_fragment_header, write_initialization,

@@ -41,6 +41,7 @@ pub struct MovieTrack {
     /// pixel ratio nor an aperture explains it.
     pub display_size: Option<[u16; 2]>,
     /// The tag of its language, if that is a Macintosh code.
+    #[serde(skip)]
     pub macintosh_language: Option<&'static str>,
     #[serde(skip)]
     pub title: Option<String>,

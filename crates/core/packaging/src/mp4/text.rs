@@ -1,4 +1,5 @@
-//! The timed text tracks of an MP4 or QuickTime file (3GPP TS 26.245), which Studio's demuxer omits.
+//! The tracks that an MP4 or QuickTime file declares, and its timed text (3GPP TS 26.245), which
+//! Studio's demuxer omits.
 
 use std::{
     io::{ErrorKind, Read, Seek},
@@ -17,6 +18,7 @@ use super::{
 };
 use crate::{
     PackagingError, SECOND, check_limit,
+    inventory::{DeclaredStream, StreamKind},
     language::{convert_movie_code, is_specified_language},
     rescale,
     subtitles::{MAX_DOCUMENT_LENGTH, TextFormat, TextPacket, TextStream},
@@ -32,47 +34,83 @@ const DEFAULT_FLAGS_OFFSET: usize = 32;
 /// A sample's times in ticks, and its bytes in the file.
 type SampleLocation = (Range<i64>, Range<u64>);
 
+/// Returns the audio and subtitle tracks in the file's order.
+pub(crate) fn read_streams(
+    file: &mut (impl Read + Seek),
+) -> Result<Vec<DeclaredStream>, PackagingError> {
+    let (movie, mut streams) = (read_next_box(file, 0, "moov")?, Vec::new());
+    let file_type = read_range(file, 4, 8)?;
+    let is_quicktime = !file_type.starts_with(b"ftyp") || file_type.ends_with(b"qt  ");
+    for (body, track) in iter_boxes(&movie, "trak").zip(read_movie_tracks(file)?) {
+        let Some(mut stream) = read_declaration(body, &track)? else { continue };
+        // In an MP4 file, the code 0 is a placeholder, not English. The names of text streams follow ffmpeg.
+        if stream.kind == StreamKind::Audio && !is_quicktime && read_language_code(body) == Some(0)
+        {
+            stream.description.language = None;
+        }
+        streams.push(stream);
+    }
+    Ok(streams)
+}
+
+/// `body` is the `trak` box of `track`.
+fn read_declaration(
+    body: &[u8],
+    track: &MovieTrack,
+) -> Result<Option<DeclaredStream>, PackagingError> {
+    let kind = match find_box(body, "mdia/hdlr")?.get(8..12) {
+        Some(b"soun") => StreamKind::Audio,
+        Some(b"sbtl" | b"subt" | b"clcp" | b"text") if !track.is_chapter_track => {
+            let is_text = matches!(read_codec(body)?, b"tx3g" | b"text");
+            if is_text { StreamKind::Text } else { StreamKind::Other }
+        }
+        _ => return Ok(None),
+    };
+    let has_role = |role: &[u8]| {
+        let mut kinds = iter_boxes(find_box(body, "udta").unwrap_or_default(), "kind");
+        kinds.any(|kind| kind.split(|byte| *byte == 0).any(|field| field == role))
+    };
+    let is_audio = kind == StreamKind::Audio;
+    let description = FileStream {
+        name: String::new(),
+        language: (read_language_code(body).and_then(convert_movie_code))
+            .filter(|code| is_specified_language(code)),
+        title: (track.title.as_deref().map(str::trim))
+            .filter(|title| !title.is_empty())
+            .map(Into::into),
+        // The lowest flag enables the track.
+        is_default: find_box(body, "tkhd")?.get(3).is_some_and(|flags| flags & 1 == 1),
+        is_forced: !is_audio && has_role(b"forced-subtitle"),
+        is_accessible: has_role(if is_audio { b"description" } else { b"caption" }),
+    };
+    Ok(Some(DeclaredStream { id: track.id.into(), kind, is_disabled: false, description }))
+}
+
+fn read_codec(body: &[u8]) -> Result<&[u8], PackagingError> {
+    Ok(find_box(body, "mdia/minf/stbl/stsd")?.get(12..16).unwrap_or_default())
+}
+
 /// Returns the subtitle tracks in the file's order. A malformed one is unreadable, and no error.
 pub fn read_text_streams(file: &mut (impl Read + Seek)) -> Result<Vec<TextStream>, PackagingError> {
     let (movie, mut streams) = (read_next_box(file, 0, "moov")?, Vec::new());
     for (body, track) in iter_boxes(&movie, "trak").zip(read_movie_tracks(file)?) {
-        let handler = find_box(body, "mdia/hdlr")?.get(8..12);
-        if track.is_chapter_track || !matches!(handler, Some(b"sbtl" | b"subt" | b"clcp" | b"text"))
-        {
+        let declaration = read_declaration(body, &track)?;
+        let Some(declaration) = declaration.filter(|stream| stream.kind != StreamKind::Audio)
+        else {
             continue;
-        }
-        let codec = find_box(body, "mdia/minf/stbl/stsd")?.get(12..16).unwrap_or_default();
-        let is_text = matches!(codec, b"tx3g" | b"text");
-        let has_role = |role: &[u8]| {
-            let mut kinds = iter_boxes(find_box(body, "udta").unwrap_or_default(), "kind");
-            kinds.any(|kind| kind.split(|byte| *byte == 0).any(|field| field == role))
         };
-        let description = FileStream {
-            name: String::new(),
-            language: (read_language_code(body).and_then(convert_movie_code))
-                .filter(|code| is_specified_language(code)),
-            title: track
-                .title
-                .as_deref()
-                .map(str::trim)
-                .filter(|title| !title.is_empty())
-                .map(Into::into),
-            // The lowest flag enables the track.
-            is_default: find_box(body, "tkhd")?.get(3).is_some_and(|flags| flags & 1 == 1),
-            is_forced: has_role(b"forced-subtitle"),
-            is_accessible: has_role(b"caption"),
-        };
+        let is_text = declaration.kind == StreamKind::Text;
         let (format, packets) = match is_text.then(|| read_packets(file, &movie, body, &track)) {
             Some(Ok(packets)) => (Ok(TextFormat::SubRip), packets),
             Some(Err(PackagingError::Io(cause))) => return Err(cause.into()),
             Some(Err(cause)) => (Err(cause.to_string()), Vec::new()),
             None => {
-                let codec = String::from_utf8_lossy(codec);
+                let codec = String::from_utf8_lossy(read_codec(body)?);
                 (Err(format!("its format {codec:?} is not MPEG-4 timed text")), Vec::new())
             }
         };
         let edits = track.is_trimmed().then_some(track.edits);
-        streams.push(TextStream { description, format, is_text, packets, edits });
+        streams.push(TextStream { declaration, format, packets, edits });
     }
     Ok(streams)
 }

@@ -1,33 +1,14 @@
-//! The text streams of a film's file: their track names, and their cues in the film's time.
+//! The text streams of a film's file: their cues in the film's time.
 //!
 //! The command line extracts a stream with ffmpeg. Studio writes the same document from its packets.
 
-use std::{collections::BTreeMap, ops::Range};
-
-use blindcast_title::FileStream;
+use std::ops::Range;
 
 use super::{Cue, ShiftedExtraction, parse_extracted_subtitles, shift_cues};
-use crate::{SECOND, mp4::Edit, rescale};
+use crate::{SECOND, inventory::DeclaredStream, mp4::Edit, rescale};
 
 /// Bytes of one document. Styled ASS files with embedded fonts reach tens of megabytes.
 pub const MAX_DOCUMENT_LENGTH: u64 = 64 << 20;
-
-/// Numbers the streams of one language. It needs the forced streams last, and before the others of
-/// their kind the default ones.
-#[derive(Default)]
-pub struct StreamNamer(BTreeMap<String, usize>);
-
-impl StreamNamer {
-    /// `language` is the container's own code.
-    pub fn create_name(&mut self, language: Option<&str>, is_forced: bool) -> String {
-        let suffix = if is_forced { ":forced" } else { "" };
-        let name = format!("subtitle:{}{suffix}", language.unwrap_or("und"));
-        match *self.0.entry(name.clone()).and_modify(|count| *count += 1).or_insert(1) {
-            1 => name,
-            count => format!("{name}:{count}"),
-        }
-    }
-}
 
 /// Returns what the two documents of a [`ShiftedExtraction`] add to the source's times. ASS has
 /// centiseconds, so the film's start at `origin` is moved onto a whole second.
@@ -90,12 +71,9 @@ pub(crate) type TextPacket = (Range<i64>, Vec<u8>);
 
 /// A subtitle stream as its container stores it.
 pub struct TextStream {
-    /// Without a name, and with the container's own language code.
-    pub description: FileStream,
+    pub declaration: DeclaredStream,
     /// The error says why the packets are unreadable.
     pub(crate) format: Result<TextFormat, String>,
-    /// Whether ffmpeg takes its format for text, so that it counts in the tracks' names.
-    pub is_text: bool,
     pub(crate) packets: Vec<TextPacket>,
     /// Of a trimmed MP4 track, whose packets have media times.
     pub(crate) edits: Option<Vec<Edit>>,
@@ -147,17 +125,5 @@ impl TextStream {
         entries.sort_by_key(|(order, _)| *order);
         document.extend(entries.into_iter().map(|(_, entry)| entry));
         Ok(document)
-    }
-}
-
-/// Names the text streams among `streams`, which are in the file's order.
-pub fn name_streams(streams: &mut [TextStream]) {
-    let mut descriptions = Vec::from_iter(
-        streams.iter_mut().filter(|stream| stream.is_text).map(|stream| &mut stream.description),
-    );
-    descriptions.sort_by_key(|stream| (stream.is_forced, !stream.is_default));
-    let mut namer = StreamNamer::default();
-    for stream in descriptions {
-        stream.name = namer.create_name(stream.language.as_deref(), stream.is_forced);
     }
 }

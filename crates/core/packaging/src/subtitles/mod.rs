@@ -12,8 +12,7 @@ use std::ops::Range;
 pub use cue::Cue;
 use cue::write_document;
 pub use embedded::{
-    MAX_DOCUMENT_LENGTH, StreamNamer, TextStream, align_cues, compute_extraction_offsets,
-    format_timing_line, name_streams,
+    MAX_DOCUMENT_LENGTH, TextStream, align_cues, compute_extraction_offsets, format_timing_line,
 };
 pub(crate) use embedded::{TextFormat, TextPacket};
 use parse::parse_decoded_text;

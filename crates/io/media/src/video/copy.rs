@@ -1,7 +1,7 @@
 //! Copies a video stream if browsers can play and seek every part of it.
 
 use blindcast_packaging::{
-    SECOND, UHD_VERSION,
+    INVENTORY_VERSION, SECOND, UHD_VERSION,
     checks::check_video_timing,
     formats::{VideoFormat, get_color_code, get_default_matrix},
     plan::{ChapterMark, Plan, list_keyframes},
@@ -138,7 +138,8 @@ fn remux_stream(film: &Film) -> Result<TrackPart, MediaError> {
         .add_options(&format!("-map 0:{} -c copy", stream.index))
         .add_options(match &*stream.codec_name {
             "h264" => "-tag:v avc1",
-            // Safari refuses the tag `hev1`.
+            // With `hvc1`, ffmpeg 8 removes parameter sets from the frames, also changed ones.
+            "hevc" if film.packaging_version >= INVENTORY_VERSION => "-tag:v hev1",
             "hevc" => "-tag:v hvc1",
             _ => "",
         });
@@ -163,6 +164,8 @@ fn remux_stream(film: &Film) -> Result<TrackPart, MediaError> {
         &mut |_| (),
     )?;
     let mut part = TrackPart::read(directory.path(), 0, scan.first_time - film.origin)?;
+    // Safari refuses the tag `hev1`.
+    part.header.convert_hev1_to_hvc1();
     check_frame_times(&part, decoded.times.iter().map(|time| time - film.origin))?;
     // Media Source counts a time as buffered only if every track covers it.
     if film.origin + film.duration - scan.end_time > MAX_UNCOVERED_DURATION {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use blindcast_format::MAX_TRACK_COUNT;
 use blindcast_packaging::{
-    SECOND, UHD_VERSION,
+    INVENTORY_VERSION, SECOND, UHD_VERSION,
     ladder::{EncodingTarget, compute_hd_size},
     plan::{CutPoint, Packet, Plan, find_nearest},
     schedule::{FrameSchedule, Rational},
@@ -17,7 +17,8 @@ use blindcast_packaging::{
 use rayon::prelude::*;
 
 use super::{
-    codecs::{create_codec_options, read_hdr_parameters},
+    codecs::create_codec_options,
+    hdr::HdrMetadata,
     timing::{check_frame_times, create_filters},
 };
 use crate::{
@@ -67,6 +68,7 @@ pub(crate) struct VideoEncoder<'a> {
     main_format: &'a PictureFormat,
     /// Sorted source times.
     keyframe_times: Vec<i64>,
+    hdr_metadata: HdrMetadata,
 }
 
 impl<'a> VideoEncoder<'a> {
@@ -94,7 +96,29 @@ impl<'a> VideoEncoder<'a> {
             *packaging_version,
         );
         let peak_frame_rate = schedule.measure_peak_rate();
-        Self { film, schedule, peak_frame_rate, main_format, keyframe_times }
+        Self {
+            film,
+            schedule,
+            peak_frame_rate,
+            main_format,
+            keyframe_times,
+            hdr_metadata: HdrMetadata::default(),
+        }
+    }
+
+    /// Reads the metadata that an encoding of `targets` needs.
+    pub(crate) fn read_hdr_metadata(
+        &mut self,
+        targets: &[EncodingTarget],
+    ) -> Result<(), MediaError> {
+        let hdr_runs =
+            self.film.video.decoded.runs.iter().filter(|(_, format)| format.color.is_hdr());
+        if let Some((frames, _)) = hdr_runs.min_by_key(|(_, format)| format != self.main_format)
+            && !targets.is_empty()
+        {
+            self.hdr_metadata = HdrMetadata::read(self.film, frames.start)?;
+        }
+        Ok(())
     }
 
     /// Returns the upright size of the source in square pixels.
@@ -166,8 +190,7 @@ impl<'a> VideoEncoder<'a> {
             .map(|time| find_nearest(frames, *time, |frame| self.schedule.to_time(frame.tick)))
             .collect();
         let cost_per_frame = self.estimate_cost(targets) / frames.len() as f64;
-        let hdr_parameters =
-            if targets[0].is_hdr { read_hdr_parameters(self.film)? } else { String::new() };
+        let hdr_parameters = self.hdr_metadata.format_x265_parameters();
         let encode_span = |span: Range<usize>| {
             let starts = segment_starts.iter().filter(|start| span.contains(start));
             let keyframes: Vec<_> = starts.map(|start| start - span.start).collect();
@@ -421,7 +444,10 @@ impl<'a> VideoEncoder<'a> {
     fn create_outputs(&self, format: &PictureFormat, targets: &[EncodingTarget]) -> String {
         let convert_to = |size, is_hdr| {
             let orientation = self.film.video.stream.get_orientation();
-            format.create_conversion_filters(orientation, size, &self.get_output_color(is_hdr))
+            let peak_nits = (self.film.packaging_version >= INVENTORY_VERSION)
+                .then(|| self.hdr_metadata.get_peak_nits());
+            let color = self.get_output_color(is_hdr);
+            format.create_conversion_filters(orientation, size, &color, peak_nits)
         };
         // From version 3 on, a track does not depend on which others are encoded with it.
         let hd_size = match self.film.packaging_version {

@@ -3,6 +3,7 @@
 mod codecs;
 mod copy;
 mod encoder;
+mod hdr;
 mod timing;
 
 pub(crate) use copy::copy_video;

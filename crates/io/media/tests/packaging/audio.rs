@@ -199,7 +199,7 @@ fn keeps_long_audio_frames_synchronized_after_a_cut_in_an_edit_list() {
     let mut options = PackageOptions { audio, ..Default::default() };
     let dub = package_tracks(&saved.metadata, &options).unwrap();
     assert_tone_starts_at_3_s(&detect_sound(&workspace, &dub, TrackIndex(0)));
-    options.cuts_dubs_at_packets = true;
+    options.repaired_dub_version = Some(3);
     let dub = package_tracks(&saved.metadata, &options).unwrap();
     assert_eq!(detect_sound(&workspace, &dub, TrackIndex(0)), saved_sound);
 }
@@ -273,4 +273,47 @@ fn encodes_aac_that_has_a_program_configuration() {
     let source =
         workspace.generate_source("a.mp4", &format!("{VIDEO} {AUDIO} -t 1 -ac 2 -aac_pce 1"));
     assert_note(&package_once(&source, &PackageOptions::default()).unwrap(), "audio: re-encoded");
+}
+
+/// Returns for each channel of a 5.1 track the second in which it has a tone.
+fn list_tone_seconds(workspace: &Workspace, film: &PackagedFilm, name: &str) -> Vec<Option<usize>> {
+    let track = film.metadata.find_track(name).unwrap();
+    let mut bytes = film.get_initialization(track);
+    for segment in (0..film.metadata.timeline.get_segment_count()).map(SegmentIndex) {
+        bytes.extend(film.read_segment(track, segment).unwrap());
+    }
+    let path = workspace.write_file("track.mp4", bytes);
+    let samples = workspace.run_program("ffmpeg", "-i {} -ar 1000 -f u8 -", &path);
+    let find_tone = |channel| {
+        let index = samples[channel..].iter().step_by(6).position(|sample| *sample > 150)?;
+        Some((index + 500) / 1000)
+    };
+    (0..6).map(find_tone).collect()
+}
+
+#[test]
+fn routes_each_channel_of_a_quicktime_master_to_its_declared_speaker() {
+    let workspace = Workspace::new();
+    let saved_film = workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
+    let options = PackageOptions { packaging_version: Some(5), ..Default::default() };
+    let saved = package_once(&saved_film, &options).unwrap().metadata;
+    // The layouts MPEG_5_1_A to MPEG_5_1_D, with the standard index of each channel's speaker.
+    for (tag, speakers) in [
+        (121, [0, 1, 2, 3, 4, 5]),
+        (122, [0, 1, 4, 5, 2, 3]),
+        (123, [0, 2, 1, 4, 5, 3]),
+        (124, [2, 0, 1, 4, 5, 3]),
+    ] {
+        let tones = speakers.map(|speaker| format!("0.5*sin(500*t)*eq(floor(t),{speaker})"));
+        let sound = format!("-f lavfi -i aevalsrc='{}':c=5.1:s=48000:d=7", tones.join("|"));
+        let path = workspace.generate_source("a.mov", &format!("{VIDEO} {sound} -c:a pcm_s16le"));
+        patch_file(&path, b"chan", 8, &[0, tag, 0, 6, 0, 0, 0, 0]);
+        let film = package_once(&path, &PackageOptions::default()).unwrap();
+        let audio = vec![TrackFile { language: "fr".into(), path }];
+        let dub = package_tracks(&saved, &PackageOptions { audio, ..Default::default() }).unwrap();
+        for (film, name) in [(film, "audio"), (dub, "audio:fr")] {
+            let actual = list_tone_seconds(&workspace, &film, name);
+            assert_eq!(actual, [0, 1, 2, 3, 4, 5].map(Some), "{name} with layout tag {tag}");
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use blindcast_media::{PackageOptions, TrackFile, WorkDirectory, package_film};
+use blindcast_media::{PackageOptions, TrackFile, WorkDirectory, package_film, package_tracks};
 
 use crate::support::{
     AUDIO, H264, VIDEO, Workspace, assert_note, package_once, patch_file, replace_edit_lists,
@@ -292,5 +292,64 @@ fn refuses_an_empty_edit_after_media() {
             options.packaging_version = Some(2);
         }
         package_once(&source, &options).unwrap();
+    }
+}
+
+#[test]
+fn refuses_a_stream_format_that_ends_within_a_packet() {
+    let workspace = Workspace::new();
+    let dv = "-t 0.4 -s 720x576 -pix_fmt yuv420p -ac 2";
+    for (name, options) in [("a.ts", H264), ("a.m2ts", H264), ("a.mpg", ""), ("a.dv", dv)] {
+        let source = workspace.generate_source(name, &format!("{VIDEO} {AUDIO} {options}"));
+        package_once(&source, &PackageOptions::default()).unwrap();
+        let bytes = std::fs::read(source).unwrap();
+        let path = workspace.write_file(name, &bytes[..bytes.len() / 2 / 4096 * 4096 + 1001]);
+        assert_refusal(&path, &PackageOptions::default(), "is truncated");
+        // A film that was saved from this file stays repairable.
+        package_once(&path, &PackageOptions { packaging_version: Some(5), ..Default::default() })
+            .unwrap();
+    }
+}
+
+#[test]
+fn refuses_a_dub_that_is_shorter_than_its_header_declares() {
+    let workspace = Workspace::new();
+    let source = workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
+    let options = PackageOptions { packaging_version: Some(5), ..Default::default() };
+    let metadata = package_once(&source, &options).unwrap().metadata;
+    for (name, muxer_options, is_preallocated) in [
+        ("a.wav", "", false),
+        ("rf64.wav", "-rf64 always", false),
+        ("a.aiff", "", false),
+        ("a.flac", "", false),
+        ("a.flac", "", true),
+        ("a.mp3", "", false),
+        ("a.mp3", "", true),
+        ("a.opus", "", false),
+        ("a.m4a", "-movflags faststart", true),
+    ] {
+        let noise = format!("-f lavfi -i anoisesrc=d=7:r=48000:seed=1 {muxer_options}");
+        let path = workspace.generate_source(name, &noise);
+        let audio = vec![TrackFile { language: "fr".into(), path: path.clone() }];
+        let options = PackageOptions { audio, ..Default::default() };
+        package_tracks(&metadata, &options).unwrap();
+        let mut bytes = std::fs::read(path).unwrap();
+        let length = bytes.len();
+        bytes.truncate(length / 2);
+        bytes.resize(if is_preallocated { length } else { length / 2 }, 0);
+        workspace.write_file(name, bytes);
+        let error = package_tracks(&metadata, &options).err();
+        let message = error.unwrap_or_else(|| panic!("{name} was accepted")).to_string();
+        assert!(message.contains("is truncated"), "{name}: {message}");
+        // Earlier releases accepted these files, so their repair does.
+        let options = PackageOptions { repaired_dub_version: Some(5), ..options };
+        package_tracks(&metadata, &options).unwrap();
+    }
+    // A file that was written to a pipe declares no length.
+    for format in ["wav", "flac", "mp3"] {
+        let bytes = workspace.run_program("ffmpeg", &format!("{AUDIO} -f {format} -"), &source);
+        let path = workspace.write_file("pipe", bytes);
+        let audio = vec![TrackFile { language: "fr".into(), path }];
+        package_tracks(&metadata, &PackageOptions { audio, ..Default::default() }).unwrap();
     }
 }

@@ -169,6 +169,8 @@ pub(crate) fn replace_edit_lists(path: &Path, lists: &[&[(u32, u32)]]) {
             let (header, body) = bytes.split_off(..length as usize).unwrap().split_at(8);
             let body = match &header[4..] {
                 b"moov" | b"trak" | b"edts" => rewrite_boxes(body, lists),
+                // ffmpeg 9 no longer counts the movie's times in milliseconds.
+                b"mvhd" => [&body[..12], &1000_u32.to_be_bytes(), &body[16..]].concat(),
                 b"elst" => {
                     let edits = lists.split_off_first().unwrap();
                     let entries =

@@ -169,3 +169,61 @@ fn damage_between_keyframes_prevents_a_copy_of_hevc() {
     let film = package_once(&source, &PackageOptions::default()).unwrap();
     assert_note(&film, "because it is damaged");
 }
+
+/// ffmpeg 8 and later can remove the second clip's parameter sets from a copy.
+#[test]
+fn joined_hevc_with_other_parameter_sets_is_encoded() {
+    let workspace = Workspace::new();
+    for preset in ["fast", "ultrafast"] {
+        let options = format!("{PICTURE} -pix_fmt yuv420p -preset {preset} {X265}:open-gop=0");
+        workspace.generate_source(&format!("{preset}.ts"), &options);
+    }
+    workspace.write_file("list.txt", "file fast.ts\nfile ultrafast.ts\n");
+    for name in ["a.mkv", "a.ts"] {
+        let source = workspace.generate_source(name, "-f concat -i list.txt -c copy");
+        let film = package_once(&source, &PackageOptions::default()).unwrap();
+        assert_note(&film, "changes the decoder configuration");
+        assert_eq!(workspace.hash_frames(&workspace.export_film(&film)).len(), 150);
+    }
+}
+
+#[test]
+fn a_copy_of_hevc_has_the_chunks_of_version_5() {
+    let workspace = Workspace::new();
+    let source = workspace.generate_source("a.mp4", &format!("{PICTURE} {X265}:open-gop=0"));
+    let [old, new] = [select_version(5), PackageOptions::default()]
+        .map(|options| package_once(&source, &options).unwrap());
+    assert_note(&new, "video: copied");
+    assert!(read_track(&old, "video") == read_track(&new, "video"));
+}
+
+#[test]
+fn tone_mapping_has_one_peak_for_all_frames() {
+    let workspace = Workspace::new();
+    let gray = "-f lavfi -i color=c=0x909090:s=160x96:r=25:d=4 -pix_fmt yuv420p10le";
+    let encoder = "-c:v libvpx-vp9 -deadline realtime -g 50";
+    workspace.generate_source("a.webm", &format!("{gray} {BT2020} smpte2084 {encoder}"));
+    workspace.run_mkvmerge("-o a.mkv --max-content-light 0:4000 --max-frame-light 0:400 a.webm");
+    let [default_lumas, declared_lumas] = ["a.webm", "a.mkv"].map(|name| {
+        let film = package_once(&workspace.get_path(name), &PackageOptions::default()).unwrap();
+        let mut parts = read_track(&film, "video:96p");
+        parts.rotate_right(1);
+        let path = workspace.write_file("rendition.mp4", parts.concat());
+        workspace.run_program("ffmpeg", "-i {} -vf scale=1:1,format=gray -f rawvideo -", &path)
+    });
+    let is_constant = declared_lumas.iter().all(|luma| luma.abs_diff(declared_lumas[0]) <= 2);
+    assert!(is_constant && declared_lumas[0] + 5 < default_lumas[0], "{declared_lumas:?}");
+}
+
+#[test]
+fn trimmed_hdr_keeps_its_metadata() {
+    let workspace = Workspace::new();
+    let options = format!("{BT2020} smpte2084 {X265}:master-display={DISPLAY}:max-cll=900,300");
+    workspace.generate_source("master.mp4", &format!("{PICTURE} {options}"));
+    let source = workspace.generate_source("a.mp4", "-ss 0.4 -i master.mp4 -c copy");
+    let film = package_once(&source, &PackageOptions::default()).unwrap();
+    assert_note(&film, "re-encoded as 10-bit HEVC");
+    let entries = "-read_intervals %+#1 -show_entries frame_side_data=red_x,max_content";
+    let actual = workspace.probe_entries(&workspace.export_film(&film), entries).concat();
+    assert!(actual.contains("34000/50000") && actual.contains("900"), "{actual}");
+}

@@ -3,7 +3,7 @@
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::PackageOptions;
 
-use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note, package_once};
+use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note, package_once, patch_file};
 
 #[test]
 fn version_2_keeps_the_bitstream_and_the_trimmed_sound_that_version_3_changes() {
@@ -110,4 +110,24 @@ fn version_3_leaves_out_the_sound_of_other_mpeg_ts_programs() {
             assert_note(&film, "left out, because it belongs to another program");
         }
     }
+}
+
+#[test]
+fn version_6_numbers_the_streams_that_ffmpeg_leaves_out() {
+    let workspace = Workspace::new();
+    workspace.write_file("a.srt", "1\n00:00:01,000 --> 00:00:02,000\nText\n");
+    workspace.write_file("a.vtt", "WEBVTT\n\n00:01.000 --> 00:02.000\nText\n");
+    let options = format!("{VIDEO} {AUDIO} -map 0 -map 1 -map 1 -map 1 {H264} -c:a:1 ac3");
+    workspace.generate_source("a.mp4", &options);
+    workspace.run_mkvmerge("-o a.mkv a.mp4 a.vtt --track-name 0:Captions a.srt");
+    let source = workspace.get_path("a.mkv");
+    patch_file(&source, b"A_AC3", 0, b"A_XYZ");
+    let list_names = |version| {
+        let options = PackageOptions { packaging_version: Some(version), ..Default::default() };
+        let mut tracks = package_once(&source, &options).unwrap().metadata.tracks;
+        tracks.retain(|track| track.is_audio() || track.label == "Captions");
+        Vec::from_iter(tracks.into_iter().map(|track| track.name))
+    };
+    assert_eq!(list_names(6), ["audio", "audio:3", "subtitle:und:2"]);
+    assert_eq!(list_names(5)[..2], ["audio", "audio:2"]);
 }

@@ -14,7 +14,7 @@ use blindcast_packaging::{
     },
     mp4::{MovieTrack, read_movie_tracks},
     plan::SourceChapter,
-    zero_fill::{Interruption, find_interruption},
+    zero_fill::{Interruption, find_interruption, is_cut_wave},
 };
 use h264_reader::{avcc::AvcDecoderConfigurationRecord, nal::sps::FrameMbsFlags};
 use mp4ameta::{ReadConfig, Tag};
@@ -36,7 +36,7 @@ pub struct ContainerView {
     /// Whether it is a Matroska file that crops the video.
     is_cropped: bool,
     #[tsify(type = "{ id: number; edit_count: number; end_time: number | undefined; \
-        start_time: number; has_speed_change: boolean; macintosh_language: string | undefined; \
+        start_time: number; has_speed_change: boolean; \
         display_size: [number, number] | undefined; \
         aperture: { visible_size: [number, number] } | undefined }[]")]
     tracks: Vec<MovieTrack>,
@@ -67,6 +67,15 @@ pub fn check_zero_fill(file: &InputFile, packaging_version: u32) -> StudioResult
         return Err(anyhow!("it is incomplete: {cause}").into());
     }
     Ok(Some(format!("The file is damaged, so frames may be missing: {cause}.")))
+}
+
+/// Throws if `file` is WAVE, and shorter than it declares.
+#[wasm_bindgen(js_name = checkWaveLength)]
+pub fn check_wave_length(file: &InputFile) -> StudioResult {
+    if is_cut_wave(&mut InputCursor { file, position: 0 })? {
+        return Err(anyhow!("it is incomplete: it is shorter than its header declares").into());
+    }
+    Ok(())
 }
 
 #[derive(Serialize, Tsify)]
@@ -129,7 +138,7 @@ pub fn read_container(
     // A repair of an earlier version must ignore what that version ignored.
     for track in tracks.iter_mut().filter(|_| packaging_version < 3) {
         (track.start_time, track.has_speed_change) = (0, false);
-        (track.display_size, track.macintosh_language) = (None, None);
+        track.display_size = None;
     }
     let is_complete_matroska = is_matroska && is_complete(&mut cursor)?;
     let is_cropped = read_picture_crop(&mut cursor, 0)?.is_some();

@@ -1,5 +1,6 @@
 //! Studio's keys, requests, segmenting and uploads. The page demuxes, decodes and encodes.
 
+mod audio_streams;
 mod container;
 mod environment;
 mod error;
@@ -16,9 +17,10 @@ mod upload;
 mod views;
 
 pub use self::{
+    audio_streams::AudioStreams,
     container::{
-        check_zero_fill, count_matroska_tracks, is_interlaced_h264, list_disabled_tracks,
-        read_container, read_track_layout,
+        check_wave_length, check_zero_fill, count_matroska_tracks, is_interlaced_h264,
+        list_disabled_tracks, read_container, read_track_layout,
     },
     formats::{
         check_audio_format, check_video_format, declare_h264_format, declare_vp9_matrix,

@@ -2,11 +2,12 @@
 
 use blindcast_packaging::{
     UHD_VERSION,
+    inventory::{DeclaredStream, StreamKind, name_streams},
     language::{describe_track, get_display_title},
     matroska::TextReader,
     mp4::read_text_streams,
     number_duplicate_labels,
-    subtitles::{TextStream, name_streams},
+    subtitles::TextStream,
 };
 use blindcast_title::{FilmOrigin, TrackKind};
 use wasm_bindgen::prelude::*;
@@ -53,37 +54,42 @@ impl SubtitleStreams {
                 .extend((self.get_count() > 0).then(|| FilmOrigin::UNKNOWN_SUBTITLE_STREAM.into()));
             return Vec::new();
         }
-        let mut streams =
-            Vec::from_iter(self.matroska.streams.into_iter().chain(self.movie_streams));
-        name_streams(&mut streams);
-        let mut numbered_streams = Vec::from_iter((1..).zip(&streams));
-        numbered_streams.sort_by_key(|(_, stream)| &stream.description.name);
-        let add_stream =
-            |(number, stream @ TextStream { description, .. }): (usize, &TextStream)| {
-                let (language, title) =
-                    (description.language.as_deref(), get_display_title(description));
-                let track =
-                    describe_track(description.name.clone(), language, title, TrackKind::Subtitle);
-                let subject = format!("Subtitle stream {number}, {}", track.label);
-                let result =
-                    stream.read_cues(origin as i64).map_err(anyhow::Error::msg).and_then(|cues| {
-                        let cue_count = tracks.add_cues(track, &cues)?;
-                        Ok(format!(
-                            "{subject}: {cue_count} of {} cues start within the film.",
-                            cues.len()
-                        ))
-                    });
-                let name = match result {
-                    Ok(_) => &description.name,
-                    Err(_) => FilmOrigin::UNKNOWN_SUBTITLE_STREAM,
-                };
-                let names = &mut tracks.metadata.origin.get_or_insert_default().subtitle_streams;
-                names.extend(stream.is_text.then(|| name.into()));
-                result.unwrap_or_else(|cause| {
-                    format!("{subject}: left out, because {cause}. Add it as a file under Edit.")
-                })
+        let streams = Vec::from_iter(self.matroska.streams.into_iter().chain(self.movie_streams));
+        let declarations = Vec::from_iter(streams.iter().map(|stream| stream.declaration.clone()));
+        let inventory = name_streams(&declarations);
+        let describe_stream = |DeclaredStream { id, description, .. }: &DeclaredStream| {
+            let named = inventory.iter().find(|(other_id, _)| other_id == id);
+            named.map_or(description, |(_, stream)| stream).clone()
+        };
+        let mut numbered_streams =
+            Vec::from_iter((1..).zip(&streams).zip(declarations.iter().map(describe_stream)));
+        numbered_streams.sort_by(|(_, first), (_, second)| first.name.cmp(&second.name));
+        let mut notes = Vec::new();
+        for ((number, stream), description) in numbered_streams {
+            let (language, title) =
+                (description.language.as_deref(), get_display_title(&description));
+            let track =
+                describe_track(description.name.clone(), language, title, TrackKind::Subtitle);
+            let subject = format!("Subtitle stream {number}, {}", track.label);
+            let cues = stream.read_cues(origin as i64).map_err(anyhow::Error::msg);
+            let result = cues.and_then(|cues| Ok((tracks.add_cues(track, &cues)?, cues.len())));
+            let name = match result {
+                Ok(_) => &description.name,
+                Err(_) => FilmOrigin::UNKNOWN_SUBTITLE_STREAM,
             };
-        let notes = numbered_streams.into_iter().map(add_stream).collect();
+            let names = &mut tracks.metadata.origin.get_or_insert_default().subtitle_streams;
+            names.extend((stream.declaration.kind == StreamKind::Text).then(|| name.into()));
+            notes.push(match result {
+                Ok((cue_count, total_count)) => {
+                    format!("{subject}: {cue_count} of {total_count} cues start within the film.")
+                }
+                Err(cause) => {
+                    format!("{subject}: left out, because {cause}. Add it as a file under Edit.")
+                }
+            });
+        }
+        let recorded = &mut tracks.metadata.origin.get_or_insert_default().streams;
+        recorded.extend(inventory.into_iter().map(|(_, stream)| stream));
         number_duplicate_labels(&mut tracks.metadata.tracks);
         notes
     }

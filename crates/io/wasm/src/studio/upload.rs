@@ -338,11 +338,13 @@ impl Upload {
             history.is_latest_from_file(file),
             "the film's latest version is from another file"
         );
-        // The file is that of the latest revision, so its streams keep their tracks.
-        let mapping = history.get_latest().map(TrackMapping::from_saved).unwrap_or_default();
-        let (film, _) = mapping.apply(film.clone());
+        let (named_tracks, removed_tracks) = Default::default();
+        let mut changes = FilmChanges { file, named_tracks, removed_tracks, is_replacement: false };
+        let mapping = history.match_tracks(film, &changes, &[]);
+        let (film, _) =
+            mapping.context("only the command line can save this version")?.apply(film.clone());
         let lost_latest = request.lost_tracks.iter().filter(|lost| lost.is_latest);
-        let removed_tracks: Vec<_> = (lost_latest.flat_map(|lost| list_lost_names(owner, lost)))
+        changes.removed_tracks = (lost_latest.flat_map(|lost| list_lost_names(owner, lost)))
             .filter(|name| {
                 // Subtitles that their stream has not restored are from a file that replaced it.
                 name.starts_with("subtitle")
@@ -351,9 +353,7 @@ impl Upload {
             .collect();
         let describe_removal =
             |name| format!("{name}: left out, because it is lost; add it again under Edit");
-        self.notes.borrow_mut().extend(removed_tracks.iter().map(describe_removal));
-        let changes =
-            FilmChanges { file, named_tracks: Vec::new(), removed_tracks, is_replacement: false };
+        self.notes.borrow_mut().extend(changes.removed_tracks.iter().map(describe_removal));
         let (source, notes) = history
             .merge_film(film, &changes, |_, _| bail!("the new version has other chapter times"))?;
         self.notes.borrow_mut().extend(notes);
