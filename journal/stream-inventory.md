@@ -15,7 +15,7 @@ or not the program can read it. Both programs record all of them in the revision
 
 | Question | Options and choice |
 | --- | --- |
-| Who reads the headers? | One reader for both would have made MP4 and Matroska depend on it where ffprobe is more tolerant, and the ten other formats need ffprobe anyway. So Studio uses the reader, and the command line ffprobe plus the two Matroska fields that it lacks. A differential browser test compares every track's label and decoded content. |
+| Who reads the headers? | One reader for both would have made MP4 and Matroska depend on it where ffprobe is more tolerant, and the ten other formats need ffprobe anyway. So Studio uses the reader, and the command line ffprobe plus the three Matroska fields that it lacks. A differential browser test compares every track's label and decoded content. |
 | How does an earlier upload select a track? | By position in its record, if that has as many streams of the kind as the file has now. An incomplete record is a subset in the same order, so an equal count shows that it is complete. Mapping by name needs to know which program and ffmpeg numbered it, which revisions do not say. |
 | Also compare a record with the readable streams alone? | No. With unreadable WebVTT before a compressed SubRip stream, each program reads one, and not the same. |
 | Revisions without a record? | They are matched like another export: by content, title and order. Letting content or language veto their numbers would miss two untagged streams, because the programs' chunks can differ. |
@@ -28,6 +28,8 @@ Repairs package by the saved revision's version, with its numbers and Studio's e
 
 - The command line was assumed to number a default stream first, as the manual said. The differential test showed that its
   matcher [renumbered a first upload](bugs/first-upload-renumbers-default-audio.md) in the file's order.
+- Studio took its demuxer's track ID for the container's. It is [a position among the listed tracks](bugs/studio-confuses-track-ids.md),
+  which the differential test showed with a compressed track.
 - [The matcher's design](track-identity.md) had rejected a refusal of streams with equal tags as inconvenient. It is needed
   here in any case, because the order of an earlier Studio's tracks is not that of the file.
 

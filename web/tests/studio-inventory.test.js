@@ -12,8 +12,8 @@ import { clickButton, openOwnerStudio, openTab, uploadFilm } from "./support/stu
 const INPUTS = [
   "-f lavfi -i color=s=160x96:r=25:d=3",
   ...[400, 600, 800].map((frequencyHz) => `-f lavfi -i sine=${frequencyHz}:r=48000:d=3`),
-  "-g 25 -c:a aac -map 0 -map 1 -map 2",
 ].join(" ");
+const MAPS = "-map 0 -map 1 -map 2";
 
 let cluster, page;
 
@@ -81,21 +81,21 @@ const LANGUAGES = "-metadata:s:a language=eng -metadata:s:a:2 language=fra";
 for (const [name, options, muxerOptions, expected, omittedNames] of [
   [
     "passthrough.mp4",
-    `-map 3 -c:a:1 ac3 -metadata:s:a:1 title=Surround ${LANGUAGES}`,
+    `${MAPS} -map 3 -c:a:1 ac3 -metadata:s:a:1 title=Surround ${LANGUAGES}`,
     undefined,
     { audio: "English: 400", "audio:2": "English (Surround): 600", "audio:3": "French: 800" },
     ["audio:2"],
   ],
   [
     "defaults.mp4",
-    "-b:a:0 32k -b:a:1 96k -disposition:a default",
+    `${MAPS} -b:a:0 32k -b:a:1 96k -disposition:a default`,
     undefined,
     { audio: "Audio: 400", "audio:2": "Audio 2: 600" },
     [],
   ],
   [
     "description.mp4",
-    `-map 3 -disposition:a:0 visual_impaired+descriptions -disposition:a:1 default ${LANGUAGES}`,
+    `${MAPS} -map 3 -disposition:a:0 visual_impaired+descriptions -disposition:a:1 default ${LANGUAGES}`,
     undefined,
     {
       audio: "English: 600",
@@ -105,22 +105,29 @@ for (const [name, options, muxerOptions, expected, omittedNames] of [
     [],
   ],
   [
+    "subtitles-first.mp4",
+    "-i b.srt -map 0 -map 4 -map 1 -map 2 -c:s mov_text -metadata:s:a:1 language=fra",
+    undefined,
+    { audio: "Audio: 400", "audio:2": "French: 600", "subtitle:und": "Subtitles: Captions" },
+    [],
+  ],
+  [
     "muxed.mkv",
-    `-map 3 -disposition:a default ${LANGUAGES}`,
-    "--track-enabled-flag 1:0 --compression 1:zlib --track-name 1:Mono source.mp4 " +
+    `${MAPS} -map 3 -disposition:a default ${LANGUAGES}`,
+    "--track-enabled-flag 1:0 --compression 1:zlib --track-name 1:Mono --language 3:fr-CA source.mp4 " +
       "--language 0:eng a.vtt --language 0:eng --track-name 0:SDH b.srt",
     {
       audio: "English: 600",
-      "audio:2": "English (Mono): 400",
-      "audio:3": "French: 800",
+      "audio:2": "French (CA): 800",
+      "audio:3": "English (Mono): 400",
       "subtitle:eng": "English: Dialogue",
       "subtitle:eng:2": "English (SDH): Captions",
     },
-    ["audio:2"],
+    ["audio:3"],
   ],
 ]) {
   test(`each stream of ${name} has one track in Studio and on the command line`, async () => {
-    await runTool("ffmpeg", `-y ${INPUTS} ${options} ${muxerOptions ? "source.mp4" : name}`);
+    await runTool("ffmpeg", `-y ${INPUTS} ${options} -g 25 ${muxerOptions ? "source.mp4" : name}`);
     if (muxerOptions) {
       await runTool("mkvmerge", `--quiet -o ${name} ${muxerOptions}`);
     }

@@ -28,6 +28,7 @@ import {
   copyPackets,
   createPacketTable,
   describeStream,
+  getContainerId,
   type PackagingContext,
   SECOND,
   toMicroseconds,
@@ -146,7 +147,8 @@ async function findLayout(
     return "Standard";
   }
   const { codec = "", description = new Uint8Array() } = (await track.getDecoderConfig()) ?? {};
-  const layout = readChannelLayout(file, track.id, codec, description as Uint8Array);
+  const trackId = getContainerId(track, packagingVersion);
+  const layout = readChannelLayout(file, trackId, codec, description as Uint8Array);
   if (layout === "Unsupported") {
     throw new Error("its audio has 6 channels in a layout other than 5.1");
   }

@@ -44,6 +44,8 @@ import { isHdr } from "./color-space";
 import {
   copyPackets,
   describeStream,
+  getContainerId,
+  INVENTORY_VERSION,
   type PackagingContext,
   type PacketRewriter,
   SECOND,
@@ -60,9 +62,6 @@ const MATROSKA_FORMATS: InputFormat[] = [MATROSKA, WEBM];
 const FILM_FORMATS = [MP4, QTFF, ...MATROSKA_FORMATS];
 const AUDIO_FORMATS = [...FILM_FORMATS, WAVE, FLAC, OGG, MP3, ADTS];
 
-/** The first packaging version whose streams are those of the command line. */
-const INVENTORY_VERSION = 6;
-
 const MAX_DURATION_S = 24 * 3600;
 const MAX_SUBTITLE_FILE_LENGTH = 64 << 20;
 
@@ -75,6 +74,8 @@ const EDIT_START_TOLERANCE = SECOND / 1000;
 
 /** A file whose streams are this much shorter than it declares is truncated. */
 const MAX_MISSING_DURATION = SECOND;
+
+type Container = ContainerView & { packagingVersion: number };
 
 export interface TrackFile {
   kind: "subtitle" | "audio";
@@ -121,12 +122,14 @@ function findVideoTrack(input: Input, packagingVersion: number) {
       });
 }
 
-function findMovieTrack(container: ContainerView | undefined, track: InputTrack) {
-  return container?.tracks.find(({ id }) => id === track.id);
+function findMovieTrack(container: Container | undefined, track: InputTrack) {
+  return container?.tracks.find(
+    ({ id }) => id === getContainerId(track, container.packagingVersion),
+  );
 }
 
 /** Returns the source time from which an edit list hides `track`. */
-function getEditEnd(container: ContainerView | undefined, track: InputTrack): number {
+function getEditEnd(container: Container | undefined, track: InputTrack): number {
   const entry = findMovieTrack(container, track);
   if ((entry?.edit_count ?? 0) > 1) {
     throw new Error("it has cuts that exist only in its edit list");
@@ -137,7 +140,7 @@ function getEditEnd(container: ContainerView | undefined, track: InputTrack): nu
 }
 
 /** Returns the source time until which an edit list hides `track`. */
-async function getEditStart(container: ContainerView | undefined, track: InputTrack) {
+async function getEditStart(container: Container | undefined, track: InputTrack) {
   const time = findMovieTrack(container, track)?.start_time ?? 0;
   // The demuxer rounds a delay to the track's ticks, which must not hide the first frame.
   const halfTick = SECOND / 2 / (await track.getTimeResolution());
@@ -145,7 +148,7 @@ async function getEditStart(container: ContainerView | undefined, track: InputTr
 }
 
 /** Returns the source time of the first packet that no edit list hides. */
-async function getStart(container: ContainerView | undefined, track: InputTrack): Promise<number> {
+async function getStart(container: Container | undefined, track: InputTrack): Promise<number> {
   const firstTime = toMicroseconds(await track.getFirstTimestamp());
   return firstTime >= (await getEditStart(container, track))
     ? firstTime
@@ -192,7 +195,7 @@ export async function packageFilm(
   const audioStreams = new AudioStreams(hashed, isMatroska);
   const audioTracks = await listAudioTracks(input, hashed, notes, packagingVersion, audioStreams);
   noteZeroFill(context, hashed);
-  const container = readContainer(hashed, isMatroska, packagingVersion);
+  const container = { ...readContainer(hashed, isMatroska, packagingVersion), packagingVersion };
   const subtitles = new SubtitleStreams(hashed, isMatroska);
   const { aperture, display_size: displaySize } = findMovieTrack(container, videoTrack) ?? {};
   if (
@@ -269,7 +272,7 @@ export async function packageFilm(
   checkQuota(spool.length - videoOffset);
   audioStreams.recordStreams(tracks);
   for (const [index, track] of audioTracks.entries()) {
-    const labels = audioStreams.describeStream(track.id);
+    const labels = audioStreams.describeStream(getContainerId(track));
     // Earlier versions numbered only the streams that they saved.
     if (packagingVersion < INVENTORY_VERSION) {
       labels.name = index === 0 ? "audio" : `audio:${index + 1}`;
@@ -384,10 +387,11 @@ async function listAudioTracks(
   streams: AudioStreams | undefined,
 ) {
   const disabled = listDisabledTracks(hashed);
-  const isEnabled = (track: InputTrack) => disabled.every(({ id }) => id !== track.id);
+  const isEnabled = (track: InputTrack) =>
+    disabled.every(({ id }) => id !== getContainerId(track, packagingVersion));
   const sortBy =
     streams && packagingVersion >= INVENTORY_VERSION
-      ? (track: InputAudioTrack) => asc(streams.describeStream(track.id).number)
+      ? (track: InputAudioTrack) => asc(streams.describeStream(getContainerId(track)).number)
       : undefined;
   const primary =
     (await input.getPrimaryAudioTrack({ filter: isEnabled, sortBy })) ??
@@ -454,9 +458,9 @@ export async function addTrackFile(
     format && FILM_FORMATS.includes(format)
       ? new AudioStreams(hashed, MATROSKA_FORMATS.includes(format))
       : undefined;
-  // An edit is never repeated, so its file is read by the current rules.
+  const { packagingVersion } = context;
   const [track, ...others] = format
-    ? await listAudioTracks(input, hashed, context.notes, INVENTORY_VERSION, streams)
+    ? await listAudioTracks(input, hashed, context.notes, packagingVersion, streams)
     : [];
   if (format === undefined || track === undefined) {
     throw new Error("it is not a WAV, FLAC, MP3, AAC or Opus file");
@@ -471,7 +475,7 @@ export async function addTrackFile(
   await noteUnlistedAudio(context, input, hashed);
   const container =
     format === MP4 || format === QTFF
-      ? readContainer(hashed, false, context.packagingVersion)
+      ? { ...readContainer(hashed, false, packagingVersion), packagingVersion }
       : undefined;
   const [startTime, endTime] = [await getEditStart(container, track), getEditEnd(container, track)];
   const start = await getStart(container, track);

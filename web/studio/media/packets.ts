@@ -79,6 +79,22 @@ export function copyPackets(
   });
 }
 
+/** The first packaging version whose streams are those of the command line. */
+export const INVENTORY_VERSION = 6;
+
+/**
+ * Returns the ID that `track` has in its MP4 or Matroska file, which the demuxer has only as a private
+ * field. Its `id` counts just the tracks that it lists, and earlier versions took that for the file's.
+ */
+export function getContainerId(track: InputTrack, packagingVersion = INVENTORY_VERSION): number {
+  const { _backing: backing } = track as unknown as {
+    _backing: { internalTrack?: { id: number } };
+  };
+  return (
+    (packagingVersion >= INVENTORY_VERSION ? backing.internalTrack?.id : undefined) ?? track.id
+  );
+}
+
 type StreamFormat =
   | { type: "video"; codec: VideoCodec; decoderConfig: VideoDecoderConfig }
   | { type: "audio"; codec: AudioCodec; decoderConfig: AudioDecoderConfig };

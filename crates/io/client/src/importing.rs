@@ -8,12 +8,12 @@ use blindcast_media::PackageOptions;
 use blindcast_protocol::owner::{Request, RequestError, Response, Status};
 
 use crate::{
-    ClientConfig, Report, SubtitleDownloader,
+    ClientConfig, SubtitleDownloader,
     edit::{EditOptions, edit_title},
     input::InputFile,
     progress::ProgressDisplay,
     request::{execute_request, fetch_summary},
-    upload::{UploadOptions, upload_file},
+    upload::{UploadOptions, save_file},
 };
 
 /// Returns the ID of the title whose first file is the film at `path`.
@@ -44,16 +44,17 @@ pub struct ExpectedTitle {
 }
 
 /// Saves `file` as a new title, or else confirms and repairs its title without adding a revision.
-/// Returns the root of the revision that `file` created.
+/// Returns the root of the revision that `file` created, and whether that was with `package`.
 pub fn save_or_repair_film(
     config: &ClientConfig,
     file: &Path,
     package: PackageOptions,
     expected_title: ExpectedTitle,
     download_subtitles: SubtitleDownloader,
-) -> anyhow::Result<MerkleRoot> {
+) -> anyhow::Result<(MerkleRoot, bool)> {
     let options = UploadOptions::for_import(file, package, expected_title);
-    extract_root(upload_file(config, options, download_subtitles)?)
+    let (saved, has_same_files) = save_file(config, options, download_subtitles)?;
+    Ok((saved.revision.get_root(), has_same_files))
 }
 
 /// Applies the subtitle files of `package` to the revision `base_root`, and returns the result's root.
@@ -64,9 +65,6 @@ pub fn add_subtitles(
     base_root: MerkleRoot,
     package: PackageOptions,
 ) -> anyhow::Result<MerkleRoot> {
-    extract_root(edit_title(config, EditOptions::for_import(title_id, base_root, package))?)
-}
-
-fn extract_root(mut report: Report) -> anyhow::Result<MerkleRoot> {
+    let mut report = edit_title(config, EditOptions::for_import(title_id, base_root, package))?;
     Ok(serde_json::from_value(report.json["merkle_root"].take())?)
 }

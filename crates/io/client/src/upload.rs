@@ -15,7 +15,7 @@ use blindcast_authoring::{
     summary::{create_mismatch_error, issue_link, read_saved_metadata},
     tracks::{StreamAssignment, resolve_file_name},
 };
-use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
+use blindcast_client_core::owner::{SavedUpload, Source, SourceRequest, UploadConfig, UploadError};
 use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
@@ -88,6 +88,15 @@ pub(crate) fn upload_file(
     options: UploadOptions,
     download_subtitles: SubtitleDownloader,
 ) -> anyhow::Result<Report> {
+    create_report(config, &save_file(config, options, download_subtitles)?.0)
+}
+
+/// Also returns whether the resulting revision was saved from exactly these files and options.
+pub(crate) fn save_file(
+    config: &ClientConfig,
+    options: UploadOptions,
+    download_subtitles: SubtitleDownloader,
+) -> anyhow::Result<(SavedUpload, bool)> {
     let upload = Arc::new(Upload::open(options, config, download_subtitles)?);
     let Upload { ref options, title_id, .. } = *upload;
     let work = upload.open_work_directory()?;
@@ -159,7 +168,8 @@ pub(crate) fn upload_file(
             "an earlier release packaged this film; `upload FILE --revision-of {title_id}` packages it again"
         ));
     }
-    create_report(config, &saved)
+    let fingerprint = saved.revision.get_header().get_description().source_fingerprint;
+    Ok((saved, fingerprint == upload.compute_source_fingerprint()))
 }
 
 impl Upload {

@@ -22,7 +22,7 @@ pub(crate) fn create_inventory(
     packaging_version: u32,
 ) -> Result<BTreeMap<usize, FileStream>, MediaError> {
     let is_complete = packaging_version >= INVENTORY_VERSION;
-    // ffprobe reports neither that a Matroska track is disabled, nor that it has mkvmerge's WebVTT.
+    // ffprobe does not report that a Matroska track is disabled, has a region, or is mkvmerge's WebVTT.
     let mut entries = Vec::new();
     if is_complete && source.probe.format.is_matroska() {
         let path = &source.input.path;
@@ -44,7 +44,10 @@ pub(crate) fn create_inventory(
                 false if is_extractable(stream) => StreamKind::Text,
                 _ => entry.kind,
             };
-            let (id, description) = (stream.index as u64, stream.describe(packaging_version));
+            let (id, mut description) = (stream.index as u64, stream.describe(packaging_version));
+            let regional_tag =
+                entry.description.language.clone().filter(|tag| is_audio && tag.contains('-'));
+            description.language = regional_tag.or(description.language);
             declared.push(DeclaredStream { id, kind, description, ..entry });
         }
     }

@@ -306,7 +306,7 @@ fn package_streams(
     output.add_video_track("video".into(), main.size, main_track)?;
     for (audio, track) in film.audio.iter().zip(audio_tracks?) {
         let stream = &streams[&audio.stream.index];
-        let (language, title) = (audio.stream.get_language(), get_display_title(stream));
+        let (language, title) = (stream.language.as_deref(), get_display_title(stream));
         output.add_audio_track(stream.name.clone(), language, title, track)?;
     }
     for ((name, target), track) in renditions.into_iter().zip(video_tracks) {

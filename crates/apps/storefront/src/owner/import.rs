@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use blindcast_client::{
     ClientConfig, SubtitleDownloader, fetch_title,
     importing::{ExpectedTitle, add_subtitles, find_status, identify_film, save_or_repair_film},
@@ -107,7 +107,11 @@ fn is_unreadable(state: Option<TitleState>) -> bool {
 }
 
 impl Importer {
-    fn upload_title(&self, title: &ImportedTitle, is_saved: bool) -> anyhow::Result<MerkleRoot> {
+    fn upload_title(
+        &self,
+        title: &ImportedTitle,
+        is_saved: bool,
+    ) -> anyhow::Result<(MerkleRoot, bool)> {
         let (package, expected) = (title.package.clone(), ExpectedTitle { id: title.id, is_saved });
         save_or_repair_film(&self.config, title.file, package, expected, self.download_subtitles)
     }
@@ -145,6 +149,33 @@ impl Importer {
         let subtitles = subtitles.map(|file| (Some(&*file.language), &*file.path));
         let files = Vec::from_iter([(None, title.file)].into_iter().chain(subtitles));
         self.progress.match_steps(title.id, &files, (&title.step_description, title.poster))
+    }
+
+    /// Returns the record of a title that release 0.4.0 has published. Its steps identify neither
+    /// the files nor the cells of a row whose paths or modification times have changed.
+    fn convert_steps(
+        &self,
+        title: &ImportedTitle,
+        steps: StepMatch,
+    ) -> anyhow::Result<TitleRecord> {
+        if !steps.has_same_files {
+            ensure!(
+                self.upload_title(title, true)?.1,
+                "an earlier release imported it with other subtitles or encodings, and did not record \
+                 which: import it once with those, or remove the row for one run to apply all its cells"
+            );
+            eprintln!(
+                "An earlier release imported this row from another path, so its present cells count as \
+                 published. If you have changed one since, apply it with `publish {}`.",
+                title.id
+            );
+        }
+        let has_same_cells = steps.has_same_cells || !steps.has_same_files;
+        Ok(TitleRecord {
+            cells: has_same_cells.then(|| title.create_recorded_cells()),
+            subtitles: title.subtitles.clone(),
+            ..TitleRecord::default()
+        })
     }
 
     /// Saves the subtitle files that differ from `record` on top of the revision that is on sale, or
@@ -219,22 +250,13 @@ impl Importer {
             _ if status.is_none() => TitleRecord {
                 cells: None,
                 subtitles: title.subtitles.clone(),
-                saved_root: Some(self.upload_title(title, false)?),
+                saved_root: Some(self.upload_title(title, false)?.0),
                 is_release_pending: true,
             },
             (Some(record), _) => record,
-            (None, Some(StepMatch { has_same_files: true, has_same_cells })) => TitleRecord {
-                cells: has_same_cells.then(|| title.create_recorded_cells()),
-                subtitles: title.subtitles.clone(),
-                ..TitleRecord::default()
-            },
-            (None, Some(_)) => bail!(
-                "an earlier release imported it, and its record does not show what has changed: import \
-                 it once with its earlier files and paths, or remove the row for one run, after which \
-                 all its cells are published again"
-            ),
+            (None, Some(steps)) => self.convert_steps(title, steps)?,
             (None, None) => TitleRecord {
-                saved_root: Some(self.upload_title(title, true)?),
+                saved_root: Some(self.upload_title(title, true)?.0),
                 ..TitleRecord::default()
             },
         };

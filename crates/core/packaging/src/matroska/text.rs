@@ -28,6 +28,7 @@ const CODEC_PRIVATE_ID: u64 = 0x63a2;
 const CONTENT_ENCODINGS_ID: u64 = 0x6d80;
 const NAME_ID: u64 = 0x536e;
 const LANGUAGE_ID: u64 = 0x22_b59c;
+const LANGUAGE_TAG_ID: u64 = 0x22_b59d;
 const FLAG_DEFAULT_ID: u64 = 0x88;
 const FLAG_FORCED_ID: u64 = 0x55aa;
 const FLAG_HEARING_IMPAIRED_ID: u64 = 0x55ab;
@@ -164,7 +165,9 @@ fn read_declaration(
     let (id, is_audio) =
         (read_integer_child(reader, entry, TRACK_NUMBER_ID)?, kind == StreamKind::Audio);
     let title = read_string(reader, entry, NAME_ID)?;
-    let language = read_string(reader, entry, LANGUAGE_ID)?.or(Some("eng".into()));
+    // The name of a text stream has the code that ffmpeg reads, which lacks a region.
+    let tag = read_string(reader, entry, LANGUAGE_TAG_ID)?.filter(|_| is_audio);
+    let language = tag.or(read_string(reader, entry, LANGUAGE_ID)?).or(Some("eng".into()));
     let mut read_flag = |id, default_value| match find_children(reader, entry, id)?.pop() {
         Some(body) if !body.is_empty() => read_integer_body(reader, &body).map(|value| value != 0),
         _ => Ok(default_value),
