@@ -15,11 +15,11 @@ use crate::WallTime;
 /// Answered with the next file, with 204 if there is none for a few seconds, with 409 if the
 /// archive has entries that the cluster lacks, with 410 if it is retired, or with 428 to request
 /// [`REPLAY_PATH`]. The number is the wire version.
-pub const POLL_PATH: &str = "/archive/v4/poll";
+pub const POLL_PATH: &str = "/archive/v5/poll";
 
 /// The body is the archive's snapshot, followed by its later segments. If the 428 answer had the
 /// position of a backup as its body, it is only the segments that continue that backup.
-pub const REPLAY_PATH: &str = "/archive/v4/replay";
+pub const REPLAY_PATH: &str = "/archive/v5/replay";
 
 /// The request header with the signed [`ArchivePoll`].
 pub const POLL_HEADER: &str = "blindcast-poll";

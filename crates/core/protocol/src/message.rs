@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// The first byte of every message in every version, so that any two programs detect a mismatch.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 
 /// Bytes. Growing from nothing would reallocate a signal's encoding six times.
 const INITIAL_ENCODING_CAPACITY: usize = 512;
