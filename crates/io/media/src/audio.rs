@@ -352,7 +352,11 @@ fn create_routing_filter(audio: &AudioStream) -> Option<String> {
         let terms = Vec::from_iter(channels.iter().map(|channel| format!("c{channel}")));
         format!("|c{index}<{}", terms.join("+"))
     });
-    Some(format!("pan=5.1{},", String::from_iter(outputs)))
+    // ffmpeg 7 refuses a layout in such an order, and ffmpeg 9 would reorder it a second time.
+    let channel_count = audio.stream.channels;
+    let indices = Vec::from_iter((0..channel_count).map(|index| index.to_string())).join("|");
+    let outputs = String::from_iter(outputs);
+    Some(format!("channelmap=map={indices}:channel_layout={channel_count}c,pan=5.1{outputs},"))
 }
 
 /// Returns a filter, or none, that keeps the channels which ffmpeg's downmix would drop.

@@ -297,17 +297,19 @@ fn routes_each_channel_of_a_quicktime_master_to_its_declared_speaker() {
     let saved_film = workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
     let options = PackageOptions { packaging_version: Some(5), ..Default::default() };
     let saved = package_once(&saved_film, &options).unwrap().metadata;
-    // The layouts MPEG_5_1_A to MPEG_5_1_D, with the standard index of each channel's speaker.
+    // The layouts MPEG_5_1_A to MPEG_5_1_D and MPEG_7_1_B, with the standard index of each channel's speaker.
     for (tag, speakers) in [
-        (121, [0, 1, 2, 3, 4, 5]),
-        (122, [0, 1, 4, 5, 2, 3]),
-        (123, [0, 2, 1, 4, 5, 3]),
-        (124, [2, 0, 1, 4, 5, 3]),
+        (121, &[0, 1, 2, 3, 4, 5][..]),
+        (122, &[0, 1, 4, 5, 2, 3]),
+        (123, &[0, 2, 1, 4, 5, 3]),
+        (124, &[2, 0, 1, 4, 5, 3]),
+        (127, &[2, 0, 1, 0, 1, 4, 5, 3]),
     ] {
-        let tones = speakers.map(|speaker| format!("0.5*sin(500*t)*eq(floor(t),{speaker})"));
-        let sound = format!("-f lavfi -i aevalsrc='{}':c=5.1:s=48000:d=7", tones.join("|"));
+        let tones = speakers.iter().map(|speaker| format!("0.5*sin(500*t)*eq(floor(t),{speaker})"));
+        let (tones, channel_count) = (Vec::from_iter(tones).join("|"), speakers.len() as u8);
+        let sound = format!("-f lavfi -i aevalsrc='{tones}':c={channel_count}c:s=48000:d=7");
         let path = workspace.generate_source("a.mov", &format!("{VIDEO} {sound} -c:a pcm_s16le"));
-        patch_file(&path, b"chan", 8, &[0, tag, 0, 6, 0, 0, 0, 0]);
+        patch_file(&path, b"chan", 8, &[0, tag, 0, channel_count, 0, 0, 0, 0]);
         let film = package_once(&path, &PackageOptions::default()).unwrap();
         let audio = vec![TrackFile { language: "fr".into(), path }];
         let dub = package_tracks(&saved, &PackageOptions { audio, ..Default::default() }).unwrap();
