@@ -2,22 +2,27 @@
 
 import {
   ADTS,
+  asc,
   CustomSource,
   FLAC,
   Input,
+  type InputAudioTrack,
   type InputFormat,
   type InputTrack,
   MATROSKA,
   MP3,
   MP4,
   OGG,
+  prefer,
   QTFF,
   WAVE,
   WEBM,
 } from "mediabunny";
 
 import {
+  AudioStreams,
   checkVideoFormat,
+  checkWaveLength,
   checkZeroFill,
   type ContainerView,
   countMatroskaTracks,
@@ -39,6 +44,8 @@ import { isHdr } from "./color-space";
 import {
   copyPackets,
   describeStream,
+  getContainerId,
+  INVENTORY_VERSION,
   type PackagingContext,
   type PacketRewriter,
   SECOND,
@@ -67,6 +74,8 @@ const EDIT_START_TOLERANCE = SECOND / 1000;
 
 /** A file whose streams are this much shorter than it declares is truncated. */
 const MAX_MISSING_DURATION = SECOND;
+
+type Container = ContainerView & { packagingVersion: number };
 
 export interface TrackFile {
   kind: "subtitle" | "audio";
@@ -100,12 +109,27 @@ function openInput(
   return new Input({ source, formats });
 }
 
-function findMovieTrack(container: ContainerView | undefined, track: InputTrack) {
-  return container?.tracks.find(({ id }) => id === track.id);
+/** Of equal candidates, the demuxer would prefer the densest, and the command line takes the first. */
+function findVideoTrack(input: Input, packagingVersion: number) {
+  return packagingVersion < INVENTORY_VERSION
+    ? input.getPrimaryVideoTrack()
+    : input.getPrimaryVideoTrack({
+        sortBy: async (track) => [
+          prefer((await track.getDisposition()).default),
+          prefer(!(await track.hasOnlyKeyPackets())),
+          asc(track.number),
+        ],
+      });
+}
+
+function findMovieTrack(container: Container | undefined, track: InputTrack) {
+  return container?.tracks.find(
+    ({ id }) => id === getContainerId(track, container.packagingVersion),
+  );
 }
 
 /** Returns the source time from which an edit list hides `track`. */
-function getEditEnd(container: ContainerView | undefined, track: InputTrack): number {
+function getEditEnd(container: Container | undefined, track: InputTrack): number {
   const entry = findMovieTrack(container, track);
   if ((entry?.edit_count ?? 0) > 1) {
     throw new Error("it has cuts that exist only in its edit list");
@@ -116,7 +140,7 @@ function getEditEnd(container: ContainerView | undefined, track: InputTrack): nu
 }
 
 /** Returns the source time until which an edit list hides `track`. */
-async function getEditStart(container: ContainerView | undefined, track: InputTrack) {
+async function getEditStart(container: Container | undefined, track: InputTrack) {
   const time = findMovieTrack(container, track)?.start_time ?? 0;
   // The demuxer rounds a delay to the track's ticks, which must not hide the first frame.
   const halfTick = SECOND / 2 / (await track.getTimeResolution());
@@ -124,7 +148,7 @@ async function getEditStart(container: ContainerView | undefined, track: InputTr
 }
 
 /** Returns the source time of the first packet that no edit list hides. */
-async function getStart(container: ContainerView | undefined, track: InputTrack): Promise<number> {
+async function getStart(container: Container | undefined, track: InputTrack): Promise<number> {
   const firstTime = toMicroseconds(await track.getFirstTimestamp());
   return firstTime >= (await getEditStart(container, track))
     ? firstTime
@@ -139,6 +163,14 @@ function noteZeroFill(context: PackagingContext, hashed: InputFile) {
   }
 }
 
+function checkDeclaredEnd(actualEnd: number, declaredS: number): void {
+  if (actualEnd < toMicroseconds(declaredS) - MAX_MISSING_DURATION) {
+    throw new Error(
+      `it is incomplete: it ends after ${Math.round(actualEnd / SECOND)} of ${Math.round(declaredS)} s`,
+    );
+  }
+}
+
 export async function packageFilm(
   context: PackagingContext,
   file: File,
@@ -150,7 +182,7 @@ export async function packageFilm(
   if (!(await input.canRead())) {
     throw new Error("it is not an MP4, MOV, MKV or WebM file");
   }
-  const videoTrack = await input.getPrimaryVideoTrack();
+  const videoTrack = await findVideoTrack(input, packagingVersion);
   if (videoTrack === null) {
     throw new Error("it has no video, or is incomplete");
   }
@@ -159,10 +191,11 @@ export async function packageFilm(
     throw new Error("it is longer than 24 hours");
   }
   const video = await VideoSource.open(videoTrack, packagingVersion);
-  const audioTracks = await listAudioTracks(input, hashed, notes);
-  noteZeroFill(context, hashed);
   const isMatroska = MATROSKA_FORMATS.includes(await input.getFormat());
-  const container = readContainer(hashed, isMatroska, packagingVersion);
+  const audioStreams = new AudioStreams(hashed, isMatroska);
+  const audioTracks = await listAudioTracks(input, hashed, notes, packagingVersion, audioStreams);
+  noteZeroFill(context, hashed);
+  const container = { ...readContainer(hashed, isMatroska, packagingVersion), packagingVersion };
   const subtitles = new SubtitleStreams(hashed, isMatroska);
   const { aperture, display_size: displaySize } = findMovieTrack(container, videoTrack) ?? {};
   if (
@@ -195,13 +228,8 @@ export async function packageFilm(
   const actualEnd = container.tracks.length > 0 ? scan.packets.end_time : end;
   const hasOtherStreams =
     subtitles.getCount() > 0 || (await input.getTracks()).length > 1 + audioTracks.length;
-  if (
-    actualEnd < toMicroseconds(declaredS) - MAX_MISSING_DURATION &&
-    !(hasOtherStreams && container.is_complete_matroska)
-  ) {
-    throw new Error(
-      `it is incomplete: it ends after ${Math.round(actualEnd / SECOND)} of ${Math.round(declaredS)} s`,
-    );
+  if (!(hasOtherStreams && container.is_complete_matroska)) {
+    checkDeclaredEnd(actualEnd, declaredS);
   }
   const tag = (await input.getMetadataTags()).title?.trim() ?? "";
   const name = tag === "" ? file.name.replace(/(?<=.)\.[^.]*$/, "") : tag;
@@ -242,18 +270,13 @@ export async function packageFilm(
     notes.unshift(`Video: re-encoded at ${main.size.join("x")}, because ${cause}.`);
   }
   checkQuota(spool.length - videoOffset);
-  // In an MP4 file, the code 0 is a placeholder, not English.
-  const isQuickTime = (await input.getFormat()) === QTFF;
+  audioStreams.recordStreams(tracks);
   for (const [index, track] of audioTracks.entries()) {
-    const macintoshLanguage = isQuickTime
-      ? findMovieTrack(container, track)?.macintosh_language
-      : undefined;
-    const language = macintoshLanguage ?? (await track.getLanguageCode());
-    const labels = {
-      name: index === 0 ? "audio" : `audio:${index + 1}`,
-      language: language === "und" ? undefined : language,
-      title: (await track.getName()) ?? undefined,
-    };
+    const labels = audioStreams.describeStream(getContainerId(track));
+    // Earlier versions numbered only the streams that they saved.
+    if (packagingVersion < INVENTORY_VERSION) {
+      labels.name = index === 0 ? "audio" : `audio:${index + 1}`;
+    }
     await addAudioTrack(context, tracks, {
       file: hashed,
       track,
@@ -352,15 +375,29 @@ async function planFormatDeclaration(
     : {};
 }
 
-/** Returns the streams that the browser can decode, the default one first. */
-async function listAudioTracks(input: Input, hashed: InputFile, notes: string[]) {
+/**
+ * Returns the streams that the browser can decode, the default one first. A file that is no
+ * container of films has no `streams`.
+ */
+async function listAudioTracks(
+  input: Input,
+  hashed: InputFile,
+  notes: string[],
+  packagingVersion: number,
+  streams: AudioStreams | undefined,
+) {
   const disabled = listDisabledTracks(hashed);
-  const isEnabled = (track: InputTrack) => disabled.every(({ id }) => id !== track.id);
+  const isEnabled = (track: InputTrack) =>
+    disabled.every(({ id }) => id !== getContainerId(track, packagingVersion));
+  const sortBy =
+    streams && packagingVersion >= INVENTORY_VERSION
+      ? (track: InputAudioTrack) => asc(streams.describeStream(getContainerId(track)).number)
+      : undefined;
   const primary =
-    (await input.getPrimaryAudioTrack({ filter: isEnabled })) ??
-    (await input.getPrimaryAudioTrack());
+    (await input.getPrimaryAudioTrack({ filter: isEnabled, sortBy })) ??
+    (await input.getPrimaryAudioTrack({ sortBy }));
   const tracks = [];
-  for (const track of await input.getAudioTracks()) {
+  for (const track of await input.getAudioTracks({ sortBy })) {
     const codec = (await track.getCodec()) ?? String(await track.getInternalCodecId());
     const channelCount = await track.getNumberOfChannels();
     const noteOmission = (cause: string) =>
@@ -416,18 +453,29 @@ export async function addTrackFile(
   }
   const hashed = await hashFile();
   const input = openInput(context, file, hashed, AUDIO_FORMATS);
-  const [track, ...others] = (await input.canRead())
-    ? await listAudioTracks(input, hashed, context.notes)
+  const format = (await input.canRead()) ? await input.getFormat() : undefined;
+  const streams =
+    format && FILM_FORMATS.includes(format)
+      ? new AudioStreams(hashed, MATROSKA_FORMATS.includes(format))
+      : undefined;
+  const { packagingVersion } = context;
+  const [track, ...others] = format
+    ? await listAudioTracks(input, hashed, context.notes, packagingVersion, streams)
     : [];
-  if (track === undefined) {
+  if (format === undefined || track === undefined) {
     throw new Error("it is not a WAV, FLAC, MP3, AAC or Opus file");
   }
   noteZeroFill(context, hashed);
+  checkWaveLength(hashed);
+  // The other formats declare no duration, or one that also covers other streams.
+  if (format === FLAC || format === MP3) {
+    const declaredS = (await input.getDurationFromMetadata([track])) ?? 0;
+    checkDeclaredEnd(toMicroseconds(await track.computeDuration()), declaredS);
+  }
   await noteUnlistedAudio(context, input, hashed);
-  const format = await input.getFormat();
   const container =
     format === MP4 || format === QTFF
-      ? readContainer(hashed, false, context.packagingVersion)
+      ? { ...readContainer(hashed, false, packagingVersion), packagingVersion }
       : undefined;
   const [startTime, endTime] = [await getEditStart(container, track), getEditEnd(container, track)];
   const start = await getStart(container, track);
