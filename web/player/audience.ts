@@ -50,6 +50,7 @@ export function reportProgress(video: HTMLVideoElement, title: TitleView, ticket
       previous.parts,
     );
     if (
+      !navigator.onLine ||
       playedS.every((seconds) => seconds === 0) ||
       (previous.hasStarted && parts === previous.parts)
     ) {
@@ -73,5 +74,6 @@ export function reportProgress(video: HTMLVideoElement, title: TitleView, ticket
   video.addEventListener("pause", () => setTimeout(sendReport, Math.random() * MAX_PAUSE_DELAY_MS));
   document.addEventListener("visibilitychange", sendReport);
   addEventListener("pagehide", sendReport);
+  addEventListener("online", sendReport);
   setInterval(sendReport, REPORT_INTERVAL_MS * (0.5 + Math.random() / 2));
 }

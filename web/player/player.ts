@@ -8,6 +8,7 @@ import { getElement, setText } from "../shared/dom";
 import { formatBytes, formatTime } from "../shared/format";
 import { translateTrackLabel } from "../shared/labels";
 import { OfferDialog } from "../shared/offer-dialog";
+import { createPosition } from "../shared/progress";
 import { claimOffer, fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
 import { translate } from "../shared/translate";
 import { scheduleUpgrade } from "../shared/upgrade";
@@ -29,7 +30,7 @@ import {
 } from "./messages";
 import { type OverlayContent, renderOverlay } from "./overlay";
 import { findChapter, Playback } from "./playback";
-import { createPosition, syncPosition } from "./position-sync";
+import { syncPosition } from "./position-sync";
 import { type ConnectionMode, getConnectionMode, initializePreferences } from "./preferences";
 import { Premiere } from "./premiere";
 import { findPreferredTracks } from "./preferred-languages";
@@ -140,6 +141,8 @@ export class Player {
   /** Until the first play or seek only servers are contacted, so relay-only mode can be chosen. */
   #isActivated = reloadState?.isPlaying ?? false;
   #error?: string;
+  /** Why the storefront has paused the film, until it plays again. */
+  #deviceError?: string;
   /** Why the storefront has not renewed the link. */
   #storefrontError?: unknown;
   #retryDelayMs = MIN_RETRY_DELAY_MS;
@@ -163,11 +166,12 @@ export class Player {
         isDeviceRefusal(this.#storefrontError) || (this.#state?.access.needs_device_lease ?? false);
       holdDeviceLease(titleId, this.#video, isLeaseNeeded, (error) => {
         this.#playback?.setPlaying(false);
-        this.#error = describeError(error);
+        this.#deviceError = describeError(error);
       });
+      this.#video.addEventListener("play", () => (this.#deviceError = undefined));
       syncPosition(titleId, this.#video, () =>
         this.#isActivated && this.#state?.access.keeps_position && this.#title && this.#playback
-          ? createPosition(this.#title, this.#playback.getTime())
+          ? createPosition(this.#title.duration_s, this.#playback.getTime(), Date.now() / 1000)
           : undefined,
       );
       watchTitleState(
@@ -451,7 +455,7 @@ export class Player {
     if (content?.kind === "message") {
       returnToPage(this.#video);
     }
-    const warning = this.#error ?? this.#subtitles.getError();
+    const warning = this.#error ?? this.#deviceError ?? this.#subtitles.getError();
     setText("warning", content?.kind === "error" || !warning ? "" : formatSentence(warning));
     if (this.#playback === undefined || this.#title === undefined) {
       return;

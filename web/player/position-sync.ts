@@ -1,16 +1,10 @@
 // Keeps the position of a rental with a receipt in the storefront, for the viewer's other devices.
 
-import type { TitleView } from "../generated/viewer";
 import { postJson } from "../shared/http";
 import type { Position } from "../shared/rentals";
 
 /** A page that crashes loses at most this much. A premiere's writes stay few, and the jitter spreads them. */
 const SAVE_INTERVAL_MS = 240_000;
-
-export function createPosition(title: TitleView, timeS: number): Position {
-  const [positionS, durationS] = [Math.floor(timeS), Math.round(title.duration_s)];
-  return { position_s: positionS, duration_s: durationS, saved_at: Math.floor(Date.now() / 1000) };
-}
 
 /** `findPosition` returns undefined while there is nothing to save. */
 export function syncPosition(

@@ -4,9 +4,12 @@ import { createElement, getElement } from "../shared/dom";
 import type { TitleState } from "../shared/rentals";
 import { describeCountdown, formatStart, type Showing, StorefrontClock } from "../shared/showing";
 import { translate } from "../shared/translate";
+import { describeError } from "./messages";
 import type { OverlayContent } from "./overlay";
 import type { Playback } from "./playback";
 import type { Session } from "./session";
+import { playSilence } from "./silence";
+import { sleep } from "./timer";
 import { WaitingRoom } from "./waiting-room";
 
 /** Seconds from the common position at which a player seeks to it. */
@@ -24,8 +27,6 @@ const PRELOAD_LIFETIME_MS = 120_000;
 /** A player that cannot unseal its link asks the storefront within this time. */
 const FALLBACK_DELAY_MS = 1000;
 
-const CLOCK_INTERVAL_MS = 300_000;
-
 export interface PremiereHandlers {
   isSeated: () => boolean;
   takeSeat: () => void;
@@ -38,7 +39,7 @@ export interface PremiereHandlers {
 
 export class Premiere {
   readonly #handlers: PremiereHandlers;
-  readonly #clock = new StorefrontClock();
+  readonly #clock = new StorefrontClock(() => this.#showing !== undefined);
   readonly #button = createElement(
     "button",
     { className: "button primary join-premiere", hidden: true, onclick: () => this.#join() },
@@ -55,21 +56,19 @@ export class Premiere {
   constructor(handlers: PremiereHandlers) {
     this.#handlers = handlers;
     getElement("player", HTMLElement).append(this.#button);
-    // `performance.now()` stops while the device sleeps.
-    const synchronize = () =>
-      void (this.#showing && this.#clock.fetchTime().catch(() => undefined));
-    document.addEventListener("visibilitychange", synchronize);
-    setInterval(synchronize, CLOCK_INTERVAL_MS * (1 + Math.random()));
   }
 
   async setState({ listing, access }: TitleState): Promise<void> {
     const { showing } = listing;
-    if (showing !== null && !this.#clock.isSynchronized()) {
+    if (showing !== null && !this.#clock.hasEstimate()) {
       await this.#clock.fetchTime();
     }
     const isSameRelease = showing?.release_url === this.#showing?.release_url;
     this.#showing = showing ?? undefined;
     const room = access.waiting_room;
+    if (showing !== null && access.link !== null) {
+      this.#clock.checkLowerBound(1000 * showing.starts_at);
+    }
     if (isSameRelease && room?.sealed_link === this.#room?.access.sealed_link) {
       return;
     }
@@ -123,9 +122,10 @@ export class Premiere {
     const positionS = this.#findPosition();
     const status = playback?.getStatus().kind;
     this.#isFollowing &&= playback?.isPlayRequested() ?? true;
+    const isCorrectingDrift = this.#isFollowing && this.#clock.isSynchronized();
     this.#button.hidden =
-      this.#isFollowing || positionS === undefined || status === undefined || status === "idle";
-    if (!this.#isFollowing || positionS === undefined || !playback || status !== "ready") {
+      isCorrectingDrift || positionS === undefined || status === undefined || status === "idle";
+    if (!isCorrectingDrift || positionS === undefined || !playback || status !== "ready") {
       return;
     }
     if (this.#seekStartMs !== undefined) {
@@ -153,13 +153,21 @@ export class Premiere {
       heading,
       alternative: { label: translate("Add to calendar"), run },
     } as const;
+    const error = this.#room.getError();
+    if (error !== undefined) {
+      return { ...content, detail: `${describeError(error)} ${translate("Retrying.")}` };
+    }
     if (this.#handlers.isSeated()) {
       return {
         ...content,
         detail: translate("{time}. Keep this page open, and the film starts by itself.", { time }),
       };
     }
-    const action = { label: translate("Take your seat"), run: this.#handlers.takeSeat };
+    const takeSeat = () => {
+      playSilence();
+      this.#handlers.takeSeat();
+    };
+    const action = { label: translate("Take your seat"), run: takeSeat };
     return {
       ...content,
       detail: translate("{time}. Take your seat, so that the film starts with sound.", { time }),
@@ -201,7 +209,8 @@ export class Premiere {
     this.#releaseMs = performance.now();
     [this.#room, this.#isFollowing] = [undefined, true];
     if (link === undefined) {
-      setTimeout(this.#handlers.refresh, FALLBACK_DELAY_MS * Math.random());
+      await sleep(FALLBACK_DELAY_MS * Math.random());
+      this.#handlers.refresh();
       return;
     }
     this.#handlers.playLink(link);

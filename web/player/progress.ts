@@ -1,6 +1,7 @@
 // Where the viewer stopped in each film, and with which tracks.
 
 import type { TitleView } from "../generated/viewer";
+import { PROGRESS_KEY_PREFIX, type SavedPosition } from "../shared/progress";
 import type { Position } from "../shared/rentals";
 import { readItem, writeItem } from "../shared/storage";
 import { findChapter } from "./playback";
@@ -15,18 +16,14 @@ export interface TrackNames {
   subtitle: string;
 }
 
-export interface Progress extends TrackNames {
-  positionS: number;
-  /** Unix seconds. Releases before 0.4.0 omit it. */
-  savedAt?: number;
-}
+export type Progress = TrackNames & SavedPosition;
 
 /** What this page saved last. Saving it again would overwrite the progress of another tab. */
 let savedText = "";
 
 /** A recut has another duration, so it starts from its beginning. */
 function getStorageKey(title: TitleView): string {
-  return `blindcast.player.progress.v2.${title.duration_s}.${title.id}`;
+  return `${PROGRESS_KEY_PREFIX}${title.duration_s}.${title.id}`;
 }
 
 export function loadProgress(title: TitleView): Progress | null {

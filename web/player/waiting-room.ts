@@ -6,12 +6,16 @@ import type { Viewer } from "../generated/viewer";
 import { HttpError } from "../shared/http";
 import type { WaitingRoomAccess } from "../shared/rentals";
 import type { Showing, StorefrontClock } from "../shared/showing";
+import { sleep } from "./timer";
 
 /** Requests that learn of a move and keep the connection open are at most this far apart. */
 const POLL_INTERVAL_MS = 40_000;
 
 /** The last of them is this long before the start. From 10 s before it, a showing cannot move. */
 const FINAL_POLL_LEAD_MS = { min: 3000, max: 9000 };
+
+/** Timers stop during a suspension, so a long wait reads the clock this often. */
+const CLOCK_CHECK_INTERVAL_MS = 1000;
 
 /** The delay before a second request for the key, in case the first has met a dead instance. It doubles. */
 const HEDGE_DELAY_MS = 150;
@@ -42,24 +46,33 @@ export interface WaitingRoomOptions {
   handleChange: () => void;
 }
 
-function sleep(durationMs: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, durationMs));
-}
-
 export class WaitingRoom {
   readonly access: WaitingRoomAccess;
   readonly #options: WaitingRoomOptions;
   #viewer?: Promise<Remote<Viewer>>;
   #isClosed = false;
+  /** Why the latest request for the key has failed. */
+  #error?: unknown;
 
   constructor(options: WaitingRoomOptions) {
     this.access = options.access;
     this.#options = options;
-    void this.#waitForKey();
+    const wait = this.#waitForKey();
+    // Chromium does not freeze a hidden page that holds a lock. Only secure contexts have locks.
+    if ("locks" in navigator) {
+      navigator.locks
+        .request("waiting-room", { mode: "shared" }, () => wait)
+        .catch(() => undefined);
+    }
   }
 
   close(): void {
     this.#isClosed = true;
+  }
+
+  /** Returns why the film has not started although its time has come. */
+  getError(): unknown {
+    return this.#getRemainingMs() <= 0 ? this.#error : undefined;
   }
 
   /** Preloads with `viewer`, unless it already does. Playback reads whatever is missing. */
@@ -74,6 +87,15 @@ export class WaitingRoom {
     return 1000 * this.#options.showing.starts_at - this.#options.clock.getTimeMs();
   }
 
+  /** Also returns once the clock has moved back by `durationMs`. */
+  async #sleepByClock(durationMs: number): Promise<void> {
+    const startMs = this.#options.clock.getTimeMs();
+    for (let elapsedMs = 0; elapsedMs < durationMs;) {
+      await sleep(Math.min(Math.ceil(durationMs - elapsedMs), CLOCK_CHECK_INTERVAL_MS));
+      elapsedMs = Math.abs(this.#options.clock.getTimeMs() - startMs);
+    }
+  }
+
   async #waitForKey(): Promise<void> {
     const { min, max } = FINAL_POLL_LEAD_MS;
     const finalLeadMs = min + Math.random() * (max - min);
@@ -84,7 +106,9 @@ export class WaitingRoom {
       if (remainingMs > 0) {
         const untilRequestMs =
           remainingMs > finalLeadMs + 500 ? remainingMs - finalLeadMs : remainingMs;
-        await sleep(Math.min(untilRequestMs, POLL_INTERVAL_MS * (0.5 + Math.random() / 2)));
+        await this.#sleepByClock(
+          Math.min(untilRequestMs, POLL_INTERVAL_MS * (0.5 + Math.random() / 2)),
+        );
         // A timer can fire early, and the request for the start is sent below.
         if (this.#getRemainingMs() - latencyMs > min / 2) {
           void this.#requestKey();
@@ -102,12 +126,16 @@ export class WaitingRoom {
     const { clock, showing, handleRelease, handleChange } = this.#options;
     try {
       const { key } = await clock.fetchTime<Release>(showing.release_url);
+      this.#error = undefined;
       if (key !== null && !this.#isClosed) {
+        clock.checkLowerBound(1000 * showing.starts_at);
         this.close();
         handleRelease(key);
       }
     } catch (error) {
-      if (error instanceof HttpError && error.status === 404 && !this.#isClosed) {
+      const isChanged = error instanceof HttpError && error.status === 404;
+      this.#error = isChanged ? undefined : error;
+      if (isChanged && !this.#isClosed) {
         handleChange();
       }
     }

@@ -39,7 +39,7 @@ export class OfferDialog {
       { className: "button", onclick },
       translate("Close"),
     );
-    const receiptForm = createReceiptForm();
+    const receiptForm = createReceiptForm(() => void refresh());
     // A viewer who types an address and then pays expects a receipt.
     receiptForm.onchange = () => receiptForm.checkValidity() && receiptForm.requestSubmit();
     this.#dialog.setAttribute("aria-labelledby", this.#heading.id);

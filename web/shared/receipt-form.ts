@@ -3,9 +3,11 @@
 import { createElement } from "./dom";
 import { formatError } from "./format";
 import { postJson } from "./http";
+import { uploadPositions } from "./progress";
 import { getLanguage, translate } from "./translate";
 
-export function createReceiptForm(): HTMLFormElement {
+/** `handleSaved` is called once the storefront has an address. */
+export function createReceiptForm(handleSaved?: () => void): HTMLFormElement {
   const input = createElement("input", { type: "email", autocomplete: "email", required: true });
   const status = createElement("p", { className: "notice small", role: "status" });
   const label = createElement(
@@ -19,7 +21,12 @@ export function createReceiptForm(): HTMLFormElement {
   form.onsubmit = (event) => {
     event.preventDefault();
     const address = input.value;
-    postJson("/api/receipts", { address, language: getLanguage() }).then(
+    const saveAddress = async () => {
+      await postJson("/api/receipts", { address, language: getLanguage() });
+      handleSaved?.();
+      await uploadPositions();
+    };
+    saveAddress().then(
       () => {
         status.textContent = translate(
           "Receipts for your payments and vouchers go to {address} for 14 days. Their link opens your rentals on any device, where you stopped.",

@@ -21,8 +21,11 @@ export interface TitleSummary extends TitleHeading {
 
 export function showError(error: unknown): void {
   const notice = getElement("error", HTMLElement);
-  notice.textContent = formatError(error);
-  notice.scrollIntoView({ block: "nearest" });
+  // A repeated request that keeps failing must not keep scrolling the page.
+  if (notice.textContent !== formatError(error)) {
+    notice.textContent = formatError(error);
+    notice.scrollIntoView({ block: "nearest" });
+  }
 }
 
 /** Returns the poster, or the title's initial if it has none. Both are decorative. */

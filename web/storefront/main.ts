@@ -7,7 +7,7 @@ import { applyBranding } from "../shared/branding";
 import { getElement, removeScriptError } from "../shared/dom";
 import { showCatalog } from "./catalog";
 import { showError } from "./common";
-import { returnToOpener } from "./opener";
+import { attachWatchLink } from "./opener";
 import { showPass } from "./passes";
 import { offerRestoration } from "./recovery";
 import { showTelevisions } from "./televisions";
@@ -36,8 +36,8 @@ if (passId === null) {
 }
 applyBranding();
 offerRestoration();
-if (parameters.has("embed")) {
-  returnToOpener();
+if (titleId !== null) {
+  attachWatchLink(titleId, parameters.has("embed"));
 }
 addEventListener("hashchange", offerRestoration);
 void showView()

@@ -1,4 +1,4 @@
-// A title's page in the window that an embedded player has opened.
+// A title's page in the window that an embedded player has opened, and in the tabs that it opens.
 
 import { getElement } from "../shared/dom";
 import { fetchJson } from "../shared/http";
@@ -7,18 +7,31 @@ import { showError } from "./common";
 /** The frame closes this window sooner, unless it is gone. */
 const CLOSE_TIMEOUT_MS = 2000;
 
-/** Makes "Watch now" pass the viewer's token to the frame. No other origin can receive it. */
-export function returnToOpener(): void {
+/** No other origin can receive the token. */
+async function sendToken(frame: Window): Promise<void> {
+  const { code } = await fetchJson<{ code: string }>("api/recovery");
+  frame.postMessage(code, location.origin);
+}
+
+/**
+ * Makes "Watch now" pass the viewer's token to the frame. A payment returns to another tab, which
+ * has no reference to the frame, so that tab tells the frame's window of the click.
+ */
+export function attachWatchLink(titleId: string, isOpenedByFrame: boolean): void {
   const link = getElement("watch", HTMLAnchorElement);
+  const channel = new BroadcastChannel(`blindcast.watch.${titleId}`);
+  // On a site with an opener policy, the film plays in this window.
+  const frame = isOpenedByFrame ? (opener as Window | null) : null;
+  if (frame === null) {
+    link.onclick = () => channel.postMessage(null);
+    return;
+  }
+  channel.onmessage = () => sendToken(frame).catch(showError);
   link.onclick = (event) => {
-    const frame = opener as Window | null;
-    // On a site with an opener policy, the film plays in this window.
-    if (frame !== null) {
-      event.preventDefault();
-      fetchJson<{ code: string }>("api/recovery").then(({ code }) => {
-        frame.postMessage(code, location.origin);
-        setTimeout(() => location.assign(link.href), CLOSE_TIMEOUT_MS);
-      }, showError);
-    }
+    event.preventDefault();
+    sendToken(frame).then(
+      () => setTimeout(() => location.assign(link.href), CLOSE_TIMEOUT_MS),
+      showError,
+    );
   };
 }

@@ -1,22 +1,31 @@
 // The premiere on a title's page.
 
 import { getElement, setText } from "../shared/dom";
-import { describeCountdown, formatStart, type Showing, StorefrontClock } from "../shared/showing";
+import {
+  describeCountdown,
+  formatStart,
+  MOVE_DEADLINE_MS,
+  type Showing,
+  type StorefrontClock,
+} from "../shared/showing";
 import { translate } from "../shared/translate";
 
 const RENDER_INTERVAL_MS = 250;
 
 export class ShowingPanel {
-  readonly #clock = new StorefrontClock();
+  readonly #clock: StorefrontClock;
   #showing: Showing | null = null;
+  /** The storefront's time at which `#showing` was requested. */
+  #requestMs = -Infinity;
 
-  constructor() {
+  constructor(clock: StorefrontClock) {
+    this.#clock = clock;
     setInterval(() => this.#renderCountdown(), RENDER_INTERVAL_MS);
   }
 
-  /** Shows `showing` at once, and its countdown once the storefront's time is known. */
-  async setShowing(showing: Showing | null): Promise<void> {
-    this.#showing = showing;
+  /** `requestMs` is the storefront's time at which `showing` was requested. */
+  setShowing(showing: Showing | null, requestMs: number): void {
+    [this.#showing, this.#requestMs] = [showing, requestMs];
     getElement("showing", HTMLElement).hidden = showing === null;
     if (showing === null) {
       return;
@@ -39,17 +48,21 @@ export class ShowingPanel {
         : translate("Seats: {count}", { count: showing.seat_count.toLocaleString() });
     setText("showing-seats", showing.is_sold_out ? translate("Sold out") : seats);
     getElement("showing-calendar", HTMLAnchorElement).href = showing.calendar_url;
-    await this.#clock.fetchTime();
     this.#renderCountdown();
   }
 
   #renderCountdown(): void {
-    if (this.#showing !== null && this.#clock.isSynchronized()) {
-      const hasEnded = this.#clock.getTimeMs() >= 1000 * this.#showing.ends_at;
-      const text = hasEnded
-        ? translate("The premiere has ended")
-        : describeCountdown(this.#showing, this.#clock);
-      setText("showing-countdown", text);
+    const [showing, nowMs] = [this.#showing, this.#clock.getTimeMs()];
+    if (showing === null || !this.#clock.hasEstimate()) {
+      return;
     }
+    const text =
+      nowMs >= 1000 * showing.ends_at
+        ? translate("The premiere has ended")
+        : describeCountdown(showing, this.#clock);
+    // A premiere that was last checked while it could move may not have started.
+    const startMs = 1000 * showing.starts_at;
+    const isUnknown = nowMs >= startMs && this.#requestMs < startMs - MOVE_DEADLINE_MS;
+    setText("showing-countdown", isUnknown ? "" : text);
   }
 }

@@ -24,11 +24,15 @@ import {
   type TitleState,
   watchTitleState,
 } from "../shared/rentals";
+import { StorefrontClock } from "../shared/showing";
 import { translate } from "../shared/translate";
 import { createPoster, showError } from "./common";
 import { createDetailLinks } from "./filters";
 import { showRecoveryLink } from "./recovery";
+import { isRefreshDue } from "./refresh-schedule";
 import { ShowingPanel } from "./showing";
+
+const SCHEDULE_INTERVAL_MS = 500;
 
 const GROUP_HEADINGS = {
   film: translate("Film"),
@@ -39,10 +43,13 @@ const GROUP_HEADINGS = {
 export class TitlePage {
   readonly #titleId: string;
   readonly #dialog = new OfferDialog(() => this.refresh());
-  readonly #showing = new ShowingPanel();
+  readonly #clock = new StorefrontClock(() => Boolean(this.#state?.listing.showing));
+  readonly #showing = new ShowingPanel(this.#clock);
   #state?: TitleState;
   #renderedKey = "";
   #latestRefresh = Promise.resolve();
+  /** The clock's time at the start of the latest refresh. */
+  #requestMs = this.#clock.getTimeMs();
 
   constructor(titleId: string) {
     this.#titleId = titleId;
@@ -50,21 +57,43 @@ export class TitlePage {
       () => this.#state,
       () => this.refresh(),
     );
+    void this.#runSchedule();
   }
 
   /** Fetches and shows the state. Calls run one at a time and never reject. */
   refresh(refusal: string | null = null): Promise<void> {
     this.#latestRefresh = this.#latestRefresh
-      .then(async () => this.#render(await fetchTitleState(this.#titleId, "rentals", { refusal })))
+      .then(() => this.#fetchState(refusal))
       .catch(showError);
     return this.#latestRefresh;
+  }
+
+  async #runSchedule(): Promise<void> {
+    for (;;) {
+      await new Promise((resolve) => setTimeout(resolve, SCHEDULE_INTERVAL_MS));
+      if (!document.hidden && isRefreshDue(this.#state, this.#requestMs, this.#clock.getTimeMs())) {
+        await this.refresh();
+      }
+    }
+  }
+
+  async #fetchState(refusal: string | null): Promise<void> {
+    this.#requestMs = this.#clock.getTimeMs();
+    const state = await fetchTitleState(this.#titleId, "rentals", { refusal });
+    const { showing } = state.listing;
+    this.#render(state);
+    if (showing !== null && !this.#clock.isSynchronized()) {
+      this.#showing.setShowing(showing, -Infinity);
+      await this.#clock.fetchTime();
+      this.#requestMs = this.#clock.getTimeMs();
+    }
+    this.#showing.setShowing(showing, this.#requestMs);
   }
 
   #render(state: TitleState): void {
     this.#state = state;
     this.#dialog.setState(state);
     setText("error", "");
-    this.#showing.setShowing(state.listing.showing).catch(showError);
     // Rebuilding unchanged rows would take the keyboard focus away.
     const key = JSON.stringify([state.listing, { ...state.access, refusal: null }]);
     if (key === this.#renderedKey) {
@@ -74,6 +103,7 @@ export class TitlePage {
     const wasLocked = this.#renderedKey !== "" && watchLink.hidden;
     this.#renderedKey = key;
     renderSummary(state.listing);
+    renderTerms(state);
     renderRentals(state);
     this.#renderOffers(state);
     getElement("title", HTMLElement).hidden = false;
@@ -197,10 +227,18 @@ function renderSummary(listing: Listing): void {
     ...listLabels(translate("Subtitles"), listing.subtitle_labels),
   ];
   setText("title-languages", languages.join(" · "));
-  getElement("terms", HTMLElement).hidden = listing.is_blocked;
+}
+
+/** The terms describe a purchase, and a viewer who has the film may have it on others, as by a pass. */
+function renderTerms(state: TitleState): void {
+  const { listing } = state;
+  const offers = [...listing.offers, ...listing.upcoming_offers];
+  const parts = offers.filter(({ scope }) => scope.kind !== "subtitle");
+  const hasFilm = parts.length > 0 && parts.every((offer) => findEntitlement(state, offer));
+  getElement("terms", HTMLElement).hidden = listing.is_blocked || hasFilm;
   setText(
     "terms",
-    listing.offers.length + listing.upcoming_offers.length > 0
+    offers.length > 0
       ? describeTerms(listing)
       : translate(
           "The filmmaker no longer offers this film. Rentals that have started run to their end.",

@@ -160,6 +160,22 @@ test("a paid film is rented in the storefront's own window, and the site learns 
   await context.close();
 });
 
+test("“Watch now” in the tab to which a payment returns unlocks the frame", async () => {
+  const context = await launchProfile(cluster, "returning");
+  const frame = await waitForFrame(await openPage(context, `${siteUrl}paid`));
+  const [popup] = await Promise.all([
+    context.waitForEvent("page"),
+    frame.getByRole("button", { name: "See offers" }).click(),
+  ]);
+  await popup.getByRole("button", { name: "Rent Whole film" }).click();
+  const tab = await openCheckout(popup);
+  await provider.sendEvent("payment.succeeded", provider.orders.at(-1));
+  await tab.goto(`${cluster.urls.storefront}?title=${titleIds.paid}`);
+  await tab.getByRole("link", { name: "Watch now" }).click();
+  await frame.getByRole("button", { name: "Start watching" }).waitFor();
+  await context.close();
+});
+
 test("a site that navigates to a checkout reaches the title's page, and creates no order", async () => {
   const context = await launchProfile(cluster, "checkout");
   const titleUrl = `${cluster.urls.storefront}?title=${titleIds.paid}`;

@@ -283,6 +283,10 @@ test("a pass needs each owner's consent, opens its films, and refunds the share 
   await page.getByText("You have this pass.").waitFor();
   await page.getByRole("link", { name: "Ferry" }).click();
   await page.getByRole("link", { name: "Watch now" }).waitFor();
+  assert.ok(
+    await page.getByText("Yours for").isHidden(),
+    "a rental's terms do not apply to a pass",
+  );
 
   const codes = await readFile(
     await saveDownload(studio, "Create the vouchers (1)", join(cluster.directory, "codes")),
