@@ -192,3 +192,17 @@ tests:
       - expr: count(ALERTS{alertname="BlindcastRepairBacklog"})
         eval_time: 45m
         exp_samples: []
+
+  - name: an edge that stays down raises a warning, and its restart does not
+    interval: 1m
+    input_series:
+      - { series: 'blindcast_network_is_degraded', values: 0+0x20 }
+      - { series: 'blindcast_delivery_absent_edge_count', values: 0 1 0+0x7 1+0x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BlindcastEdgeDown", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="BlindcastEdgeDown", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{}', value: 1 }

@@ -107,6 +107,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the seeks take over 2 s."
 
+      - alert: BlindcastEdgeDown
+        expr: max(blindcast_delivery_absent_edge_count and blindcast_network_is_degraded == 0) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: An edge with a valid token is down. The dashboard names it. Start it, or run `blindcast edges revoke`.
+
       - alert: BlindcastCapacityLow
         expr: >
           min(blindcast_capacity_headroom_bytes - 0.02 * blindcast_capacity_quota_bytes

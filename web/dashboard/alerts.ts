@@ -1,5 +1,6 @@
 // The conditions under which the cluster is not healthy.
 
+import { collectEdges } from "./edges";
 import { formatCount, formatDuration, formatSignedBytes } from "./format";
 import type { Overview } from "./overview";
 
@@ -45,6 +46,12 @@ export function listAlerts(overview: Overview): Alert[] {
     storefront.state === "faulty" || storefront.state === "failing",
     storefront.state === "failing" ? "danger" : "warning",
     `The storefront reports a fault: ${storefront.cause}`,
+  );
+  const { absentUrls } = collectEdges(routers);
+  addAlert(
+    absentUrls.length > 0,
+    "warning",
+    `Edges that are down: ${absentUrls.join(", ")}. Start them, or end their tokens with "blindcast edges revoke".`,
   );
   for (const archive of archives.filter((archive) => !archive.is_retired)) {
     // An archive node reports its progress to the leader.

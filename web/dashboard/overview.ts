@@ -54,7 +54,7 @@ export interface RouterStatus {
   catalog: { applied_index: number | null; totals: { title_count: number } };
   statistics: {
     tabs: { local_count: number };
-    delivery: { edges: Edge[]; viewer_count: number };
+    delivery: { edges: Edge[]; absent_edges: string[]; viewer_count: number };
     repair: { mean_visit_s: number | null; median_visit_s: number | null };
     is_archive_required: boolean;
   } | null;

@@ -3,6 +3,7 @@
 import { createElement, getElement } from "../shared/dom";
 import { formatBytes } from "../shared/format";
 import { type Alert, listAlerts } from "./alerts";
+import { collectEdges } from "./edges";
 import { formatCount, formatDuration, formatSignedBytes } from "./format";
 import type {
   Gauges,
@@ -133,16 +134,18 @@ function listRouterCells({ id, url, status }: RouterEntry): (Node | string)[] {
   ];
 }
 
-/** Every router reports every edge that it knows. */
 function renderEdges(routers: RouterEntry[]): void {
-  const edges = routers.flatMap(({ status }) => status?.statistics?.delivery.edges ?? []);
-  const rows = [...new Map(edges.map(({ url, load }) => [url, load]))].map(([url, load]) => [
+  const { loadsByUrl, absentUrls } = collectEdges(routers);
+  const rows = [...loadsByUrl].map(([url, load]) => [
     createElement("code", {}, url),
     `${formatCount(load.uplink_bytes_per_s / 125_000)} Mbit/s`,
     `${formatCount(Math.round(load.backlog.secs * 1e3 + load.backlog.nanos / 1e6))} ms`,
     formatCount(load.connection_count),
     formatSignedBytes(load.sent_bytes),
   ]);
+  for (const url of absentUrls) {
+    rows.push([createElement("code", {}, url), createBadge("danger", "No answer"), "", "", ""]);
+  }
   getElement("edges", HTMLElement).replaceChildren(
     rows.length === 0
       ? createElement("p", { className: "empty-state" }, "No edge has joined.")

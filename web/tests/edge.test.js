@@ -90,4 +90,14 @@ test("plays from an edge over HTTP/2, and seeks on when the edge is killed", asy
   edge.kill("SIGKILL");
   await seekTo(page, 100);
   await waitForPlayback(page);
+
+  await page.goto(cluster.urls.dashboard);
+  const alert = page.getByText(`Edges that are down: https://${EDGE_ADDRESS}`);
+  await alert.waitFor();
+  await page.locator("#edges").getByText("No answer").waitFor();
+  const headers = { Authorization: `Bearer ${cluster.urls.dashboard.split("#")[1]}` };
+  const metrics = await fetch(new URL("/metrics", cluster.urls.dashboard), { headers });
+  assert.match(await metrics.text(), /^blindcast_delivery_absent_edge_count 1$/m);
+  await cluster.runCommand("edges", "revoke", token);
+  await alert.waitFor({ state: "hidden" });
 });

@@ -13,8 +13,16 @@ use serde_json::Value;
 use crate::RouterStatus;
 
 /// Fields that hold IDs, not quantities. A list of IDs is exported as its length.
-const ID_FIELDS: &[&str] =
-    &["id", "router", "leader", "voters", "learners", "live_routers", "awaited_routers"];
+const ID_FIELDS: &[&str] = &[
+    "id",
+    "router",
+    "leader",
+    "voters",
+    "learners",
+    "live_routers",
+    "awaited_routers",
+    "absent_edges",
+];
 
 /// Fields whose numbers only grow from the router's start. All others are gauges.
 const COUNTER_FIELDS: &[&str] = &[

@@ -14,6 +14,7 @@ use crate::{Delivery, context::Context};
 const EXPIRY_REASON: &str = "the edge token has expired";
 
 /// The verified token of an edge's session.
+#[derive(Clone)]
 pub(crate) struct JoinedEdge {
     url: Arc<str>,
     expires: WallTime,
@@ -81,7 +82,19 @@ impl Delivery {
             distance: context.network.get_session_rtt(connection),
             load,
         };
+        self.expected_edges.insert(edge.url.clone(), edge.clone());
         self.publish_status(context, status);
+    }
+
+    /// The operator ends an edge's service by its token's expiry or revocation.
+    pub(crate) fn remove_ended_edges(&mut self, context: &Context) {
+        self.expected_edges.retain(|_, edge| edge.check_validity(context).is_ok());
+    }
+
+    pub(crate) fn list_absent_edges(&self) -> Vec<String> {
+        let offered = self.range_servers.list_edges();
+        let urls = self.expected_edges.keys().map(ToString::to_string);
+        urls.filter(|url| offered.iter().all(|edge| edge.url != *url)).collect()
     }
 
     fn refuse_edge(&mut self, context: &mut Context, connection: ConnectionId, reason: &str) {

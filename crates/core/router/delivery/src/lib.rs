@@ -34,7 +34,7 @@ mod session_warm_up;
 mod signaling;
 mod spillover;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindcast_format::{PeerId, TitleId};
 use blindcast_protocol::{
@@ -86,6 +86,8 @@ pub struct DeliveryStatistics {
     pub hot_titles: Vec<HotTitle>,
     /// The edges of the whole cluster.
     pub edges: Vec<EdgeStatistics>,
+    /// The URLs of edges that have reported to this router, have a valid token, and report no more.
+    pub absent_edges: Vec<String>,
     /// Seeks by the latency that their viewers reported, for the bounds in `SEEK_LATENCY_BOUNDS_MS`
     /// and then for longer ones. The counts are not cumulative.
     pub seek_latency_counts: [u64; SEEK_LATENCY_BOUNDS_MS.len() + 1],
@@ -111,6 +113,8 @@ pub struct Delivery {
     crowds: Crowds,
     demand: DemandTracker,
     edges: FxHashMap<ConnectionId, JoinedEdge>,
+    /// By URL, the edges that have reported to this router, while their tokens are valid.
+    expected_edges: BTreeMap<Arc<str>, JoinedEdge>,
     lanes: Lanes,
     probe_targets: ProbeTargets,
     proofs: ProofCache,
@@ -138,6 +142,7 @@ impl Delivery {
             crowds: Crowds::default(),
             demand: DemandTracker::default(),
             edges: FxHashMap::default(),
+            expected_edges: BTreeMap::new(),
             lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
             proofs: ProofCache::default(),
@@ -277,6 +282,7 @@ impl Delivery {
             self.demand.remove_expired(context.now);
             self.chunk_trees.remove_expired(context.now);
             self.range_servers.remove_expired(context.now);
+            self.remove_ended_edges(context);
             self.lanes.remove_expired(context.now);
             self.lanes.renew_parents(context);
             self.warm_audiences(context);
@@ -309,6 +315,7 @@ impl Delivery {
             cached_bytes: self.relay.get_cached_bytes(),
             viewer_count: self.access.list_viewed_titles(self.sweep_at).count() as u64,
             edges: self.range_servers.list_edges(),
+            absent_edges: self.list_absent_edges(),
             hot_titles: self.list_hot_titles(self.sweep_at),
             ..self.statistics.clone()
         }
