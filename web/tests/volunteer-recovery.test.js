@@ -153,6 +153,22 @@ async function startOnlyHolder(t) {
   return { cluster, page, link, names };
 }
 
+test("the warning says when last replicas are offline, in a tab that stands by too", async (t) => {
+  const { cluster, page } = await startOnlyHolder(t);
+  const second = await openPage(page.context(), cluster.urls.volunteer);
+  const waitForWarning = (page, text) => page.locator("#last-replicas").getByText(text).waitFor();
+  await waitForWarning(second, "This browser has the only copy online");
+  await second.getByRole("button", { name: "Pause" }).click();
+  for (const each of [page, second]) {
+    await waitForWarning(each, /only known copy.*is not sending.*Please resume/);
+  }
+  await page.getByRole("button", { name: "Resume" }).click();
+  await waitForWarning(page, "This tab has the only copy online");
+  await page.getByLabel("Traffic a day").fill("0.001");
+  await page.getByLabel("Traffic a day").blur();
+  await waitForWarning(page, /is not sending.*raise your daily limit/);
+});
+
 test("last replicas with a damaged prefix stay readable", async (t) => {
   const { cluster, page, link, names } = await startOnlyHolder(t);
   for (const name of names) {

@@ -26,6 +26,15 @@ export function renderAllowance(dailyGb: number | undefined): void {
   }
 }
 
+/** Shows the choice first in the consent form, and afterwards above the controls. */
+export function placeAllowance(hasConsent: boolean): void {
+  const fieldset = getElement("allowance", HTMLElement);
+  const successor = getElement(hasConsent ? "controls" : "consent-heading", HTMLElement);
+  if (fieldset.nextElementSibling !== successor) {
+    successor.before(fieldset);
+  }
+}
+
 export function watchAllowance(handleChoice: (allowance: Partial<Allowance>) => void): void {
   for (const input of listChoices()) {
     input.onchange = () => handleChoice(ALLOWANCES[input.value] ?? {});

@@ -19,13 +19,7 @@ import {
 } from "./consent-window";
 import { hasStoreDirectory } from "./directory";
 import { eraseStore, Session } from "./session";
-import {
-  eraseSettings,
-  type Limits,
-  loadSettings,
-  recoverSettings,
-  saveSettings,
-} from "./settings";
+import { eraseSettings, getSettings, type Limits, loadSettings, saveSettings } from "./settings";
 import { renderState, showError } from "./view";
 
 const REFRESH_INTERVAL_MS = 500;
@@ -41,7 +35,7 @@ async function refreshView(): Promise<void> {
   if (polledSession !== session) {
     return;
   }
-  renderState(state, loadSettings());
+  renderState(state, getSettings());
   if (state?.kind === "running" && state.status.is_upgrade_required) {
     // The jitter spreads the reloads of all volunteers, which share the routers' uplinks.
     scheduleUpgrade({ configUrl: "config.json", maxJitterMs: 10_000 });
@@ -49,7 +43,7 @@ async function refreshView(): Promise<void> {
   if (state?.kind === "running" && state.status.is_store_cleared) {
     // A new session starts with an empty store, unless the consent was cleared too.
     stopSession();
-    await applySettings();
+    await reloadSettings();
   }
 }
 
@@ -82,9 +76,14 @@ function readLimitsForm(): Partial<Limits> {
   );
 }
 
-/** Makes this page follow the settings, which another page of the profile may have changed. */
+/** Follows a change by another page of the profile, or by the browser. */
+async function reloadSettings(): Promise<void> {
+  await loadSettings();
+  await applySettings();
+}
+
 async function applySettings(): Promise<void> {
-  const settings = loadSettings();
+  const settings = getSettings();
   fillLimitsForm(settings);
   setText("limits-error", "");
   if (settings.mode === "off") {
@@ -103,7 +102,7 @@ async function saveLimits(): Promise<void> {
     const input = getElement(name, HTMLInputElement);
     if (!validateDecimalInput(input)) {
       const label = input.labels?.[0]?.textContent.trim() ?? name;
-      const value = loadSettings()[name];
+      const value = getSettings()[name];
       errors.push(
         value === undefined
           ? translate("{label} stays unlimited.", { label })
@@ -115,7 +114,7 @@ async function saveLimits(): Promise<void> {
   setText("limits-error", errors.join(" "));
   const limits = readLimitsForm();
   // The limits do not wait for the disk.
-  session?.applySettings({ ...loadSettings(), ...limits });
+  session?.applySettings({ ...getSettings(), ...limits });
   await saveSettings(limits);
   session?.applySettings();
 }
@@ -197,7 +196,7 @@ function startConsentWindow(proposed: Limits): void {
 }
 
 async function togglePause(): Promise<void> {
-  const { mode } = loadSettings();
+  const { mode } = getSettings();
   if (mode !== "off") {
     await saveSettings({ mode: mode === "paused" ? "running" : "paused" });
   }
@@ -249,7 +248,12 @@ async function startPage(): Promise<void> {
       translate("This page needs HTTPS, because browsers give storage only to secure pages."),
     );
   }
-  watchAllowance((allowance) => fillLimitsForm(allowance, ["diskGb", "dailyGb"]));
+  watchAllowance((allowance) => {
+    fillLimitsForm(allowance, ["diskGb", "dailyGb"]);
+    if (session !== undefined) {
+      runAction(saveLimits);
+    }
+  });
   addHandler(limitsForm, "input", () => renderAllowance(readLimitsForm().dailyGb));
   const proposedLimits = getProposedLimits();
   if (proposedLimits !== undefined) {
@@ -260,15 +264,14 @@ async function startPage(): Promise<void> {
   showStorefrontLink().catch(() => undefined);
   try {
     await navigator.storage.getDirectory();
-    loadSettings();
+    await loadSettings();
   } catch {
     getElement(parent === window ? "no-storage" : "no-frame-storage", HTMLElement).hidden = false;
     return;
   }
-  await recoverSettings();
   // The page was closed while it was erasing.
   getElement("remaining-store", HTMLElement).hidden =
-    loadSettings().mode !== "off" || !(await hasStoreDirectory());
+    getSettings().mode !== "off" || !(await hasStoreDirectory());
   const handlersByButton = {
     start: handleStartClick,
     pause: togglePause,
@@ -285,8 +288,8 @@ async function startPage(): Promise<void> {
   codeForm.addEventListener("submit", (event) => event.preventDefault());
   addHandler(codeForm, "submit", submitConsentCode);
   addHandler(limitsForm, "change", saveLimits);
-  addHandler(window, "storage", applySettings);
-  await applySettings();
+  addHandler(window, "storage", reloadSettings);
+  await reloadSettings();
   setInterval(() => void refreshView(), REFRESH_INTERVAL_MS);
 }
 

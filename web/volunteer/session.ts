@@ -2,11 +2,12 @@
 
 import type { Remote } from "comlink";
 
-import { startNodeWorker } from "../driver/node-worker";
+import { type NodeWorker, startNodeWorker } from "../driver/node-worker";
 import { formatError } from "../shared/format";
 import { fetchRouters } from "../shared/http";
 import { eraseStoreDirectory } from "./directory";
-import { convertToLimits, loadSettings } from "./settings";
+import { convertToLimits, getSettings } from "./settings";
+import { OwnerChannel } from "./owner-channel";
 import type { RunningVolunteer, Status, VolunteerWorker } from "./worker";
 
 /** Elects the one page of a profile that uses the store. A held lock also prevents freezing. */
@@ -18,6 +19,9 @@ const MAX_RETRY_DELAY_MS = 30_000;
 
 /** Covers the download of both workers and their module on a slow link. */
 const LOAD_TIMEOUT_MS = 60_000;
+
+/** The profile's packs are offline while a page that takes over waits for its server. */
+const REFRESH_TIMEOUT_MS = 2000;
 
 /** A synchronous storage call can block the worker for good if the storage is cleared during it. */
 const STATUS_TIMEOUT_MS = 15_000;
@@ -35,14 +39,48 @@ async function rejectAfterTimeout<T>(
   return Promise.race([result, timeout]).finally(() => clearTimeout(timer));
 }
 
+/** Everything that a tab needs from the router that serves the page. */
+interface Program {
+  routerUrls: string[];
+  worker: NodeWorker<VolunteerWorker>;
+  /** Rejects when the worker fails. */
+  crash: Promise<never>;
+}
+
+async function loadProgram(): Promise<Program> {
+  const { urls: routerUrls } = await fetchRouters("config.json");
+  let rejectCrash: (error: Error) => void;
+  const crash = new Promise<never>((_, reject) => (rejectCrash = reject));
+  const worker = startNodeWorker<VolunteerWorker>((message) => rejectCrash(new Error(message)));
+  try {
+    const loading = Promise.race([worker.api.loadModules(), crash]);
+    await rejectAfterTimeout("Loading the program", LOAD_TIMEOUT_MS, loading);
+  } catch (error) {
+    worker.terminate();
+    throw error;
+  }
+  return { routerUrls, worker, crash };
+}
+
+/** The routers may have changed while the page stood by. */
+async function refreshRouters(program: Program): Promise<Program> {
+  const request = fetchRouters("config.json");
+  return rejectAfterTimeout("Listing the routers", REFRESH_TIMEOUT_MS, request).then(
+    ({ urls }) => ({ ...program, routerUrls: urls }),
+    () => program,
+  );
+}
+
 export type SessionState =
-  | { kind: "starting" | "standby" }
+  | { kind: "starting" }
+  | { kind: "standby"; ownerStatus?: Status }
   | { kind: "running"; status: Status }
   | { kind: "retrying"; message: string };
 
 export class Session {
   readonly #abortController = new AbortController();
-  #state: SessionState = { kind: "standby" };
+  readonly #ownerChannel = new OwnerChannel(async () => this.#volunteer?.getStatus(true));
+  #state: SessionState = { kind: "starting" };
   #volunteer?: Remote<RunningVolunteer>;
   #failWorker?: (error: unknown) => void;
 
@@ -52,7 +90,9 @@ export class Session {
 
   async getState(): Promise<SessionState> {
     if (this.#volunteer === undefined) {
-      return this.#state;
+      return this.#state.kind === "standby" && !document.hidden
+        ? { kind: "standby", ownerStatus: this.#ownerChannel.pollStatus() }
+        : this.#state;
     }
     const failWorker = this.#failWorker;
     try {
@@ -68,12 +108,13 @@ export class Session {
     }
   }
 
-  applySettings(settings = loadSettings()): void {
+  applySettings(settings = getSettings()): void {
     void this.#volunteer?.applySettings(convertToLimits(settings), settings.mode === "paused");
   }
 
   stop(): void {
     this.#volunteer = undefined;
+    this.#ownerChannel.close();
     this.#abortController.abort();
   }
 
@@ -90,36 +131,33 @@ export class Session {
 
   async #runWithLock(signal: AbortSignal): Promise<void> {
     const hasRun = await navigator.locks.request(LOCK_NAME, { ifAvailable: true }, async (lock) => {
-      await (lock && this.#runWorker(signal));
+      await (lock && this.#runProgram(await loadProgram(), signal));
       return lock !== null;
     });
-    if (!hasRun) {
-      this.#state = { kind: "standby" };
-      await navigator.locks.request(LOCK_NAME, { signal }, () => this.#runWorker(signal));
+    if (hasRun) {
+      return;
     }
+    // The router that serves the program may be down when this page takes over.
+    const program = await loadProgram().catch(() => undefined);
+    this.#state = { kind: "standby" };
+    await navigator.locks
+      .request(LOCK_NAME, { signal }, async () => {
+        this.#state = { kind: "starting" };
+        await this.#runProgram(await (program ? refreshRouters(program) : loadProgram()), signal);
+      })
+      .finally(() => program?.worker.terminate());
   }
 
   /** Returns when `signal` aborts, and throws when the worker fails. */
-  async #runWorker(signal: AbortSignal): Promise<void> {
-    if (this.#state.kind === "standby") {
-      this.#state = { kind: "starting" };
-    }
-    const { urls: routerUrls } = await fetchRouters("config.json");
-    signal.throwIfAborted();
-    let terminateWorker: (() => void) | undefined;
+  async #runProgram({ routerUrls, worker, crash }: Program, signal: AbortSignal): Promise<void> {
     try {
+      signal.throwIfAborted();
       await new Promise((resolve, reject) => {
         signal.onabort = resolve;
-        const worker = startNodeWorker<VolunteerWorker>((message) => reject(new Error(message)));
-        terminateWorker = () => worker.terminate();
+        crash.catch(reject);
         this.#failWorker = reject;
         const start = async () => {
-          await rejectAfterTimeout(
-            "Loading the program",
-            LOAD_TIMEOUT_MS,
-            worker.api.loadModules(),
-          );
-          const options = { router_urls: routerUrls, limits: convertToLimits(loadSettings()) };
+          const options = { router_urls: routerUrls, limits: convertToLimits(getSettings()) };
           this.#volunteer = await worker.api.startVolunteer(worker.connections, options);
           this.applySettings();
         };
@@ -127,7 +165,7 @@ export class Session {
       });
     } finally {
       this.#volunteer = undefined;
-      terminateWorker?.();
+      worker.terminate();
     }
   }
 }

@@ -1,9 +1,9 @@
 // The volunteer's consent and limits, which survive a reload and are shared by a profile's tabs.
-// Pages read local storage, and a durable copy corrects it after a crash of the browser.
+// Local storage notifies the other tabs of a change, and a durable copy survives a browser's crash.
 
 import type { TabLimits } from "../generated/tab";
 import { readDurableItem, removeDurableItem, writeDurableItem } from "../shared/durable-storage";
-import { hasStoreDirectory } from "./directory";
+import { hasStoreDirectory, openStoreDirectory } from "./directory";
 
 const STORAGE_KEY = "blindcast.volunteer.v1";
 
@@ -37,47 +37,76 @@ function isSettings(value: unknown): value is Settings {
   );
 }
 
-/** A damaged value counts as absent, so that `recoverSettings` replaces it. Throws without storage. */
-export function loadSettings(): Settings {
+let currentSettings = DEFAULT_SETTINGS;
+
+/** Returns what this page has last loaded or saved. */
+export function getSettings(): Settings {
+  return currentSettings;
+}
+
+/** Throws without storage. */
+function readLocalCopy(): Settings | undefined {
   const text = localStorage.getItem(STORAGE_KEY);
   try {
     const value: unknown = JSON.parse(text ?? "null");
-    return isSettings(value) ? value : DEFAULT_SETTINGS;
+    return isSettings(value) ? value : undefined;
   } catch {
+    return undefined;
+  }
+}
+
+async function readDurableCopy(): Promise<Settings | undefined> {
+  const value = await readDurableItem(STORAGE_KEY).catch(() => undefined);
+  return isSettings(value) ? value : undefined;
+}
+
+/**
+ * Returns the later of the intact copies. One copy without the other and without a store is left
+ * over from an erasure, and is no consent. Requires the lock.
+ */
+async function reconcileCopies(): Promise<Settings> {
+  const [durable, hasStore] = await Promise.all([readDurableCopy(), hasStoreDirectory()]);
+  const local = readLocalCopy();
+  if (!hasStore && (local === undefined || durable === undefined)) {
+    localStorage.removeItem(STORAGE_KEY);
     return DEFAULT_SETTINGS;
   }
+  if (durable !== undefined && (durable.savedAtMs ?? 0) > (local?.savedAtMs ?? 0)) {
+    localStorage.setItem(STORAGE_KEY, JSON.stringify(durable));
+    return durable;
+  }
+  return local ?? DEFAULT_SETTINGS;
+}
+
+/** Updates the result of `getSettings`. Throws without storage. */
+export function loadSettings(): Promise<Settings> {
+  return navigator.locks.request(
+    STORAGE_KEY,
+    async () => (currentSettings = await reconcileCopies()),
+  );
 }
 
 /** Stores nothing without consent. */
 export async function saveSettings(changes: Partial<Settings>): Promise<void> {
   await navigator.locks.request(STORAGE_KEY, async () => {
-    const previous = loadSettings();
+    const previous = await reconcileCopies();
     const savedAtMs = Math.max(Date.now(), (previous.savedAtMs ?? 0) + 1);
     const settings = { ...previous, ...changes, savedAtMs };
     if (settings.mode !== "off") {
-      // At the browser's quota only local storage accepts a write, and a pause must still work.
-      await writeDurableItem(STORAGE_KEY, settings).catch(() => undefined);
+      // With IndexedDB damaged or at its quota, local storage and the store record the consent.
+      await writeDurableItem(STORAGE_KEY, settings).catch(openStoreDirectory);
       localStorage.setItem(STORAGE_KEY, JSON.stringify(settings));
     }
+    currentSettings = settings.mode === "off" ? previous : settings;
   });
 }
 
 export async function eraseSettings(): Promise<void> {
   await navigator.locks.request(STORAGE_KEY, async () => {
-    await removeDurableItem(STORAGE_KEY);
+    // A copy that a damaged IndexedDB keeps is void once the store is erased.
+    await removeDurableItem(STORAGE_KEY).catch(() => undefined);
     localStorage.removeItem(STORAGE_KEY);
-  });
-}
-
-/** Repeats the change that local storage lost in a crash, if any. */
-export async function recoverSettings(): Promise<void> {
-  await navigator.locks.request(STORAGE_KEY, async () => {
-    const durable = (await readDurableItem(STORAGE_KEY)) as Settings | undefined;
-    if (durable === undefined && !(await hasStoreDirectory())) {
-      localStorage.removeItem(STORAGE_KEY);
-    } else if ((durable?.savedAtMs ?? 0) > (loadSettings().savedAtMs ?? 0)) {
-      localStorage.setItem(STORAGE_KEY, JSON.stringify(durable));
-    }
+    currentSettings = DEFAULT_SETTINGS;
   });
 }
 

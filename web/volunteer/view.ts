@@ -3,6 +3,8 @@
 import { getElement, setText } from "../shared/dom";
 import { formatBytes, formatNumber } from "../shared/format";
 import { getLanguage, translate } from "../shared/translate";
+import { placeAllowance } from "./allowance";
+import { renderLastReplicas } from "./last-replicas";
 import type { SessionState } from "./session";
 import { convertToLimits, type Settings } from "./settings";
 import type { Status } from "./worker";
@@ -101,7 +103,8 @@ export function renderState(state: SessionState | undefined, settings: Settings)
     displayedError = error;
     showError(error);
   }
-  renderLastReplicas(status?.last_replica_count);
+  placeAllowance(state !== undefined);
+  renderLastReplicas(state);
   if (state === undefined) {
     document.title = IDLE_TITLE;
     return;
@@ -183,34 +186,6 @@ function renderFigures(status: Status, diskLimitBytes: number): void {
   getElement("over-limit", HTMLElement).hidden = statistics.stored_bytes <= statistics.quota_bytes;
   getElement("no-packs", HTMLElement).hidden = statistics.pack_count > 0;
   getElement("relay-only", HTMLElement).hidden = !statistics.is_relay_only;
-}
-
-/** Without `packCount`, an earlier request to keep volunteering stays. */
-function renderLastReplicas(packCount: number | undefined): void {
-  if (packCount === undefined) {
-    setText(
-      "erase-effect",
-      translate(
-        "This page cannot tell at the moment whether one of them is the only copy. Part of a film may be lost.",
-      ),
-    );
-    return;
-  }
-  const warning = translate(
-    "This tab has the only copy online of {count, plural, one {# pack} other {# packs}}.",
-    { count: packCount },
-  );
-  setText(
-    "last-replicas",
-    `${warning} ${translate("Please keep volunteering until this message disappears.")}`,
-  );
-  getElement("last-replicas", HTMLElement).hidden = packCount === 0;
-  setText(
-    "erase-effect",
-    packCount === 0
-      ? translate("Other volunteers will replace the copies.")
-      : `${warning} ${translate("Part of a film may be lost.")}`,
-  );
 }
 
 function renderSendRate(sentBytes: number): void {

@@ -39,6 +39,7 @@ function startRecordWriter(): WriterWorker {
   const writer = wrap<WriterWorker>(worker);
   return {
     waitUntilReady: () => writer.waitUntilReady(),
+    openStore: () => writer.openStore(),
     writeRecord: (name, bytes) => writer.writeRecord(name, transfer(bytes, [bytes.buffer])),
     checkRecord: (name) => writer.checkRecord(name),
   };
@@ -47,13 +48,14 @@ function startRecordWriter(): WriterWorker {
 const writer = startRecordWriter();
 
 const api = {
-  /** Call it before `startVolunteer`. */
+  /** Call it before `startVolunteer`, which then needs nothing from the pages' server. */
   async loadModules(): Promise<void> {
     await Promise.all([initialize({ module_or_path: moduleUrl }), writer.waitUntilReady()]);
   },
 
   async startVolunteer(connections: Remote<Connections>, options: VolunteerOptions) {
     const directory = await openStoreDirectory();
+    await writer.openStore();
     // The probe fails at the browser's quota, where nothing more can be stored in any case.
     const isInMemory = await isStoredInMemory(directory).catch(() => false);
     const maxQuotaBytes = isInMemory ? MAX_IN_MEMORY_QUOTA_BYTES : Infinity;

@@ -8,14 +8,20 @@ import { openStoreDirectory } from "./directory";
 
 export interface WriterWorker extends RecordWriter {
   waitUntilReady(): Promise<void>;
+  /** Call it before the methods of `RecordWriter`, while the page owns the store. */
+  openStore(): Promise<void>;
 }
 
-const directory = initialize({ module_or_path: moduleUrl }).then(openStoreDirectory);
+const initialization = initialize({ module_or_path: moduleUrl });
+let directory: FileSystemDirectoryHandle;
 
 const api: WriterWorker = {
-  waitUntilReady: () => directory.then(() => undefined),
-  writeRecord: async (name, packBytes) => writeRecord(await directory, name, packBytes),
-  checkRecord: async (name) => checkRecord(await directory, name),
+  waitUntilReady: () => initialization.then(() => undefined),
+  async openStore() {
+    directory = await openStoreDirectory();
+  },
+  writeRecord: (name, packBytes) => writeRecord(directory, name, packBytes),
+  checkRecord: (name) => checkRecord(directory, name),
 };
 
 expose(api);

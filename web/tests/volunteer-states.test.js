@@ -1,0 +1,107 @@
+// What the volunteer page shows and keeps when its settings, its router or the catalog are lost.
+
+import assert from "node:assert/strict";
+import { readdir, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { launchProfile, openPage } from "./support/browser.js";
+import { Cluster } from "./support/cluster.js";
+import { startServer } from "./support/storefront.js";
+import { startVolunteer, waitForState } from "./support/volunteer.js";
+
+let cluster;
+
+before(async () => (cluster = await Cluster.start({ routerCount: 1 })));
+after(() => cluster?.stop());
+
+test("the page resumes, pauses and erases with damaged IndexedDB files", async () => {
+  let context = await launchProfile(cluster, "damaged");
+  const { tabId } = await startVolunteer(context, cluster.urls.volunteer, { "Disk (GB)": 2 });
+  await context.close();
+  const directory = join(cluster.directory, "profile-damaged/Default/IndexedDB");
+  const entries = await readdir(directory, { recursive: true, withFileTypes: true });
+  const files = entries.filter((entry) => entry.isFile());
+  assert.notEqual(files.length, 0);
+  for (const { parentPath, name } of files) {
+    const path = join(parentPath, name);
+    await writeFile(path, (await readFile(path)).fill(0xa5));
+  }
+  context = await launchProfile(cluster, "damaged");
+  const page = await openPage(context, cluster.urls.volunteer);
+  await waitForState(page, "Volunteering");
+  assert.equal(await page.locator("#tab-id").textContent(), tabId);
+  assert.equal(await page.locator("#quota-bytes").textContent(), "2.0 GB");
+  await page.getByRole("button", { name: "Pause" }).click();
+  await waitForState(page, "Paused");
+  await page.getByRole("button", { name: "Stop and erase" }).click();
+  await page.locator("#erase-confirm").click();
+  await page.locator("#erased").waitFor();
+  assert.equal(await page.locator("#error").textContent(), "");
+  await context.close();
+});
+
+test("an erasure holds although IndexedDB refuses it", async () => {
+  const context = await launchProfile(cluster, "refused");
+  const page = await startVolunteer(context, cluster.urls.volunteer);
+  await page.evaluate(() => {
+    indexedDB.deleteDatabase = () => {
+      throw new DOMException("Internal error", "UnknownError");
+    };
+  });
+  await page.getByRole("button", { name: "Stop and erase" }).click();
+  await page.locator("#erase-confirm").click();
+  await page.locator("#erased").waitFor();
+  await page.reload();
+  await page.getByRole("button", { name: "Start volunteering" }).waitFor();
+  await context.close();
+});
+
+test("a limit changes alone while local storage is damaged", async () => {
+  const context = await launchProfile(cluster, "local");
+  const page = await startVolunteer(context, cluster.urls.volunteer, { "Disk (GB)": 1 });
+  await page.evaluate(() => localStorage.setItem("blindcast.volunteer.v1", "{"));
+  await page.getByLabel("Upload").fill("20");
+  await page.getByLabel("Upload").blur();
+  await page.waitForFunction(() => /:20\b/.test(localStorage.getItem("blindcast.volunteer.v1")));
+  await page.getByRole("button", { name: "Pause" }).click();
+  await waitForState(page, "Paused");
+  assert.equal(await page.locator("#quota-bytes").textContent(), "1.0 GB");
+  await context.close();
+});
+
+test("the monthly choice is shown and can be changed after the start", async () => {
+  const context = await launchProfile(cluster, "monthly");
+  const page = await startVolunteer(context, cluster.urls.volunteer);
+  assert.ok(await page.getByLabel("Unmetered").isChecked());
+  await page.getByLabel("Up to 60 GB").check();
+  await page.locator("#quota-bytes").getByText("500 MB").waitFor();
+  await page.reload();
+  await waitForState(page, "Volunteering");
+  assert.ok(await page.getByLabel("Up to 60 GB").isChecked());
+  assert.equal(await page.getByLabel("Traffic a day").inputValue(), "1.8");
+  await context.close();
+});
+
+test("a second tab takes over while the pages' server is down", async () => {
+  const context = await launchProfile(cluster, "takeover");
+  let isDown = false;
+  const url = await startServer(cluster, async (request, response) => {
+    if (isDown) {
+      response.destroy();
+      return;
+    }
+    const reply = await fetch(new URL(request.url, cluster.urls.volunteer));
+    response.writeHead(reply.status, { "content-type": reply.headers.get("content-type") ?? "" });
+    response.end(Buffer.from(await reply.arrayBuffer()));
+  });
+  const first = await startVolunteer(context, url);
+  const second = await openPage(context, url);
+  await waitForState(second, "Standing by");
+  await second.locator("#explanation").getByText("This one takes over").waitFor();
+  isDown = true;
+  await first.close();
+  await waitForState(second, "Volunteering");
+  assert.equal(await second.locator("#tab-id").textContent(), first.tabId);
+  await context.close();
+});
