@@ -17,9 +17,14 @@ import {
   saveFile,
 } from "./controls";
 import { Session, type StudioConfig } from "./session";
+import { allowUnload } from "./unload-guard";
 import type { StudioWorker } from "./worker";
 
 const STORAGE_KEY = "v1/key";
+/** Marks, in the session storage, a page that reloads because it has lost its key. */
+const KEY_LOSS_FLAG = "has-lost-key";
+const KEY_LOSS_TEXT =
+  "Another Studio page has removed or replaced the key, so this one has stopped its work and dropped its unsaved input.";
 const MAX_KEY_FILE_LENGTH = 1 << 20;
 
 interface StoredKey {
@@ -58,6 +63,8 @@ export async function hasStoredKey(): Promise<boolean> {
 export class Account {
   /** The stored key as this page last unlocked or wrote it. */
   #protectedKey?: string;
+  /** Carries the public key of a newly stored key, or null after a removal. */
+  readonly #channel = new BroadcastChannel("stored-key");
 
   constructor(
     readonly worker: NodeWorker<StudioWorker>,
@@ -70,15 +77,22 @@ export class Account {
     const stored = await get<StoredKey>(STORAGE_KEY);
     const session = await new Promise<Session>((resolve, reject) => {
       if (stored) {
-        this.#showUnlock(stored, resolve);
+        this.#showUnlock(resolve);
       } else if (invitationLink) {
         this.#showJoin(invitationLink, resolve).catch(reject);
       } else {
         this.#showRestore(resolve);
       }
     });
+    this.#channel.onmessage = ({ data }) => {
+      if (data !== session.records.publicKey) {
+        this.#handleKeyLoss();
+      }
+    };
     const key = await get<StoredKey>(STORAGE_KEY);
-    if (key && !key.isBackedUp) {
+    if (key?.protectedKey !== this.#protectedKey) {
+      this.#handleKeyLoss();
+    } else if (key && !key.isBackedUp) {
       await new Promise((resolve) => this.#showBackup(session, resolve));
       await set(STORAGE_KEY, { ...key, isBackedUp: true });
     }
@@ -106,6 +120,8 @@ export class Account {
         await session.records.deleteAll("thumbnail", "");
         await session.records.deleteAll("step", "");
         await del(STORAGE_KEY);
+        this.#channel.postMessage(null);
+        this.#stopPage();
         location.assign("./");
       }
     };
@@ -144,11 +160,28 @@ export class Account {
     ];
   }
 
+  /** No prompt may keep a page open whose key the browser no longer has. */
+  #stopPage(): void {
+    allowUnload();
+    this.worker.terminate();
+    document.body.inert = true;
+  }
+
+  #handleKeyLoss(): void {
+    this.#stopPage();
+    location.reload();
+    sessionStorage.setItem(KEY_LOSS_FLAG, "true");
+  }
+
   #showPanel(heading: string, introduction: string, ...children: Content[]): void {
     const card = createBlock("card stack", ...children);
     const title = createElement("h1", { dir: "auto" }, heading);
+    const notice = sessionStorage.getItem(KEY_LOSS_FLAG)
+      ? createText(KEY_LOSS_TEXT, "notice warning")
+      : "";
+    sessionStorage.removeItem(KEY_LOSS_FLAG);
     this.view.replaceChildren(
-      createBlock("narrow stack", title, createText(introduction, "lede"), card),
+      createBlock("narrow stack", notice, title, createText(introduction, "lede"), card),
     );
     card.querySelector("input")?.focus();
   }
@@ -201,9 +234,14 @@ export class Account {
     );
   }
 
-  #showUnlock(stored: StoredKey, finish: (session: Session) => void): void {
+  #showUnlock(finish: (session: Session) => void): void {
     const input = createPassphraseInput();
     const unlock = async () => {
+      const stored = await get<StoredKey>(STORAGE_KEY);
+      if (stored === undefined) {
+        this.#handleKeyLoss();
+        return;
+      }
       this.#protectedKey = stored.protectedKey;
       finish(
         await this.#openSession(await this.worker.api.unlockKey(stored.protectedKey, input.value)),
@@ -229,6 +267,7 @@ export class Account {
         (await confirmAction("Replace the key in this browser?", consequence, "Replace"))
       ) {
         await this.#storeKey(recoveryCode, passphrase, true);
+        this.#channel.postMessage(session.records.publicKey);
         finish(session);
       }
     };

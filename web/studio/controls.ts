@@ -1,6 +1,6 @@
 // The forms, buttons and tables of every view. An action reports its result beside its control.
 
-import { createElement } from "../shared/dom";
+import { createElement, getElement } from "../shared/dom";
 import { formatError } from "../shared/format";
 
 export type Content = Node | string;
@@ -78,6 +78,33 @@ export function formatDate(unixSeconds: number): string {
   });
 }
 
+/** Shows the result of an action whose view is gone, above every view. */
+export function showResultCard(heading: string, text: string, tone: string): void {
+  const dismiss = createButton("Dismiss", () => card.remove(), "compact");
+  const card = createElement(
+    "article",
+    { className: "card stack", ariaLabel: heading },
+    createBlock("row spread", createElement("h3", { dir: "auto" }, heading), dismiss),
+    createElement(
+      "p",
+      { className: `notice ${tone}`, role: tone === "ok" ? "status" : "alert" },
+      text,
+    ),
+  );
+  getElement("transfers", HTMLElement).append(card);
+}
+
+/** Returns a function that shows the failure of an action in `alert`, or else in a card. */
+function createFailureReporter(label: string, control: HTMLElement, alert: HTMLElement) {
+  const heading = [document.querySelector("h1")?.textContent, label].filter(Boolean).join(": ");
+  return (error: unknown) => {
+    alert.textContent = describeError(error);
+    if (!control.isConnected) {
+      showResultCard(heading, alert.textContent, "danger");
+    }
+  };
+}
+
 /** `submit` may return a confirmation to show. The form is disabled while it runs. */
 export function createForm(
   submitLabel: string,
@@ -97,12 +124,14 @@ export function createForm(
   const onsubmit = async (event: SubmitEvent) => {
     event.preventDefault();
     const focused = document.activeElement;
+    const reportFailure = createFailureReporter(submitLabel, form, alert);
     [fields.disabled, alert.textContent, status.textContent] = [true, "", "Working…"];
     try {
       const result = await submit((text) => (status.textContent = text), form);
       status.textContent = typeof result === "string" ? result : "";
     } catch (error) {
-      [alert.textContent, status.textContent] = [describeError(error), ""];
+      status.textContent = "";
+      reportFailure(error);
     }
     fields.disabled = false;
     if (focused instanceof HTMLElement) {
@@ -121,12 +150,13 @@ export function createButton(label: string, act: () => unknown, className = ""):
     label,
   );
   button.onclick = async () => {
+    const reportFailure = createFailureReporter(label, button, alert);
     alert.remove();
     button.disabled = true;
     try {
       await act();
     } catch (error) {
-      alert.textContent = describeError(error);
+      reportFailure(error);
       button.after(alert);
     }
     button.disabled = false;

@@ -3,7 +3,8 @@
 
 import { parseDecimal } from "../shared/decimal-input";
 import type { DraftRecord, Records } from "./records";
-import type { ListedFilm } from "./storefront";
+import type { ListedFilm, Listing } from "./storefront";
+import { describeSchedule, isTimeField } from "./views/schedule";
 
 /** The values of the storefront form, by field name. An offer's field is named after its scope. */
 export type FormValues = Record<string, string>;
@@ -22,30 +23,38 @@ function filterValues(values: FormValues, isKept: (name: string) => boolean): Fo
   return Object.fromEntries(Object.entries(values).filter(([name]) => isKept(name)));
 }
 
+/** Versions that share one of these have the same chapters. A rename keeps the second. */
+function listCutIds({ chapters, export_id: exportId = [] }: ListedFilm): string[] {
+  const exportCutId = JSON.stringify([exportId, chapters.map(({ start_s: startS }) => startS)]);
+  return [JSON.stringify(chapters), ...(exportId.length > 0 ? [exportCutId] : [])];
+}
+
 export class ListingDraft {
   /** Called when the draft has changed in another page. */
   onchange = () => {};
   readonly #channel = new BroadcastChannel(CHANNEL_NAME);
-  readonly #chapters: string;
+  readonly #cutIds: string[];
   #record: DraftRecord = { values: {} };
   #changeCount = 0;
 
   private constructor(
     readonly records: Records,
     readonly film: ListedFilm,
+    readonly listing: Listing | null,
     readonly published: FormValues,
   ) {
-    this.#chapters = JSON.stringify(film.chapters);
+    this.#cutIds = listCutIds(film);
   }
 
   /** The draft follows other pages until `signal` aborts. */
   static async open(
     records: Records,
     film: ListedFilm,
+    listing: Listing | null,
     published: FormValues,
     signal: AbortSignal,
   ): Promise<ListingDraft> {
-    const draft = new ListingDraft(records, film, published);
+    const draft = new ListingDraft(records, film, listing, published);
     const handleMessage = ({ data }: MessageEvent) =>
       void (data === film.id && draft.#reload().then(() => draft.onchange()));
     draft.#channel.addEventListener("message", handleMessage, { signal });
@@ -57,24 +66,41 @@ export class ListingDraft {
     return this.#record.poster;
   }
 
-  /** Returns the values that a publication sends. */
-  getValues(): FormValues {
-    return filterValues(this.#getOwnValues(this.#record), (name) => !this.#isOutdated(name));
+  /** Returns the published values, with their times in the draft's time zone. */
+  getPublishedValues(): FormValues {
+    return { ...this.published, ...describeSchedule(this.listing, this.getTimeZone()) };
   }
 
-  /** Returns the values whose field has been published with another value since they were typed. */
+  /** Returns the time zone of all times in the form. No publication changes that of a typed time. */
+  getTimeZone({ values, timeZone = values.time_zone } = this.#record): string | undefined {
+    const isDrafted = Object.keys(values).some((name) => name === "time_zone" || isTimeField(name));
+    return (isDrafted || !this.listing?.showing ? timeZone : undefined) ?? this.published.time_zone;
+  }
+
+  /** Returns the values that a publication sends. */
+  getValues(): FormValues {
+    return filterValues(this.#record.values, (name) => !this.#isOutdated(name));
+  }
+
+  /** Returns the values that were typed for another cut, or before another value was published. */
   getOutdatedValues(): FormValues {
-    return filterValues(this.#getOwnValues(this.#record), (name) => this.#isOutdated(name));
+    return filterValues(this.#record.values, (name) => this.#isOutdated(name));
+  }
+
+  /** A chapter's number may mean another chapter in another cut of the film. */
+  isForOtherCut(name: string): boolean {
+    const { cutIds, chapters } = this.#record;
+    const ids = cutIds?.[name] ?? (chapters === undefined ? this.#cutIds : [chapters]);
+    return isChapterScope(name) && !ids.some((id) => this.#cutIds.includes(id));
   }
 
   setValue(name: string, value: string): Promise<void> {
     return this.#update((record) => ({
       ...record,
-      ...(isChapterScope(name) && { chapters: this.#chapters }),
-      values: {
-        ...(isChapterScope(name) ? this.#getOwnValues(record) : record.values),
-        [name]: value,
-      },
+      ...(isChapterScope(name) && { cutIds: { ...record.cutIds, [name]: this.#cutIds } }),
+      ...(isTimeField(name) && { timeZone: this.getTimeZone(record) }),
+      ...(name === "time_zone" && { timeZone: value }),
+      values: { ...record.values, [name]: value },
       bases: { ...record.bases, [name]: this.#describeBase(name) },
     }));
   }
@@ -95,13 +121,11 @@ export class ListingDraft {
       }));
   }
 
-  /** A chapter's number may mean another chapter in another version of the film. */
-  #getOwnValues({ values, chapters = this.#chapters }: DraftRecord): FormValues {
-    return filterValues(values, (name) => chapters === this.#chapters || !isChapterScope(name));
-  }
-
   /** The prices and their currency share one base, so that no number gets another's currency. */
   #describeBase(name: string): string {
+    if (isTimeField(name)) {
+      return `${describeSchedule(this.listing, "UTC")[name] ?? ""}Z`;
+    }
     const isPricing = (name: string) => name === "currency" || isScope(name);
     return isPricing(name)
       ? JSON.stringify(Object.entries(filterValues(this.published, isPricing)).sort())
@@ -110,13 +134,16 @@ export class ListingDraft {
 
   #isOutdated(name: string): boolean {
     const { values, bases } = this.#record;
-    const [value = "", published = ""] = [values[name], this.published[name]];
+    const [value = "", published = ""] = [values[name], this.getPublishedValues()[name]];
     const isPublished =
       isScope(name) && value && published
         ? parseDecimal(value) === Number(published)
         : value === published;
-    // Release 0.3.0 stored no bases.
-    return !isPublished && (bases?.[name] ?? this.#describeBase(name)) !== this.#describeBase(name);
+    // Release 0.3.0 stored no bases, and 0.4.0 stored a time in the published time zone.
+    const base = bases?.[name];
+    const isBaseCurrent =
+      base === undefined || [this.#describeBase(name), this.published[name]].includes(base);
+    return this.isForOtherCut(name) || !(isPublished || isBaseCurrent);
   }
 
   async #reload(): Promise<void> {

@@ -4,11 +4,19 @@ import { startNodeWorker } from "../driver/node-worker";
 import { createElement, getElement, removeScriptError, setText } from "../shared/dom";
 import { fetchJson } from "../shared/http";
 import { Account, hasStoredKey } from "./account";
-import { type Content, createBlock, createButton, createText, describeError } from "./controls";
+import {
+  type Content,
+  createBlock,
+  createButton,
+  createText,
+  describeError,
+  showResultCard,
+} from "./controls";
 import { removeUnusedDownloads } from "./downloads";
 import { removeAllTemporaryFiles, type Session, type StudioConfig } from "./session";
 import { Transfers } from "./transfers";
-import { listUnsavedControls, restoreControls } from "./unsaved-input";
+import { UnsavedInput } from "./unsaved-input";
+import type { ViewContext } from "./views/context";
 import { createCoProductionPage } from "./views/co-productions";
 import { createEarningsPage } from "./views/earnings";
 import { createFilmPage } from "./views/film";
@@ -38,12 +46,27 @@ async function fetchConfig(): Promise<StudioConfig> {
 
 async function showViews(account: Account, session: Session): Promise<void> {
   const getPath = () => location.hash.slice(1).split("/");
-  // Only the views that have no form follow a finished transfer, so that no typing is lost.
-  const transfers = new Transfers(session, getElement("transfers", HTMLElement), () => {
-    if (getPath()[0] !== "account" && !getPath()[2]) {
+  // So that no typing is interrupted, a view with a form follows only a track of its own film.
+  const transfers = new Transfers(session, getElement("transfers", HTMLElement), (editedId) => {
+    const [section, titleId, tab] = getPath();
+    if (section !== "account" && (!tab || (tab === "edit" && titleId === editedId))) {
       void refreshView();
     }
   });
+  /** An action may end after the member has opened another view, which must stay as it is. */
+  const bindRefresh = (
+    signal: AbortSignal,
+    getHeading: () => string,
+  ): ViewContext["refreshView"] => {
+    const { hash } = location;
+    return async (message, tone = "ok") => {
+      if (!signal.aborted || hash === location.hash) {
+        await refreshView(message, tone);
+      } else if (message) {
+        showResultCard(getHeading(), message, tone);
+      }
+    };
+  };
   const createView = async (
     [section, titleId, tab]: string[],
     signal: AbortSignal,
@@ -51,7 +74,10 @@ async function showViews(account: Account, session: Session): Promise<void> {
     if (section === "account") {
       return account.createSettings(session);
     }
-    const context = { session, transfers, signal, refreshView, titles: await session.listTitles() };
+    const getHeading = () => titles.find(({ id }) => id === titleId)?.name ?? "Studio";
+    const refreshView = bindRefresh(signal, getHeading);
+    const titles = await session.listTitles();
+    const context = { session, transfers, signal, refreshView, titles };
     if (section === "earnings") {
       return createEarningsPage(context);
     }
@@ -61,8 +87,7 @@ async function showViews(account: Account, session: Session): Promise<void> {
     return titleId ? createFilmPage(context, titleId, tab) : createLibrary(context);
   };
   let viewController = new AbortController();
-  /** Outlasts a reload of the view that fails. */
-  let unsaved = { hash: location.hash, controls: listUnsavedControls(view) };
+  const unsavedInput = new UnsavedInput(view);
   async function refreshView(message = "", tone = "ok"): Promise<void> {
     viewController.abort();
     const { signal } = (viewController = new AbortController());
@@ -72,21 +97,13 @@ async function showViews(account: Account, session: Session): Promise<void> {
     }
     view.inert = true;
     const { hash } = location;
-    const controls =
-      hash === unsaved.hash ? [...unsaved.controls, ...listUnsavedControls(view)] : [];
-    let retainedControls: typeof controls = [];
-    const content = await createView(getPath(), signal).catch((error: unknown) => {
-      retainedControls = controls;
-      return [
-        createText(describeError(error), "notice danger"),
-        createBlock("row", createButton("Try again", refreshView)),
-      ];
-    });
+    const content = await createView(getPath(), signal).catch((error: unknown) => [
+      createText(describeError(error), "notice danger"),
+      createBlock("row", createButton("Try again", refreshView)),
+    ]);
     if (!signal.aborted) {
       const notice = createElement("p", { className: `notice ${tone}`, role: "status" }, message);
-      view.replaceChildren(notice, ...content);
-      restoreControls(controls);
-      unsaved = { hash, controls: retainedControls };
+      unsavedInput.replaceView(hash, notice, ...content);
       view.inert = false;
       notice.scrollIntoView({ block: "center" });
     }

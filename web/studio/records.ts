@@ -3,14 +3,18 @@
 import { del, delMany, get, getMany, keys, set, update } from "idb-keyval";
 
 import type { LinkTerms } from "../generated/studio";
+import type { TrackFile } from "./media/package";
 
 /** A file that the member has chosen, and that is not saved yet. */
 export interface ChosenUpload {
   uploadId: string;
   fileName: string;
   keepsOriginal: boolean;
-  /** The file is an original of this film, and not a film itself. */
+  /** The file is an original or a track of this film, and not a film itself. */
   filmId?: string;
+  track?: Omit<TrackFile, "file"> & { filmName: string };
+  /** Why Studio cannot use the file. */
+  refusal?: string;
   /** That film was saved from this file. */
   isFilmFile?: boolean;
   /** The title of an original, known once its file has been read. */
@@ -35,8 +39,12 @@ export interface DraftRecord {
   bases?: Record<string, string>;
   poster?: Blob;
   posterId?: string;
-  /** Identifies the chapters for which the prices were entered. */
+  /** Identifies, by scope, the cut for which each chapter's price was entered. */
+  cutIds?: Record<string, string[]>;
+  /** The cut ID that releases 0.3.0 and 0.4.0 stored for all chapters' prices. */
   chapters?: string;
+  /** The time zone of the drafted times, which outlasts their publication. */
+  timeZone?: string;
 }
 
 interface RecordTypes {

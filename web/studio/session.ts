@@ -9,6 +9,7 @@ import type { Progress } from "./progress";
 import { Records } from "./records";
 import { listTemporaryFiles, removeTemporaryFile } from "./spool";
 import type { Task, TaskResult } from "./tasks";
+import { preventUnloadWhile } from "./unload-guard";
 import type { Credentials, StudioWorker } from "./worker";
 
 /** Each concurrent change of a title from another device costs one attempt. */
@@ -37,12 +38,16 @@ export async function removeAllTemporaryFiles(): Promise<void> {
 }
 
 export class Session {
+  #taskCount = 0;
+
   private constructor(
     readonly studio: Remote<Studio>,
     readonly records: Records,
     readonly credentials: Credentials,
     readonly storefrontUrl: URL,
-  ) {}
+  ) {
+    preventUnloadWhile(() => this.#taskCount > 0);
+  }
 
   static async open(
     worker: NodeWorker<StudioWorker>,
@@ -64,7 +69,7 @@ export class Session {
   /** Across all of Studio's pages, runs one transfer and one edit at a time. */
   async runTask(task: Task, control: TaskControl = {}): Promise<TaskResult> {
     const lockName = task.kind === "edit" ? EDIT_LOCK_NAME : TRANSFER_LOCK_NAME;
-    return navigator.locks.request(lockName, { signal: control.signal }, async () => {
+    const runAttempts = async () => {
       for (let attempt = 1; ; attempt++) {
         try {
           return await this.#runAttempt(task, control);
@@ -74,7 +79,13 @@ export class Session {
           }
         }
       }
-    });
+    };
+    this.#taskCount++;
+    try {
+      return await navigator.locks.request(lockName, { signal: control.signal }, runAttempts);
+    } finally {
+      this.#taskCount--;
+    }
   }
 
   async saveOriginal(task: Task & { kind: "original" }, control: TaskControl): Promise<void> {

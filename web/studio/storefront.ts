@@ -33,7 +33,9 @@ export interface ListedFilm {
   id: string;
   root: string;
   name: string;
-  chapters: { title: string }[];
+  /** Identifies the video file. A co-producer has neither this nor the chapters' times. */
+  export_id?: number[];
+  chapters: { title: string; start_s?: number }[];
   tracks: { name: string; label: string; kind: string }[];
   /** The member's percentage as a co-producer, such as `12.5%`. An owner has none. */
   share?: string;

@@ -185,14 +185,15 @@ async function uploadFilm(
     const { tracks, thumbnail } = await packaging.catch(async (cause: unknown) => {
       const isOverQuota = (cause as Error).name === "MemberQuotaError";
       const advice = isOverQuota ? formatError(cause) : describeStorageFailure(cause);
-      if (advice === undefined) {
-        spool.file.handle.close();
-        await discardSteps(records, titleId);
-        await records.delete("pending", titleId);
+      if (advice !== undefined) {
+        throw new Error(advice);
       }
-      throw new Error(
-        advice ?? `Studio cannot use this file: ${formatError(cause)}. ${EXPORT_ADVICE}`,
-      );
+      const refusal = `Studio cannot use this file: ${formatError(cause)}. ${EXPORT_ADVICE}`;
+      spool.file.handle.close();
+      await discardSteps(records, titleId);
+      await records.set("waiting", chosen.uploadId, { ...chosen, titleId: undefined, refusal });
+      await records.delete("pending", titleId);
+      throw new Error(refusal);
     });
     if (thumbnail) {
       await records.set("thumbnail", titleId, thumbnail);

@@ -10,6 +10,7 @@ import {
   createText,
   describeError,
 } from "./controls";
+import type { TrackFile } from "./media/package";
 import type { Progress } from "./progress";
 import type { ChosenUpload } from "./records";
 import type { Session, TaskControl } from "./session";
@@ -33,6 +34,8 @@ const NEW_VERSION_ADVICE =
 const NEW_FILM_TEXT = "Saved. It stays private until you publish or share it.";
 const EXISTING_FILM_TEXT =
   "Saved. This is one of your films, and who can watch it has not changed.";
+export const EDIT_REACH_TEXT =
+  "Links that you have sent keep the earlier version, as does the storefront until you update it.";
 const DISMISSAL_TEXT =
   "Dismiss deletes what this browser has prepared for the rest of this upload.";
 
@@ -65,26 +68,21 @@ type Transfer = (control: TaskControl) => Promise<string[]>;
 
 interface UploadHooks {
   /** Is offered if the transfer cannot repair the film. */
-  saveNewVersion: Transfer;
+  saveNewVersion?: Transfer;
   /** Called when the upload is saved or given up. */
   finish: () => Promise<void>;
   handleWrongFile: (error: unknown) => void;
+  /** The film to which the file adds a track. */
+  editedId?: string;
 }
 
 export class Transfers {
-  #runningCount = 0;
-
   constructor(
     readonly session: Session,
     readonly container: HTMLElement,
-    readonly handleCompletion: () => void,
-  ) {
-    addEventListener("beforeunload", (event) => {
-      if (this.#runningCount > 0) {
-        event.preventDefault();
-      }
-    });
-  }
+    /** `editedId` is the film that has gained a track. */
+    readonly handleCompletion: (editedId?: string) => void,
+  ) {}
 
   /** Shows each unfinished upload as soon as no other page has it. */
   async showUnfinishedUploads(): Promise<void> {
@@ -109,6 +107,45 @@ export class Transfers {
     void this.#runUpload(this.#addCard(file.name), file, { ...upload, filmId });
   }
 
+  /**
+   * Adds a track, and returns its notes. The caller shows the progress and the result, unless
+   * `viewSignal` aborts first: then a card takes over, and this returns `undefined`.
+   */
+  async addTrack(
+    film: { id: string; name: string },
+    { file, ...track }: TrackFile,
+    viewSignal: AbortSignal,
+    reportProgress: (progress: Progress) => void,
+  ): Promise<string[] | undefined> {
+    const upload = {
+      uploadId: crypto.randomUUID(),
+      fileName: file.name,
+      keepsOriginal: false,
+      filmId: film.id,
+      track: { ...track, filmName: film.name },
+    };
+    const card = Object.assign(this.#addCard(file.name), { hidden: true });
+    viewSignal.addEventListener("abort", () => (card.hidden = false));
+    const hooks = await this.#openUpload(card, upload);
+    const addTrack = this.#prepareUpload(file, upload)(false);
+    let result: Promise<string[]> | undefined;
+    const run: Transfer = (control) =>
+      (result = addTrack({
+        ...control,
+        reportProgress: (progress) => {
+          control.reportProgress?.(progress);
+          reportProgress(progress);
+        },
+      }));
+    await this.#runTransfer(card, run, hooks);
+    if (viewSignal.aborted) {
+      return undefined;
+    }
+    card.remove();
+    await hooks.finish();
+    return (await result)?.slice(1);
+  }
+
   /** A page cannot reopen a file by itself, so the member chooses it again. */
   #offerResumption(card: HTMLElement, upload: ChosenUpload, failure: Content = ""): void {
     const resume = (file: File) => {
@@ -122,6 +159,11 @@ export class Transfers {
       await discardUpload(this.session.records, upload.uploadId);
       card.remove();
     };
+    if (upload.refusal !== undefined) {
+      const dismiss = createButton("Dismiss", discard, "compact");
+      fillCard(card, [dismiss], createFailure(new Error(upload.refusal)));
+      return;
+    }
     const buttons = [
       createFileButton("Resume", resume, "primary compact"),
       createButton("Discard", discard, "danger compact"),
@@ -130,12 +172,21 @@ export class Transfers {
   }
 
   async #runUpload(card: HTMLElement, file: File, upload: ChosenUpload): Promise<void> {
+    const hooks = await this.#openUpload(card, upload);
+    const createTransfer = this.#prepareUpload(file, upload);
+    await this.#runTransfer(card, createTransfer(false), {
+      ...hooks,
+      saveNewVersion: upload.track ? undefined : createTransfer(true),
+    });
+  }
+
+  /** Holds the upload's lock until one of the hooks releases it. */
+  async #openUpload(card: HTMLElement, upload: ChosenUpload): Promise<UploadHooks> {
     const { records } = this.session;
     fillCard(card, [], createText("Waiting…"));
     const releaseLock = await acquireUploadLock(upload.uploadId);
-    const createTransfer = this.#prepareUpload(file, upload);
-    await this.#runTransfer(card, createTransfer(false), {
-      saveNewVersion: createTransfer(true),
+    return {
+      editedId: upload.track && upload.filmId,
       finish: () => discardUpload(records, upload.uploadId).then(releaseLock),
       handleWrongFile: (error) => {
         releaseLock();
@@ -144,7 +195,7 @@ export class Transfers {
           this.#offerResumption(card, stored, createFailure(error));
         });
       },
-    });
+    };
   }
 
   /** A transfer that is run again skips a film that is already saved. */
@@ -155,6 +206,12 @@ export class Transfers {
     return (isNewVersion) => async (control) => {
       if (!(await findUnfinishedUpload(session.records, uploadId))) {
         await session.records.set("waiting", uploadId, upload);
+      }
+      if (upload.track && filmId !== undefined) {
+        const { filmName, ...track } = { ...upload.track, file };
+        const task = { kind: "edit", titleId: filmId, edit: {}, track } as const;
+        const { notes } = await session.runTask(task, control);
+        return [`The track is added to “${filmName}”.`, ...notes, EDIT_REACH_TEXT];
       }
       if (filmId === undefined) {
         const task = { kind: "film", file, upload, isNewVersion } as const;
@@ -210,7 +267,6 @@ export class Transfers {
       status.textContent = parts.filter(Boolean).join(" · ");
     };
     fillCard(card, [createButton("Pause", () => controller.abort(), "compact")], bar, status);
-    this.#runningCount++;
     try {
       const [confirmation = "", ...notes] = await run({
         reportProgress,
@@ -225,11 +281,12 @@ export class Transfers {
         message,
         createBlock("", ...notes.map((note) => createText(note, "muted small"))),
       );
-      this.handleCompletion();
+      if (!card.hidden) {
+        this.handleCompletion(hooks?.editedId);
+      }
     } catch (error) {
       this.#showInterruption(card, run, hooks, controller.signal.aborted ? undefined : error);
     }
-    this.#runningCount--;
   }
 
   /** Without `error`, the transfer is paused. */
@@ -253,7 +310,7 @@ export class Transfers {
     const [dismiss, { name }] = [createButton("Dismiss", discard, "compact"), error as Error];
     if (hooks && name === "WrongFileError") {
       hooks.handleWrongFile(error);
-    } else if (hooks && name === "UnrestoredError") {
+    } else if (hooks?.saveNewVersion && name === "UnrestoredError") {
       const save = createRetry("Save as a new version", hooks.saveNewVersion);
       fillCard(card, [save, dismiss], createFailure(error), createText(NEW_VERSION_ADVICE));
     } else {
@@ -263,7 +320,11 @@ export class Transfers {
   }
 }
 
-function describeUnfinishedUpload({ filmId, titleId }: ChosenUpload): string {
+function describeUnfinishedUpload({ filmId, titleId, track }: ChosenUpload): string {
+  if (track) {
+    const kind = track.kind === "audio" ? "audio" : "subtitles";
+    return `The page closed while this file was being added to “${track.filmName}” as ${kind} (${track.language}). Choose it again to add it.`;
+  }
   if (filmId !== undefined) {
     return "The film is saved, but this original file is not. Choose the same file to upload it.";
   }

@@ -16,6 +16,8 @@ import {
 } from "./support/studio.js";
 import { waitUntil } from "./support/wait.js";
 
+const YEAR = new Date().getFullYear() + 1;
+
 let cluster, first, second, titleId;
 
 before(async () => {
@@ -184,6 +186,25 @@ test("a drafted currency does not apply to a price that was published later", as
   await assertListing("900 JPY", "Second.");
 });
 
+test("a chapter's drafted price survives a rename, and is listed after a recut", async () => {
+  await fillFields(first, { "2. Two": "2.50" });
+  await openTab(first, "Edit");
+  await fillFields(first, { "Chapter 1": "Dawn" });
+  await clickButton(first, "Save changes");
+  await first.getByText("Changes saved.").waitFor();
+  await openTab(first, "Storefront");
+  assert.equal(await first.getByLabel("2. Two").inputValue(), "2.50");
+
+  await fillFields(first, { "1. Dawn": "1", "3. Three": "3.50" });
+  const recut = await generateFilm(cluster.directory, { chapterTitles: ["Trailer", "Feature"] });
+  await cluster.runCommand("upload", recut, "--revision-of", titleId);
+  await reopenListing(first);
+  await first.getByText("chapter 3, which the film no longer has").waitFor();
+  await clickButton(first.locator(".notice", { hasText: "“2.50”" }), "Use my value");
+  await waitForValue(first, "2. Feature", "2.50");
+  await first.getByText("1. Trailer: the chapters have changed since you entered “1”").waitFor();
+});
+
 test("a new subtitle track is free, unless its price is cleared", async () => {
   for (const language of ["fr", "de"]) {
     const options = await generateSubtitles(cluster.directory, language, "Text");
@@ -200,5 +221,33 @@ test("a new subtitle track is free, unless its price is cleared", async () => {
   assert.deepEqual(
     offers.slice(1).map(({ label, price }) => [label, price]),
     [["French subtitles", null]],
+  );
+});
+
+test("choosing a time zone does not move a published window", async () => {
+  await first.getByLabel("Time zone").selectOption("Asia/Tokyo");
+  await fillFields(first, { "On sale until": `${YEAR}-12-01T20:00` });
+  await publishChanges(first, "Published.");
+  assert.equal(await first.getByLabel("Time zone").inputValue(), "Asia/Tokyo");
+  await first.getByLabel("Time zone").selectOption("Europe/Paris");
+  assert.equal(await first.getByLabel("On sale until").inputValue(), `${YEAR}-12-01T12:00`);
+  await publishChanges(first, "Published.");
+  const { offers } = await (await fetchListing()).json();
+  assert.equal(offers[0].closes_at, Date.parse(`${YEAR}-12-01T11:00Z`) / 1000);
+});
+
+test("a drafted time keeps its zone when a premiere is published in another", async () => {
+  const devTools = await first.context().newCDPSession(first);
+  await devTools.send("Emulation.setTimezoneOverride", { timezoneId: "Europe/Paris" });
+  await reopenListing(first);
+  await fillFields(first, { "On sale until": `${YEAR}-12-24T20:00` });
+  const premiere = [`--showing=${YEAR}-07-01 20:00`, "--time-zone=Asia/Tokyo"];
+  await cluster.runCommand("publish", titleId, ...premiere);
+  await reopenListing(first);
+  await publishChanges(first, "Published.");
+  const { offers, showing } = await (await fetchListing()).json();
+  assert.deepEqual(
+    [offers[0].closes_at * 1000, showing.starts_at * 1000, showing.time_zone],
+    [Date.parse(`${YEAR}-12-24T19:00Z`), Date.parse(`${YEAR}-07-01T11:00Z`), "Asia/Tokyo"],
   );
 });

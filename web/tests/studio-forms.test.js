@@ -1,4 +1,4 @@
-// What the member has entered in one of Studio's forms, when another form is saved.
+// What the member has entered in one of Studio's forms, when another form is saved or the view changes.
 
 import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
@@ -7,7 +7,15 @@ import { after, before, test } from "node:test";
 
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
-import { clickButton, fillFields, openOwnerStudio, openTab } from "./support/studio.js";
+import {
+  chooseFile,
+  clickButton,
+  fillFields,
+  finishTransfer,
+  openOwnerStudio,
+  openTab,
+  unlockStudio,
+} from "./support/studio.js";
 
 let cluster, page, upload, subtitlePath;
 
@@ -66,6 +74,54 @@ test("revoking a link keeps the label of a new screener", async () => {
   await clickButton(page, "Create screener");
   await page.getByRole("group", { name: "The jury" }).waitFor();
   assert.equal(await page.getByLabel("Who is it for?").inputValue(), "");
+});
+
+/** Clicks the button, whose edit then waits until the page calls `releaseEditLock`. */
+async function startBlockedEdit(buttonName) {
+  await page.evaluate(() => {
+    navigator.locks.request("edit", () => new Promise((end) => (window.releaseEditLock = end)));
+  });
+  await clickButton(page, buttonName);
+  await page.waitForFunction(() => window.releaseEditLock);
+}
+
+test("an edit that ends in another view reports in a card, and leaves that view alone", async () => {
+  for (const [buttonName, fillForm, expected] of [
+    ["Add track", () => chooseSubtitles("English"), /English is not a language tag/],
+    ["Add track", () => chooseSubtitles("it"), /The track is added to “Test film”/],
+    ["Save changes", () => fillFields(page, { "Chapter 1": "Dawn" }), /Test film[^]*Changes saved/],
+  ]) {
+    await openTab(page, "Edit");
+    await fillForm();
+    await startBlockedEdit(buttonName);
+    await openTab(page, "Screeners");
+    const label = await page.getByLabel("Who is it for?").elementHandle();
+    await page.evaluate(() => window.releaseEditLock());
+    assert.match(await finishTransfer(page), expected);
+    assert.ok(await label.evaluate((element) => element.isConnected));
+  }
+});
+
+test("a reload asks before it interrupts a track, which can then be resumed", async () => {
+  await openTab(page, "Edit");
+  await chooseSubtitles("es");
+  await startBlockedEdit("Add track");
+  await page.getByText("Waiting…").first().waitFor({ state: "attached" });
+  const dialog = page.waitForEvent("dialog").then((prompt) => prompt.accept());
+  await Promise.all([page.reload(), dialog]);
+  await unlockStudio(page);
+  await chooseFile(page, "Resume", subtitlePath);
+  assert.match(await finishTransfer(page), /The track is added/);
+  await page.getByLabel("Remove Subtitles: Spanish").waitFor();
+});
+
+test("typed names survive a visit to another tab, and a reload asks first", async () => {
+  await fillFields(page, { "Chapter 3": "Dusk" });
+  await openTab(page, "Screeners");
+  const dialog = page.waitForEvent("dialog").then((prompt) => prompt.dismiss());
+  await Promise.all([page.evaluate(() => location.reload()), dialog]);
+  await openTab(page, "Edit");
+  assert.equal(await page.getByLabel("Chapter 3").inputValue(), "Dusk");
 });
 
 test("browsers revalidate Studio's files, so that an upgrade reaches them", async () => {

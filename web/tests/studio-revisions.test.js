@@ -245,13 +245,29 @@ test("a film that was deleted and uploaded again is on sale only once it is publ
   assert.equal(await fetchStatus(), 200);
 });
 
-test("no key file is offered after another page has removed the key", async () => {
-  await openAccount();
+test("a refused file is still listed after a reload", async () => {
+  await page.getByRole("link", { name: "Films", exact: true }).first().click();
+  await chooseFile(page, "Choose a file", await writeInput("notes.mp4", "not a film"));
+  await page.getByText("Studio cannot use this file").waitFor();
+  await page.reload();
+  await unlockStudio(page);
+  assert.match(await finishTransfer(page), /notes\.mp4[^]*Studio cannot use this file/);
+});
+
+test("removing the key locks every page, and none can unlock it again", async () => {
+  await openFilm((await uploadCut(["Locked"])).titleId, "screeners");
+  await page.getByLabel("Who is it for?").fill("Press");
+  // A prompt would let the member keep the page unlocked.
+  page.on("dialog", (prompt) => prompt.dismiss());
+  const lockedPage = await openPage(page.context(), getStudioUrl(cluster));
   const otherPage = await openPage(page.context(), `${getStudioUrl(cluster)}#account`);
   await unlockStudio(otherPage);
   await clickButton(otherPage, "Remove from this browser");
   await clickButton(otherPage.getByRole("dialog"), "Remove");
   await otherPage.getByText("Open your Studio").waitFor();
-  await clickButton(page, "Download key file");
-  await page.getByText("Another Studio page has changed or removed the key").waitFor();
+  await unlockStudio(lockedPage);
+  for (const each of [page, lockedPage]) {
+    await each.getByText("Another Studio page has removed or replaced the key").waitFor();
+    await each.getByText("Open your Studio").waitFor();
+  }
 });

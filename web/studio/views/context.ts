@@ -10,6 +10,6 @@ export interface ViewContext {
   titles: OwnedTitle[];
   /** Aborts when another view replaces this one. */
   signal: AbortSignal;
-  /** Loads the view again, with `message` above it. */
+  /** Loads the view again, with `message` above it. Under another view, only shows `message`. */
   refreshView: (message?: string, tone?: "ok" | "warning") => Promise<void>;
 }

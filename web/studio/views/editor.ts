@@ -14,6 +14,7 @@ import {
 } from "../controls";
 import type { TrackFile } from "../media/package";
 import type { Progress } from "../progress";
+import { EDIT_REACH_TEXT } from "../transfers";
 import { listUnsavedControls } from "../unsaved-input";
 import type { ViewContext } from "./context";
 
@@ -33,31 +34,45 @@ const TEXT_ENCODINGS = {
 };
 
 type SaveEdit = (
-  edit: TitleEdit,
+  change: TitleEdit | TrackFile,
   showStatus: (text: string) => void,
   form: HTMLFormElement,
-  track?: TrackFile,
 ) => Promise<void>;
 
-export function createEditor({ session, refreshView }: ViewContext, film: OwnedTitle): Content[] {
-  const saveEdit: SaveEdit = async (edit, showStatus, form, track) => {
+export function createEditor(context: ViewContext, film: OwnedTitle): Content[] {
+  const { session, transfers, signal, refreshView } = context;
+  const saveEdit: SaveEdit = async (change, showStatus, form) => {
     const reportProgress = ({ stage, ratio }: Progress) =>
       showStatus(`${stage} · ${Math.floor(100 * ratio)}%`);
     // The reload after one edit would hide the result of a concurrent one.
     const setBusy = (isBusy: boolean) =>
       editor.querySelectorAll("button").forEach((button) => (button.disabled = isBusy));
+    const saveNames = async (edit: TitleEdit) => {
+      const task = { kind: "edit", titleId: film.id, edit } as const;
+      return [...(await session.runTask(task, { reportProgress })).notes, EDIT_REACH_TEXT];
+    };
+    const addTrack = (track: TrackFile) => {
+      // Under another view the track has a card, so it is no longer this form's input.
+      const resetForm = () => form.reset();
+      signal.addEventListener("abort", resetForm);
+      return transfers
+        .addTrack(film, track, signal, reportProgress)
+        .finally(() => signal.removeEventListener("abort", resetForm));
+    };
+    const isTrack = "file" in change;
     setBusy(true);
-    const { notes } = await session
-      .runTask({ kind: "edit", titleId: film.id, edit, track }, { reportProgress })
-      .finally(() => setBusy(false));
+    const notes = await (isTrack ? addTrack(change) : saveNames(change)).finally(() =>
+      setBusy(false),
+    );
+    if (notes === undefined) {
+      return;
+    }
     form.reset();
-    const reach =
-      "Links that you have sent keep the earlier version, as does the storefront until you update it.";
     const confirmation =
-      track && listUnsavedControls(editor).length > 0
+      isTrack && listUnsavedControls(editor).length > 0
         ? "The track is added. Your other changes are not saved yet: press Save changes."
         : "Changes saved.";
-    await refreshView([confirmation, ...notes, reach].join(" "));
+    await refreshView([confirmation, ...notes].join(" "));
   };
   const editor = createBlock(
     "columns",
@@ -168,7 +183,7 @@ function createTrackAdder(saveEdit: SaveEdit): HTMLElement {
       language: language.value.trim(),
       encoding: encoding.value,
     };
-    return file && saveEdit({}, showStatus, form, { ...track, file });
+    return file && saveEdit({ ...track, file }, showStatus, form);
   };
   const form = createForm(
     "Add track",

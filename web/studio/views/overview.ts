@@ -106,7 +106,10 @@ export function createFileList(
   return createBlock("list", ...rows);
 }
 
-async function deleteFilm({ session, refreshView }: ViewContext, film: OwnedTitle): Promise<void> {
+async function deleteFilm(
+  { session, signal, refreshView }: ViewContext,
+  film: OwnedTitle,
+): Promise<void> {
   if (
     !(await confirmAction(
       `Delete ${film.name}?`,
@@ -130,7 +133,9 @@ async function deleteFilm({ session, refreshView }: ViewContext, film: OwnedTitl
       session.records.deleteAll(kind, film.id),
     ),
   );
-  // A hashchange event would load the view again, without the confirmation.
-  history.pushState(null, "", "#films");
+  if (!signal.aborted) {
+    // A hashchange event would load the view again, without the confirmation.
+    history.pushState(null, "", "#films");
+  }
   await refreshView(`The film is deleted.${gaps}`);
 }

@@ -92,7 +92,19 @@ function createProposalForm(
   const createDate = () =>
     createElement("input", { type: "date", min: "2000-01-01", max: "2100-01-01", required: true });
   const [firstDay, lastDay] = [createDate(), createDate()];
-  const vouchers = createElement("input", { type: "number", min: "0", max: "100000", value: "0" });
+  const vouchers = createElement("input", {
+    type: "number",
+    min: "0",
+    max: "100000",
+    defaultValue: "0",
+  });
+  [collection.id, price.id, firstDay.id, lastDay.id, vouchers.id] = [
+    "pass-collection",
+    `pass-price-${currency}`,
+    "pass-first-day",
+    "pass-last-day",
+    "pass-vouchers",
+  ];
   const propose = async () => {
     const priceError = isAmbiguousPrice(price.value, currency)
       ? DECIMAL_ERROR_TEXT
@@ -109,6 +121,7 @@ function createProposalForm(
       ends_at: getMidnight(lastDay.value, 1),
       voucher_count: Number(vouchers.value),
     });
+    price.form?.reset();
     await refreshView(
       "Proposed. Ask the other owners to agree under Passes on their films' pages.",
     );

@@ -119,7 +119,7 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
   const summary = await sendCommand(session, film.id, { kind: "GetSummary" });
   const { listing, denial, is_listed: isListed, merkle_root: publishedRoot } = summary;
   const published = describeListing(film, listing);
-  const draft = await ListingDraft.open(session.records, film, published, signal);
+  const draft = await ListingDraft.open(session.records, film, listing, published, signal);
   const { fields, prices } = createControls(film);
   const schedule = new ScheduleFields(listing);
   const details = new DetailFields(context, film, listing);
@@ -144,7 +144,11 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
     const drafted = draft.getValues();
     // The storefront withdraws a former trailer's free offer, unless the publication has a price.
     const isFormerTrailer = published.trailer_of && drafted.trailer_of === "";
-    const values: FormValues = { ...published, ...(isFormerTrailer && { film: "" }), ...drafted };
+    const values: FormValues = {
+      ...draft.getPublishedValues(),
+      ...(isFormerTrailer && { film: "" }),
+      ...drafted,
+    };
     for (const control of controls) {
       const value = values[control.name] ?? getInitialAmount(control.name);
       // An assignment would move the caret.
@@ -152,6 +156,7 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
         control.value = value;
       }
     }
+    schedule.showTimeZone(draft.getTimeZone());
     details.render();
     const poster =
       draft.poster ??
@@ -165,7 +170,7 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
   for (const control of controls) {
     control.oninput = () => {
       const saved = draft.setValue(control.name, control.value);
-      if (control.name === "trailer_of") {
+      if (["trailer_of", "time_zone"].includes(control.name)) {
         renderDraft();
       }
       return saved;
@@ -253,7 +258,7 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
               scope in changes && (changes[scope] || scope in published || isReleased(scope)),
           )
           .map((scope) => `${scope}=${changes[scope] ? parseDecimal(changes[scope]) : "none"}`),
-        ...schedule.getChanges(),
+        ...schedule.getChanges("time_zone" in values),
         poster: poster && new Uint8Array(await poster.arrayBuffer()),
       });
     } catch (cause) {
@@ -335,17 +340,25 @@ function createDraftNotices(
   renderDraft: () => void,
 ): HTMLElement[] {
   const outdated = draft.getOutdatedValues();
-  const conflicts = controls.flatMap((control) => {
-    const value = outdated[control.name];
-    if (value === undefined) {
+  const entered = { ...outdated, ...draft.getValues() };
+  const conflicts = Object.entries(entered).flatMap(([name, value]) => {
+    const control = controls.find((each) => each.name === name);
+    if (control === undefined) {
+      const text = `You entered “${value}” for ${name.replace(":", " ")}, which the film no longer has.`;
+      return value === "" ? [] : [createText(text, "notice warning")];
+    }
+    if (!(name in outdated) || (control.value === value && !draft.isForOtherCut(name))) {
       return [];
     }
-    const text = `${getLabel(control)}: the form shows what was published after you entered “${value}”.`;
+    const cause = draft.isForOtherCut(name)
+      ? "the chapters have changed since"
+      : "the form shows what was published after";
+    const text = `${getLabel(control)}: ${cause} you entered “${value}”.`;
     const restore = () => draft.setValue(control.name, value).then(renderDraft);
     const button = createButton("Use my value", restore, "compact");
     return [createBlock("notice warning row spread", createText(text, "grow"), button)];
   });
-  if (!draft.poster && Object.keys({ ...outdated, ...draft.getValues() }).length === 0) {
+  if (!draft.poster && Object.keys(entered).length === 0) {
     return [];
   }
   const discard = createButton("Discard draft", discardDraft, "compact");

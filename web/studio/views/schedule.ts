@@ -52,10 +52,20 @@ function findTimeZone(listing: Listing | null): string {
   }
 }
 
-/** The window is that of the first offer. `publish --window` can give each its own. */
-export function describeSchedule(listing: Listing | null): FormValues {
-  const timeZone = findTimeZone(listing);
-  const window = listing?.windows[listing.offers[0]?.scope ?? ""];
+export function isTimeField(name: string): boolean {
+  return ["showing", "opens", "closes"].includes(name);
+}
+
+/** Studio shows the window of the first offer. `publish --window` can give each its own. */
+function findWindow(listing: Listing | null) {
+  return listing?.windows[listing.offers[0]?.scope ?? ""];
+}
+
+export function describeSchedule(
+  listing: Listing | null,
+  timeZone = findTimeZone(listing),
+): FormValues {
+  const window = findWindow(listing);
   return {
     time_zone: timeZone,
     showing: formatLocalTime(listing?.showing?.starts_at, timeZone),
@@ -69,7 +79,7 @@ export class ScheduleFields {
   readonly controls;
 
   constructor(readonly listing: Listing | null) {
-    const zones = new Set([...Intl.supportedValuesOf("timeZone"), "UTC", findTimeZone(listing)]);
+    const zones = new Set([...Intl.supportedValuesOf("timeZone"), "UTC"]);
     const labels = [...zones].sort().map((zone) => [zone, zone.replaceAll("_", " ")] as const);
     const createTime = (name: string) => createElement("input", { name, type: "datetime-local" });
     const limits = { type: "number", min: "1", max: String(MAX_SEAT_COUNT) };
@@ -80,6 +90,15 @@ export class ScheduleFields {
       opens: createTime("opens"),
       closes: createTime("closes"),
     };
+  }
+
+  /** A listing's time zone may be one that the browser knows, but does not list. */
+  showTimeZone(zone = "UTC"): void {
+    const { timeZone } = this.controls;
+    if (Array.from(timeZone.options).every(({ value }) => value !== zone)) {
+      timeZone.add(new Option(zone));
+    }
+    timeZone.value = zone;
   }
 
   createCard(): HTMLElement {
@@ -96,37 +115,42 @@ export class ScheduleFields {
     );
   }
 
-  /** Returns what differs from the published listing. */
-  getChanges(): Pick<ListingForm, "showing" | "window"> {
+  /** Returns what differs from the published listing. Another time zone alone moves no time. */
+  getChanges(isZoneChosen: boolean): Pick<ListingForm, "showing" | "window"> {
     const { timeZone, showing, seats, opens, closes } = this.controls;
-    const published = describeSchedule(this.listing);
-    const isChanged = (...controls: (HTMLInputElement | HTMLSelectElement)[]) =>
+    const published = describeSchedule(this.listing, timeZone.value);
+    const isChanged = (...controls: HTMLInputElement[]) =>
       controls.some(({ name, value }) => value !== published[name]);
-    const parse = ({ value }: HTMLInputElement) => parseLocalTime(value, timeZone.value);
-    const current = this.listing?.showing;
-    const startsAt = isChanged(timeZone, showing) ? parse(showing) : current?.starts_at;
+    const readTime = (input: HTMLInputElement, publishedS?: number | null) =>
+      isChanged(input) ? parseLocalTime(input.value, timeZone.value) : (publishedS ?? undefined);
+    const [current, window] = [this.listing?.showing, findWindow(this.listing)];
+    const startsAt = readTime(showing, current?.starts_at);
+    const announcedZone =
+      current && !isZoneChosen && !isChanged(showing) ? current.time_zone : timeZone.value;
     if (startsAt === undefined && current) {
       throw new Error("enter the premiere's time, or choose “Cancel the premiere”");
     }
     if (startsAt === undefined && seats.value !== "") {
       throw new Error("seats need a premiere: enter its time, or clear the seats");
     }
-    const hasWindow = opens.value !== "" || closes.value !== "";
     const seatCount = seats.value === "" ? undefined : seats.valueAsNumber;
     return {
       showing:
-        startsAt !== undefined && isChanged(timeZone, showing, seats)
+        startsAt !== undefined &&
+        (isChanged(showing, seats) || announcedZone !== current?.time_zone)
           ? {
               kind: "Schedule",
               starts_at: startsAt,
-              time_zone: timeZone.value,
+              time_zone: announcedZone,
               seat_count: seatCount,
             }
           : undefined,
-      window:
-        isChanged(opens, closes) || (hasWindow && isChanged(timeZone))
-          ? { opens_at: parse(opens), closes_at: parse(closes) }
-          : undefined,
+      window: isChanged(opens, closes)
+        ? {
+            opens_at: readTime(opens, window?.opens_at),
+            closes_at: readTime(closes, window?.closes_at),
+          }
+        : undefined,
     };
   }
 }
