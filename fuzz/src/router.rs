@@ -43,8 +43,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
             slot_count: 1,
             send_limit: 1,
             excess_bytes: 0,
-            max_copy_bytes: None,
-            allows_eviction: true,
+            max_free_bytes: None,
         },
         quota_bytes: 1 << 30,
         max_uplink_kbit_s: None,
@@ -52,7 +51,6 @@ fn create_seeds() -> Vec<Vec<u8>> {
         saturated_downlink_kbit_s: None,
         connectivity: Connectivity::Direct,
         is_serving: true,
-        is_store_failing: false,
     };
     let registration = Message::from(TabMessage::Register(Box::new(Registration {
         proofs: Vec::new(),

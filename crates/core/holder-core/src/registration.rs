@@ -125,6 +125,9 @@ impl Tab {
         for (serial, error) in self.inventory.list_faults() {
             self.send_to_gateway(TabMessage::Unreadable { serial, error });
         }
+        if self.is_store_failing() {
+            self.report_archive_health();
+        }
         if self.archive.is_some() {
             for part in serials.chunks(ARCHIVE_INVENTORY_PART_LENGTH).chain([&[][..]]) {
                 let (serials, is_last) = (part.to_vec(), part.is_empty());
@@ -145,21 +148,26 @@ impl Tab {
 
     pub(crate) fn report_status(&mut self) {
         let status = self.get_status();
-        self.volume.reported_bytes = status.capacity.max_copy_bytes;
+        self.volume.reported_bytes = self.get_copy_volume();
         self.send_to_gateway(TabMessage::Status(status));
     }
 
     pub(crate) fn get_capacity(&self) -> Capacity {
         let is_inventory_full = self.archive.is_none()
             && self.inventory.get_pack_count() + self.copies.len() >= MAX_INVENTORY_LENGTH;
+        let free_bytes = if is_inventory_full { 0 } else { self.get_offered_bytes() };
+        let allows_eviction =
+            self.store_health.accepts_writes() && self.deletion_nonces.poll_timeout().is_none();
+        let copy_volume = self.get_copy_volume();
         Capacity {
-            free_bytes: if is_inventory_full { 0 } else { self.get_offered_bytes() },
+            free_bytes,
             slot_count: self.receive_limit.count,
-            send_limit: self.send_limit.get_count(self.get_usable_uplink()),
+            send_limit: match copy_volume {
+                Some(0) => 0,
+                _ => self.send_limit.get_count(self.get_usable_uplink()),
+            },
             excess_bytes: self.inventory.get_stored_bytes().saturating_sub(self.limits.quota_bytes),
-            max_copy_bytes: self.get_copy_volume(),
-            allows_eviction: self.store_health.accepts_writes()
-                && self.deletion_nonces.poll_timeout().is_none(),
+            max_free_bytes: if allows_eviction { copy_volume } else { Some(free_bytes) },
         }
     }
 
@@ -188,7 +196,6 @@ impl Tab {
                 Some(false) => Connectivity::RelayOnly,
             },
             is_serving: self.is_serving(),
-            is_store_failing: self.is_store_failing(),
         }
     }
 }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use blindcast_format::{BlockRange, PackSerial};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, storage::TabMessage};
 
 use crate::{Tab, TabEvent, event::ReadPurpose};
 
@@ -48,6 +48,12 @@ impl Tab {
         self.survey.as_ref().is_some_and(|survey| survey.is_failing)
     }
 
+    pub(crate) fn report_archive_health(&mut self) {
+        self.send_to_gateway(TabMessage::ArchiveHealth {
+            is_store_failing: self.is_store_failing(),
+        });
+    }
+
     /// Does nothing on a volunteer's tab, whose scrub is short and whose replicas replace no others.
     pub(crate) fn start_survey(&mut self, now: Timestamp) {
         if self.archive.is_some() {
@@ -81,7 +87,7 @@ impl Tab {
             }
         }
         if self.survey.take().is_some_and(|survey| survey.is_failing) {
-            self.report_status();
+            self.report_archive_health();
         }
     }
 
@@ -102,7 +108,7 @@ impl Tab {
             && survey.failure_count >= survey.sample_count / FAILING_SHARE_DIVISOR
             && !std::mem::replace(&mut survey.is_failing, true)
         {
-            self.report_status();
+            self.report_archive_health();
         }
     }
 }

@@ -194,7 +194,7 @@ pub struct TabRecord {
     pub is_archive: bool,
     /// The operator has declared that the archive's store survives the loss of any one disk.
     pub is_store_redundant: bool,
-    /// See `TabStatus::is_store_failing`.
+    /// See `TabMessage::ArchiveHealth`.
     pub is_store_failing: bool,
     /// The tab needs the rest of its daily volume for the packs that no other holder can send.
     pub is_volume_low: bool,

@@ -58,6 +58,10 @@ pub enum TabMessage {
     ArchiveEgress {
         byte_count: u64,
     },
+    /// Whether so many samples of an archive's store fail that its unread packs cannot be relied on.
+    ArchiveHealth {
+        is_store_failing: bool,
+    },
     /// The store verified and flushed the pack.
     Stored {
         serial: PackSerial,
@@ -249,8 +253,6 @@ pub struct TabStatus {
     pub connectivity: Connectivity,
     /// False while the tab is paused or past its volume limit. It then keeps its packs, uncounted.
     pub is_serving: bool,
-    /// So many samples of an archive's store fail that its unread packs cannot be relied on.
-    pub is_store_failing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -259,21 +261,19 @@ pub struct Capacity {
     pub free_bytes: u64,
     /// Number of concurrent copies that the tab accepts.
     pub slot_count: u8,
-    /// Number of concurrent copies that may read from the tab.
+    /// Number of concurrent copies that may read from the tab. With 0, only those without another source do.
     pub send_limit: u8,
     /// Stored bytes beyond the quota.
     pub excess_bytes: u64,
-    /// Pack bytes that its daily limit still lets the tab accept, if it has one. It bounds `free_bytes`.
-    pub max_copy_bytes: Option<u64>,
-    /// False while the store refuses writes or deletions.
-    pub allows_eviction: bool,
+    /// The most that evictions can raise `free_bytes` to, if the daily limit or a store that refuses
+    /// writes or deletions bounds it.
+    pub max_free_bytes: Option<u64>,
 }
 
 impl Capacity {
     /// Returns the bytes by which evictions could raise `free_bytes`, at most.
     pub fn get_reclaimable_bytes(&self) -> u64 {
-        let max_bytes = self.max_copy_bytes.unwrap_or(u64::MAX);
-        if self.allows_eviction { max_bytes.saturating_sub(self.free_bytes) } else { 0 }
+        self.max_free_bytes.unwrap_or(u64::MAX).saturating_sub(self.free_bytes)
     }
 }
 

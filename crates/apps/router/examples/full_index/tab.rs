@@ -104,8 +104,7 @@ impl LoadTab {
             slot_count: SLOT_COUNT,
             send_limit: SLOT_COUNT,
             excess_bytes: 0,
-            max_copy_bytes: None,
-            allows_eviction: true,
+            max_free_bytes: None,
         }
     }
 
@@ -119,7 +118,6 @@ impl LoadTab {
             saturated_downlink_kbit_s: None,
             connectivity: Connectivity::Direct,
             is_serving: true,
-            is_store_failing: false,
         }
     }
 

@@ -50,6 +50,7 @@ pub(crate) struct LocalTab {
     pub(super) inventory: Inventory,
     pub(super) measurement: Measurement,
     pub(super) is_store_redundant: bool,
+    is_store_failing: bool,
     evidence: EvidenceRequests,
     placement_key: PlacementKey,
     /// The ascending serials with a valid proof, if the tab registered untrusted and none of its
@@ -158,6 +159,7 @@ impl LocalTab {
             ),
             evidence: EvidenceRequests::new(session),
             is_store_redundant: record.is_store_redundant,
+            is_store_failing: false,
             placement_key,
             new_inventory: (!is_trusted).then_some(placed_serials),
             unreadable_serials: BTreeSet::new(),
@@ -331,6 +333,9 @@ impl LocalTab {
                 let total_bytes = &mut scope.statistics.archive_sent_bytes;
                 *total_bytes = total_bytes.saturating_add(byte_count);
             }
+            TabMessage::ArchiveHealth { is_store_failing } => {
+                self.is_store_failing = is_store_failing && self.record.is_archive;
+            }
             TabMessage::CountLastReplicas => self.inventory.request_count(),
             TabMessage::Status(status) => self.status = status,
             TabMessage::Stored { serial, capacity } => {
@@ -497,8 +502,8 @@ impl LocalTab {
             is_direct: self.status.connectivity != Connectivity::RelayOnly,
             nat: scope.network.get_nat(self.session.connection),
             is_store_redundant: self.is_store_redundant,
-            is_store_failing: self.record.is_archive && self.status.is_store_failing,
-            is_volume_low: self.status.capacity.max_copy_bytes == Some(0),
+            is_store_failing: self.is_store_failing,
+            is_volume_low: !self.record.is_archive && self.status.capacity.send_limit == 0,
             max_refill_length: self.get_max_refill_length(),
             is_responsive: !self.is_silent && self.status.is_serving,
             is_trusted: self.auditor.is_trusted(),

@@ -58,8 +58,7 @@ pub(crate) fn create_registration(pack_count: usize) -> Registration {
             slot_count: 1,
             send_limit: 1,
             excess_bytes: 0,
-            max_copy_bytes: None,
-            allows_eviction: true,
+            max_free_bytes: None,
         },
         quota_bytes: 0,
         max_uplink_kbit_s: None,
@@ -67,7 +66,6 @@ pub(crate) fn create_registration(pack_count: usize) -> Registration {
         saturated_downlink_kbit_s: None,
         connectivity: Connectivity::Direct,
         is_serving: true,
-        is_store_failing: false,
     };
     Registration {
         counter: 1,

@@ -101,8 +101,7 @@ fn create_registration(counter: u64, inventory: Vec<PackSerial>, uplink_kbit_s: 
         slot_count: 1,
         send_limit: 4,
         excess_bytes: 0,
-        max_copy_bytes: None,
-        allows_eviction: true,
+        max_free_bytes: None,
     };
     let status = TabStatus {
         standby: None,
@@ -113,7 +112,6 @@ fn create_registration(counter: u64, inventory: Vec<PackSerial>, uplink_kbit_s: 
         saturated_downlink_kbit_s: None,
         connectivity: Connectivity::RelayOnly,
         is_serving: true,
-        is_store_failing: false,
     };
     TabMessage::Register(Box::new(Registration {
         counter,
