@@ -13,7 +13,11 @@ const SUMMARY_SPACING_MS = 500;
 
 /** Label, tone and explanation. */
 const HEALTH_TEXTS = {
-  safe: ["Safe", "ok", "Every part is on at least three volunteers' computers."],
+  safe: [
+    "Safe",
+    "ok",
+    "Every part is on at least three volunteers' computers, or on fewer where archives or returning volunteers also have it.",
+  ],
   degraded: [
     "Repairing",
     "warning",

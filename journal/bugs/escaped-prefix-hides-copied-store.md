@@ -1,0 +1,13 @@
+# A bucket prefix with accents named another prefix
+
+**Found by** an independent model-run test, on real processes.
+
+**How it showed:** For `s3://films/cinémathèque`, the node started an empty store under the percent-encoded name, and `verify-store` listed nothing with status 0.
+
+**Cause:** The prefix was encoded twice.
+
+**Fix:** It is taken literally, unless only the encoded form has objects. `verify-store` fails where it finds no store.
+
+**Cost:** Up to two listings at start for such a prefix.
+
+**Test:** `prefix_is_literal_unless_only_its_encoded_form_has_a_store`.

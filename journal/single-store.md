@@ -1,0 +1,32 @@
+# No film rests on one store by default
+
+## The problem
+
+Three tests and an audit showed one store standing in for all others. Any bucket counted as two archives, so 5 to 7 of 9 titles left tabs that had
+space for them. A bucket with 100 of 104 objects zeroed stayed complete. The shared token sufficed to enroll nodes whose receipts evicted last replicas.
+
+## Who may say that a store is redundant
+
+| Option | Result |
+| --- | --- |
+| An option of `archive` | Rejected: whoever has the token could still say it |
+| A key in `router.toml` | Rejected: routers could disagree, and the gate runs on each |
+| No declaration at all | Rejected: a cluster whose catalog exceeds its tabs would have to pay for a second bucket |
+| A logged command of the operator | Chosen. It survives a restore, and every gateway applies it at once |
+
+That left two nodes that the token enrolls. A last replica now needs every enrolled archive instead of any two, so an archive that the operator runs
+always has the pack too. A cluster without any archive of its own remains exposed; closing that needs the operator's approval of each enrollment.
+
+## Damage that nobody has read
+
+| Option | Result |
+| --- | --- |
+| Only sample faster | Rejected by calculation: 3.9 million packs take 22 hours at 50 a second, during which they count |
+| Mark every pack unavailable until it is read | Rejected: the directory keeps few exclusions of one node, so intact sole copies would become unreadable |
+| Probation | Rejected: the archive would get no copies, and its sole copies would count as lost |
+| A flag, while a survey runs | Chosen. The archive counts only for packs without another copy, and still serves and takes copies |
+
+The survey reads packs in a random order without repetition. With repetition, repaired packs would dilute the failures and end it early. In the order of
+serials, one damaged title would look like a damaged store. It reads one block of each pack, so a store with one bad block in every pack is still found only by the scrub.
+
+On real processes, the zeroed bucket had been rewritten after 45 s, and 120 objects in a cold storage class after 30 s.

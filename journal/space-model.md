@@ -1,0 +1,52 @@
+# One model of space
+
+## The problem
+
+Eviction offered one replica per pack. The headroom subtracted totals and assumed that evictable replicas were spread evenly. Admission derived a third
+figure from the required bytes, and an upload's confirmation a fourth from counts of open tabs. Seven bugs came from their differences.
+
+`sweep` had missed them all, because its uploads are small and its tabs equal. Five new profiles size their uploads by the reported headroom. On the
+code of 0.4.0, 43 of 100 seeds failed: 28 refused an upload within the headroom, 18 relied on a damaged archive, 6 left a pack in one network, and 1 evicted in vain.
+
+## The model
+
+`SpaceModel::value_replica` gives each replica a value by its position in the holders' secret order. The evictor compares it with a waiting copy's risk.
+Each gateway sums, per tab, the replicas that give way to an upload. The headroom, admission and confirmations use those sums. A gateway examines at most
+2,048 replicas a second; exact sums would have to follow each change of an archive through millions of packs.
+
+All figures are failed seeds of the new profiles, simulated.
+
+| Step | Failed |
+| --- | --- |
+| Free and evictable bytes per tab, and a third of a daily limit | 11 of 300, all among the 60 with daily limits |
+| A tab keeps a tenth of its limit for sending | 10 of 300 with daily limits |
+| It offers a quarter of the rest, so that placement also gives it less | 9 of 500 with daily limits |
+| The four changes below | 6 of 1,500, of which 1 with daily limits |
+
+- **Free space is used first.** Three empty tabs and two evictable ones hold 3 units and not 5, because the two are left alone at the end. The headroom
+  now counts the free space, and then the evictions with what remains of it.
+- **Evictions came in bursts.** One tab deleted 7 replicas and could take none. Its gateway now counts unused evictions against its limit.
+- **A limited tab paused while it sent,** which removed all of its replicas. It is now a source only for packs that have no other.
+- **Eight futile requests starved a ninth.** Endangered packs now take turns. Shuffling all requests was wrong: gaps that two evictions open for one
+  long pack went to short ones.
+
+Three more bytes in every tab's status moved one simulated premiere's p99 from 900 to 936 ms. With one byte it is 900 again.
+
+## Concurrent evictions
+
+A witness used to refuse its deletion for 5 s, in its gateway's memory. Now the tab invalidates its nonces when it becomes a witness. Take the successful
+deletion with the latest nonce: its witnesses were challenged after that, which invalidated every earlier nonce on them, so they all remain. That needs no timing and no common view.
+
+## Two dishonest holders
+
+The second of three unarchived replicas can give way in place of the third, so two dishonest holders get the honest one evicted in two orders of three.
+
+| Option | Result |
+| --- | --- |
+| Only the last gives way | Rejected. With three tabs, a pack then stays on one beside packs with three, and one closed tab loses it |
+| Receipts instead of challenges | No gain: a dishonest tab can discard afterwards |
+| Evict the last anyway, and move other packs until one has a usable last | No gain: it ends with another pack on the same two tabs |
+| Rotate the order | Worse: a patient pair gets all three orders |
+
+Routers cannot tell which of three tabs is honest, so making space on one always leaves some pack with the other two. The rule stays, but only where
+the third already has the endangered pack. Nothing that a tab states or refuses lets it be skipped. A dishonest third can thus expose a pack only in exchange for the space that one of its own sole packs needs.
