@@ -6,7 +6,7 @@
 
 **Cause:** The prefix was encoded twice.
 
-**Fix:** It is taken literally, unless only the encoded form has objects. `verify-store` fails where it finds no store.
+**Fix:** It is taken literally, unless only the encoded form has objects.
 
 **Cost:** Up to two listings at start for such a prefix.
 

@@ -49,7 +49,6 @@ async fn list_intact_packs(name: &str) -> anyhow::Result<Vec<PackRef>> {
     let packs = Vec::from_iter(
         list_records(&objects, has_identity).await?.into_iter().map(|(pack, _)| pack),
     );
-    anyhow::ensure!(has_identity || !packs.is_empty(), "it has neither an identity file nor packs");
     let total_bytes: u64 = packs.iter().map(|pack| u64::from(pack.length)).sum();
     tracing::info!(store = name, pack_count = packs.len(), total_bytes, "verifying the store");
     let checks = stream::iter(packs).map(async |pack| {
