@@ -353,10 +353,10 @@ test("a restore rebuilds a lost revision, and holds the payments for a lost titl
   await cluster.runCommand("edit", titleId, "--name=Renamed");
   await cluster.runCommand("publish", titleId, "--latest");
   const directory = await mkdtemp(join(cluster.directory, "film-"));
-  const path = await generateFilm(directory, { chapterDurationS: 4 });
   const ids = [titleId];
-  for (const file of [path, await generateFilm(directory, { chapterDurationS: 5 })]) {
-    ids.push((await cluster.runCommand("upload", file)).title_id);
+  for (const chapterDurationS of [4, 5]) {
+    const path = await generateFilm(directory, { chapterDurationS });
+    ids.push((await cluster.runCommand("upload", path)).title_id);
   }
   const publish = (id) => cluster.runCommand("publish", id, "--offer=film=500", "--currency=JPY");
   await Promise.all(ids.slice(1).map(publish));

@@ -646,6 +646,18 @@ fn extends_a_rental_by_a_pause_of_its_process() {
 }
 
 #[test]
+fn extends_a_rental_by_a_short_silence_of_the_routers() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = &publish_short_film(&cluster, 0);
+    assert_eq!(Viewer::new(&cluster, title_id).claim_offer("film", None), 200);
+    let expiry_s = fetch_expiry_s(&cluster, title_id);
+    cluster.routers[0].send_signal(Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(14));
+    cluster.routers[0].send_signal(Signal::CONT);
+    wait_until("the rental is extended", || fetch_expiry_s(&cluster, title_id) >= expiry_s + 10);
+}
+
+#[test]
 fn chapter_rental_stays_if_a_second_audio_track_changes() {
     let cluster = Cluster::start(1, 3);
     for (name, tones_hz) in [("first.mkv", [300, 600, 900]), ("swapped.mkv", [900, 600, 300])] {
@@ -707,6 +719,25 @@ fn revocation_stops_one_rental_across_restores() {
     // The backup lacks the revocation, which the routers have.
     let _storefront = restore_backup(storefront);
     assert_eq!([&viewer, &other].map(Viewer::fetch_link).map(|link| link.is_some()), [false, true]);
+}
+
+#[test]
+fn restored_storefront_recovers_the_revocations_of_a_deleted_title() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = &publish_short_film(&cluster, 0);
+    let viewer = Viewer::new(&cluster, title_id);
+    assert_eq!(viewer.claim_offer("film", None), 200);
+    let (directory, backup) = (&cluster.storefront.data_dir, cluster.get_path("backup.sqlite"));
+    let [data_dir, output] = [directory, &backup].map(|path| path.to_str().unwrap());
+    cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output", output]);
+    cluster.run_command(&["rentals", title_id, "--revoke=1"]);
+    cluster.run_command(&["delete", title_id, "--yes"]);
+    drop(restart_storefront(&cluster, &viewer, &[]));
+    cluster.restore_storefront(&backup);
+    let _storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
+    wait_until("the rental is revoked again", || {
+        cluster.query_number("SELECT count(*) FROM rentals WHERE is_revoked") == 1
+    });
 }
 
 #[test]
@@ -799,6 +830,13 @@ fn instances_share_purchases_and_a_rental_loses_time_only_while_none_serves_it()
     cluster.storefront.send_signal(Signal::CONT);
     wait_until("the rental is extended", || fetch_expiry_s(&cluster, title_id) >= expiry_s + 10);
     assert_eq!(cluster.query_number("SELECT count(*) FROM rentals"), 1);
+    // The isolated instance does not start that outage again.
+    let expiry_s = fetch_expiry_s(&cluster, title_id);
+    for _ in 0..4 {
+        isolated_viewer.claim_offer("film", Some(""));
+        assert_eq!(cluster.query_number("SELECT count(outage_at) FROM clock"), 0);
+    }
+    assert_eq!(fetch_expiry_s(&cluster, title_id), expiry_s);
 }
 
 #[test]

@@ -549,6 +549,25 @@ impl Storefront {
         record.await.map(|()| self.lock_status().failed_reads.mark_outage_saved(key))
     }
 
+    /// Merges the revocations of a refused revision that a restore has left unconfirmed, because the
+    /// answer about it has none. Returns false if it lacks them still.
+    async fn recover_refused_markers(
+        &self,
+        (title_id, id): (TitleId, RevisionId),
+    ) -> ApiResult<bool> {
+        let read_revision = self.database.read_rows(move |store| {
+            store.is_revision_unconfirmed(id)?.then(|| store.get_revision(id)).transpose()
+        });
+        let Some(revision) = read_revision.await? else { return Ok(true) };
+        let fetch_ids = timeout(CHECK_TIMEOUT, self.fetch_known_revocations(title_id, &revision));
+        let Ok(Some(ids)) = fetch_ids.await else { return Ok(false) };
+        match self.database.transact(move |store| store.add_revocations(title_id, &ids)).await {
+            // The record of the answer fails too, which keeps the revision unconfirmed.
+            Ok(_) | Err(ApiError::Storage(_)) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
     /// `previous_start` is when this process last asked about the title.
     async fn record_answer(
         &self,
@@ -559,6 +578,9 @@ impl Storefront {
     ) -> ApiResult<()> {
         match answer {
             Answer::Current(TitleStatus { denial, revoked_rentals }) => {
+                if revoked_rentals.is_none() && !self.recover_refused_markers(key).await? {
+                    return Ok(());
+                }
                 let whole_denial = denial.as_ref().filter(|denial| denial.scopes.is_none());
                 let reason = whole_denial.map(|denial| denial.reason.clone());
                 self.lock_status().confirmed_s = question_s;

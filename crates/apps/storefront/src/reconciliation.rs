@@ -223,6 +223,16 @@ impl Storefront {
         Ok(stripe.list_payment_times(earliest_s).await?.remove(session_id).or(Some(earliest_s)))
     }
 
+    /// Dates the successes and failures of refunds since the last reconciliation.
+    pub(crate) async fn replay_refund_changes(&self, stripe: &Stripe) -> ApiResult<()> {
+        let start_s = self.database.read_rows(|store| store.get_reconciliation_time()).await?;
+        let changes = stripe.list_refund_changes(start_s.saturating_sub(LIST_OVERLAP_S)).await?;
+        let record = move |store: &Store| {
+            changes.iter().try_for_each(|change| store.record_refund_change(change))
+        };
+        self.database.transact(record).await
+    }
+
     /// Applies each of `checkouts`, which come with their titles, and ends the `recoveries` of seats
     /// whose sessions have all been applied.
     async fn replay_checkouts(
@@ -245,6 +255,7 @@ impl Storefront {
             });
         }
         if self.database.read_rows(|store| store.is_recovering_payments()).await? {
+            self.replay_refund_changes(stripe).await?;
             let times_s = stripe.list_payment_times(start_s).await?;
             for (_, checkout) in &mut checkouts {
                 checkout.paid_at = times_s.get(&checkout.session_id).copied();

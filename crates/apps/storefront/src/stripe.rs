@@ -10,7 +10,10 @@ use serde_json::Value;
 
 use crate::{
     error::{ApiError, ApiResult},
-    store::{Credit, Dispute, ListedRefund, OrderTerms, Payment, Refund, RefundState, ViewerId},
+    store::{
+        Credit, Dispute, ListedRefund, OrderTerms, Payment, Refund, RefundChange, RefundState,
+        ViewerId,
+    },
     webhook::WebhookSecret,
 };
 
@@ -467,6 +470,22 @@ impl Stripe {
             _ => None,
         });
         Ok(times.collect())
+    }
+
+    /// Returns the changes of refunds' states since `start_s`.
+    pub(crate) async fn list_refund_changes(&self, start_s: u64) -> ApiResult<Vec<RefundChange>> {
+        let events = self.list_events(&["refund.updated"], start_s, None).await?;
+        let changes = events.iter().rev().filter_map(|event| {
+            Some(RefundChange {
+                refund: StripeRefund::deserialize(&event["data"]["object"])
+                    .ok()?
+                    .to_listed_refund(),
+                had_succeeded: event["data"]["previous_attributes"]["status"].as_str()?
+                    == "succeeded",
+                changed_at: event["created"].as_u64()?,
+            })
+        });
+        Ok(changes.collect())
     }
 
     /// Returns the changes of disputes since `start_s`, oldest first.

@@ -158,6 +158,7 @@ fn get_state(store: &Store, rental: &Rental) -> ApiResult<&'static str> {
     Ok(match (rental.is_active(store.now_s), rental.is_revoked) {
         (true, _) if !store.is_scope_available(rental.revision_id, &rental.scope)? => "unavailable",
         (true, _) => "active",
+        (false, false) if store.awaits_lost_time(rental)? => "unavailable",
         (false, false) => "expired",
         (false, true) if is_canceled()? => "canceled",
         (false, true) if store.is_rental_refunded(rental.id)? => "refunded",

@@ -13,7 +13,9 @@ use std::collections::BTreeSet;
 use blindcast_format::TitleId;
 use blindcast_listing::Scope;
 
-use super::{evidence::HAS_COMPLETE_HISTORY_SQL, transaction::Store, values::parse_column};
+use super::{
+    evidence::HAS_COMPLETE_HISTORY_SQL, rentals::Rental, transaction::Store, values::parse_column,
+};
 use crate::{error::ApiResult, revision::RevisionId};
 
 /// The reason for unreadable data.
@@ -88,6 +90,12 @@ impl Store<'_> {
         scope: &Scope,
     ) -> ApiResult<bool> {
         Ok(self.get_denial(revision_id)?.is_none() && !self.is_scope_lost(revision_id, scope)?)
+    }
+
+    /// Returns whether `rental` has ended during a loss whose end will repay it.
+    pub(crate) fn awaits_lost_time(&self, rental: &Rental) -> ApiResult<bool> {
+        let start_s = self.get_loss_start(rental.revision_id, Some(&rental.scope.to_string()))?;
+        Ok(start_s.is_some_and(|start_s| start_s < rental.expires_at))
     }
 
     /// Records the routers' answer about `revision_id`. `question_s` is the time of the question.

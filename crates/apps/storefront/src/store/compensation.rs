@@ -20,6 +20,8 @@ use crate::{error::ApiResult, revision::RevisionId};
 pub(super) struct Compensation {
     pub(super) extension_s: u64,
     pub(super) delay_s: u64,
+    /// Has been subtracted from both.
+    pub(super) shortening_s: u64,
 }
 
 /// What a heartbeat file has of a rental. See the columns of `rentals`.
@@ -42,6 +44,7 @@ pub(super) struct RentalState {
     first_rental_id: u64,
     scope: RevisionScope,
     pub(super) index: u64,
+    loss_sequence: u64,
     pub(super) record: RentalRecord,
     /// `starts_at` and `expires_at` without any compensation.
     original_start_s: i64,
@@ -52,11 +55,13 @@ pub(super) struct RentalState {
 
 impl RentalState {
     fn get_start_s(&self) -> u64 {
-        self.record.total.delay_s.saturating_add_signed(self.original_start_s)
+        let Compensation { delay_s, shortening_s, .. } = self.record.total;
+        delay_s.saturating_add_signed(self.original_start_s).saturating_sub(shortening_s)
     }
 
     fn get_expiry_s(&self) -> u64 {
-        self.record.total.extension_s.saturating_add_signed(self.original_expiry_s)
+        let Compensation { extension_s, shortening_s, .. } = self.record.total;
+        extension_s.saturating_add_signed(self.original_expiry_s).saturating_sub(shortening_s)
     }
 
     /// Returns the time from which the rental has been neither served nor compensated.
@@ -70,7 +75,10 @@ impl RentalState {
 
     /// The record of a later restore has counted all time since its own backup as lost, so it lacks nothing.
     fn apply_period(&mut self, period: &ServicePeriod, record: RentalRecord) {
-        if period.includes_backup || !self.has_played_to_end() {
+        // The backup can have a change that no heartbeat has followed.
+        if period.includes_backup && self.loss_sequence > period.loss_sequence {
+            self.known_at = self.known_at.max(period.end_s);
+        } else if period.includes_backup || !self.has_played_to_end() {
             (self.record, self.known_at) = (record, self.known_at.max(period.end_s));
         }
     }
@@ -95,13 +103,17 @@ impl Store<'_> {
     pub(super) fn list_rental_states(&self, loss_sequence: u64) -> ApiResult<Vec<RentalState>> {
         let sql = format!(
             "SELECT *, ({LOSS_START_SQL}) AS denied_at, coalesce(first_rental_id, id) AS first_id,
-                starts_at - delay_s AS original_start_s, expires_at - extension_s AS original_expiry_s
+                starts_at - delay_s + shortening_s AS original_start_s,
+                expires_at - extension_s + shortening_s AS original_expiry_s
             FROM rentals WHERE loss_sequence > ?"
         );
         let mut rentals = self.query_rows(&sql, [loss_sequence], |row| {
             let expiry_s: u64 = row.get("expires_at")?;
-            let total =
-                Compensation { extension_s: row.get("extension_s")?, delay_s: row.get("delay_s")? };
+            let total = Compensation {
+                extension_s: row.get("extension_s")?,
+                delay_s: row.get("delay_s")?,
+                shortening_s: row.get("shortening_s")?,
+            };
             let record = RentalRecord {
                 tag: row.get("record_tag")?,
                 total,
@@ -116,6 +128,7 @@ impl Store<'_> {
                 first_rental_id: row.get("first_id")?,
                 scope: (row.get("revision_id")?, row.get("scope")?),
                 index: row.get("record_index")?,
+                loss_sequence: row.get("loss_sequence")?,
                 record,
                 original_start_s: row.get("original_start_s")?,
                 original_expiry_s: row.get("original_expiry_s")?,
@@ -176,11 +189,20 @@ impl Store<'_> {
 
     fn set_compensation(&self, rental_id: u64, record: &RentalRecord) -> ApiResult<()> {
         let RentalRecord { total, is_interrupted, .. } = *record;
-        let sql = "UPDATE rentals SET expires_at = expires_at + ?2 - extension_s, extension_s = ?2,
-                starts_at = starts_at + ?3 - delay_s, delay_s = ?3, is_waiting = ?4 OR is_waiting AND NOT ?5, is_resumed = ?5
+        let sql =
+            "UPDATE rentals SET expires_at = expires_at + ?2 - extension_s + shortening_s - ?6,
+                extension_s = ?2, shortening_s = ?6,
+                starts_at = starts_at + ?3 - delay_s + shortening_s - ?6, delay_s = ?3,
+                is_waiting = ?4 OR is_waiting AND NOT ?5, is_resumed = ?5
             WHERE id = ?1 RETURNING is_interrupted";
-        let parameters =
-            (rental_id, total.extension_s, total.delay_s, record.is_waiting, record.is_resumed);
+        let parameters = (
+            rental_id,
+            total.extension_s,
+            total.delay_s,
+            record.is_waiting,
+            record.is_resumed,
+            total.shortening_s,
+        );
         match (self.query_value(sql, parameters)?, is_interrupted) {
             (true, false) => self.withdraw_refunds(&[rental_id]),
             (false, true) => self.decide_refund(

@@ -36,16 +36,18 @@ impl Store<'_> {
         self.query_value(sql, [payment_intent]).map(Amount)
     }
 
-    /// Returns a payment's disputes as refunds, which the caller must record, and whether that
-    /// returns the money of one that has been booked.
+    /// Returns a payment's disputes as refunds, which the caller must record, and the time of
+    /// the win of one that has been booked.
     pub(super) fn book_disputes(
         &self,
         payment_intent: &str,
-    ) -> ApiResult<(Vec<ListedRefund>, bool)> {
-        let (sql, mut is_reinstated) = ("SELECT * FROM disputes WHERE payment_intent = ?", false);
+    ) -> ApiResult<(Vec<ListedRefund>, Option<u64>)> {
+        let (sql, mut reinstated_at) = ("SELECT * FROM disputes WHERE payment_intent = ?", None);
         let refunds = self.query_rows(sql, [payment_intent], |row| {
-            let is_won = row.get::<Option<u64>>("won_at")?.is_some();
-            is_reinstated |= is_won && row.get("is_booked")?;
+            let (won_at, is_booked): (Option<u64>, bool) =
+                (row.get("won_at")?, row.get("is_booked")?);
+            let is_won = won_at.is_some();
+            reinstated_at = reinstated_at.max(won_at.filter(|_| is_booked));
             Ok(ListedRefund {
                 id: row.get("id")?,
                 refund: Refund {
@@ -60,6 +62,6 @@ impl Store<'_> {
             let sql = "UPDATE disputes SET is_booked = won_at IS NULL WHERE payment_intent = ?";
             self.execute(sql, [payment_intent])?;
         }
-        Ok((refunds, is_reinstated))
+        Ok((refunds, reinstated_at))
     }
 }

@@ -73,11 +73,12 @@ impl Heartbeat {
 
 impl RentalRecord {
     fn read_from(file: &File, index: u64) -> Option<Self> {
-        let [state, tag, extension_s, delay_s, denied_at] = read_record(file, index)?;
-        // Earlier releases set the bit 2 for a refund that had no evidence.
+        let [state, tag, extension_s, delay_s, denied_at, shortening_s] = read_record(file, index)?;
+        // Earlier releases have another value there, and set the bit 2 for a refund without evidence.
+        let shortening_s = if state & 128 != 0 { shortening_s } else { 0 };
         Some(Self {
             tag,
-            total: Compensation { extension_s, delay_s },
+            total: Compensation { extension_s, delay_s, shortening_s },
             is_interrupted: state & 16 != 0,
             is_waiting: state & 32 != 0,
             is_resumed: state & 64 != 0,
@@ -92,13 +93,15 @@ impl RentalRecord {
             | u64::from(self.is_revoked) << 3
             | u64::from(self.is_interrupted) << 4
             | u64::from(self.is_waiting) << 5
-            | u64::from(self.is_resumed) << 6;
+            | u64::from(self.is_resumed) << 6
+            | u64::from(self.total.shortening_s > 0) << 7;
         let record = [
             state,
             self.tag,
             self.total.extension_s,
             self.total.delay_s,
             self.denied_at.unwrap_or(0),
+            self.total.shortening_s,
         ];
         write_record(file, index, record)
     }
@@ -108,6 +111,8 @@ impl RentalRecord {
 pub(super) struct ServicePeriod {
     file: File,
     pub(super) end_s: u64,
+    /// The file has the changes up to this one.
+    pub(super) loss_sequence: u64,
     /// Whether the backup was made in this period.
     pub(super) includes_backup: bool,
 }
@@ -277,7 +282,12 @@ impl Store<'_> {
             let file = File::open(path).ok()?;
             let last = Heartbeat::read_from(&file).filter(|last| last.continues_backup(backup))?;
             let includes_backup = last.restoration_id == backup.restoration_id;
-            Some(ServicePeriod { file, end_s: last.time_s, includes_backup })
+            Some(ServicePeriod {
+                file,
+                end_s: last.time_s,
+                loss_sequence: last.loss_sequence,
+                includes_backup,
+            })
         };
         let paths = file.rotate_file().map_err(convert_error)?;
         self.execute("UPDATE clock SET restoration_id = ?", [rand::random::<u64>() >> 1])?;

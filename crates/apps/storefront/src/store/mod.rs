@@ -68,6 +68,7 @@ pub(crate) use receipt_links::ReceiptLink;
 pub(crate) use receipts::{Position, Purchase, Receipt};
 pub(crate) use refunds::{ListedRefund, Refund, RefundState};
 pub(crate) use rentals::Rental;
+pub(crate) use replay::RefundChange;
 pub(crate) use restoration::CREATE_BACKUP_TIME_SQL;
 pub(crate) use screeners::Screener;
 pub(crate) use shares::get_paid_order_id;

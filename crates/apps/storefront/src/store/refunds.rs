@@ -139,7 +139,7 @@ impl Store<'_> {
             if order.intended_order_id.is_none() {
                 return Ok(Some((order, refunds)));
             }
-            self.replace_refunds(&order, refunds)?;
+            self.replace_event_refunds(&order, refunds)?;
         }
         Ok(None)
     }
@@ -150,7 +150,7 @@ impl Store<'_> {
         let public_id = self.find_order_rental_id(title_id, &order.payment.order_id)?;
         let was_revoked = self.is_id_revoked(title_id, public_id)?;
         // The refund that ended this rental has turned out to be another payment's.
-        if self.replace_refunds(order, refunds)? && order.refund_reason.is_none() {
+        if self.replace_event_refunds(order, refunds)? && order.refund_reason.is_none() {
             self.replace_order_rental(order)
         } else if !was_revoked && self.is_id_revoked(title_id, public_id)? {
             self.queue_event_marker(title_id, public_id)
@@ -164,9 +164,38 @@ impl Store<'_> {
         self.query_value(sql, [order_id]).map(Amount)
     }
 
-    pub(super) fn record_failed_refund(&self, order_id: &str, refund: Refund) -> ApiResult<()> {
+    pub(super) fn record_failed_refund(
+        &self,
+        order_id: &str,
+        refund: Refund,
+        failed_at: u64,
+    ) -> ApiResult<()> {
         let sql = "INSERT INTO failed_refunds VALUES (?, ?, ?, ?)";
-        self.execute(sql, (order_id, refund.amount.0, refund.created_at, self.now_s)).map(drop)
+        self.execute(sql, (order_id, refund.amount.0, refund.created_at, failed_at)).map(drop)
+    }
+
+    fn list_booked_refunds(&self, order_id: &str) -> ApiResult<Vec<Refund>> {
+        self.query_rows(
+            "SELECT created_at, amount FROM refunds WHERE order_id = ?",
+            [order_id],
+            |row| Ok(Refund { created_at: row.get(0)?, amount: Amount(row.get(1)?) }),
+        )
+    }
+
+    /// Like `replace_refunds`. A refund that has turned out to be another payment's stays a debit in
+    /// its month, which may have been paid out, and is a credit now.
+    fn replace_event_refunds(&self, order: &Order, refunds: Vec<Refund>) -> ApiResult<bool> {
+        let order_id = &order.payment.order_id;
+        let mut removed = self.list_booked_refunds(order_id)?;
+        let is_undone = self.replace_refunds(order, refunds)?;
+        for refund in self.list_booked_refunds(order_id)? {
+            let index = removed.iter().position(|other| *other == refund);
+            index.map(|index| removed.swap_remove(index));
+        }
+        removed
+            .into_iter()
+            .try_for_each(|refund| self.record_failed_refund(order_id, refund, self.now_s))?;
+        Ok(is_undone)
     }
 
     /// Returns the order's payments of a wrong amount, and then the order itself.
@@ -214,6 +243,7 @@ impl Store<'_> {
         order_id: &str,
         succeeded: &[Refund],
         failed: &[Refund],
+        failed_at: u64,
     ) -> ApiResult<()> {
         let sql = "SELECT order_id, created_at, amount FROM refunds
             WHERE order_id IN (SELECT id FROM orders WHERE id = ?1 OR intended_order_id = ?1)
@@ -227,7 +257,7 @@ impl Store<'_> {
             if let Some(index) = unmatched.iter().position(|other| *other == refund) {
                 unmatched.swap_remove(index);
             } else if failed.iter().any(|other| other.amount == refund.amount) {
-                self.record_failed_refund(&id, refund)?;
+                self.record_failed_refund(&id, refund, failed_at)?;
             }
         }
         Ok(())
@@ -243,10 +273,31 @@ impl Store<'_> {
         list: &[ListedRefund],
     ) -> ApiResult<bool> {
         let sql = "SELECT coalesce(payment_intent, '') FROM orders WHERE id = ?";
-        let (disputes, is_reinstated) =
+        let (disputes, won_at) =
             self.book_disputes(&self.query_value::<String>(sql, [order_id])?)?;
+        let (earlier_list, failed_at) = self.take_replayed_failures(list)?;
+        if let Some(earlier_list) = earlier_list {
+            self.book_refund_list(
+                order_id,
+                &[earlier_list, disputes.clone()].concat(),
+                self.now_s,
+                won_at.is_some(),
+            )?;
+        }
+        let failed_at = failed_at.max(won_at).unwrap_or(self.now_s);
+        self.book_refund_list(order_id, &[list, &disputes].concat(), failed_at, won_at.is_some())
+    }
+
+    /// `failed_at` dates the reversal of each booked refund that has not succeeded in `list`.
+    fn book_refund_list(
+        &self,
+        order_id: &str,
+        list: &[ListedRefund],
+        failed_at: u64,
+        is_reinstated: bool,
+    ) -> ApiResult<bool> {
         let (mut succeeded, mut unsuccessful, mut is_pending) = (Vec::new(), Vec::new(), false);
-        for ListedRefund { id, refund, state, share_id } in list.iter().chain(&disputes) {
+        for ListedRefund { id, refund, state, share_id } in list {
             match state {
                 RefundState::Succeeded => {
                     let sql = "UPDATE delayed_refunds SET succeeded_at = coalesce(succeeded_at, ?)
@@ -263,7 +314,7 @@ impl Store<'_> {
                 }
                 // A refund that has succeeded can require an action again.
                 RefundState::Pending => {
-                    let sql = "INSERT INTO delayed_refunds VALUES (?, NULL)
+                    let sql = "INSERT INTO delayed_refunds (refund_id) VALUES (?)
                         ON CONFLICT (refund_id) DO UPDATE SET succeeded_at = NULL";
                     self.execute(sql, [id])?;
                     is_pending = true;
@@ -278,11 +329,11 @@ impl Store<'_> {
         )?;
         if self.list_payment_rows(order_id)?.first().is_some_and(|order| order.pass_id.is_some()) {
             return self
-                .set_pass_refunds(order_id, succeeded, is_pending, is_reinstated)
+                .set_pass_refunds(order_id, succeeded, failed_at, is_pending, is_reinstated)
                 .map(|()| is_pending);
         }
         let succeeded = Vec::from_iter(succeeded.into_iter().map(|each| each.refund));
-        self.reverse_failed_refunds(order_id, &succeeded, &unsuccessful)?;
+        self.reverse_failed_refunds(order_id, &succeeded, &unsuccessful, failed_at)?;
         self.set_stripe_refunds(order_id, succeeded, is_pending, is_reinstated).map(|()| is_pending)
     }
 

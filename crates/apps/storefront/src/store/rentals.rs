@@ -193,10 +193,17 @@ impl Store<'_> {
         let previous = rentals.iter().find(|rental| rental.id < revoked.id);
         let wait_s = revoked.get_wait_s(&rentals, self.now_s);
         let start_s = previous.map_or(self.now_s + 1 + wait_s, |rental| rental.expires_at);
-        for extension in rentals.iter().filter(|rental| rental.id > revoked.id) {
-            let sql = "UPDATE rentals SET starts_at = starts_at - ?1, expires_at = expires_at - ?1
-                WHERE id = ?2";
-            self.execute(sql, (revoked.expires_at.saturating_sub(start_s), extension.id))?;
+        rentals.retain(|rental| rental.id > revoked.id);
+        // A heartbeat file may have restored the shortening before the routers restore the revocation.
+        let end_s =
+            rentals.iter().map(|rental| rental.starts_at).fold(revoked.expires_at, u64::min);
+        for extension in rentals {
+            let sql = "UPDATE rentals SET starts_at = starts_at - ?1, expires_at = expires_at - ?1,
+                shortening_s = shortening_s + ?1, loss_sequence = ?3 WHERE id = ?2";
+            self.execute(
+                sql,
+                (end_s.saturating_sub(start_s), extension.id, self.get_next_loss_sequence()?),
+            )?;
         }
         Ok(())
     }

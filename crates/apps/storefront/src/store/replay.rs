@@ -10,13 +10,62 @@ use blindcast_listing::Scope;
 
 use super::{
     orders::{Order, OrderTerms, PENDING_DURATION_S, Payment},
+    refunds::{ListedRefund, RefundState},
     revocations::get_refund_marker,
     seats::Seat,
     transaction::Store,
 };
 use crate::error::{ApiError, ApiResult, Conflict};
 
+/// A change of a refund's state, which only its event dates.
+pub(crate) struct RefundChange {
+    pub(crate) refund: ListedRefund,
+    pub(crate) had_succeeded: bool,
+    pub(crate) changed_at: u64,
+}
+
 impl Store<'_> {
+    /// Must precede the record of the payment's refunds, which then books the change at its own time.
+    pub(crate) fn record_refund_change(&self, change: &RefundChange) -> ApiResult<()> {
+        let RefundChange { refund, had_succeeded, changed_at, .. } = change;
+        match refund.state {
+            RefundState::Pending => Ok(0),
+            RefundState::Succeeded => self.execute(
+                "INSERT INTO delayed_refunds (refund_id, succeeded_at) VALUES (?1, ?2) ON CONFLICT (refund_id)
+                DO UPDATE SET succeeded_at = coalesce(delayed_refunds.succeeded_at, ?2)",
+                (&refund.id, changed_at),
+            ),
+            RefundState::Failed => self.execute(
+                "INSERT INTO delayed_refunds (refund_id, failed_at, has_succeeded) VALUES (?1, ?2, ?3)
+                ON CONFLICT (refund_id) DO UPDATE SET failed_at = ?2, has_succeeded = ?3",
+                (&refund.id, changed_at, had_succeeded),
+            ),
+        }
+        .map(drop)
+    }
+
+    /// Marks the failures in `list` as booked. Of those that a restore has lost, returns the list before
+    /// them if one has followed a success, and the latest time.
+    pub(super) fn take_replayed_failures(
+        &self,
+        list: &[ListedRefund],
+    ) -> ApiResult<(Option<Vec<ListedRefund>>, Option<u64>)> {
+        let (mut earlier_list, mut has_lost_success, mut failed_at) = (list.to_vec(), false, None);
+        for listed in earlier_list.iter_mut().filter(|listed| listed.state == RefundState::Failed) {
+            let sql = "INSERT INTO delayed_refunds (refund_id, is_reversed) VALUES (?, TRUE)
+                ON CONFLICT (refund_id) DO UPDATE SET is_reversed = TRUE WHERE NOT delayed_refunds.is_reversed
+                RETURNING failed_at, has_succeeded";
+            let mut rows =
+                self.query_rows(sql, [&listed.id], |row| Ok((row.get(0)?, row.get(1)?)))?;
+            let (time_s, has_succeeded) = rows.pop().unwrap_or((None, false));
+            failed_at = failed_at.max(time_s);
+            if has_succeeded {
+                (listed.state, has_lost_success) = (RefundState::Succeeded, true);
+            }
+        }
+        Ok((has_lost_success.then_some(earlier_list), failed_at))
+    }
+
     /// Must precede the settlement of a payment from `paid_at`. Does nothing if no restore has followed
     /// that, unless the database has lacked the order.
     pub(crate) fn mark_replayed_payment(

@@ -19,7 +19,7 @@ use crate::{
 };
 
 impl Store<'_> {
-    pub(super) fn is_revision_unconfirmed(&self, id: RevisionId) -> ApiResult<bool> {
+    pub(crate) fn is_revision_unconfirmed(&self, id: RevisionId) -> ApiResult<bool> {
         let sql = "SELECT is_unconfirmed AND NOT is_deleted FROM revisions WHERE id = ?";
         self.query_value(sql, [id])
     }

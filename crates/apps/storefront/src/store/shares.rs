@@ -292,12 +292,15 @@ impl Store<'_> {
         &self,
         order_id: &str,
         refunds: Vec<PassRefund>,
+        failed_at: u64,
         has_unsettled_refunds: bool,
         is_reinstated: bool,
     ) -> ApiResult<()> {
         for (share, parts, failed) in self.divide_refunds(order_id, refunds)? {
             let share_id = &share.payment.order_id;
-            failed.into_iter().try_for_each(|part| self.record_failed_refund(share_id, part))?;
+            failed
+                .into_iter()
+                .try_for_each(|part| self.record_failed_refund(share_id, part, failed_at))?;
             self.set_stripe_refunds(share_id, parts, false, is_reinstated)?;
         }
         let sql = "UPDATE orders SET has_unsettled_refunds = ? WHERE id = ?";

@@ -83,3 +83,12 @@ ALTER TABLE clock ADD superseded_at INTEGER;
 
 -- The Unix time in milliseconds of the latest change of `has_consent`, or 0. See `sale_markers.rs`.
 ALTER TABLE pass_films ADD consent_changed_ms INTEGER NOT NULL DEFAULT 0;
+
+-- The seconds by which the revocation of an earlier rental has advanced `starts_at` and `expires_at`.
+ALTER TABLE rentals ADD shortening_s INTEGER NOT NULL DEFAULT 0;
+
+-- When the refund failed, if a replay has told that, and whether it had succeeded before.
+ALTER TABLE delayed_refunds ADD failed_at INTEGER;
+ALTER TABLE delayed_refunds ADD has_succeeded INTEGER NOT NULL DEFAULT FALSE;
+-- Its failure has been booked.
+ALTER TABLE delayed_refunds ADD is_reversed INTEGER NOT NULL DEFAULT FALSE;

@@ -307,7 +307,31 @@ impl History {
             }
             store.release_held_payment(order_id)?;
             if is_lost || is_refund {
-                store.set_stripe_refunds(order_id, refunds.clone(), false, false)?;
+                store.set_provider_ids(order_id, None, Some(order_id))?;
+                let mut list = Vec::new();
+                for (number, refund) in refunds.iter().enumerate() {
+                    let (id, Refund { amount, created_at }) =
+                        (format!("{order_id}/{number}"), *refund);
+                    // A bank takes back the money of every third payment.
+                    if index % 3 == 0 {
+                        let (payment_intent, changed_at) = (order_id.clone(), created_at);
+                        store.record_dispute(&Dispute {
+                            id,
+                            payment_intent,
+                            amount,
+                            changed_at,
+                            is_won: false,
+                        })?;
+                    } else {
+                        list.push(ListedRefund {
+                            id,
+                            refund: *refund,
+                            state: RefundState::Succeeded,
+                            share_id: None,
+                        });
+                    }
+                }
+                store.record_refund_list(order_id, &list)?;
             }
             if is_lost || !is_refund {
                 store.set_provider_ids(order_id, None, Some(order_id))?;
@@ -759,6 +783,11 @@ impl History {
         (0..step_count).for_each(|_| run_step(&mut self));
         if self.rng.random_bool(0.5) {
             std::fs::remove_dir_all(self.fixture.directory.path().join("data")).unwrap();
+        } else if !self.routers.is_down && self.share_rng.random_bool(0.5) {
+            // After a failover, only the heartbeat file shows that the database is behind.
+            self.check_routers();
+            let copy = rusqlite::Connection::open(self.fixture.get_path("backup")).unwrap();
+            copy.execute("UPDATE clock SET backup_at = NULL", []).unwrap();
         }
         self.fixture = self.fixture.restore_backup();
         self.resume_after_restore(saved_count);

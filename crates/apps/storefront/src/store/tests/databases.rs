@@ -438,3 +438,21 @@ fn new_timeline_or_new_tables_are_a_restore_for_any_instance() {
     );
     assert_eq!(count_intervals(&fixture.database), 2);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn restore_ignores_the_journal_of_an_interrupted_one() {
+    let fixture = Fixture::create_empty(Some(TestSchema::require())).publish_first_revision();
+    fixture.save_backup();
+    // A transaction that exceeds the cache has a journal that SQLite would roll back.
+    let older = rusqlite::Connection::open(fixture.get_path("backup")).unwrap();
+    let sql = "PRAGMA cache_size = 1; BEGIN; DELETE FROM titles; DELETE FROM orders;
+        UPDATE rentals SET id = id; INSERT INTO nonces VALUES (zeroblob(1 << 20), 0, NULL)";
+    older.execute_batch(&format!("PRAGMA foreign_keys = OFF; {sql}")).unwrap();
+    let journal = std::fs::read(fixture.get_path("backup-journal")).unwrap();
+    drop(older);
+    fixture.change_listing(change_offers("film=9")).unwrap();
+    fixture.save_backup();
+    std::fs::write(fixture.get_path("data/restored.sqlite-journal"), journal).unwrap();
+    assert_eq!(fixture.restore_backup().create_order("film").unwrap().amount, Amount(9000));
+}

@@ -74,6 +74,16 @@ fn owed_time_neither_prevents_a_deletion_nor_is_refunded_after_one() {
 }
 
 #[test]
+fn rental_that_has_ended_during_a_lasting_outage_is_listed_as_unavailable() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.record_check(10, Some(false));
+    let describe = |store: &Store| crate::http::describe_viewer_titles(store, VIEWER);
+    let lists = fixture.database.transact_at(2 * PERIOD_S, describe).unwrap();
+    assert_eq!(lists["ended_rentals"][0]["state"], "unavailable");
+}
+
+#[test]
 fn owed_time_waits_out_a_later_showing() {
     let ((fixture, end_s), start_s) = (create_interrupted_ticket(), 2 * OWED_TIME_VALIDITY_S);
     fixture.schedule_showing_at(end_s, start_s, None);

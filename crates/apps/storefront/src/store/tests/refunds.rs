@@ -278,6 +278,12 @@ fn instances_request_each_refund_once_even_if_one_dies_before_stripe_answers() {
 }
 
 impl Fixture {
+    /// The newest is first.
+    fn list_monthly_nets(&self) -> Vec<String> {
+        let rows = self.transact(|store| store.list_earnings(None, None));
+        rows.iter().map(|row| row.totals.format_amounts("EUR")[2].clone()).collect()
+    }
+
     fn get_net_amount(&self) -> String {
         let mut totals = Totals::default();
         self.transact(|store| store.list_earnings(None, None))
@@ -343,4 +349,99 @@ fn second_payment_of_the_same_amount_is_due_a_refund_that_ends_no_rental() {
         assert_eq!(fixture.list_refund_reasons().len(), expected.len() - 1);
         assert_eq!(fixture.list_unlocked(5)[0], amount == 3500);
     }
+}
+
+#[test]
+fn refund_that_turns_out_to_be_a_later_payments_leaves_its_month_unchanged() {
+    let fixture = Fixture::new();
+    let payment = fixture.pay_offer("film");
+    fixture.transact(|store| store.refund_payment(&payment.order_id, Some(Amount(1000)), None));
+    let wrong = Payment { amount: Amount(1000), ..payment };
+    fixture.database.transact_at(40 * 86_400, |store| store.settle_order(&wrong)).unwrap();
+    assert_eq!(fixture.list_monthly_nets(), ["1.00", "2.50"]);
+}
+
+#[test]
+fn replay_books_each_change_of_a_refund_or_dispute_in_the_month_of_its_event() {
+    let [february_s, march_s, april_s] = [40, 70, 100].map(|day| day * 86_400);
+    for is_dispute in [false, true] {
+        let fixture = Fixture::new();
+        let order_id = fixture.pay_offer("film").order_id;
+        let (refund, amount) = (Refund { created_at: 0, amount: Amount(1000) }, Amount(1000));
+        let create = |state| ListedRefund { id: "re".into(), refund, state, share_id: None };
+        let replay = |store: &Store| {
+            store.set_provider_ids(&order_id, None, Some("pi"))?;
+            for (changed_at, is_undone) in [(february_s, false), (march_s, true)] {
+                if is_dispute {
+                    let (id, payment_intent) = ("dp".into(), "pi".into());
+                    store.record_dispute(&Dispute {
+                        id,
+                        payment_intent,
+                        amount,
+                        changed_at,
+                        is_won: is_undone,
+                    })?;
+                    store.record_refund_list(&order_id, &[])?;
+                } else {
+                    let refund = create(if is_undone {
+                        RefundState::Failed
+                    } else {
+                        RefundState::Succeeded
+                    });
+                    store.record_refund_change(&RefundChange {
+                        refund,
+                        had_succeeded: is_undone,
+                        changed_at,
+                    })?;
+                }
+            }
+            store.record_refund_list(
+                &order_id,
+                &Vec::from_iter((!is_dispute).then(|| create(RefundState::Failed))),
+            )
+        };
+        for _ in 0..2 {
+            fixture.database.transact_at(april_s, replay).unwrap();
+            assert_eq!(fixture.list_monthly_nets(), ["1.00", "-1.00", "3.50"], "{is_dispute}");
+        }
+    }
+}
+
+#[test]
+fn share_is_requested_in_tens_of_minor_units_and_with_a_new_key_after_a_stored_error() {
+    use std::sync::{Arc, Mutex};
+
+    use axum::{
+        Form, Json,
+        http::{HeaderMap, StatusCode},
+        routing::get,
+    };
+
+    let fixture = Fixture::new();
+    let id = fixture.propose_own_pass(1000);
+    fixture.transact(|store| {
+        let (payment, _) = store.start_pass_order(VIEWER, &id)?;
+        store.set_provider_ids(&payment.order_id, None, Some("pi"))?;
+        store.settle_order(&payment)?;
+        store.execute("UPDATE orders SET amount = 3333, currency = 'KWD'", ())
+    });
+    fixture.record_check(0, Some(true));
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let received = requests.clone();
+    let create_refund = async move |headers: HeaderMap,
+                                    Form(form): Form<
+        std::collections::BTreeMap<String, String>,
+    >| {
+        received.lock().unwrap().push((headers["idempotency-key"].clone(), form["amount"].clone()));
+        StatusCode::INTERNAL_SERVER_ERROR
+    };
+    let list_refunds = async || Json(serde_json::json!({ "data": [], "has_more": false }));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let routes = axum::Router::new().route("/v1/refunds", get(list_refunds).post(create_refund));
+    let storefront =
+        create_storefront(fixture.database.clone(), start_stripe_mock(&runtime, routes));
+    (0..3).for_each(|_| assert!(runtime.block_on(storefront.send_refunds()).is_err()));
+    let (keys, amounts): (Vec<_>, Vec<_>) = requests.lock().unwrap().iter().cloned().unzip();
+    assert_eq!((keys[0] == keys[1], keys[1] == keys[2]), (true, false));
+    assert_eq!(amounts, ["3340"; 3]);
 }

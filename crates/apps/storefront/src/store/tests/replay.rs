@@ -48,7 +48,7 @@ impl Fixture {
     }
 
     /// Publishes the film in a collection, and returns the ID of a pass for it.
-    fn propose_own_pass(&self, ends_at: u64) -> String {
+    pub(super) fn propose_own_pass(&self, ends_at: u64) -> String {
         let sql = "INSERT INTO title_facets VALUES ('collection:Season', ?) ON CONFLICT DO NOTHING";
         let (collection, currency) = ("Season".into(), "EUR".into());
         let terms = PassTerms {
@@ -235,4 +235,38 @@ fn database_that_serves_again_after_another_one_is_restored() {
         Vec::from_iter(intervals.iter().map(|lost| (lost.start_at, lost.end_at))),
         [(10, 20)]
     );
+}
+
+#[test]
+fn restore_keeps_the_expiry_of_a_rental_that_followed_a_revoked_one() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+    fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
+    fixture.record_heartbeat(1, Ok(()));
+    fixture.save_backup();
+    fixture.database.transact_at(10, |store| store.revoke_rental(TITLE_ID, 1)).unwrap();
+    fixture.record_heartbeat(50, Ok(()));
+    assert_eq!(fixture.restore_with_markers(50).list_expiries()[1], 11 + PERIOD_S);
+}
+
+#[test]
+fn restore_keeps_a_start_that_the_backup_has_and_the_heartbeat_file_lacks() {
+    let fixture = Fixture::new();
+    let start_within = Some(Duration::from_secs(10 * PERIOD_S));
+    fixture.change_listing(ListingChanges { start_within, ..Default::default() }).unwrap();
+    fixture.pay_offer("film");
+    fixture.record_heartbeat(1, Ok(()));
+    let start = |store: &Store| {
+        crate::access::start_access(
+            store,
+            VIEWER,
+            TITLE_ID,
+            Default::default(),
+            &Default::default(),
+        )
+    };
+    fixture.database.transact_at(2, start).unwrap();
+    fixture.save_backup();
+    assert_eq!(fixture.restore_backup().list_expiries(), [3 + PERIOD_S]);
 }

@@ -73,3 +73,9 @@ ALTER TABLE pass_films ADD consent_changed_ms BIGINT NOT NULL DEFAULT 0;
 
 -- The server, the timeline and the table on which an instance last ran. See `postgres/rollback.rs`.
 ALTER TABLE schema_version ADD origin TEXT;
+
+ALTER TABLE rentals ADD shortening_s BIGINT NOT NULL DEFAULT 0;
+
+ALTER TABLE delayed_refunds ADD failed_at BIGINT;
+ALTER TABLE delayed_refunds ADD has_succeeded BOOLEAN NOT NULL DEFAULT FALSE;
+ALTER TABLE delayed_refunds ADD is_reversed BOOLEAN NOT NULL DEFAULT FALSE;
