@@ -100,6 +100,8 @@ export interface Access {
   pending_offers: string[];
   /** What paid chapters take off the film's price, and the price that remains. */
   film_credit: { amount: string; price: string | null; terms: string } | null;
+  /** When a pass of the viewer that includes the film opens, if that is still ahead. */
+  upcoming_pass_starts_at: number | null;
   /** A rental has had a receipt, so the storefront keeps where the viewer stopped. */
   keeps_position: boolean;
   position: Position | null;

@@ -244,6 +244,10 @@ function renderRentals({ listing, access }: TitleState): void {
   } else if (access.refusal !== null) {
     addNotice("danger", translate(access.refusal));
   }
+  if (access.upcoming_pass_starts_at !== null) {
+    const start = formatDate(access.upcoming_pass_starts_at);
+    addNotice("ok", translate("Your pass includes this film from {start}.", { start }));
+  }
   if (access.pending_offers.length > 0) {
     addNotice(
       "",

@@ -140,6 +140,7 @@ interface Replies {
   ProposePass: unknown;
   SetPassConsent: unknown;
   CreatePassVouchers: { codes: string[] };
+  ListPassVouchers: { codes: string[] };
   GetSummary: Summary;
   ListRentals: Sales;
   CreateVouchers: { codes: string[] };

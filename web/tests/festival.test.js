@@ -288,6 +288,9 @@ test("a pass needs each owner's consent, opens its films, and refunds the share 
     await saveDownload(studio, "Create the vouchers (1)", join(cluster.directory, "codes")),
     "utf8",
   );
+  const againPath = join(cluster.directory, "codes-again");
+  await saveDownload(studio, "Download the unused vouchers again", againPath);
+  assert.equal(await readFile(againPath, "utf8"), codes);
   const guest = await openPage(await launchProfile(cluster, "press"), session.success_url);
   await guest.getByLabel("Voucher code").fill(codes);
   await clickButton(guest, "Redeem");

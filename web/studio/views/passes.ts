@@ -44,7 +44,13 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
     } as const;
     const { codes } = await sendCommand(session, film.id, command);
     saveFile(new Blob([codes.join("\n")]), "vouchers.txt");
-    await refreshView("The codes are in vouchers.txt, and cannot be shown again.");
+    await refreshView("The codes are in vouchers.txt.");
+  };
+  const downloadAgain = async () => {
+    const command = { kind: "ListPassVouchers", pass_id: pass.id } as const;
+    const { codes } = await sendCommand(session, film.id, command);
+    saveFile(new Blob([codes.join("\n")]), "vouchers.txt");
+    await refreshView(`Unused codes in vouchers.txt: ${codes.length}.`);
   };
   const href = `${session.storefrontUrl.href}?pass=${pass.id}`;
   const rows = pass.films.map(({ name, filmmaker, share, has_consent: hasAgreed }) => [
@@ -69,6 +75,9 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
       ),
       pass.is_proposer && remainingCount > 0
         ? createButton(`Create the vouchers (${remainingCount})`, downloadVouchers)
+        : "",
+      pass.is_proposer && pass.created_voucher_count > 0
+        ? createButton("Download the unused vouchers again", downloadAgain)
         : "",
       createElement("a", { className: "button", href, target: "_blank" }, "View in the storefront"),
     ),

@@ -1,5 +1,7 @@
 //! Rentals through the storefront's HTTP API, played with the links that it issues.
 
+#[path = "storefront/sales.rs"]
+mod sales;
 mod support;
 
 use std::{

@@ -113,3 +113,13 @@ impl Storefront {
         self.status.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn failed_mail_is_a_fault_of_its_own_kind() {
+        let cause = Some("refused".to_owned());
+        let status = super::Status { mail_error: cause.clone(), ..Default::default() };
+        assert!(status.list_faults().contains(&("mail", cause)));
+    }
+}

@@ -49,4 +49,8 @@ pub enum PassAction {
         pass_id: String,
         count: u32,
     },
+    /// Returns the unused codes again.
+    ListVouchers {
+        pass_id: String,
+    },
 }

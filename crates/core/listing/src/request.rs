@@ -65,7 +65,7 @@ impl Action {
             Self::ListRentals
                 | Self::ListAudiences
                 | Self::GetSummary
-                | Self::Pass(PassAction::List)
+                | Self::Pass(PassAction::List | PassAction::ListVouchers { .. })
                 | Self::CoProduction(CoProductionAction::List)
                 | Self::ListCoProductions
         )

@@ -126,6 +126,9 @@ pub(super) fn apply_pass_action(
         PassAction::SetConsent { pass_id, is_given } => {
             store.set_pass_consent(title_id, &pass_id, is_given).map(|()| Some(pass_id))?
         }
+        PassAction::ListVouchers { pass_id } => {
+            return Ok(json!({ "codes": store.list_pass_vouchers(title_id, &pass_id)? }));
+        }
         PassAction::CreateVouchers { pass_id, count } => {
             return Ok(json!({ "codes": store.create_pass_vouchers(title_id, &pass_id, count)? }));
         }

@@ -232,6 +232,7 @@ fn describe_access(
         "ended_rentals": ended.collect::<ApiResult<Vec<_>>>()?,
         "pending_offers": pending.iter().map(|order| order.offer.to_string()).collect::<Vec<_>>(),
         "film_credit": describe_credit(store, viewer, title_id)?,
+        "upcoming_pass_starts_at": store.find_upcoming_pass_start(viewer, title_id)?,
         "keeps_position": keeps_position,
         "position": keeps_position.then(|| store.find_position(viewer, title_id)).transpose()?,
         "is_refund_due": store.has_due_refund(viewer, title_id)?,

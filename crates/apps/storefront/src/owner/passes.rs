@@ -49,6 +49,9 @@ pub enum PassCommand {
         /// Number of codes
         #[arg(long, default_value_t = 1)]
         count: u32,
+        /// Create none, and print all unused codes again
+        #[arg(long, conflicts_with = "count")]
+        again: bool,
     },
 }
 
@@ -103,14 +106,18 @@ pub(crate) fn manage_passes(
         }
         PassCommand::Agree(pass) => set_consent(pass, true),
         PassCommand::Withdraw(pass) => set_consent(pass, false),
-        PassCommand::Voucher { pass: PassOptions { title, pass_id }, count } => {
-            (title, PassAction::CreateVouchers { pass_id, count })
+        PassCommand::Voucher { pass: PassOptions { title, pass_id }, count, again } => {
+            match again {
+                true => (title, PassAction::ListVouchers { pass_id }),
+                false => (title, PassAction::CreateVouchers { pass_id, count }),
+            }
         }
     };
     let json = title.send_action(config_path, Action::Pass(action))?;
     let codes = list_items(&json, "codes").filter_map(Value::as_str).map(String::from);
     let lines = Vec::from_iter(list_items(&json, "passes").map(format_pass).chain(codes));
-    let text =
-        if lines.is_empty() { "No pass includes this title.".into() } else { lines.join("\n") };
+    let absence =
+        if json["codes"].is_null() { "No pass includes this title." } else { "No unused codes." };
+    let text = if lines.is_empty() { absence.into() } else { lines.join("\n") };
     Ok(Report { json, text })
 }

@@ -1,6 +1,7 @@
 //! Transactions on either database.
 
 use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
@@ -294,10 +295,12 @@ impl Database {
             let mut operations = Vec::from_iter(
                 batch.iter_mut().map(|write| self.observe_clock(&mut write.operation)),
             );
-            let results =
-                sqlite.run_batch(&self.0.revision_cache, is_exclusive, None, &mut operations);
+            // After a panic, the batch's callers get an error, and later batches still run.
+            let results = catch_unwind(AssertUnwindSafe(|| {
+                sqlite.run_batch(&self.0.revision_cache, is_exclusive, None, &mut operations)
+            }));
             drop(operations);
-            for (write, result) in batch.into_iter().zip(results) {
+            for (write, result) in batch.into_iter().zip(results.unwrap_or_default()) {
                 _ = write.sender.send(self.observe_result(result));
             }
         }

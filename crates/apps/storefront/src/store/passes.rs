@@ -1,5 +1,7 @@
 //! Passes: their terms, their owners' consent, their vouchers and their rentals (journal/passes.md).
 
+use std::{collections::BTreeSet, ops::Range};
+
 use blindcast_format::{PublicKey, RentalId, TitleId};
 use blindcast_listing::{Amount, OfferId, PassTerms, Scope};
 
@@ -10,7 +12,7 @@ use super::{
     transaction::Store,
     values::{Row, Value, parse_column},
     viewers::ViewerId,
-    vouchers::hash_voucher_code,
+    vouchers::{format_voucher_code, hash_voucher_code},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -100,6 +102,18 @@ impl Store<'_> {
         self.query_rows(sql, (self.resolve_viewer(viewer)?.0, self.now_s), |row| row.get(0))
     }
 
+    /// Returns the start of the viewer's earliest pass that includes the title and has not opened.
+    pub(crate) fn find_upcoming_pass_start(
+        &self,
+        viewer: ViewerId,
+        title_id: TitleId,
+    ) -> ApiResult<Option<u64>> {
+        let sql = "SELECT starts_at FROM rentals WHERE viewer = ? AND title_id || '' = ?
+            AND pass_id IS NOT NULL AND NOT is_revoked AND starts_at > ? ORDER BY starts_at LIMIT 1";
+        let parameters = (self.resolve_viewer(viewer)?.0, title_id.to_string(), self.now_s);
+        Ok(self.query_rows(sql, parameters, |row| row.get(0))?.pop())
+    }
+
     pub(crate) fn is_pass_held(&self, viewer: ViewerId, pass_id: &str) -> ApiResult<bool> {
         Ok(self.list_held_passes(viewer)?.iter().any(|id| id == pass_id))
     }
@@ -173,28 +187,62 @@ impl Store<'_> {
         self.query_value("SELECT count(*) FROM pass_vouchers WHERE pass_id = ?", [pass_id])
     }
 
-    /// Only the proposer may, and `title_id` is one of the signer's titles.
+    /// `title_id` is one of the signer's titles.
+    fn check_proposer(&self, title_id: TitleId, pass_id: &str) -> ApiResult<()> {
+        let films = self.list_pass_films(pass_id)?;
+        let proposer =
+            self.get_title_owner(films.first().ok_or(ApiError::NotFound("pass"))?.title_id)?;
+        match proposer == self.get_title_owner(title_id)? {
+            true => Ok(()),
+            false => {
+                Err(ApiError::Forbidden("only the proposer of a pass creates its vouchers".into()))
+            }
+        }
+    }
+
+    /// A pass has a limited number of codes, so they are derived, and a lost reply wastes none.
+    fn derive_pass_codes(&self, pass_id: &str, indices: Range<u32>) -> Vec<String> {
+        Vec::from_iter(indices.map(|index| {
+            let message = [&index.to_le_bytes(), pass_id.as_bytes()].concat();
+            let mac = self.compute_mac("blindcast v1 pass voucher", &message);
+            format_voucher_code(mac.as_bytes().as_chunks().0[0])
+        }))
+    }
+
+    /// Returns the unused codes again, except the random ones of 0.4.0. Only the proposer may.
+    pub(crate) fn list_pass_vouchers(
+        &self,
+        title_id: TitleId,
+        pass_id: &str,
+    ) -> ApiResult<Vec<String>> {
+        self.check_proposer(title_id, pass_id)?;
+        let sql = "SELECT code_hash FROM pass_vouchers WHERE pass_id = ? AND NOT is_used";
+        let unused =
+            BTreeSet::<[u8; 32]>::from_iter(self.query_rows(sql, [pass_id], |row| row.get(0))?);
+        let mut codes = self.derive_pass_codes(pass_id, 0..self.count_pass_vouchers(pass_id)?);
+        codes.retain(|code| unused.contains(&hash_voucher_code(code)));
+        Ok(codes)
+    }
+
+    /// Only the proposer may.
     pub(crate) fn create_pass_vouchers(
         &self,
         title_id: TitleId,
         pass_id: &str,
         count: u32,
     ) -> ApiResult<Vec<String>> {
-        let limit = self.get_pass(pass_id)?.terms.voucher_count;
-        let proposer = self.get_title_owner(self.list_pass_films(pass_id)?[0].title_id)?;
-        if proposer != self.get_title_owner(title_id)? {
-            return Err(ApiError::Forbidden(
-                "only the proposer of a pass creates its vouchers".into(),
-            ));
-        }
-        let remaining_count = limit.saturating_sub(self.count_pass_vouchers(pass_id)?);
+        self.check_proposer(title_id, pass_id)?;
+        let (limit, created_count) =
+            (self.get_pass(pass_id)?.terms.voucher_count, self.count_pass_vouchers(pass_id)?);
+        let remaining_count = limit.saturating_sub(created_count);
         if count > remaining_count {
             return Err(ApiError::Invalid(format!(
                 "the pass allows {limit} vouchers, of which {remaining_count} remain"
             )));
         }
         let values = [Value::Text(pass_id.into()), Value::Integer(0)];
-        self.insert_voucher_codes("pass_vouchers (code_hash, pass_id, is_used)", values, count)
+        let codes = self.derive_pass_codes(pass_id, created_count..created_count + count);
+        self.insert_voucher_codes("pass_vouchers (code_hash, pass_id, is_used)", values, codes)
     }
 
     /// Repeating it has no further effect.

@@ -22,6 +22,7 @@ impl Store<'_> {
         self.prefetch_rows(|| {
             self.read_purchases(viewer, title_id);
             _ = self.has_due_refund(viewer, title_id);
+            _ = self.find_upcoming_pass_start(viewer, title_id);
             _ = has_link.then(|| self.count_aliases(viewer));
         })
     }

@@ -25,9 +25,9 @@ pub(super) fn hash_voucher_code(code: &str) -> [u8; 32] {
     blake3::derive_key("blindcast v1 voucher code", code.as_bytes())
 }
 
-/// Returns a new code of 80 random bits, such as `K7QD-M2XA-PLR4-WZ6T`.
-fn generate_voucher_code() -> String {
-    let text = BASE32_NOPAD.encode(&rand::random::<[u8; 10]>());
+/// Returns the code for 80 bits, such as `K7QD-M2XA-PLR4-WZ6T`.
+pub(super) fn format_voucher_code(bits: [u8; 10]) -> String {
+    let text = BASE32_NOPAD.encode(&bits);
     [&text[..4], &text[4..8], &text[8..12], &text[12..]].join("-")
 }
 
@@ -148,17 +148,17 @@ impl Store<'_> {
 
     pub(crate) fn create_vouchers(&self, offer: &OfferId, count: u32) -> ApiResult<Vec<String>> {
         let values = [offer.title_id.to_string(), offer.scope.to_string()].map(Value::Text);
-        self.insert_voucher_codes("vouchers (code_hash, title_id, scope)", values, count)
+        let codes = Vec::from_iter((0..count).map(|_| format_voucher_code(rand::random())));
+        self.insert_voucher_codes("vouchers (code_hash, title_id, scope)", values, codes)
     }
 
-    /// Returns `count` new codes. Each gets a row of `table` with its hash and `values`.
+    /// Gives each of `codes` a row of `table` with its hash and `values`, and returns them.
     pub(super) fn insert_voucher_codes(
         &self,
         table: &str,
         values: [Value; 2],
-        count: u32,
+        codes: Vec<String>,
     ) -> ApiResult<Vec<String>> {
-        let codes = Vec::from_iter((0..count).map(|_| generate_voucher_code()));
         for batch in codes.chunks(INSERT_ROW_COUNT) {
             let sql =
                 format!("INSERT INTO {table} VALUES {}", vec!["(?, ?, ?)"; batch.len()].join(", "));

@@ -47,6 +47,9 @@ pub enum StorefrontCommand {
         pass_id: String,
         count: u32,
     },
+    ListPassVouchers {
+        pass_id: String,
+    },
     ListCoProductions,
     ListCoProducers,
     SetCoProducer {
@@ -177,6 +180,9 @@ impl Studio {
             }
             StorefrontCommand::SetPassConsent { pass_id, is_given } => {
                 Action::Pass(PassAction::SetConsent { pass_id, is_given })
+            }
+            StorefrontCommand::ListPassVouchers { pass_id } => {
+                Action::Pass(PassAction::ListVouchers { pass_id })
             }
             StorefrontCommand::CreatePassVouchers { pass_id, count } => {
                 Action::Pass(PassAction::CreateVouchers { pass_id, count })

@@ -1,4 +1,4 @@
-//! How long transactions wait for PostgreSQL, and for other clients.
+//! How long requests wait for PostgreSQL, for Stripe and for other clients.
 
 use std::{
     io::{BufRead, BufReader, Read, Write},
@@ -147,4 +147,26 @@ fn transaction_waits_for_few_of_those_that_another_address_has_queued() {
     assert!(runtime.block_on(join_all(requests)).iter().all(Result::is_ok));
     let index = receiver.try_iter().position(|is_other| is_other).unwrap();
     assert!(index < 100, "{index}");
+}
+
+#[tokio::test]
+async fn request_that_exceeds_stripes_rate_limit_is_repeated() {
+    use axum::http::StatusCode;
+
+    let is_first = Arc::new(AtomicBool::new(true));
+    let routes =
+        axum::Router::new().fallback(async move || match is_first.swap(false, Ordering::SeqCst) {
+            true => (StatusCode::TOO_MANY_REQUESTS, "{}"),
+            false => (
+                StatusCode::BAD_REQUEST,
+                r#"{"error": {"code": "amount_too_small", "message": "small"}}"#,
+            ),
+        });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url: reqwest::Url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let stripe =
+        crate::stripe::Stripe::new(url.clone(), "sk_live_mock", &format!("whsec_{:032}", 0), url);
+    let result = stripe.unwrap().fetch_checkout("cs").await;
+    assert_eq!(result.err(), Some(ApiError::AmountTooSmall("small".into())));
 }

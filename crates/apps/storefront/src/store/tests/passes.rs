@@ -81,6 +81,26 @@ fn pass_needs_every_consent_and_plays_only_between_its_dates() {
 }
 
 #[test]
+fn proposer_gets_the_unused_codes_again_and_a_holder_sees_when_the_pass_opens() {
+    let (fixture, id) = create_pass();
+    fixture.set_consent(&id, true);
+    let codes = [(); 2]
+        .map(|()| fixture.transact(|store| store.create_pass_vouchers(TITLE_ID, &id, 1)).remove(0));
+    let list_codes =
+        |title_id| fixture.database.transact_at(0, |store| store.list_pass_vouchers(title_id, &id));
+    assert_eq!(list_codes(TITLE_ID).unwrap(), codes);
+    assert!(matches!(list_codes(FILM_IDS[2]), Err(ApiError::Forbidden(_))));
+    fixture.transact(|store| store.redeem_pass_voucher(VIEWER, &id, &codes[0]));
+    assert_eq!(list_codes(TITLE_ID).unwrap(), codes[1..]);
+    let find_start = |now_s| {
+        fixture
+            .database
+            .transact_at(now_s, |store| store.find_upcoming_pass_start(VIEWER, FILM_IDS[1]))
+    };
+    assert_eq!([START_S - 1, START_S].map(find_start), [Ok(Some(START_S)), Ok(None)]);
+}
+
+#[test]
 fn payment_that_names_one_share_opens_nothing_and_is_due_a_refund() {
     let (fixture, id) = create_pass();
     fixture.set_consent(&id, true);
