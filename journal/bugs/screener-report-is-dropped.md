@@ -1,0 +1,13 @@
+# An unpublished film's first screener report was dropped beside another
+
+**Found by** an independent model-run test.
+
+**Symptom.** The second of two reports within a second got 503, which a closing page cannot repeat.
+
+**Cause.** One such film a second may open a router session, and nothing waited.
+
+**Fix.** Reports wait up to 6 s for their turn, one for each address.
+
+**Cost.** Seven addresses together can still fill that queue.
+
+**Test.** `simultaneous_first_reports_of_two_screeners_count_and_a_removed_member_reads_neither`.

@@ -1,0 +1,22 @@
+# A queue for each address
+
+**Problem.** Independent model-run tests raised other viewers' purchases to 11 s and more from one address, within the proxy's limits, through TV codes and through joined rentals. Both were
+slow transactions in a queue that all clients shared. The next slow route would have done the same.
+
+| Option | Result |
+| --- | --- |
+| Only make those two cheap | Done too, but it protects against no third. |
+| A low rate for each address | A campus shares one, and buys a premiere together. Used only for TV codes and checkouts of passes, which leave many rows. |
+| Few concurrent requests for each address | A checkout waits for Stripe without using anything, so this would throttle that campus too. |
+| **Few concurrent transactions for each address** | Chosen. |
+
+An address, or an IPv6 /64, has 12 slots before the shared queue, so another's transaction waits for at most 12 of them. One address can still use all connections.
+Beyond 2,048 waiting transactions it gets 429, which, unlike 503, does not make nginx avoid the instance.
+
+A check of a title is shared between clients, so its transactions belong to none: otherwise everyone would wait in the flooder's queue. Each address may wait for 128 checks instead.
+Owners' requests and screeners' first reports use the same type with 4 slots and 1.
+
+With the finders' scripts on SQLite, the slowest of about 80 purchases from another address took 0.06 s and 0.05 s. These runs include the cheaper transactions and the proxy's
+new limit, so they do not show the queues' own gain. The benchmark of a premiere was not repeated.
+
+The first test of the order failed on PostgreSQL, with the other address served 199th: it had its slot at once, but had to open a connection while an open one served the flood.
