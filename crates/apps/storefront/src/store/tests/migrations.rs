@@ -29,6 +29,10 @@ fn get_options(schema: &TestSchema, data_dir: std::path::PathBuf) -> DatabaseOpt
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn concurrent_instances_migrate_once_and_stop_an_instance_of_the_previous_release() {
+    [false, true].into_iter().for_each(start_instances_on_version_7);
+}
+
+fn start_instances_on_version_7(has_run_before: bool) {
     let (schema, directory) = (create_version_7(), tempfile::tempdir().unwrap());
     let previous = Session::connect(&schema.url.parse().unwrap()).unwrap();
     let start_sql = "SELECT catalog_tag FROM schema_version";
@@ -39,8 +43,7 @@ fn concurrent_instances_migrate_once_and_stop_an_instance_of_the_previous_releas
     std::thread::scope(|scope| {
         for index in 0..6 {
             let options = get_options(&schema, directory.path().join(index.to_string()));
-            // Half of the instances have run before.
-            if index % 2 == 0 {
+            if has_run_before {
                 std::fs::create_dir_all(options.data_dir.join("client-state")).unwrap();
             }
             scope.spawn(move || {
