@@ -115,6 +115,7 @@ fn create_core(
     let secret = *config.cluster_secret.as_bytes();
     let mut core_config =
         blindcast_router_core::RouterConfig::new(config.id, secret, rand::random());
+    core_config.history = replica.rpc.get_history()?.map_or(0, |history| history.created.0);
     core_config.scene_cache_bytes = config.limits.scene_cache_mib.saturating_mul(1 << 20);
     core_config.relay_share = config.limits.relay_share;
     core_config.uplink_bytes_per_s = config.uplink_mbit_s.map(|rate| (rate * 1e6 / 8.0) as u64);

@@ -103,7 +103,17 @@ impl<T: WriteTables> Transaction<'_, T> {
                     self.check_space((owner, title), packs, planned_bytes, max_total_bytes)?;
                 return self.reserve(owner, lease, title, duration, packs, booked_bytes);
             }
-            Command::Release { owner, lease } => self.end_lease(owner, lease)?,
+            Command::Release { owner, lease } => {
+                self.end_lease(owner, lease)?;
+                self.record_release(owner, lease)?;
+            }
+            Command::AffirmTitle { owner, title, root } => {
+                return self.affirm_title(owner, title, root);
+            }
+            Command::IfTitleVersion { version, ref command } => {
+                self.check_title_version(command, version)?;
+                return self.dispatch(command);
+            }
             Command::Commit { owner, lease, ref revision } => {
                 let outcome = self.commit(owner, revision, |this| this.check_parent(revision))?;
                 self.end_lease(owner, lease)?;
@@ -131,7 +141,9 @@ impl<T: WriteTables> Transaction<'_, T> {
             }
             Command::ConfirmHistory => self.confirm_history()?,
             Command::DeleteTitleVersion { requester, title, updated } => {
-                self.delete_title(requester, title, updated)?;
+                if !self.affirm_deletion(requester, title)? {
+                    self.delete_title(requester, title, updated)?;
+                }
             }
             Command::Undelete { owner, title, root, ref headers } => {
                 self.undelete_title((owner, title), root, headers)?;

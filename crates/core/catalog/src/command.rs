@@ -296,6 +296,19 @@ pub enum Command {
         issued: WallTime,
         period: Duration,
     },
+    /// Confirms that `root` is the title's latest revision, and thereby voids every deletion and
+    /// commit of the title that was issued earlier and has yet to arrive.
+    AffirmTitle {
+        owner: PublicKey,
+        title: TitleId,
+        root: MerkleRoot,
+    },
+    /// Applies `command`, a `CommitRevision` or an `Undelete`, if the title's row in `TitleVersions`
+    /// is still the one that its sender looked up.
+    IfTitleVersion {
+        version: u64,
+        command: Box<Command>,
+    },
 }
 
 impl Command {
@@ -469,7 +482,9 @@ pub enum Rejection {
     /// Reported by the replication layer, never by `apply`. The command may still take effect.
     #[error("the catalog is unavailable: {reason}")]
     Unavailable { reason: String },
-    #[error("title {title} gained a revision during its deletion, and is kept")]
+    #[error(
+        "title {title} gained a revision during its deletion, or was uploaded again, and is kept"
+    )]
     TitleUpdated { title: TitleId },
     #[error("title {title} was changed or deleted during the upload")]
     ParentMismatch { title: TitleId },

@@ -39,6 +39,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         let member = self.authorize_upload(owner, title)?;
         check_limit("reserved pack count", reservations.len(), MAX_RESERVATION_PACK_COUNT)?;
         self.check_lease(owner, lease, title)?;
+        self.check_lease_is_unreleased(owner, lease)?;
         let saved_packs: BTreeMap<_, _> = if reservations.is_empty() {
             BTreeMap::new()
         } else {

@@ -10,7 +10,7 @@
 //! - A root is saved once, because each revision names the one before it, across deletions too.
 //! - A live pack is either saved by one revision or reserved by at least one lease.
 //! - A member's `used_bytes` is the total length of its live packs.
-//! - A rejected command changes nothing, and a repeated command has no further effect.
+//! - A rejected command changes nothing, and a repeated command at most raises a title's version.
 
 mod apply;
 mod clock;
@@ -36,6 +36,7 @@ mod summary;
 pub mod table;
 mod titles;
 mod transaction;
+mod versions;
 mod view;
 
 pub use apply::{MAX_TEXT_LENGTH, apply};

@@ -194,4 +194,8 @@ define_tables! {
     SettingChanges, setting_changes: [u8; 33] => u64;
     /// The archives that a restore has excluded, each with the histories that this restore ended.
     ExcludedHistories, excluded_histories: (PublicKey, u64) => ();
+    /// Counts an owner's commands that confirmed a title as it was. An absent row is 0.
+    TitleVersions, title_versions: (PublicKey, TitleId) => u64;
+    /// Each owner's most recently released leases, oldest first, from schema version 6 on.
+    ReleasedLeases, released_leases: PublicKey => Vec<LeaseId>;
 }

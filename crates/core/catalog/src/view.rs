@@ -26,7 +26,7 @@ use crate::{
         FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
         RedundantArchives, Reservations, RetainedPacks, RetentionHolds, RevisionNumber,
         RevisionNumbers, Revisions, Revocations, RevokedTokens, Routers, Takedowns, TicketNotes,
-        Titles, Tombstones, UncomparedArchives,
+        TitleVersions, Titles, Tombstones, UncomparedArchives,
     },
     serials::find_removal,
     table::{ReadTables, StorageResult, TableKey},
@@ -90,6 +90,8 @@ pub trait CatalogView: Send + Sync {
     fn get_credential_status(&self, id: CredentialId) -> CredentialStatus;
     fn list_ticket_notes(&self, title: TitleId) -> Result<Vec<TicketNote>, AccessError>;
     fn has_ticket_note(&self, title: TitleId, ticket: TicketId) -> bool;
+    /// Returns the condition of `Command::IfTitleVersion`.
+    fn get_title_version(&self, owner: PublicKey, title: TitleId) -> u64;
     /// Returns true also after a storage failure.
     fn is_token_revoked(&self, digest: [u8; 32]) -> bool;
     fn list_revision_roots(&self) -> Vec<MerkleRoot>;
@@ -282,6 +284,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn has_ticket_note(&self, title: TitleId, ticket: TicketId) -> bool {
         self.read(|tables| tables.get::<TicketNotes>(&(title, ticket.0))).flatten().is_some()
+    }
+
+    fn get_title_version(&self, owner: PublicKey, title: TitleId) -> u64 {
+        self.read(|tables| tables.get::<TitleVersions>(&(owner, title))).flatten().unwrap_or(0)
     }
 
     fn is_token_revoked(&self, digest: [u8; 32]) -> bool {

@@ -154,6 +154,8 @@ pub enum Request {
     Undelete {
         title: TitleId,
         root: MerkleRoot,
+        /// From [`DeletedTitleSummary::title_version`].
+        title_version: u64,
         #[serde(deserialize_with = "deserialize_headers")]
         headers: Vec<SignedHeader>,
     },
@@ -177,6 +179,8 @@ pub enum Request {
         lease: u128,
         revision: Arc<Revision>,
         is_parent_live: bool,
+        /// From [`UploadContext::title_version`].
+        title_version: u64,
     },
     /// Moves chunks of a saved revision from packs that have no holder into the reserved packs that
     /// `revision` adds. Answered by `Committed`.
@@ -198,6 +202,12 @@ pub enum Request {
     /// Answered by `RevokedRentals` without a leader too, so the answer may lack later revocations.
     ListRevokedRentals {
         title: TitleId,
+    },
+    /// From an upload that adds no revision. If `root` is still the latest, voids the title's earlier
+    /// deletions and commits that have yet to arrive. Answered by `Committed`.
+    AffirmTitle {
+        title: TitleId,
+        root: MerkleRoot,
     },
 }
 
@@ -297,6 +307,8 @@ pub struct UploadContext {
     pub revisions: Vec<Arc<Revision>>,
     /// The title's latest root, even if it was deleted.
     pub parent: Option<MerkleRoot>,
+    /// Raised by each command that confirms the title, or its deletion, without a change.
+    pub title_version: u64,
     /// Above every epoch that the title has used, before a deletion too.
     pub next_epoch: Epoch,
     /// The headers of the title's retained deletions, if an undeletion has restored an earlier epoch.
@@ -335,6 +347,8 @@ pub struct DeletedTitleSummary {
     pub headers: Vec<SignedHeader>,
     /// The latest root of the title ID, which may be that of a later upload.
     pub parent: Option<MerkleRoot>,
+    /// See [`UploadContext::title_version`].
+    pub title_version: u64,
     pub deleted: WallTime,
     pub remaining_retention: Duration,
     /// The operator has deleted the title or taken it down, so it cannot be restored before a lift.

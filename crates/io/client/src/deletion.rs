@@ -91,7 +91,7 @@ pub(crate) fn delete_title(
     }
     let mut state = config.state.open_title(title)?;
     let request = Request::DeleteTitleVersion { title, updated: summary.updated };
-    let receipt = execute_withdrawal(config, request)?;
+    let receipt = execute_withdrawal(config, request).map_err(explain_missing_answer)?;
     state.update_value(|state| state.record_deletion(&issuer.header, &summary.roots));
     Ok(receipt.extend_report(Report {
         json: json!({ "title_id": title }),
@@ -99,6 +99,14 @@ pub(crate) fn delete_title(
             "Deleted title {title}. If the cluster has an archive, `undelete` restores it for 30 days."
         ),
     }))
+}
+
+/// A request that no router has refused may still arrive, until a later command for the title.
+fn explain_missing_answer(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref::<RequestError>() {
+        Some(refusal) if !refusal.is_transient() => error,
+        _ => error.context("the command is not confirmed, and may still take effect"),
+    }
 }
 
 /// Waits until the routers enforce an earlier deletion. They refuse a title that the owner never had.
@@ -251,7 +259,13 @@ fn request_undeletion(
     let pending =
         Undeletion { deleted_root: root, restored_root: restored.get_root(), skipped_roots };
     config.state.open_title(title)?.update_value(|state| state.pending_undeletion = Some(pending));
-    execute_request(config, Request::Undelete { title, root, headers })?;
+    let request = Request::Undelete { title, root, title_version: summary.title_version, headers };
+    execute_request(config, request).map_err(|error| match error.downcast_ref() {
+        Some(RequestError::RevisionConflict) => {
+            anyhow!("title {title} was deleted again during this command")
+        }
+        _ => explain_missing_answer(error),
+    })?;
     Ok(restored)
 }
 

@@ -38,6 +38,8 @@ pub struct RouterConfig {
     pub range_url: Option<String>,
     /// Memory for the ciphertext that the router has relayed. The default holds a premiere's first minutes.
     pub scene_cache_bytes: usize,
+    /// Identifies the log of one bootstrap or restore, in which denials are numbered.
+    pub history: u64,
     /// Random, except in simulations.
     pub seed: u64,
     /// Whether the sessions of one client network share rate limits.
@@ -63,6 +65,7 @@ impl RouterConfig {
             uplink_bytes_per_s: None,
             range_url: None,
             scene_cache_bytes: 256 << 20,
+            history: 0,
             seed,
             has_address_limits: true,
             replication: ReplicationMode::default(),

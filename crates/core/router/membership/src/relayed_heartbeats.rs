@@ -71,7 +71,9 @@ impl HeartbeatSender {
 
 impl RelayedHeartbeats {
     pub(crate) fn new(config: &RouterConfig, incarnation: u64) -> Self {
-        let seed = blake3::derive_key("blindcast v2 router heartbeat key", &config.cluster_secret);
+        // A router that a restore has replaced is thus neither alive nor a source of denials.
+        let material = [&config.cluster_secret[..], &config.history.to_le_bytes()].concat();
+        let seed = blake3::derive_key("blindcast v5 router heartbeat key", &material);
         Self {
             key: SigningKey::from_seed(&seed),
             incarnation,

@@ -278,9 +278,12 @@ fn decoding_keeps_no_element_after_the_first_that_exceeds_a_limit() {
         decode_value(&Vec::from_iter(parts.iter().flat_map(|part| part.bytes.to_vec()))).unwrap()
     };
     let headers = vec![fixture.create_header(1000); 300];
-    let Request::Undelete { headers, .. } =
-        reencode(&Request::Undelete { title: TITLE, root: MerkleRoot([7; 32]), headers })
-    else {
+    let Request::Undelete { headers, .. } = reencode(&Request::Undelete {
+        title: TITLE,
+        root: MerkleRoot([7; 32]),
+        title_version: 0,
+        headers,
+    }) else {
         panic!("expected Undelete")
     };
     let track_count = headers[0].get_unverified().description.tracks.len();
@@ -288,7 +291,8 @@ fn decoding_keeps_no_element_after_the_first_that_exceeds_a_limit() {
 
     let stripes = vec![Stripe { data: Vec::new(), parity: Vec::new() }; 1000];
     let revision = Arc::new(Revision { stripes, ..(*fixture.revision).clone() });
-    let request = Request::CommitRevision { lease: 1, revision, is_parent_live: true };
+    let request =
+        Request::CommitRevision { lease: 1, revision, is_parent_live: true, title_version: 0 };
     let Request::CommitRevision { revision, .. } = reencode(&request) else {
         panic!("expected CommitRevision")
     };
@@ -304,12 +308,14 @@ fn request_beyond_a_limit_does_not_enter_the_log() {
         (TITLE, vec![fixture.create_header(1); 257], "limit of 256 revisions"),
         (TitleId([7; 16]), vec![fixture.create_header(1)], "not in the catalog"),
     ] {
-        let cause = fixture.expect_refusal(&Request::Undelete { title, root, headers });
+        let cause =
+            fixture.expect_refusal(&Request::Undelete { title, root, title_version: 0, headers });
         assert!(cause.contains(expected), "{cause}");
     }
     let stripes = vec![Stripe { data: Vec::new(), parity: Vec::new() }; 1000];
     let revision = Arc::new(Revision { stripes, ..(*fixture.revision).clone() });
-    let request = Request::CommitRevision { lease: 1, revision, is_parent_live: true };
+    let request =
+        Request::CommitRevision { lease: 1, revision, is_parent_live: true, title_version: 0 };
     assert!(fixture.expect_refusal(&request).contains("stripe 0"));
 }
 

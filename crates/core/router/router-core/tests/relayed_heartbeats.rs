@@ -11,7 +11,7 @@ use blindcast_protocol::{
     locate::{Denial, LocateMessage},
     session::{Role, SessionMessage},
 };
-use blindcast_router_core::{CatalogFreshness, Router};
+use blindcast_router_core::{CatalogFreshness, Router, RouterConfig};
 use support::{
     START, create_catalog, create_config, create_revision, create_ticket, open_session_as,
     take_messages,
@@ -33,14 +33,18 @@ struct Split {
 impl Split {
     /// Only the first of each router's `tab_count` tabs forwards anything.
     fn start(tab_count: u64) -> Self {
+        Self::start_with_histories(tab_count, [0; 2])
+    }
+
+    fn start_with_histories(tab_count: u64, histories: [u64; 2]) -> Self {
         let owner = SigningKey::from_seed(&[2; 32]);
         let (catalog, revision) =
             (create_catalog(2, owner.get_public_key()), create_revision(&owner, 1));
         catalog.write(|tables| preload_revision(tables, WallTime(0), &revision)).result.unwrap();
         let catalogs = [catalog.clone(), catalog].map(Arc::new);
         let routers = [0, 1].map(|id| {
-            let mut router =
-                Router::new(create_config(id), catalogs[usize::from(id)].clone(), START);
+            let config = RouterConfig { history: histories[usize::from(id)], ..create_config(id) };
+            let mut router = Router::new(config, catalogs[usize::from(id)].clone(), START);
             for connection in (VIEWER.0..CARRIER.0 + tab_count).map(ConnectionId) {
                 let role = if connection == VIEWER { Role::Client } else { Role::Tab };
                 open_session_as(role, &mut router, START, connection, Ipv4Addr::LOCALHOST.into());
@@ -294,4 +298,16 @@ fn router_ends_its_sessions_when_it_applies_its_removal() {
     router.handle_catalog_changes(split.now, &changes);
     assert_eq!(router.get_statistics().network.session_count, 0);
     assert_eq!(router.describe_unreadiness(), Some("the operator has removed this router"));
+}
+
+#[test]
+fn denials_of_a_router_that_a_restore_has_replaced_are_ignored() {
+    for (histories, expected) in [([2, 2], false), ([1, 2], true)] {
+        let mut split = Split::start_with_histories(1, histories);
+        let title = split.revision.get_header().get_title_id();
+        let takedown = Command::SetTakedown { title, is_taken_down: true };
+        split.catalogs[0].apply(WallTime(0), &takedown).result.unwrap();
+        split.run_for(3);
+        assert_eq!(split.open_ticket(1).is_ok(), expected, "{histories:?}");
+    }
 }

@@ -319,7 +319,12 @@ fn title_list_is_read_in_a_job() {
 fn long_commit_is_verified_in_a_job() {
     let mut fixture = Fixture::start();
     let revision = fixture.revision.clone();
-    fixture.send_request(&Request::CommitRevision { lease: 1, revision, is_parent_live: false });
+    fixture.send_request(&Request::CommitRevision {
+        lease: 1,
+        revision,
+        is_parent_live: false,
+        title_version: 0,
+    });
     fixture.run_job();
     assert!(matches!(fixture.router.poll_event(), Some(RouterEvent::Propose { .. })));
 }

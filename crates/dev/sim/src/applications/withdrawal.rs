@@ -84,7 +84,12 @@ impl WithdrawingOwner {
             (content.get_owner().derive_signing_key(), deleted.manifest.get_segments().into());
         let manifest = Manifest::sign(&key, description, segments).expect("it was signed before");
         let headers = vec![manifest.get_header().get_signed().clone()];
-        self.request = Some(Request::Undelete { title: content.get_title_id(), root, headers });
+        self.request = Some(Request::Undelete {
+            title: content.get_title_id(),
+            root,
+            title_version: 0,
+            headers,
+        });
         self.undeleted = Some(Revision { manifest, ..Revision::clone(deleted) }.into());
     }
 }

@@ -283,7 +283,8 @@ fn undelete_film(
         .map(|head| head.root);
     let header = VerifiedHeader::verify_signature(owner.sign(header)).unwrap();
     let headers = vec![header.get_signed().clone()];
-    let request = Request::Undelete { title: TITLE, root: deleted.get_root(), headers };
+    let request =
+        Request::Undelete { title: TITLE, root: deleted.get_root(), title_version: 0, headers };
     cluster.send_request(&owner, request).unwrap();
     let restored_root = Some(header.get_root());
     let config = UploadConfig { restored_root, ..cluster.create_upload_config(film) };

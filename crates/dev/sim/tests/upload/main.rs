@@ -4,6 +4,7 @@ mod archives;
 mod exports;
 mod faults;
 mod keys;
+mod late_requests;
 mod model;
 mod receipts;
 mod repair;

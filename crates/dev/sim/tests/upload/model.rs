@@ -309,7 +309,10 @@ impl Model {
             self.revisions
                 .push(ExpectedRevision { link: self.grant_link(header, &saved.film), ..saved });
         }
-        self.cluster.send_request(&key, Request::Undelete { title: TITLE, root, headers }).unwrap();
+        let title_version =
+            self.cluster.world.get_catalog().get_title_version(key.get_public_key(), TITLE);
+        let request = Request::Undelete { title: TITLE, root, title_version, headers };
+        self.cluster.send_request(&key, request).unwrap();
         self.cluster.world.run_for(Duration::from_secs(30));
     }
 

@@ -246,9 +246,10 @@ impl Uploader {
     fn commit_revision(&mut self, now: Timestamp, new: NewRevision) {
         let (lease, revision) = (self.lease, new.revision.clone());
         let is_parent_live = !new.history.0.revisions.is_empty();
-        self.commit_parent = new.history.get_parent();
+        self.last_commit = Some((revision.get_root(), new.history.get_parent()));
         (self.result_root, self.commit_state) = (Some(revision.get_root()), CommitState::Unknown);
-        let request = Request::CommitRevision { lease, revision, is_parent_live };
+        let title_version = new.history.0.title_version;
+        let request = Request::CommitRevision { lease, revision, is_parent_live, title_version };
         self.send_request(now, Purpose::Commit, request);
         self.stage = Stage::Committing(new);
     }

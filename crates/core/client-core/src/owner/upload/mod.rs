@@ -92,8 +92,10 @@ pub struct Uploader {
     /// The result, once it is known or its commit has been sent.
     result_root: Option<MerkleRoot>,
     commit_state: CommitState,
-    /// The parent of the revision in the latest commit.
-    commit_parent: Option<MerkleRoot>,
+    /// The root and the parent of the revision in the latest commit.
+    last_commit: Option<(MerkleRoot, Option<MerkleRoot>)>,
+    /// The title's latest revision at the latest lookup.
+    latest_root: Option<MerkleRoot>,
     new_chunk_count: usize,
     repair: Repair,
     /// Whether packs were restored for a saved revision of the source.
@@ -143,7 +145,8 @@ impl Uploader {
             min_epoch: None,
             origin: None,
             commit_state: CommitState::Uncommitted,
-            commit_parent: None,
+            last_commit: None,
+            latest_root: None,
             new_chunk_count: 0,
             repair: Repair::default(),
             has_repaired: false,

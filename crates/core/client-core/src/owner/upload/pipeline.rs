@@ -301,6 +301,7 @@ mod tests {
         let geometry =
             StripeGeometry { max_data_count: 200, min_parity_count: 7, ..StripeGeometry::DISABLED };
         let context = UploadContext {
+            title_version: 0,
             deleted_headers: Vec::new(),
             revisions: Vec::new(),
             parent: None,

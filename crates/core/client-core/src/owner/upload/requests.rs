@@ -38,7 +38,7 @@ pub(super) enum Purpose {
         queue_index: usize,
     },
     Commit,
-    ArchiveLookup,
+    Affirmation,
     Relocation,
     Release,
 }
@@ -171,12 +171,19 @@ impl Uploader {
                 self.start_archiving(now, revision, has_archive)?;
             }
             (
-                Purpose::ArchiveLookup,
-                Ok(Response::UploadContext(context)),
-                Stage::ListingArchives(revision),
+                Purpose::Affirmation,
+                Ok(Response::Committed { has_archive, .. }),
+                Stage::Affirming(revision),
             ) => {
                 let revision = revision.clone();
-                self.start_archiving(now, revision, !context.archives.is_empty())?;
+                self.start_archiving(now, revision, has_archive)?;
+            }
+            (Purpose::Affirmation, Err(error @ RequestError::RevisionConflict), _) => {
+                // A result that this upload has only found may no longer be the latest revision.
+                let own_root = self.last_commit.map(|(root, _)| root);
+                self.result_root
+                    .take_if(|root| ![own_root, self.config.restored_root].contains(&Some(*root)));
+                self.restart_attempt(now, &error.to_string())?;
             }
             (
                 Purpose::CatalogConfirmation { queue_index },

@@ -25,8 +25,8 @@ pub(super) enum Stage {
     Relocating(VecDeque<Arc<Revision>>),
     Confirming(Confirmation),
     Committing(NewRevision),
-    /// Looks up whether an archive has enrolled during a repair that found none.
-    ListingArchives(Arc<Revision>),
+    /// Voids the title's late requests, as a commit would, before a saved revision is the result.
+    Affirming(Arc<Revision>),
     /// Ends the lease, and then reports the result or, without one, starts another attempt.
     Releasing(Option<Result<SavedUpload, UploadError>>),
     Finished,

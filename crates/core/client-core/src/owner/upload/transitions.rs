@@ -45,6 +45,7 @@ impl Uploader {
                 || known_root.is_some_and(|root| history.has_deleted_ancestor(root));
             self.known_epochs.record_latest(latest.get_header(), is_restored);
         }
+        self.latest_root = revisions.last().map(|latest| latest.get_root());
         self.archives.clone_from(&history.0.archives);
         self.offline_archive = history.0.offline_archive;
         let result_index =
@@ -87,7 +88,9 @@ impl Uploader {
             // The origin is the latest root of the deleted title, which keeps all of its revisions.
             if origin.is_some() && origin == self.result_root {
                 self.commit_state = CommitState::Committed;
-            } else if self.commit_state == CommitState::Unknown && origin == self.commit_parent {
+            } else if self.commit_state == CommitState::Unknown
+                && self.last_commit.is_some_and(|(_, parent)| parent == origin)
+            {
                 self.commit_state = CommitState::Uncommitted;
             }
             return Err(UploadError::TitleDeleted);
@@ -128,12 +131,10 @@ impl Uploader {
             );
         }
         if let Some(result) = self.repair.result.clone() {
-            if !self.archives.is_empty() {
-                return self.start_archiving(now, result, true);
-            }
-            let request = Request::PrepareUpload { title: self.config.title_id };
-            self.send_request(now, Purpose::ArchiveLookup, request);
-            self.stage = Stage::ListingArchives(result);
+            let root = self.latest_root.expect("a title with a saved result is live");
+            let request = Request::AffirmTitle { title: self.config.title_id, root };
+            self.send_request(now, Purpose::Affirmation, request);
+            self.stage = Stage::Affirming(result);
             return Ok(());
         }
         if self.has_repaired && self.repair.latest_source_root.is_some() {

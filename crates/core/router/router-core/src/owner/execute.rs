@@ -124,10 +124,15 @@ pub(super) fn plan_action(
                 create_command(max_total_bytes)
             }
         }
-        Request::CommitRevision { lease, ref revision, is_parent_live } => {
+        Request::CommitRevision { lease, ref revision, is_parent_live, title_version } => {
             authorize_member(context, key)?;
             let (lease, revision) = (LeaseId(lease), revision.clone());
-            Command::CommitRevision { owner: key, lease, revision, is_parent_live }
+            let command = Command::CommitRevision { owner: key, lease, revision, is_parent_live };
+            Command::IfTitleVersion { version: title_version, command: command.into() }
+        }
+        Request::AffirmTitle { title, root } => {
+            authorize_member(context, key)?;
+            Command::AffirmTitle { owner: key, title, root }
         }
         Request::RelocateRevision { lease, ref revision } => {
             let expected_number = authorize_relocation(context, key, revision)?;
@@ -145,7 +150,7 @@ pub(super) fn plan_action(
             authorize_deletion(context, key, title)?;
             Command::DeleteTitleVersion { requester: key, title, updated }
         }
-        Request::Undelete { title, root, ref headers } => {
+        Request::Undelete { title, root, title_version, ref headers } => {
             authorize_member(context, key)?;
             // A live title may be the result of an earlier copy of this request.
             if context.catalog.get_title(title).is_none()
@@ -153,7 +158,8 @@ pub(super) fn plan_action(
             {
                 return Err(RequestError::TitleNotFound(title));
             }
-            Command::Undelete { owner: key, title, root, headers: headers.clone() }
+            let command = Command::Undelete { owner: key, title, root, headers: headers.clone() };
+            Command::IfTitleVersion { version: title_version, command: command.into() }
         }
         Request::RegisterTicket { ref ticket } => {
             // A link with a short lifetime may have expired already.

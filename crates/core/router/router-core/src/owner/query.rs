@@ -143,6 +143,7 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         Ok(Response::UploadContext(UploadContext {
             revisions,
             parent,
+            title_version: catalog.get_title_version(key, title),
             next_epoch,
             deleted_headers,
             geometry: StripeGeometry::recommend(!archives.is_empty()),
@@ -206,6 +207,7 @@ pub(super) fn list_deleted_titles(context: &Context, key: PublicKey) -> Plan {
                 let summary = DeletedTitleSummary {
                     headers: headers.collect::<Option<_>>()?,
                     parent: catalog.get_head(key, title).ok()?.map(|head| head.root),
+                    title_version: catalog.get_title_version(key, title),
                     deleted: deleted.record.updated,
                     remaining_retention: Duration::from_micros(remaining_us),
                     is_blocked: catalog

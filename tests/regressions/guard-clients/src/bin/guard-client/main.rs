@@ -245,6 +245,7 @@ fn send_undelete(arguments: &Arguments, index: u64) -> Result<()> {
     let header_count = arguments.get_number("length") as usize / header.len();
     // The encoding ends with the length of `headers`, so the headers need not exist in memory.
     let mut encoding = postcard::to_vec(&Request::Undelete {
+        title_version: 0,
         title,
         root: MerkleRoot([7; 32]),
         headers: Vec::new(),
@@ -295,6 +296,7 @@ fn commit_title(arguments: &Arguments) -> Result<()> {
             session.execute_request(
                 &owner,
                 &Request::CommitRevision {
+                    title_version: 0,
                     lease: 1,
                     revision: Arc::new(revision),
                     is_parent_live: false,
