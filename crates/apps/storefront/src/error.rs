@@ -90,6 +90,11 @@ pub(crate) enum ApiError {
     /// The provider's account has no such object, as after a change of the account.
     #[error("The payment provider failed: {0}")]
     ProviderObjectMissing(String),
+    /// Stripe stores such a result under the request's idempotency key.
+    #[error("The payment provider failed: {0}")]
+    ProviderServer(String),
+    #[error("The payment provider refuses the refund of a disputed payment.")]
+    PaymentDisputed,
     /// The cause is logged, not sent.
     #[error("The storefront failed to handle the request.")]
     Internal(String),
@@ -124,6 +129,8 @@ impl IntoResponse for ApiError {
             | Self::Storage(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Provider(_)
             | Self::ProviderObjectMissing(_)
+            | Self::ProviderServer(_)
+            | Self::PaymentDisputed
             | Self::AmountTooSmall(_)
             | Self::Unconfirmed(_) => StatusCode::BAD_GATEWAY,
             Self::Internal(cause) => {

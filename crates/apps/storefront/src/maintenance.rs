@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     clock::{ClockLag, ClockSample, get_unix_seconds},
-    cluster::{CHECK_VALIDITY, MAX_CONCURRENT_REQUEST_COUNT, MIN_OUTAGE_DURATION},
+    cluster::{MAX_CONCURRENT_REQUEST_COUNT, MIN_OUTAGE_DURATION},
     error::{ApiError, ApiResult},
     poster::PosterSize,
     state::Storefront,
@@ -107,6 +107,11 @@ async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()>
 /// stops the heartbeats until a check has compensated it.
 async fn record_heartbeat(storefront: &Storefront, last_read: &mut Instant) -> ApiResult<()> {
     let (database, instance) = (&storefront.database, storefront.instance);
+    // The heartbeat would overwrite the evidence of a rollback.
+    let (file, other_handle) = (database.get_heartbeat_file(), database.get_heartbeat_file());
+    if database.read_rows(move |store| store.is_behind_file(&other_handle)).await? {
+        database.transact_exclusively(move |store| store.complete_restoration(&file)).await?;
+    }
     let read_clock = |store: &Store| Ok((Instant::now(), store.now_s, store.has_outage()?));
     let (time, time_s, has_outage) = database.transact(read_clock).await?;
     let (is_serving, confirmed_s) = {
@@ -138,6 +143,7 @@ async fn run_with_lease(
     job: impl Future<Output = ApiResult<()>>,
 ) -> ApiResult<()> {
     let (database, instance) = (&storefront.database, storefront.instance);
+    storefront.check_authority().await?;
     if !database.is_shared() || storefront.stripe.is_none() {
         return job.await;
     }
@@ -175,20 +181,6 @@ async fn scale_posters(storefront: &Storefront) {
         // After a failure, the poster's next request tries again.
         let _ = database.find_scaled_poster(title_id, PosterSize::Card).await;
     }
-}
-
-/// Checks the titles whose paid rentals have ended after `start_s`, and returns the next start.
-/// A later denial then refunds none that played to its end.
-async fn check_ended_rentals(storefront: &Storefront, start_s: Option<u64>) -> ApiResult<u64> {
-    let list_titles = (storefront.database).transact(move |store| {
-        Ok((
-            store
-                .list_titles_with_ended_rentals(start_s.unwrap_or(store.now_s.saturating_sub(2)))?,
-            store.now_s,
-        ))
-    });
-    let (title_ids, end_s) = list_titles.await?;
-    check_titles(storefront, title_ids).await.map(|()| end_s)
 }
 
 /// Asks the routers again, however recent their previous answers are.
@@ -316,7 +308,7 @@ async fn repeat_reconciliation(storefront: &Storefront) {
 /// Never returns.
 pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
     let (start, database) = (Instant::now(), &storefront.database);
-    let (mut cursor, mut expiry_cursor_s, mut last_read) = (None, None, start);
+    let (mut cursor, mut last_read) = (None, start);
     let mut announced = BTreeMap::new();
     tokio::join!(
         repeat_job("announcement", JOB_INTERVAL, async || announce_showings(
@@ -335,19 +327,21 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             &mut last_read
         )
         .await),
-        repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations().await),
+        repeat_job("revocation", JOB_INTERVAL, async || {
+            storefront.check_authority().await?;
+            storefront.send_revocations().await
+        }),
         repeat_job("refund", REFUND_INTERVAL, async || send_refunds(&storefront).await),
+        repeat_job("receipt", RECEIPT_INTERVAL, async || {
+            storefront.check_authority().await?;
+            storefront.send_receipts().await
+        }),
         repeat_job("TV codes", CODE_PRUNE_INTERVAL, async || {
             database.transact(|store| store.prune_television_codes()).await
         }),
-        repeat_job("receipt", RECEIPT_INTERVAL, async || storefront.send_receipts().await),
         repeat_job("audience", AUDIENCE_INTERVAL, async || storefront.save_audience_counts().await),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
-        repeat_job("expiry", JOB_INTERVAL, async || {
-            expiry_cursor_s = Some(check_ended_rentals(&storefront, expiry_cursor_s).await?);
-            Ok(())
-        }),
         repeat_job("failed reads", JOB_INTERVAL, async || repeat_failed_reads(&storefront).await),
         repeat_job("rented titles", JOB_INTERVAL, async || check_rented_titles(&storefront).await),
         repeat_job("pruning", PRUNE_INTERVAL, async || {
@@ -357,6 +351,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
                 move |store: &Store| match store.acquire_lease("pruning", instance, interval_s)? {
                     true => store
                         .prune_rows(interval_s)
+                        .and_then(|()| store.prune_tokens())
                         .and_then(|()| store.prune_addresses())
                         .and_then(|()| store.prune_device_leases()),
                     false => Ok(()),
@@ -364,9 +359,13 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             database.transact(prune_rows).await
         }),
         repeat_job("availability", JOB_INTERVAL, async || {
-            cursor = database.transact(move |store| store.find_next_title(cursor)).await?;
+            let find_next = move |store: &Store| match store.find_next_title(cursor)? {
+                None => store.find_next_title(None),
+                next => Ok(next),
+            };
+            cursor = database.read_rows(find_next).await?;
             let Some(title_id) = cursor else { return Ok(()) };
-            storefront.check_title(title_id, CHECK_VALIDITY).await
+            storefront.check_title(title_id, JOB_INTERVAL).await
         }),
     );
 }

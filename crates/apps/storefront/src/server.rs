@@ -143,6 +143,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         countries: options.country_database.as_deref().map(CountryDatabase::open).transpose()?,
         site: options.site,
         status: Default::default(),
+        verdict: Default::default(),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(
@@ -185,6 +186,7 @@ async fn serve_requests(
     }
     tokio::select! {
         result = serve_connections(listener, routes, termination) => result?,
+        Err(error) = storefront.monitor_authority() => return Err(error),
         () = run_maintenance(storefront.clone()) => {}
     }
     let result = tokio::time::timeout(FINAL_SAVE_TIMEOUT, storefront.save_audience_counts()).await;

@@ -1,6 +1,7 @@
 //! Routes and the headers of every response.
 
 mod audience;
+mod authority;
 mod browse;
 mod co_producers;
 mod cookie;
@@ -99,6 +100,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
             "/api/oembed",
             get(embedding::get_oembed).layer(middleware::map_response(allow_any_origin)),
         )
+        .route("/api/database/{token}", get(authority::answer_probe))
         .route("/api/time", get(showing::get_time))
         .route("/api/branding", get(get_branding))
         .route("/api/webhooks/stripe", post(payment::handle_stripe_event))
@@ -136,6 +138,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         }),
     };
     router
+        .layer(middleware::from_fn_with_state(storefront.clone(), authority::require_authority))
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, REQUEST_TIMEOUT))
         .layer(middleware::from_fn_with_state(storefront.clone(), session::attribute_request))

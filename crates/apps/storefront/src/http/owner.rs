@@ -110,6 +110,7 @@ pub(super) async fn handle_request(
         (_, Some(current)) => storefront.check_owner(current).await?,
     }
     let state = storefront.clone();
+    let has_changes = !action.is_read_only();
     let is_publication = matches!(action, Action::Publish(_));
     let apply_request = move |store: &Store| {
         authorize_request(store)?;
@@ -149,6 +150,9 @@ pub(super) async fn handle_request(
         && let Err(error) = storefront.send_revocation(title_id, marker).await
     {
         tracing::warn!(?error, %title_id, "the routers lack the change of a showing");
+    }
+    if has_changes {
+        storefront.send_sale_markers(title_id).await;
     }
     Ok(Json(reply))
 }
@@ -279,6 +283,7 @@ fn apply_action(
             json!({
                 "rentals": store.list_title_rentals(title_id)?,
                 "due_refunds": refunds.collect::<Vec<_>>(),
+                "held_payments": Vec::from_iter(store.list_held_payments(Some(title_id))?.into_iter().map(crate::statement::describe_held_payment)),
                 "returned_voucher_count": store.count_returned_vouchers(title_id)?,
                 "lost_intervals": store.list_lost_intervals()?,
                 "earnings": earnings.collect::<ApiResult<Vec<_>>>()?,

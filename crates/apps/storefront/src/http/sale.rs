@@ -155,12 +155,19 @@ pub(super) async fn claim_offer(
         (Product::from_text(&offer)?, identify_buyer(&storefront, &headers)?);
     // A voucher or a credit is spent only on a current answer.
     let max_age = if product.is_free(&storefront).await? { CHECK_VALIDITY } else { Duration::ZERO };
+    let marked_id = match &product {
+        Product::Offer(offer) if voucher.is_some() => Some(offer.title_id),
+        _ => None,
+    };
     let claim = move |store: &Store, request: &SaleRequest| match (&request.product, &voucher) {
         (Product::Offer(offer), code) => store.claim_offer(viewer, offer, code.as_deref()),
         (Product::Pass(id), Some(code)) => store.redeem_pass_voucher(viewer, id, code),
         (Product::Pass(_), None) => Err(ApiError::PaymentRequired),
     };
     SaleRequest { viewer, address, product, terms }.run_sale(&storefront, max_age, claim).await?;
+    if let Some(title_id) = marked_id {
+        storefront.send_sale_markers(title_id).await;
+    }
     Ok((jar, Json(json!({}))))
 }
 

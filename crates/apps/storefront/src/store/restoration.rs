@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::{heartbeat::HeartbeatFile, transaction::Store, upgrade::Upgrade};
+use super::{heartbeat::HeartbeatFile, transaction::Store};
 use crate::{
     clock::{format_interval_start, get_unix_milliseconds},
     error::ApiResult,
@@ -45,31 +45,25 @@ impl Store<'_> {
         self.query_value(sql, ())
     }
 
-    /// Does nothing unless the database is a backup, a copy that is older than `file`, or that of
-    /// an `upgrade`, and is opened for the first time.
-    pub(super) fn complete_restoration(
-        &self,
-        file: &HeartbeatFile,
-        upgrade: Option<&Upgrade>,
-    ) -> ApiResult<()> {
-        let backup_at: Option<u64> = self.query_value("SELECT backup_at FROM clock", ())?;
-        let is_repeated = upgrade.is_some_and(|upgrade| upgrade.is_repeated || file.exists());
-        let is_live = upgrade.is_some_and(|upgrade| upgrade.is_after_rollback);
-        let mut start_s = match backup_at {
+    /// Does nothing unless the database is a backup or a copy that is older than `file`, and is
+    /// opened for the first time.
+    pub(crate) fn complete_restoration(&self, file: &HeartbeatFile) -> ApiResult<()> {
+        let start_s = match self.query_value("SELECT backup_at FROM clock", ())? {
             Some(time_s) => time_s,
-            None if is_repeated || self.is_behind_file(file)? => self.get_latest_change_time()?,
+            None if self.is_behind_file(file)? => self.get_latest_change_time()?,
             None => return Ok(()),
         };
+        self.record_lost_interval(file, start_s)
+    }
+
+    /// Prepares a database that may lack changes since `start_s` for their recovery.
+    pub(super) fn record_lost_interval(&self, file: &HeartbeatFile, start_s: u64) -> ApiResult<()> {
+        self.mark_pending_orders(start_s)?;
         self.mark_unconfirmed_showings(self.get_latest_change_time()?)?;
-        let common_s = self.restore_compensations(file, start_s, is_live)?;
+        self.restore_compensations(file, start_s)?;
         self.recover_moves()?;
         self.start_seat_recovery()?;
         self.execute("UPDATE revisions SET is_unconfirmed = TRUE", ())?;
-        if is_repeated && backup_at.is_none() {
-            // The earlier release may have made changes after those that were lost.
-            start_s = common_s;
-        }
-        // A return to the earlier release restores a backup too.
         tracing::warn!(
             start = format_interval_start(start_s),
             end = crate::clock::format_time(self.now_s),
@@ -78,13 +72,30 @@ impl Store<'_> {
         let sql =
             "INSERT INTO lost_intervals SELECT coalesce(max(id), 0) + 1, ?, ? FROM lost_intervals";
         self.execute(sql, (start_s, self.now_s))?;
-        self.execute("UPDATE clock SET backup_at = NULL", ())?;
+        self.execute("UPDATE clock SET backup_at = NULL, superseded_at = NULL", ())?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.
-        self.connection.skip_rental_ids(get_unix_milliseconds())?;
-        let sql = "UPDATE orders SET has_unsettled_refunds = TRUE WHERE payment_intent IS NOT NULL
-            AND rental_id IN (SELECT id FROM rentals WHERE NOT is_revoked AND expires_at > ?)";
-        self.execute(sql, [self.now_s]).map(drop)
+        self.connection.skip_rental_ids(get_unix_milliseconds())
+    }
+
+    /// Returns whether another database was the last that has been seen to serve the storefront.
+    pub(crate) fn is_superseded(&self) -> ApiResult<bool> {
+        self.query_value("SELECT superseded_at IS NOT NULL FROM clock", ())
+    }
+
+    /// A database that serves again lacks what the other one has stored meanwhile.
+    pub(crate) fn set_superseded(
+        &self,
+        file: &HeartbeatFile,
+        is_superseded: bool,
+    ) -> ApiResult<()> {
+        match (self.query_value("SELECT superseded_at FROM clock", ())?, is_superseded) {
+            (None, true) => {
+                self.execute("UPDATE clock SET superseded_at = ?", [self.now_s]).map(drop)
+            }
+            (Some(start_s), false) => self.record_lost_interval(file, start_s),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn list_lost_intervals(&self) -> ApiResult<Vec<LostInterval>> {

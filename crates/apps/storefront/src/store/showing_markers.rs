@@ -48,19 +48,13 @@ impl Store<'_> {
     /// Must follow a current answer of the routers. Writes nothing unless a showing is unconfirmed.
     pub(super) fn confirm_showings(&self, title_id: TitleId) -> ApiResult<()> {
         let sql = "UPDATE showings SET is_unconfirmed = FALSE WHERE id = ?";
-        let showings = self.list_showings(title_id)?;
-        (showings.iter().filter(|showing| showing.is_unconfirmed))
-            .try_for_each(|showing| self.execute(sql, [showing.id]).map(drop))
-    }
-
-    /// Cancels the refunds of tickets that seemed to have expired while the storefront was down.
-    /// During a loss, its end does that.
-    fn resume_moved_tickets(&self, title_id: TitleId) -> ApiResult<()> {
-        let revision_id = self.get_title(title_id)?.revision_id;
-        match self.get_loss_start(revision_id, None)? {
-            Some(_) => Ok(()),
-            None => self.set_unavailability_refunds(title_id, revision_id, None, self.now_s, false),
+        for showing in self.list_showings(title_id)? {
+            // Such a showing waits for its owner to publish the revision again.
+            if showing.is_unconfirmed && !self.is_showing_revision_lost(&showing)? {
+                self.execute(sql, [showing.id])?;
+            }
         }
+        Ok(())
     }
 
     /// Repeats the latest change among `ids` that each showing lacks. That includes showings which
@@ -81,7 +75,6 @@ impl Store<'_> {
                     let start_s = payload % (1 << START_BIT_COUNT);
                     if start_s != showing.starts_at {
                         self.move_showing(&showing, start_s)?;
-                        self.resume_moved_tickets(title_id)?;
                     }
                     let sql = "UPDATE showings SET move_count = ? WHERE id = ?";
                     self.execute(sql, (payload >> START_BIT_COUNT, showing.id))?;

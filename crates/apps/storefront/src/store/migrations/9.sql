@@ -1,1 +1,85 @@
--- Refunds.
+-- What has made the refund due. See `evidence.rs`.
+ALTER TABLE orders ADD refund_evidence TEXT;
+
+-- The rental has ended during a loss. While it `is_waiting`, its period is the time that it has lost.
+ALTER TABLE rentals ADD is_resumed INTEGER NOT NULL DEFAULT FALSE;
+
+-- The rented scopes that the routers' leader has confirmed not to play, with the times of its first
+-- and latest answer, and the seconds between them in which the storefront ran.
+CREATE TABLE confirmed_losses (
+    revision_id INTEGER NOT NULL,
+    scope TEXT NOT NULL,
+    started_at INTEGER NOT NULL,
+    confirmed_at INTEGER NOT NULL,
+    duration_s INTEGER NOT NULL,
+    PRIMARY KEY (revision_id, scope)
+) STRICT, WITHOUT ROWID;
+
+-- Earlier releases made a refund due at the start of any loss, and withdrew it if the title returned
+-- in time. Those that were still waiting for that have no evidence.
+CREATE TEMPORARY TABLE waiting_rentals AS SELECT rentals.id
+    FROM rentals JOIN revisions ON revisions.id = revision_id
+    WHERE is_interrupted AND NOT is_revoked AND NOT is_denial_final AND NOT is_deleted
+    AND (expires_at > unixepoch() OR pass_id IS NOT NULL AND denial IS NULL AND denied_at IS NOT NULL);
+UPDATE orders SET refund_reason = NULL WHERE rental_id IN (SELECT id FROM waiting_rentals);
+UPDATE vouchers SET is_returned = FALSE WHERE rental_id IN (SELECT id FROM waiting_rentals);
+UPDATE rentals SET is_interrupted = FALSE WHERE id IN (SELECT id FROM waiting_rentals);
+DROP TABLE waiting_rentals;
+UPDATE orders SET refund_evidence = 'recorded decision' WHERE refund_reason IS NOT NULL;
+UPDATE rentals SET loss_sequence = (SELECT loss_sequence + 1 FROM clock) WHERE is_interrupted;
+
+ALTER TABLE rentals DROP restored_at;
+ALTER TABLE rentals DROP restored_extension_s;
+ALTER TABLE rentals DROP restored_delay_s;
+
+-- The time of a payment whose first settlement a restore may have lost. See `replay.rs`.
+ALTER TABLE orders ADD replayed_at INTEGER;
+
+-- Stripe's payments for a title, a revision, a showing or a pass that a restore has lost.
+CREATE TABLE held_payments (
+    id TEXT PRIMARY KEY,
+    title_id TEXT NOT NULL,
+    is_pass INTEGER NOT NULL,
+    session_id TEXT NOT NULL,
+    payment_intent TEXT NOT NULL,
+    amount INTEGER NOT NULL,
+    currency TEXT NOT NULL,
+    is_test INTEGER NOT NULL,
+    paid_at INTEGER,
+    -- The `clock.uptime_s` of the first attempt to serve it, and the time of the latest.
+    held_since INTEGER NOT NULL,
+    attempted_at INTEGER NOT NULL,
+    is_refunded INTEGER NOT NULL,
+    refund_reason TEXT,
+    refund_evidence TEXT
+) STRICT;
+
+-- Stripe's disputes that have taken money back. `is_booked` says that `refunds` includes it.
+CREATE TABLE disputes (
+    id TEXT PRIMARY KEY,
+    payment_intent TEXT NOT NULL,
+    amount INTEGER NOT NULL,
+    withdrawn_at INTEGER NOT NULL,
+    won_at INTEGER,
+    is_booked INTEGER NOT NULL DEFAULT FALSE
+) STRICT;
+CREATE INDEX disputes_by_payment ON disputes (payment_intent);
+
+-- Counts the errors that Stripe has stored under the idempotency keys of a share's refund.
+ALTER TABLE orders ADD refund_error_count INTEGER NOT NULL DEFAULT 0;
+
+-- Tell another provider's equal refunds and payments apart. Each is empty if it is unknown.
+ALTER TABLE refund_events ADD event_id TEXT NOT NULL DEFAULT '';
+DROP INDEX distinct_refund_events;
+CREATE UNIQUE INDEX distinct_refund_events
+    ON refund_events (order_id, coalesce(amount, -1), coalesce(currency, ''), event_id);
+ALTER TABLE orders ADD payment_id TEXT NOT NULL DEFAULT '';
+DROP INDEX wrong_payments;
+CREATE UNIQUE INDEX wrong_payments ON orders (intended_order_id, amount, currency, payment_id)
+    WHERE intended_order_id IS NOT NULL;
+
+-- When another database was first seen to answer at the public URL. See `authority.rs`.
+ALTER TABLE clock ADD superseded_at INTEGER;
+
+-- The Unix time in milliseconds of the latest change of `has_consent`, or 0. See `sale_markers.rs`.
+ALTER TABLE pass_films ADD consent_changed_ms INTEGER NOT NULL DEFAULT 0;

@@ -1,4 +1,5 @@
-//! Random histories, in which each payment must end as a rental, a refund or a due refund.
+//! Random histories, in which each payment must end as a rental, a refund or a due refund, and no
+//! refund may become due without evidence.
 //!
 //! Even seeds have a provider that only sends events. Odd ones have Stripe, whose lists and times
 //! the storefront can read.
@@ -11,7 +12,7 @@ use std::{
 use blindcast_listing::{Scope, Share, ShowingChange};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
-use super::{co_producers::get_member, showings::create_schedule, *};
+use super::{co_producers::get_member, replay::create_held_payment, showings::create_schedule, *};
 use crate::{
     access::start_access,
     revision::{Revision, RevisionId},
@@ -32,10 +33,20 @@ struct Entry {
     refunds: Vec<Refund>,
     /// Seconds in which the viewer could get a link that plays the rental.
     played_s: u64,
+    /// Its value when the routers last said that they deliver the rental.
+    checked_played_s: u64,
     /// The owner has revoked the rental.
     is_revoked: bool,
     /// A restore has lost the order, and the operator has returned the payment by hand.
     is_unknown: bool,
+    /// Its event has been delivered at least once.
+    is_settled: bool,
+    /// When the routers first refused the rental while it ran, unless they have delivered it since.
+    refused_at: Option<u64>,
+    /// Its rental had ended when the routers first reported the deletion of its revision.
+    has_ended_before_deletion: bool,
+    /// Something has happened that justifies a refund.
+    has_evidence: bool,
 }
 
 impl Entry {
@@ -110,6 +121,9 @@ struct History {
     events: Vec<(usize, bool)>,
     routers: Routers,
     is_outage_ended: bool,
+    restored_at: u64,
+    /// The published revisions that the routers have, by their roots.
+    revisions: BTreeMap<String, DelegatedTitle>,
     /// The offers of each new revision.
     offers: &'static str,
     /// Separate from `rng`, so that co-producers alter no other step of a seed.
@@ -131,6 +145,8 @@ impl History {
             events: Vec::new(),
             routers: Routers::default(),
             is_outage_ended: false,
+            restored_at: 0,
+            revisions: BTreeMap::new(),
             offers: "chapters=1",
             share_rng: StdRng::seed_from_u64(!seed),
             share_changes: Vec::new(),
@@ -140,12 +156,33 @@ impl History {
 
     /// Delivers all events, lets all rentals end, and compares the database with the ledger.
     fn finish_and_check(&mut self) {
-        self.events.iter().for_each(|event| self.deliver_event(*event));
+        self.events.clone().into_iter().for_each(|event| self.deliver_event(event));
+        // A held payment is listed, and counts in no statement.
+        for held in self.transact(|store| store.list_held_payments(None)).unwrap() {
+            let mut entries = self.ledger.iter_mut();
+            entries
+                .find(|entry| entry.payment.order_id == held.payment.order_id)
+                .unwrap()
+                .is_unknown = true;
+        }
         self.routers =
             Routers { deletion_count: self.routers.deletion_count, ..Routers::default() };
         self.check_routers();
         self.transact(|store| self.check_credits(store)).unwrap();
-        self.advance_clock(50 * PERIOD_S);
+        // A showing ends, and then every viewer returns.
+        self.advance_clock(25 * PERIOD_S);
+        self.transact(|store| {
+            let mut rentals = store.list_title_rentals(TITLE_ID)?;
+            rentals.retain(|rental| {
+                let revision = store.get_revision(rental.revision_id).unwrap();
+                rental.is_waiting && self.routers.find_denial(&revision).is_none()
+            });
+            rentals.iter().try_for_each(|rental| {
+                store.start_rental(rental.public_id, rental.get_wait_s(&rentals, self.now_s))
+            })
+        })
+        .unwrap();
+        self.advance_clock(25 * PERIOD_S);
         self.transact(|store| self.check_payments(store)).unwrap();
         self.transact(|store| self.check_statement(store)).unwrap();
     }
@@ -154,8 +191,96 @@ impl History {
         self.fixture.database.transact_at(self.now_s, operation)
     }
 
-    fn deliver_event(&self, event: (usize, bool)) {
+    fn deliver_event(&mut self, event: (usize, bool)) {
         self.deliver_event_to(&self.fixture.database, event);
+        self.record_settlements(&[event]);
+    }
+
+    /// Takes a first settlement that has started no rental for a refusal.
+    fn record_settlements(&mut self, events: &[(usize, bool)]) {
+        for &(index, _) in events.iter().filter(|(_, is_refund)| !is_refund) {
+            let rental = self.transact(|store| self.ledger[index].find_rental(store)).unwrap();
+            let entry = &mut self.ledger[index];
+            entry.has_evidence |= !entry.is_settled && rental.is_none();
+            entry.is_settled = true;
+        }
+    }
+
+    /// Records the evidence in the routers' answers and in the owner's and the provider's actions, and
+    /// checks that every due refund has some.
+    fn check_evidence(&mut self) {
+        let read_entry = |store: &Store, entry: &Entry| {
+            let has_refunded_credit = self.ledger.iter().any(|chapter| {
+                entry.terms.credit.order_ids.contains(&chapter.payment.order_id)
+                    && (!chapter.refunds.is_empty() || chapter.has_evidence)
+            });
+            let Some(rental) = entry.find_rental(store)? else {
+                return Ok((None, false, has_refunded_credit));
+            };
+            let is_canceled = match rental.showing_id {
+                Some(id) => store.find_showing_by_id(id)?.is_none(),
+                None => false,
+            };
+            let revision = store.get_revision(rental.revision_id)?;
+            let is_running = self.now_s < rental.expires_at && !rental.has_owed_time;
+            let refused_at = match self.routers.is_down {
+                true => entry.refused_at,
+                false if self.routers.delivers_scope(&revision, &rental.scope) => None,
+                false => entry.refused_at.or(is_running.then_some(self.now_s)),
+            };
+            let is_deleted =
+                self.routers.find_denial(&revision).is_some_and(|denial| denial.is_final);
+            let is_lost = refused_at.is_some_and(|time_s| {
+                is_deleted || time_s < rental.starts_at && self.now_s >= time_s + PERIOD_S
+            });
+            let is_lost = is_lost || is_deleted && entry.checked_played_s == 0;
+            let has_ended = is_deleted
+                && !self.routers.is_down
+                && refused_at.is_none_or(|time_s| time_s <= self.restored_at);
+            Ok((refused_at, has_ended, has_refunded_credit || is_canceled || is_lost))
+        };
+        let states: Vec<_> = self
+            .transact(|store| self.ledger.iter().map(|entry| read_entry(store, entry)).collect())
+            .unwrap();
+        for (entry, (refused_at, has_ended, has_evidence)) in self.ledger.iter_mut().zip(states) {
+            entry.has_ended_before_deletion |= has_ended;
+            if !self.routers.is_down && refused_at.is_none() && !has_ended {
+                entry.checked_played_s = entry.played_s;
+            }
+            (entry.refused_at, entry.has_evidence) =
+                (refused_at, entry.has_evidence || has_evidence);
+        }
+        for order in self.transact(|store| store.list_due_refunds(None)).unwrap() {
+            let entry = self.ledger.iter().find(|entry| {
+                entry.payment.order_id == order.payment.order_id
+                    && entry.payment.amount != WRONG_AMOUNT
+            });
+            // Of a replay's records, the model lacks only the order in which payments have taken seats.
+            let can_refuse_replay = |store: &Store| {
+                let sql = "SELECT is_deleted OR EXISTS (SELECT 1 FROM showings WHERE seat_count IS NOT NULL OR is_canceled)
+                    FROM revisions WHERE id = ?";
+                Ok(order.rental_id.is_none()
+                    && (store.query_value(sql, [order.revision_id])?
+                        || order.chapter_credit.0 > 0
+                        || !self.has_stripe && !order.was_pending))
+            };
+            let is_justified = entry.is_none_or(|entry| entry.has_evidence)
+                || self.restored_at > 0 && self.transact(can_refuse_replay).unwrap();
+            let describe = |store: &Store| {
+                let sql = "SELECT refund_evidence FROM orders WHERE id = ?";
+                let name: String = store.query_value(sql, [&order.payment.order_id])?;
+                Ok((
+                    name,
+                    store.now_s,
+                    entry.map(|entry| (entry.played_s, entry.find_rental(store))),
+                ))
+            };
+            assert!(
+                is_justified,
+                "a refund is due without evidence: {:?}",
+                self.transact(describe)
+            );
+        }
     }
 
     fn deliver_event_to(&self, database: &Database, (index, is_refund): (usize, bool)) {
@@ -173,15 +298,22 @@ impl History {
             }
             let is_lost = store.find_order(order_id)?.is_none();
             if is_lost && !store.recreate_order(terms, payment)? {
-                store.record_unfulfillable_payment(terms, payment, order_id)?;
+                if let Some(delegated) = self.revisions.get(&terms.root) {
+                    store.rebuild_revision(TITLE_ID, &terms.root, delegated)?;
+                }
+                if !store.recreate_order(terms, payment)? {
+                    return store.hold_payment(&create_held_payment(payment), false);
+                }
             }
+            store.release_held_payment(order_id)?;
             if is_lost || is_refund {
-                store.set_stripe_refunds(order_id, refunds.clone(), false)?;
+                store.set_stripe_refunds(order_id, refunds.clone(), false, false)?;
             }
             if is_lost || !is_refund {
                 store.set_provider_ids(order_id, None, Some(order_id))?;
+                store.mark_replayed_payment(order_id, Some(*paid_at), is_lost)?;
                 store.settle_order(payment)?;
-                store.set_payment_time(order_id, *paid_at)?;
+                store.set_payment_time(order_id, *paid_at, false)?;
             }
             Ok(())
         });
@@ -217,8 +349,13 @@ impl History {
             paid_at: self.now_s,
             refunds: Vec::new(),
             played_s: 0,
+            checked_played_s: 0,
             is_revoked: false,
             is_unknown: false,
+            is_settled: false,
+            refused_at: None,
+            has_ended_before_deletion: false,
+            has_evidence: false,
         });
     }
 
@@ -241,7 +378,9 @@ impl History {
             rental_period_s: PERIOD_S,
             showing_id: None,
             seat_count: None,
+            showing_end: None,
             pass_id: None,
+            pass_record: None,
             credit,
         };
         self.add_entry(order.payment, terms, None);
@@ -290,7 +429,10 @@ impl History {
         for chapter in self.ledger.iter().filter(|entry| entry.payment.amount != WRONG_AMOUNT) {
             let mut running_count = 0;
             for film in self.list_crediting_entries(chapter) {
-                if film.find_rental(store)?.is_some_and(|rental| rental.is_active(self.now_s)) {
+                let rental = film.find_rental(store)?.filter(|rental| rental.is_active(self.now_s));
+                // A chapter's refund after the end of the film's rental takes no owed time.
+                let sql = "SELECT count(*) > 0 FROM rentals WHERE id = ? AND NOT is_resumed";
+                if store.query_value(sql, [rental.map(|rental| rental.id)])? {
                     let key = (&film.payment.order_id, film.terms.credit.amount);
                     *remainders.entry(key).or_default() += chapter.get_remainder();
                     running_count += 1;
@@ -323,6 +465,7 @@ impl History {
     }
 
     fn publish_revision(&mut self) {
+        self.check_evidence();
         let (cut, subtitle) = (self.rng.random_range(0..2), self.routers.get_subtitle_name());
         let tracks = ["video", ["audio:de", "audio:fr"][self.rng.random_range(0..2)], &subtitle];
         let chapters =
@@ -330,13 +473,19 @@ impl History {
         let publish = |store: &Store| {
             let title = create_title_with(store.signing_key, cut, &chapters, &tracks);
             if self.routers.find_denial(&Revision::open(&title, store.signing_key)?).is_some() {
-                return Ok(());
+                return Ok(None);
             }
             let denial = self.routers.find_denial(&store.find_current_revision(TITLE_ID)?.unwrap());
             let is_restoration = denial.is_some_and(|denial| denial.is_final);
-            store.publish_title(TITLE_ID, Some(&title), change_offers(self.offers), is_restoration)
+            store.publish_title(
+                TITLE_ID,
+                Some(&title),
+                change_offers(self.offers),
+                is_restoration,
+            )?;
+            Ok(Some((get_root(&Revision::open(&title, store.signing_key)?), title)))
         };
-        let result = self.transact(publish);
+        let result = self.transact(publish).map(|revision| self.revisions.extend(revision));
         assert!(
             result.is_ok()
                 || self.find_showing().is_some_and(|showing| showing.is_final(self.now_s)),
@@ -356,6 +505,7 @@ impl History {
             }
             for id in store.list_revisions_in_use(TITLE_ID)? {
                 let denial = self.routers.find_denial(&*store.get_revision(id)?);
+                store.count_confirmed_time(id, store.now_s)?;
                 store.record_check(TITLE_ID, id, denial.as_ref(), store.now_s)?;
             }
             store.end_outage()
@@ -365,6 +515,7 @@ impl History {
             self.fixture.record_heartbeat(self.now_s, Ok(()));
         }
         self.is_outage_ended = !self.routers.is_down;
+        self.check_evidence();
     }
 
     /// Returns the times of the entry's rental, if the viewer gets a link that plays it, now or when it starts.
@@ -431,13 +582,24 @@ impl History {
         self.check_routers();
     }
 
+    /// The storefront runs for a moment with its clock three days ahead, and reaches the routers.
+    fn start_with_clock_ahead(&mut self) {
+        if !self.routers.is_down {
+            self.fixture.resume_service(self.now_s + 3 * 86_400);
+            self.check_routers();
+        }
+    }
+
     fn change_routers(&mut self) {
         let revision = self.transact(|store| store.find_current_revision(TITLE_ID)).unwrap();
         match self.rng.random_range(0..10) {
             0 | 1 => self.routers.is_down = true,
             2 => self.routers.is_taken_down = true,
             3 | 4 => self.routers.lost_roots.extend(revision.as_deref().map(get_root)),
-            5 => self.routers.deletion_count += 1,
+            5 => {
+                self.routers.deletion_count += 1;
+                self.revisions.clear();
+            }
             6 => self.routers.lost_roots.clear(),
             _ => (self.routers.is_down, self.routers.is_taken_down) = (false, false),
         }
@@ -497,6 +659,7 @@ impl History {
                 });
             }
         });
+        self.record_settlements(&events);
     }
 
     /// Like `run_step`, with showings, concurrent instances, and rentals that wait for their first link.
@@ -576,6 +739,7 @@ impl History {
             }
             15 => self.send_automatic_refunds(),
             16 if self.rng.random_bool(0.5) => self.stop_storefront(),
+            16 if self.share_rng.random_bool(0.3) => self.start_with_clock_ahead(),
             17 | 18 => self.change_routers(),
             choice if (choice == 19 || !is_on_sale && choice < 5) && !self.routers.is_down => {
                 self.publish_revision();
@@ -603,6 +767,11 @@ impl History {
 
     /// `saved_count` is the length of `ledger` at the backup.
     fn resume_after_restore(&mut self, saved_count: usize) {
+        // A restore reads the real clock.
+        self.restored_at = self.now_s;
+        let sql = "UPDATE lost_intervals SET end_at = ?";
+        self.transact(|store| store.execute(sql, [self.restored_at])).unwrap();
+        self.transact(|store| store.mark_pending_orders(0)).unwrap();
         self.stop_storefront();
         self.transact(|store| store.add_revocations(TITLE_ID, &self.share_markers)).unwrap();
         assert_eq!(self.transact(|store| store.list_lost_intervals()).unwrap().len(), 1);
@@ -614,12 +783,24 @@ impl History {
         }
     }
 
+    /// Returns the lost time of a rental that had ended when its revision was deleted.
+    fn count_unusable_time(&self, store: &Store, entry: &Entry) -> ApiResult<u64> {
+        let Some(rental) = entry.find_rental(store)? else { return Ok(0) };
+        let is_deleted =
+            self.routers.find_denial(&*store.get_revision(rental.revision_id)?).is_some();
+        // Only a restore leaves it unknown that a rental has never played.
+        let may_have_played = entry.played_s > 0 || entry.paid_at <= self.restored_at;
+        let is_unusable = (is_deleted || rental.is_revoked) && entry.has_ended_before_deletion;
+        Ok(if is_unusable && may_have_played { PERIOD_S } else { 0 })
+    }
+
     fn check_payments(&self, store: &Store) -> ApiResult<()> {
         let due = store.list_due_refunds(None)?;
         for entry @ Entry { payment, played_s, .. } in &self.ledger {
             let is_due = due.iter().any(|order| {
                 let id = order.intended_order_id.as_ref().unwrap_or(&order.payment.order_id);
-                (id, order.payment.amount) == (&payment.order_id, payment.amount)
+                *id == payment.order_id
+                    && order.intended_order_id.is_some() == (payment.amount == WRONG_AMOUNT)
             });
             let is_refunded = entry.get_remainder() == 0;
             assert!(!(is_due && is_refunded), "{payment:?} is refunded and due");
@@ -639,14 +820,19 @@ impl History {
                 is_transferred |= is_kept;
                 assert!(!(is_kept && is_due), "{payment:?} is due although it has paid for a film");
                 assert!(
-                    !is_kept || film.played_s >= PERIOD_S || film.is_revoked,
+                    !is_kept
+                        || film.played_s + self.count_unusable_time(store, film)? >= PERIOD_S
+                        || film.is_revoked,
                     "{:?}",
                     film.payment
                 );
             }
             if !(is_due || is_refunded || is_transferred || entry.is_revoked || entry.is_unknown) {
                 let rental = entry.find_rental(store)?;
-                assert!(*played_s >= PERIOD_S, "{payment:?} played {played_s} s as {rental:?}");
+                assert!(
+                    *played_s + self.count_unusable_time(store, entry)? >= PERIOD_S,
+                    "{payment:?} played {played_s} s as {rental:?}"
+                );
             }
         }
         Ok(())

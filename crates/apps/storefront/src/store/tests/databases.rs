@@ -155,6 +155,9 @@ fn move_keeps_every_row_and_refuses_a_running_or_repeated_source() {
     );
     drop(database);
     assert!(describe_error(Database::open(&options).err().unwrap()).contains("storefront-move"));
+    // An interruption after PostgreSQL's commit leaves the file in its place.
+    let (_, moved_path) = move_database(&options).unwrap();
+    std::fs::rename(moved_path, options.data_dir.join(FILE_NAME)).unwrap();
     move_database(&options).unwrap();
     assert!(describe_error(move_database(&options).unwrap_err()).contains("already has"));
     let stale = open_sqlite(&options.data_dir).unwrap();
@@ -409,4 +412,29 @@ fn prefetch_changes_no_result_and_a_sent_write_precedes_the_next_read() {
         fixture.transact(|store| store.list_active_rentals(OTHER_VIEWER, TITLE_ID)).len(),
         1
     );
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn new_timeline_or_new_tables_are_a_restore_for_any_instance() {
+    let fixture = Fixture::create_empty(Some(TestSchema::require())).publish_first_revision();
+    let count_intervals = |database: &Database| {
+        database.transact_at(0, |store| store.list_lost_intervals()).unwrap().len()
+    };
+    let schema = fixture.schema.as_ref().unwrap();
+    assert_eq!(count_intervals(&fixture.open_instance("first")), 0);
+    // The instance has no heartbeat file.
+    schema.run_batch(
+        "UPDATE schema_version SET origin = replace(origin, ' 00000001 ', ' 00000000 ')",
+    );
+    assert_eq!(
+        ["second", "third"].map(|name| count_intervals(&fixture.open_instance(name))),
+        [1, 1]
+    );
+    // The instance stays connected.
+    schema.run_batch(
+        "ALTER TABLE schema_version RENAME TO dumped_version;
+        CREATE TABLE schema_version AS SELECT * FROM dumped_version",
+    );
+    assert_eq!(count_intervals(&fixture.database), 2);
 }
