@@ -32,7 +32,7 @@ pub(super) const MAX_RECEIPT_AGE: Duration = Duration::from_secs(1);
 
 /// What a round confirms.
 pub(super) enum ConfirmationKind {
-    BeforeCommit(NewRevision),
+    BeforeCommit(Box<NewRevision>),
     /// The revisions of the uploader's repair.
     AlreadySaved,
     /// Has one queue per archive, and ends with the first that is complete.
@@ -152,7 +152,7 @@ impl Uploader {
         let awaited = packs.iter().map(|(pack, ..)| pack.serial).collect();
         self.start_first_round(
             now,
-            ConfirmationKind::BeforeCommit(new),
+            ConfirmationKind::BeforeCommit(Box::new(new)),
             packs,
             awaited,
             &saved_packs,
@@ -214,7 +214,7 @@ impl Uploader {
         let has_new_loss = self.losses.take_change();
         match confirmation.kind {
             ConfirmationKind::BeforeCommit(new) if !self.losses.has_lost_pack(&new.revision) => {
-                self.commit_revision(now, new);
+                self.commit_revision(now, *new);
             }
             ConfirmationKind::AlreadySaved if !has_new_loss => self.finish_repair(now)?,
             ConfirmationKind::Archive(revision) => {
