@@ -101,8 +101,7 @@ fn create_registration(counter: u64, inventory: Vec<PackSerial>, uplink_kbit_s: 
         slot_count: 1,
         send_limit: 4,
         excess_bytes: 0,
-        max_copy_bytes: None,
-        allows_eviction: true,
+        max_free_bytes: None,
     };
     let status = TabStatus {
         standby: None,
@@ -113,7 +112,6 @@ fn create_registration(counter: u64, inventory: Vec<PackSerial>, uplink_kbit_s: 
         saturated_downlink_kbit_s: None,
         connectivity: Connectivity::RelayOnly,
         is_serving: true,
-        is_store_failing: false,
     };
     TabMessage::Register(Box::new(Registration {
         counter,
@@ -252,6 +250,7 @@ fn send_undelete(arguments: &Arguments, index: u64) -> Result<()> {
     let header_count = arguments.get_number("length") as usize / header.len();
     // The encoding ends with the length of `headers`, so the headers need not exist in memory.
     let mut encoding = postcard::to_vec(&Request::Undelete {
+        title_version: 0,
         title,
         root: MerkleRoot([7; 32]),
         headers: Vec::new(),
@@ -302,6 +301,7 @@ fn commit_title(arguments: &Arguments) -> Result<()> {
             session.execute_request(
                 &owner,
                 &Request::CommitRevision {
+                    title_version: 0,
                     lease: 1,
                     revision: Arc::new(revision),
                     is_parent_live: false,
