@@ -6,7 +6,7 @@
 
 **Cause.** The step's key lacked the encoding.
 
-**Fix.** [The record of each row](../import-records.md) has the hash of the decoded text.
+**Fix.** [The record of each row](../import-records.md) has the hash of the decoded text. A film whose own stream was read in another encoding is saved again.
 
 **Cost.** None.
 

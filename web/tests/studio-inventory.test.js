@@ -160,6 +160,21 @@ test("the command line's HDR revision of a tone-mapped film has an H.264 renditi
   assert.deepEqual(tracks, ["video", "video:96p"]);
 });
 
+test("both refuse Dolby Vision without a compatible base layer", async () => {
+  const encoder = "-c:v libaom-av1 -usage realtime -cpu-used 8";
+  await runTool("ffmpeg", `-f lavfi -i color=s=160x96:d=1 ${encoder} dolby.mp4`);
+  const bytes = await readFile(getPath("dolby.mp4"));
+  // A record of profile 10 with the compatibility ID 0 replaces the bit rate box.
+  const offset = bytes.indexOf("btrt");
+  bytes.fill(0, offset, offset + 16).write("dvvC\x01\x00\x14\x0d", offset);
+  await writeFile(getPath("dolby.mp4"), bytes);
+  await runTool("ffmpeg", "-i dolby.mp4 -c copy dolby.mkv");
+  for (const path of ["dolby.mp4", "dolby.mkv"].map(getPath)) {
+    assert.match(await uploadFilm(page, path), /cannot use this file: it is Dolby Vision/);
+    await assert.rejects(cluster.runCommand("upload", path), /Dolby Vision/);
+  }
+});
+
 test("Studio refuses a dub that is shorter than its header declares", async () => {
   await page.locator(`a[href="#films/${await findTitleId("hdr.webm")}"]`).click();
   await openTab(page, "Edit");

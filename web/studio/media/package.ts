@@ -21,6 +21,7 @@ import {
 
 import {
   AudioStreams,
+  checkBaseLayer,
   checkVideoFormat,
   checkWaveLength,
   checkZeroFill,
@@ -192,6 +193,9 @@ export async function packageFilm(
   }
   const video = await VideoSource.open(videoTrack, packagingVersion);
   const isMatroska = MATROSKA_FORMATS.includes(await input.getFormat());
+  if (packagingVersion >= INVENTORY_VERSION) {
+    checkBaseLayer(hashed, isMatroska, getContainerId(videoTrack));
+  }
   const audioStreams = new AudioStreams(hashed, isMatroska);
   const audioTracks = await listAudioTracks(input, hashed, notes, packagingVersion, audioStreams);
   noteZeroFill(context, hashed);

@@ -5,6 +5,7 @@
 
 pub mod channels;
 pub mod checks;
+pub mod dolby_vision;
 mod edit_list;
 mod error;
 pub mod formats;

@@ -159,7 +159,7 @@ impl Track {
     }
 
     /// Returns the pixels per frame, which is 0 for a track that is not video.
-    pub fn count_pixels(&self) -> u64 {
+    fn count_pixels(&self) -> u64 {
         match self.kind {
             TrackKind::Video { width, height, .. } => u64::from(width) * u64::from(height),
             _ => 0,

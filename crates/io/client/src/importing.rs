@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
-use blindcast_authoring::{identity::InputKind, summary::create_mismatch_error};
+use blindcast_authoring::{
+    identity::InputKind,
+    summary::{create_mismatch_error, read_metadata},
+};
 use blindcast_format::{MerkleRoot, TitleId};
 use blindcast_media::PackageOptions;
 use blindcast_protocol::owner::{Request, RequestError, Response, Status};
@@ -12,7 +15,7 @@ use crate::{
     edit::{EditOptions, edit_title},
     input::InputFile,
     progress::ProgressDisplay,
-    request::{execute_request, fetch_summary},
+    request::{execute_request, fetch_summary, fetch_title},
     upload::{UploadOptions, save_file},
 };
 
@@ -41,10 +44,12 @@ pub fn find_status(config: &ClientConfig, title: TitleId) -> anyhow::Result<Opti
 pub struct ExpectedTitle {
     pub id: TitleId,
     pub is_saved: bool,
+    /// The only revision that a new one from this file may follow. Without it, none is added.
+    pub base_root: Option<MerkleRoot>,
 }
 
-/// Saves `file` as a new title, or else confirms and repairs its title without adding a revision.
-/// Returns the root of the revision that `file` created, and whether that was with `package`.
+/// Saves `file` as a new title, or else confirms and repairs its title or adds the revision that
+/// `expected_title` allows. Returns the root of the revision from `file`, and whether that was saved with `package`.
 pub fn save_or_repair_film(
     config: &ClientConfig,
     file: &Path,
@@ -55,6 +60,28 @@ pub fn save_or_repair_film(
     let options = UploadOptions::for_import(file, package, expected_title);
     let (saved, has_same_files) = save_file(config, options, download_subtitles)?;
     Ok((saved.revision.get_root(), has_same_files))
+}
+
+/// Saves `file` again if the title's latest revision has read a stream of it in another encoding than
+/// `package` names, and `is_changed` accepts that stream's language. Returns the new root.
+pub fn correct_encodings(
+    config: &ClientConfig,
+    file: &Path,
+    package: &PackageOptions,
+    title: ExpectedTitle,
+    is_changed: impl Fn(&str) -> bool,
+    download_subtitles: SubtitleDownloader,
+) -> anyhow::Result<Option<MerkleRoot>> {
+    let origin = read_metadata(&fetch_title(config, title.id)?)?.origin.unwrap_or_default();
+    let named = package.list_subtitle_encodings();
+    let is_outdated = |(language, name): (&String, &String)| {
+        is_changed(language) && named.get(language).is_some_and(|other| other != name)
+    };
+    if !origin.subtitle_encodings.iter().any(is_outdated) {
+        return Ok(None);
+    }
+    let package = PackageOptions { subtitles: Vec::new(), ..package.clone() };
+    Ok(Some(save_or_repair_film(config, file, package, title, download_subtitles)?.0))
 }
 
 /// Applies the subtitle files of `package` to the revision `base_root`, and returns the result's root.

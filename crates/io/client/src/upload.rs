@@ -15,7 +15,9 @@ use blindcast_authoring::{
     summary::{create_mismatch_error, issue_link, read_saved_metadata},
     tracks::{StreamAssignment, resolve_file_name},
 };
-use blindcast_client_core::owner::{SavedUpload, Source, SourceRequest, UploadConfig, UploadError};
+use blindcast_client_core::owner::{
+    BaseRevision, SavedUpload, Source, SourceRequest, UploadConfig, UploadError,
+};
 use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
@@ -79,7 +81,14 @@ struct Upload {
 
 impl UploadOptions {
     pub(crate) fn for_import(file: &Path, package: PackageOptions, title: ExpectedTitle) -> Self {
-        Self { file: file.into(), package, imported_title: Some(title), ..Default::default() }
+        let revision_of = title.base_root.map(|_| title.id);
+        Self {
+            file: file.into(),
+            package,
+            revision_of,
+            imported_title: Some(title),
+            ..Default::default()
+        }
     }
 }
 
@@ -101,7 +110,7 @@ pub(crate) fn save_file(
     let Upload { ref options, title_id, .. } = *upload;
     let work = upload.open_work_directory()?;
     let (mut is_new_title, mut has_other_name) = (true, false);
-    let mut save_on_base = |base, latest: Option<Metadata>| {
+    let mut save_on_base = |base: BaseRevision, latest: Option<Metadata>| {
         is_new_title = latest.is_none();
         ensure!(
             !(is_new_title && options.rotate_keys && options.revision_of.is_none()),
@@ -110,6 +119,14 @@ pub(crate) fn save_file(
         );
         if is_new_title && options.imported_title.is_some_and(|title| title.is_saved) {
             return Err(UploadError::TitleDeleted).context(NOT_SAVED);
+        }
+        if let Some(root) = options.imported_title.and_then(|title| title.base_root) {
+            let file = latest.as_ref().and_then(|latest| Some(latest.origin.as_ref()?.file));
+            ensure!(
+                base.root == Some(root) && file == Some(upload.compute_plain_fingerprint()),
+                "the latest revision of title {title_id} is not on sale, or is from another file: correct \
+                 its encoding with `upload FILE --revision-of {title_id}` and `publish {title_id} --latest`"
+            );
         }
         latest.iter().try_for_each(|latest| upload.check_kind(latest)).context(NOT_SAVED)?;
         has_other_name = latest.as_ref().is_some_and(|latest| upload.is_renaming(latest));
@@ -186,7 +203,9 @@ impl Upload {
         input.check_version()?;
         let title_id = options.revision_of.unwrap_or(input.content.digest.to_title_id());
         ensure!(
-            options.imported_title.is_none_or(|title| title.id == title_id),
+            options
+                .imported_title
+                .is_none_or(|title| title.id == input.content.digest.to_title_id()),
             "{} changed during the import",
             options.file.display()
         );

@@ -70,12 +70,16 @@ impl PackageOptions {
     /// It is empty by default.
     pub fn describe_settings(&self) -> String {
         let renditions = self.renditions.iter().map(|size| format!("{}p;", size.short_side));
-        let encodings =
-            self.subtitle_encodings.iter().filter_map(|SubtitleEncoding { language, .. }| {
-                Some(format!("{language}={};", self.find_subtitle_encoding(language)?.name()))
-            });
+        let encodings = self.list_subtitle_encodings().into_iter();
+        let encodings = encodings.map(|(language, name)| format!("{language}={name};"));
         let flags = self.no_renditions.then(|| "no-renditions;".to_owned());
         BTreeSet::from_iter(renditions.chain(encodings).chain(flags)).into_iter().collect()
+    }
+
+    /// Returns the name of each language's encoding.
+    pub fn list_subtitle_encodings(&self) -> BTreeMap<String, String> {
+        let choices = self.subtitle_encodings.iter();
+        choices.map(|choice| (choice.language.clone(), choice.encoding.name().into())).collect()
     }
 
     pub(crate) fn get_packaging_version(&self) -> u32 {

@@ -87,11 +87,16 @@ pub fn package_film(
     )
 }
 
-/// Fails if the headers of the film at `path`, or a track file of `options`, are unusable.
-pub fn check_film(path: &Path, options: &PackageOptions) -> Result<(), MediaError> {
+/// Fails if the headers of the film at `path` are unusable.
+pub fn check_film(path: &Path) -> Result<(), MediaError> {
     let work = WorkDirectory::create_temporary()?;
-    read_headers(&Input::open("film", path, &work)?, "video")?;
-    TrackFiles::read(options, &work).map(drop)
+    read_headers(&Input::open("film", path, &work)?, "video").map(drop)
+}
+
+/// Fails if a subtitle file of `options` is unusable.
+pub fn check_subtitles(options: &PackageOptions) -> Result<(), MediaError> {
+    check_track_count(options.subtitles.len())?;
+    read_files(options).map(drop)
 }
 
 /// Packages the subtitle and audio files of `options` for the existing title that `metadata`
@@ -516,7 +521,15 @@ impl PackagedFilm {
             }
             let segments = (0..self.metadata.chapters.len())
                 .map(|index| create_segment(&track.cues, self.metadata.get_chapter_times_ms(index)))
-                .collect::<Result<_, _>>()?;
+                .collect::<Result<_, _>>();
+            let segments = match segments {
+                Err(error) if track.is_embedded => {
+                    self.notes
+                        .push(format!("{name}: {} is left out, because {error}", track.origin));
+                    continue;
+                }
+                segments => segments?,
+            };
             self.tracks.push(TrackContent::Subtitles(segments));
             let duration_ms = self.metadata.timeline.get_duration_ms() as i64;
             let cue_count = track.cues.partition_point(|cue| cue.start_ms < duration_ms);

@@ -677,8 +677,8 @@ pub(crate) fn read_headers(input: &Input, codec_type: &str) -> Result<(Probe, us
         MediaError::NotMedia { path: input.path.clone(), cause }
     })?;
     if primary.lacks_compatible_base_layer() {
-        let cause = "its video is Dolby Vision profile 5, whose colors only a Dolby decoder can \
-                convert; export it as SDR, HDR10 or HLG";
+        let cause = "its video is Dolby Vision without a compatible base layer, such as profile 5, whose \
+            colors only a Dolby decoder can convert; export it as SDR, HDR10 or HLG";
         return Err(MediaError::Unsupported { path: input.path.clone(), cause: cause.into() });
     }
     check_limit("the chapter count", probe.chapters.len() as u64, MAX_CHAPTER_COUNT)?;

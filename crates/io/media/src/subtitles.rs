@@ -27,6 +27,7 @@ pub(crate) const TTML_OMISSION: &str =
 pub(crate) struct SubtitleTrack {
     /// Whether the cues count from the start of the source's sound, as in most added files.
     pub(crate) has_audio_lead: bool,
+    pub(crate) is_embedded: bool,
     pub(crate) language: Option<String>,
     pub(crate) title: Option<String>,
     pub(crate) cues: Vec<Cue>,
@@ -117,6 +118,7 @@ fn read_track(
     }
     Ok(SubtitleTrack {
         has_audio_lead: shifted.is_none() && !has_film_times(&text),
+        is_embedded: shifted.is_some(),
         language: language.map(Into::into),
         title: None,
         cues,

@@ -75,6 +75,10 @@ fn moved_catalog_applies_only_its_changed_cells() {
     assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 3);
     assert_eq!((new_ids.len(), &new_ids[0]), (2, &ids[0]));
 
+    // A repeat runs neither ffmpeg nor ffprobe.
+    let output = cluster.create_command(&IMPORT).env("PATH", "").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+
     // A row that returns to a replaced film is a new row.
     import_catalog(&cluster, "file,price\nd.mp4,3", &[]);
     import_catalog(&cluster, "file,price\nb.mp4,3", &[]);
@@ -124,11 +128,15 @@ fn named_encoding_spares_utf_8_rows_and_can_be_corrected() {
     ["a", "b"].into_iter().for_each(|name| generate_film(&cluster, name, 1));
     write_cue(&cluster, "a", "Да".as_bytes());
     write_cue(&cluster, "b", b"\xc4\xe0");
-    let text = "file,price,subtitles\na.mp4,3,ru=a.srt\nb.mp4,3,ru=b.srt";
+    let paths =
+        ["a.mp4", "b.srt", "c.mkv"].map(|name| cluster.get_path(&format!("catalog/{name}")));
+    let options = "-i {} -i {} -c copy -metadata:s:s language=ru {}";
+    run_program("ffmpeg", options, &paths.each_ref().map(|path| &**path));
+    let text = "file,price,subtitles\na.mp4,3,ru=a.srt\nb.mp4,3,ru=b.srt\nc.mkv,3";
     for (encoding, expected) in [("windows-1252", "Äà"), ("windows-1251", "Да")] {
         let ids = import_catalog(&cluster, text, &[&format!("--subtitle-encoding=ru={encoding}")]);
         let actual = Vec::from_iter(ids.iter().map(|id| download_cue(&cluster, id, "subtitle:ru")));
-        assert_eq!(actual, ["Да", expected]);
+        assert_eq!(actual, ["Да", expected, expected]);
     }
 }
 

@@ -1,10 +1,17 @@
 //! The CSV file of `import`, as spreadsheets save it.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use blindcast_format::TitleId;
 use blindcast_listing::{DetailChanges, ListingChanges, get_decimal_count};
-use blindcast_media::{PackageOptions, SubtitleEncoding, TrackFile, check_film, parse_encoding};
+use blindcast_media::{
+    PackageOptions, SubtitleEncoding, TrackFile, check_film, check_subtitles, parse_encoding,
+};
 use blindcast_packaging::language::is_language_tag;
 use encoding_rs::Encoding;
 
@@ -212,25 +219,34 @@ fn parse_row(options: &CatalogOptions, number: usize, cells: Cells) -> anyhow::R
     Ok(CatalogRow { number, cells, file, package, poster, trailer })
 }
 
-/// Fails with a line for each invalid row. Paths are relative to the file's directory.
-pub(super) fn read_catalog(options: &CatalogOptions) -> anyhow::Result<Vec<CatalogRow>> {
+/// Fails with a line for each invalid row. Paths are relative to the file's directory. `find_title`
+/// knows the videos that an earlier run has checked, which are not read again.
+pub(super) fn read_catalog(
+    options: &CatalogOptions,
+    find_title: impl Fn(&Path) -> Option<TitleId>,
+) -> anyhow::Result<Vec<CatalogRow>> {
     let path = &options.file;
     let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     ensure!(!bytes.starts_with(b"PK\x03\x04"), "{path:?} is a workbook: save it as CSV");
     let table = parse_table(&decode_text(&bytes, options.encoding)?)?.into_iter();
     let parsed_rows =
         Vec::from_iter(table.map(|(number, cells)| (number, parse_row(options, number, cells))));
-    let mut counts_by_length = BTreeMap::<u64, usize>::new();
+    // Only files of one length can be equal, and known ones only if they are one title.
+    let mut titles_by_length = BTreeMap::<u64, Vec<Option<TitleId>>>::new();
     for file in parsed_rows.iter().flat_map(|(_, row)| row).flat_map(CatalogRow::list_videos) {
-        *counts_by_length.entry(fs::metadata(file)?.len()).or_default() += 1;
+        titles_by_length.entry(fs::metadata(file)?.len()).or_default().push(find_title(file));
     }
     let (mut rows, mut errors, mut first_rows) = (Vec::new(), Vec::new(), BTreeMap::new());
     for (number, row) in parsed_rows {
         let mut check_files = |row: CatalogRow| {
             for file in row.list_videos() {
-                // A title's ID follows from its content. Only files of one length can be equal.
-                let length = fs::metadata(file)?.len();
-                if counts_by_length.get(&length) == Some(&1) {
+                let own = find_title(file);
+                let titles = titles_by_length.get(&fs::metadata(file)?.len()).into_iter().flatten();
+                if titles
+                    .filter(|other| own.zip(**other).is_none_or(|(own, other)| own == other))
+                    .count()
+                    == 1
+                {
                     continue;
                 }
                 let hash = blake3::Hasher::new().update_reader(fs::File::open(file)?)?.finalize();
@@ -238,10 +254,10 @@ pub(super) fn read_catalog(options: &CatalogOptions) -> anyhow::Result<Vec<Catal
                     bail!("row {first} also has {file:?} or a copy, and one file is one title");
                 }
             }
-            check_film(&row.file, &row.package)?;
-            if let Some(trailer) = &row.trailer {
-                check_film(trailer, &PackageOptions::default())?;
-            }
+            row.list_videos()
+                .filter(|file| find_title(file).is_none())
+                .try_for_each(|file| check_film(file))?;
+            check_subtitles(&row.package)?;
             Ok(row)
         };
         match row.and_then(&mut check_files) {
@@ -327,7 +343,7 @@ mod tests {
         .unwrap();
         let options =
             CatalogOptions { file: path, encoding: UTF_8, subtitle_encodings: Vec::new() };
-        let error = read_catalog(&options).err().unwrap().to_string();
+        let error = read_catalog(&options, |_| None).err().unwrap().to_string();
         assert_eq!(error.lines().count(), 1 + rows.len(), "{error}");
         for (index, (line, (_, cause))) in error.lines().skip(1).zip(rows).enumerate() {
             assert!(

@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, ensure};
 use blindcast_client::{
     ClientConfig, SubtitleDownloader, fetch_title,
-    importing::{ExpectedTitle, add_subtitles, find_status, identify_film, save_or_repair_film},
+    importing::{
+        ExpectedTitle, add_subtitles, correct_encodings, find_status, identify_film,
+        save_or_repair_film,
+    },
 };
 use blindcast_format::{MerkleRoot, TitleId};
 use blindcast_listing::Action;
@@ -54,6 +57,8 @@ struct ImportedTitle<'a> {
     poster: Option<&'a PathBuf>,
     /// The hash of each subtitle file's text, by language.
     subtitles: BTreeMap<String, String>,
+    /// The named encodings, by language.
+    encodings: BTreeMap<String, String>,
     /// See [`Progress::match_steps`].
     step_description: String,
 }
@@ -72,7 +77,8 @@ impl<'a> ImportedTitle<'a> {
             subtitles.insert(file.language.clone(), hash.to_string());
         }
         let (poster, step_description) = (poster.as_ref(), format!("{:?}", row.cells));
-        Ok(Self { id, file, package, cells, poster, subtitles, step_description })
+        let encodings = package.list_subtitle_encodings();
+        Ok(Self { id, file, package, cells, poster, subtitles, encodings, step_description })
     }
 
     fn create_recorded_cells(&self) -> BTreeMap<String, String> {
@@ -112,7 +118,8 @@ impl Importer {
         title: &ImportedTitle,
         is_saved: bool,
     ) -> anyhow::Result<(MerkleRoot, bool)> {
-        let (package, expected) = (title.package.clone(), ExpectedTitle { id: title.id, is_saved });
+        let (package, expected) =
+            (title.package.clone(), ExpectedTitle { id: title.id, is_saved, base_root: None });
         save_or_repair_film(&self.config, title.file, package, expected, self.download_subtitles)
     }
 
@@ -178,7 +185,7 @@ impl Importer {
         })
     }
 
-    /// Saves the subtitle files that differ from `record` on top of the revision that is on sale, or
+    /// Saves the subtitle files and encodings that differ from `record` on top of the revision that is on sale, or
     /// that this import is to put there.
     fn save_subtitles(
         &mut self,
@@ -190,11 +197,36 @@ impl Importer {
         (package.subtitles).retain(|file| {
             record.subtitles.get(&file.language) != title.subtitles.get(&file.language)
         });
-        if !package.subtitles.is_empty() {
+        let get_base_root = |record: &TitleRecord| {
             let pending_root = record.saved_root.filter(|_| record.is_release_pending);
-            let base_root = (pending_root.or(published_root).or(record.saved_root))
-                .with_context(|| format!("run `publish {}` first", title.id))?;
-            record.saved_root = Some(add_subtitles(&self.config, title.id, base_root, package)?);
+            (pending_root.or(published_root).or(record.saved_root))
+                .with_context(|| format!("run `publish {}` first", title.id))
+        };
+        if record.stream_encodings != title.encodings {
+            let base = ExpectedTitle {
+                id: title.id,
+                is_saved: true,
+                base_root: Some(get_base_root(record)?),
+            };
+            let is_changed = |language: &str| {
+                record.stream_encodings.get(language) != title.encodings.get(language)
+            };
+            let root = correct_encodings(
+                &self.config,
+                title.file,
+                title.package,
+                base,
+                is_changed,
+                self.download_subtitles,
+            )?;
+            record.saved_root = root.or(record.saved_root);
+            record.is_release_pending |= root.is_some();
+            record.stream_encodings.clone_from(&title.encodings);
+            self.progress.save_record(title.id, record)?;
+        }
+        if !package.subtitles.is_empty() {
+            record.saved_root =
+                Some(add_subtitles(&self.config, title.id, get_base_root(record)?, package)?);
             record.is_release_pending = true;
         }
         record.subtitles.clone_from(&title.subtitles);
@@ -249,6 +281,7 @@ impl Importer {
         let mut record = match (stored, steps.filter(|_| published_root.is_some())) {
             _ if status.is_none() => TitleRecord {
                 cells: None,
+                stream_encodings: title.encodings.clone(),
                 subtitles: title.subtitles.clone(),
                 saved_root: Some(self.upload_title(title, false)?.0),
                 is_release_pending: true,
@@ -293,6 +326,7 @@ impl Importer {
                 cells,
                 poster: None,
                 subtitles: BTreeMap::new(),
+                encodings: BTreeMap::new(),
                 step_description: format!("{film_id} {name:?}"),
             };
             self.import_title(&trailer).context("the film is published, but not its trailer")?;
@@ -306,7 +340,9 @@ pub(crate) fn import_catalog(
     config_path: Option<&Path>,
     download_subtitles: SubtitleDownloader,
 ) -> anyhow::Result<Report> {
-    let rows = read_catalog(&options.catalog)?;
+    let mut progress = Progress::open(&options.catalog.file)?;
+    let find_title = |path: &Path| progress.find_checked_title(path).filter(|_| !options.check);
+    let rows = read_catalog(&options.catalog, find_title)?;
     if options.check {
         return Ok(Report {
             json: json!({ "row_count": rows.len() }),
@@ -316,8 +352,7 @@ pub(crate) fn import_catalog(
     let config = ClientConfig::load(config_path)?;
     let client = StorefrontClient::connect(&config, options.storefront)?;
     let owner_key = config.get_owner()?.derive_signing_key().get_public_key();
-    let mut progress =
-        Progress::open(&options.catalog.file, format!("{owner_key} {}", client.public_key))?;
+    progress.select_identity(format!("{owner_key} {}", client.public_key))?;
     let title_ids =
         progress.identify_videos(rows.iter().flat_map(CatalogRow::list_videos), |path| {
             eprintln!("Reading {path:?}");

@@ -21,6 +21,9 @@ pub(super) struct TitleRecord {
     pub(super) cells: Option<BTreeMap<String, String>>,
     /// The hash of the text of each saved subtitle file, by language.
     pub(super) subtitles: BTreeMap<String, String>,
+    /// By language code, the encodings that were named for the film's own subtitle streams.
+    #[serde(default)]
+    pub(super) stream_encodings: BTreeMap<String, String>,
     /// The last revision that `import` saved, or found to be that of the row's file.
     pub(super) saved_root: Option<MerkleRoot>,
     /// Whether `import` has yet to put that revision on sale.
@@ -63,14 +66,31 @@ fn describe_file(name: &Path, path: &Path) -> io::Result<String> {
 }
 
 impl Progress {
-    /// Opens the records of the catalog file at `catalog_path` for `identity`.
-    pub(super) fn open(catalog_path: &Path, identity: String) -> anyhow::Result<Self> {
+    /// Reads the records of the catalog file at `catalog_path`.
+    pub(super) fn open(catalog_path: &Path) -> anyhow::Result<Self> {
         let path = catalog_path.with_added_extension("progress");
         let file = path.exists().then(|| read_json(&path)).transpose().with_context(|| {
             format!("cannot use {path:?}; if you delete it, every row is published again")
         })?;
-        let progress = Self { path, identity, file: file.unwrap_or_default() };
-        progress.save_file().map(|()| progress)
+        Ok(Self { path, identity: String::new(), file: file.unwrap_or_default() })
+    }
+
+    /// Selects the records of one owner and storefront. Fails unless the file can be written.
+    pub(super) fn select_identity(&mut self, identity: String) -> anyhow::Result<()> {
+        self.identity = identity;
+        self.save_file()
+    }
+
+    /// Returns the key of the video at `path`, which a move of the catalog's directory keeps.
+    fn describe_video(&self, path: &Path) -> io::Result<String> {
+        let directory = self.path.parent().unwrap_or(&self.path);
+        describe_file(path.strip_prefix(directory).unwrap_or(path), path)
+    }
+
+    /// Returns the title of the video at `path`, if the first identity's last run has read it.
+    pub(super) fn find_checked_title(&self, path: &Path) -> Option<TitleId> {
+        let catalog = self.file.catalogs.values().next()?;
+        catalog.title_ids.get(&self.describe_video(path).ok()?).copied()
     }
 
     fn save_file(&self) -> anyhow::Result<()> {
@@ -89,9 +109,8 @@ impl Progress {
         identify_film: impl Fn(&Path) -> anyhow::Result<TitleId>,
     ) -> anyhow::Result<BTreeMap<&'a PathBuf, TitleId>> {
         let (mut title_ids, mut keys) = (BTreeMap::new(), BTreeSet::new());
-        let directory = self.path.parent().unwrap_or(&self.path).to_owned();
         for path in videos {
-            let key = describe_file(path.strip_prefix(&directory).unwrap_or(path), path)?;
+            let key = self.describe_video(path)?;
             if !self.get_catalog().title_ids.contains_key(&key) {
                 let title_id = identify_film(path)?;
                 self.get_catalog().title_ids.insert(key.clone(), title_id);

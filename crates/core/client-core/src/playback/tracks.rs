@@ -55,7 +55,7 @@ impl TrackSelection {
             ..Variant::default()
         };
         let mut renditions = list_candidates(Track::is_video, self.video);
-        renditions.sort_by_key(|(_, track)| (track.count_pixels(), get_bit_s(track)));
+        renditions.sort_by_key(|(_, track)| (track.get_quality_rank(), get_bit_s(track)));
         let variants = Vec::from_iter(renditions.into_iter().map(|(index, track)| Variant {
             video: Some(index),
             video_bit_s: get_bit_s(track) as f64,

@@ -10,7 +10,7 @@ use std::{
 
 pub use self::text::TextReader;
 pub(crate) use self::text::read_streams;
-use crate::{checks::MAX_CHAPTER_COUNT, plan::SourceChapter};
+use crate::{checks::MAX_CHAPTER_COUNT, plan::SourceChapter, zero_fill::read_range};
 
 const SIGNATURE: u64 = 0x1a45_dfa3;
 pub(crate) const SEGMENT_ID: u64 = 0x1853_8067;
@@ -24,6 +24,9 @@ const TRACK_ENTRY_ID: u64 = 0xae;
 const TRACK_NUMBER_ID: u64 = 0xd7;
 const TRACK_TYPE_ID: u64 = 0x83;
 const FLAG_ENABLED_ID: u64 = 0xb9;
+const BLOCK_ADDITION_MAPPING_ID: u64 = 0x41e4;
+const BLOCK_ADD_ID_TYPE_ID: u64 = 0x41e7;
+const BLOCK_ADD_ID_EXTRA_DATA_ID: u64 = 0x41ed;
 const VIDEO_ID: u64 = 0xe0;
 const AUDIO_ID: u64 = 0xe1;
 const CHAPTERS_ID: u64 = 0x1043_a770;
@@ -132,6 +135,30 @@ pub fn find_disabled_tracks(reader: &mut (impl Read + Seek)) -> io::Result<Vec<D
         audio.append(&mut video);
     }
     Ok(audio)
+}
+
+/// Returns the start of the extra data of the track's `BlockAdditionMapping` that has one of `types`.
+pub(crate) fn find_addition_mapping(
+    reader: &mut (impl Read + Seek),
+    track_number: u64,
+    types: &[&str],
+) -> io::Result<Option<Vec<u8>>> {
+    for entry in find_track_entries(reader)? {
+        if read_integer_child(reader, &entry, TRACK_NUMBER_ID)? != track_number {
+            continue;
+        }
+        for mapping in find_children(reader, &entry, BLOCK_ADDITION_MAPPING_ID)? {
+            let code =
+                (read_integer_child(reader, &mapping, BLOCK_ADD_ID_TYPE_ID)? as u32).to_be_bytes();
+            if types.iter().any(|name| name.as_bytes() == code)
+                && let Some(data) =
+                    find_children(reader, &mapping, BLOCK_ADD_ID_EXTRA_DATA_ID)?.pop()
+            {
+                return read_range(reader, data.start, (data.end - data.start).min(64)).map(Some);
+            }
+        }
+    }
+    Ok(None)
 }
 
 fn find_track_entries(reader: &mut (impl Read + Seek)) -> io::Result<Vec<Range<u64>>> {

@@ -40,7 +40,11 @@ fn refuses_dolby_vision_without_a_compatible_base_layer() {
     let source = workspace.generate_source("a.mp4", &format!("{VIDEO} {options}"));
     // Version 1.0, profile 5, level 1, with metadata and a base layer of compatibility 0.
     patch_file(&source, b"btrt", 0, b"dvcC\x01\x00\x0a\x0d\x00");
-    assert_refusal(&source, &PackageOptions::default(), "Dolby Vision profile 5");
+    assert_refusal(
+        &source,
+        &PackageOptions::default(),
+        "Dolby Vision without a compatible base layer",
+    );
     // Profile 8, compatible with SDR.
     patch_file(&source, b"dvcC", 6, b"\x10\x0d\x20");
     workspace.package_checked(&source, &PackageOptions::default());

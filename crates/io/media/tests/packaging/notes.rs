@@ -143,3 +143,18 @@ fn package_edition(workspace: &Workspace, content: &str) -> blindcast_media::Pac
     workspace.run_mkvmerge("-o a.mkv --chapters a.xml a.mp4");
     package_once(&workspace.get_path("a.mkv"), &PackageOptions::default()).unwrap()
 }
+
+#[test]
+fn leaves_out_a_text_stream_that_exceeds_a_chapter_s_limit() {
+    let workspace = Workspace::new();
+    let text = "altitude ".repeat(100);
+    let cues = (0..3000).map(|index| {
+        let time = format!("00:00:{:02},{:03}", index / 1000, index % 1000);
+        format!("{index}\n{time} --> 00:00:04,000\n{text}\n\n")
+    });
+    workspace.write_file("a.srt", String::from_iter(cues));
+    let source = workspace.generate_source("a.mkv", &format!("{VIDEO} -i a.srt -c:s copy"));
+    let film = package_once(&source, &PackageOptions::default()).unwrap();
+    assert_note(&film, "subtitle:und: subrip stream 1 (UTF-8) is left out");
+    assert!(film.metadata.tracks.iter().all(|track| track.is_video()));
+}

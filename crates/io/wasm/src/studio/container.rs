@@ -8,6 +8,7 @@ use std::{
 use anyhow::anyhow;
 use blindcast_packaging::{
     channels::{ChannelLayout, read_channel_layout},
+    dolby_vision::lacks_compatible_base_layer,
     matroska::{
         DisabledTrack, count_tracks, find_disabled_tracks, is_complete, read_chapters,
         read_picture_crop,
@@ -67,6 +68,15 @@ pub fn check_zero_fill(file: &InputFile, packaging_version: u32) -> StudioResult
         return Err(anyhow!("it is incomplete: {cause}").into());
     }
     Ok(Some(format!("The file is damaged, so frames may be missing: {cause}.")))
+}
+
+/// Throws if the video track `track_id` is Dolby Vision that only a Dolby decoder can convert.
+#[wasm_bindgen(js_name = checkBaseLayer)]
+pub fn check_base_layer(file: &InputFile, is_matroska: bool, track_id: u32) -> StudioResult {
+    if lacks_compatible_base_layer(&mut InputCursor { file, position: 0 }, is_matroska, track_id)? {
+        return Err(anyhow!("it is Dolby Vision, whose colors a browser cannot convert").into());
+    }
+    Ok(())
 }
 
 /// Throws if `file` is WAVE, and shorter than it declares.

@@ -19,8 +19,8 @@ mod views;
 pub use self::{
     audio_streams::AudioStreams,
     container::{
-        check_wave_length, check_zero_fill, count_matroska_tracks, is_interlaced_h264,
-        list_disabled_tracks, read_container, read_track_layout,
+        check_base_layer, check_wave_length, check_zero_fill, count_matroska_tracks,
+        is_interlaced_h264, list_disabled_tracks, read_container, read_track_layout,
     },
     formats::{
         check_audio_format, check_video_format, declare_h264_format, declare_vp9_matrix,
