@@ -30,6 +30,11 @@ All figures are failed seeds of the new profiles, simulated.
 - **Eight futile requests starved a ninth.** Endangered packs now take turns. Shuffling all requests was wrong: gaps that two evictions open for one
   long pack went to short ones.
 
+Five of the last six failures are uploads of nearly all of the headroom on four to seven tabs, whose smaller ones filled first. Only
+`max(3 × third largest, total − two largest)` is guaranteed for any placement, which is 60% of five equal tabs, so the estimate stays. In the sixth, a limited tab paused.
+
+Beside two archives, volunteers sent 2.100 and 2.323 GB an hour against 2.095 and 2.321 before (`returning-fans` for 2,400 s, seeds 21 and 22, simulated).
+
 Three more bytes in every tab's status moved one simulated premiere's p99 from 900 to 936 ms. With one byte it is 900 again.
 
 ## Concurrent evictions

@@ -12,7 +12,7 @@ use std::{
 
 use axum::extract::Request;
 use blindcast_catalog::CatalogTime;
-use blindcast_holder_core::store::parse_record_name;
+use blindcast_holder_core::store::{PROOFS_NAME, parse_record_name};
 use blindcast_router::OperatorClient;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -193,6 +193,32 @@ fn title_in_a_silent_bucket_waits_for_its_archive() {
 }
 
 /// Returns the paths in ascending order.
+/// A named pipe in place of one file keeps the store from opening, as the listing of a large bucket does.
+#[test]
+fn archive_stores_commands_while_its_store_is_being_opened() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = ["--routers=1", "--tabs=3", "--archive", directory.path().to_str().unwrap()];
+    let cluster = Cluster::start_with(&arguments, &[]);
+    fs::write(cluster.get_path("master.bin"), "content").unwrap();
+    let upload = cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]);
+    let archive = get_archive(&cluster);
+    archive.send_signal(Signal::KILL);
+    wait_for_tab_counts(&cluster, "archive_count", 0);
+    assert!(
+        Command::new("mkfifo").arg(directory.path().join(PROOFS_NAME)).status().unwrap().success()
+    );
+    let mut process = archive.create_restart_command().spawn().unwrap();
+    let (start, mut is_stored) = (Instant::now(), false);
+    while !is_stored && start.elapsed().as_secs() < 60 {
+        let reply = cluster.run_command(&["revoke", &upload.title_id, "--ticket=0123456789abcdef"]);
+        is_stored = reply["is_archive_pending"] == false;
+    }
+    // A termination would wait for the blocked read.
+    process.kill().unwrap();
+    process.wait().unwrap();
+    assert!(is_stored, "the archive stored no command within 60 s");
+}
+
 fn list_record_paths(store: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(store).unwrap().map(Result::unwrap);
     let records =

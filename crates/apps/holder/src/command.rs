@@ -136,16 +136,7 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     let directory = (!arguments.store.contains("://")).then(|| Path::new(&arguments.store));
     let keys = KeyHistory::load(&arguments.store, directory);
     let duplicate_signal = Arc::<Notify>::default();
-    let open_node = async || {
-        let location = match directory {
-            Some(directory) => Location::open_directory(directory)?,
-            None => Location::open_bucket(&arguments.store).await?,
-        };
-        let (objects, seed) = (location.objects.clone(), rand::random());
-        let (store, inventory) = PackStore::open(location, InventoryCheck::Length, seed).await?;
-        if inventory.identity.get_public_key() == SigningKey::from_seed(&seed).get_public_key() {
-            keys.record_new_key(&inventory.identity).await;
-        }
+    let create_config = |inventory| {
         let quota_bytes = u64::from(arguments.quota_gib.unwrap_or(u32::MAX)) << 30;
         let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
         config.scrub_sample_interval = directory
@@ -155,12 +146,41 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
             token,
             daily_refill_bytes: arguments.daily_refill_gb.map(|gb| (gb * 1e9) as u64),
         });
-        let mut follower =
-            CatalogFollower::new(objects, arguments.store.clone(), &config, &driver_config)?;
-        follower.keys = keys.clone();
-        follower.duplicate_signal = duplicate_signal.clone();
-        let follower_fault = follower.fault.clone();
-        let tasks = JoinSet::from_iter([follower.follow_catalog()]);
+        config
+    };
+    let open_node = async || {
+        let location = match directory {
+            Some(directory) => Location::open_directory(directory)?,
+            None => Location::open_bucket(&arguments.store).await?,
+        };
+        let (objects, seed) = (location.objects.clone(), rand::random());
+        let start_follower = |config: &TabConfig| {
+            let mut follower = CatalogFollower::new(
+                objects.clone(),
+                arguments.store.clone(),
+                config,
+                &driver_config,
+            )?;
+            follower.keys = keys.clone();
+            follower.duplicate_signal = duplicate_signal.clone();
+            let (key, fault) = (config.identity.get_public_key(), follower.fault.clone());
+            anyhow::Ok((key, fault, JoinSet::from_iter([follower.follow_catalog()])))
+        };
+        // Listing a large bucket takes minutes, in which routers would take the node for offline.
+        let known = Inventory::read_without_packs(&location).await;
+        let follower =
+            known.map(|inventory| start_follower(&create_config(inventory))).transpose()?;
+        let (store, inventory) = PackStore::open(location, InventoryCheck::Length, seed).await?;
+        let key = inventory.identity.get_public_key();
+        if key == SigningKey::from_seed(&seed).get_public_key() {
+            keys.record_new_key(&inventory.identity).await;
+        }
+        let config = create_config(inventory);
+        let (_, follower_fault, tasks) = match follower.filter(|(known_key, ..)| *known_key == key)
+        {
+            Some(follower) => follower,
+            None => start_follower(&config)?,
+        };
         Ok(OpenNode { config, store, tasks, follower_fault })
     };
     let node = run_node(directory, arguments.network.health_address, &driver_config, open_node);

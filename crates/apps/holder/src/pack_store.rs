@@ -81,7 +81,32 @@ pub struct Inventory {
     pub proofs: Vec<u8>,
 }
 
+async fn read_file(location: &Location, name: &str) -> Result<Option<Bytes>, StoreError> {
+    let options = GetOptions { extensions: Connection::New.to_extensions(), ..Default::default() };
+    match location.objects.get_opts(&Path::from(name), options).await {
+        Ok(file) => Ok(Some(file.bytes().await?)),
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
 impl Inventory {
+    /// Returns a store's identity and cluster without its packs, or `None` unless both are readable.
+    /// [`PackStore::open`] reports the cause.
+    pub(crate) async fn read_without_packs(location: &Location) -> Option<Self> {
+        let identity = decode_identity(&read_file(location, IDENTITY_NAME).await.ok()??).ok()?;
+        let cluster = decode_cluster(&read_file(location, CLUSTER_NAME).await.ok()??).ok()?;
+        let (packs, damaged_packs, unavailable_packs, proofs) = Default::default();
+        Some(Self {
+            identity,
+            cluster: Some(cluster),
+            packs,
+            damaged_packs,
+            unavailable_packs,
+            proofs,
+        })
+    }
+
     pub fn into_tab_config(self, router_urls: Vec<String>, limits: TabLimits) -> TabConfig {
         TabConfig {
             cluster: self.cluster,
@@ -493,13 +518,7 @@ impl PackStore {
     }
 
     async fn read_file(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        let options =
-            GetOptions { extensions: Connection::New.to_extensions(), ..Default::default() };
-        match self.location.objects.get_opts(&Path::from(name), options).await {
-            Ok(file) => Ok(Some(file.bytes().await?)),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error.into()),
-        }
+        read_file(&self.location, name).await
     }
 
     async fn write_record(&self, pack: PackRef, record: PutPayload) -> Result<(), StoreError> {

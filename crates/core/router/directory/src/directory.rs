@@ -321,7 +321,8 @@ impl Directory {
         })
     }
 
-    pub fn count_tabs(&self) -> TabCounts {
+    /// `are_archives_online` says that no enrolled archive is missing from the directory.
+    pub fn count_tabs(&self, are_archives_online: bool) -> TabCounts {
         let mut counts = TabCounts::default();
         for TabEntry { record, .. } in self.list_tabs() {
             if !record.is_responsive {
@@ -342,8 +343,11 @@ impl Directory {
         let retained = self.packs.get_totals(PackState::Retained);
         let archive_count = self.list_archives().count().max(1);
         counts.archived_pack_count = saved.count_archived(archive_count);
-        // A deleted title's pack that has no copy is gone for good.
-        let gone_count = retained.counts_by_replica_count[0] - retained.archived_counts[0];
+        // A deleted title's pack that has no copy is gone for good, once every archive has listed its packs.
+        let is_complete =
+            are_archives_online && self.list_archives().all(|node| node.receive_limit > 0);
+        let gone_count = u64::from(is_complete)
+            * (retained.counts_by_replica_count[0] - retained.archived_counts[0]);
         let count_unarchived =
             |totals: PackTotals| totals.count_archived(0) - totals.count_archived(archive_count);
         counts.unarchived_pack_count =

@@ -9,7 +9,7 @@ const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
 /// The default of [`RouterConfig::relay_share`] (journal/egress-scheduling.md).
 pub const DEFAULT_RELAY_SHARE: f64 = 0.18;
 
-/// How many replicas the tabs keep of a pack that two archives or a bucket have. Any other pack has
+/// How many replicas the tabs keep of a pack that archives back. Any other pack has
 /// three. All routers should have the same value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -56,6 +56,8 @@ pub(crate) struct Capacity {
     pub(crate) has_evictable_replica: bool,
     /// Replicas remain on tabs because one archive has their packs' only other copy.
     pub(crate) has_single_archive: bool,
+    /// Every enrolled archive counts.
+    pub(crate) are_archives_online: bool,
     /// See `SpaceModel::backing_archive_count`.
     backing_archive_count: Option<usize>,
     /// The total length of the catalog's packs at which the headroom would be 0.
@@ -78,6 +80,7 @@ impl Default for Capacity {
             is_catalog_too_large: false,
             has_evictable_replica: false,
             has_single_archive: false,
+            are_archives_online: false,
             backing_archive_count: None,
             max_total_bytes: 0,
             lost_packs: None,
@@ -104,8 +107,7 @@ impl Capacity {
         let waived_bytes = u128::from(totals.pack_bytes) * u128::from(saved.waived_count)
             / u128::from(totals.pack_count.max(saved.waived_count).max(1));
         let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64 - waived_bytes as u64;
-        let enrolled = scope.list_enrolled_archives();
-        let archives = Vec::from_iter(enrolled.iter().flatten());
+        self.are_archives_online = scope.list_enrolled_archives().iter().all(Option::is_some);
         self.backing_archive_count = scope.list_backing_archives().map(|archives| archives.len());
         let evictable_bytes = scope.list_loads().map(|load| load.evictable_bytes).sum();
         self.has_evictable_replica = evictable_bytes > 0;
@@ -117,7 +119,7 @@ impl Capacity {
             .map_or(0, |count| estimate_archived_bytes(scope, count.min(2)));
         let last_bytes = archived_bytes.saturating_sub(backed_bytes);
         self.has_single_archive = last_bytes > 0;
-        let lost_bytes = if is_view_complete && enrolled.len() == archives.len() {
+        let lost_bytes = if is_view_complete && self.are_archives_online {
             let packs = self.lost_packs.get_or_insert_with(|| LostPacks::new(scope.directory));
             packs.examine_stripes(scope);
             packs.get_byte_count()

@@ -167,7 +167,7 @@ impl Storage {
     pub fn get_tab_counts(&self) -> TabCounts {
         TabCounts {
             local_count: self.gateway.count_local_tabs(),
-            ..self.shared.directory.count_tabs()
+            ..self.shared.directory.count_tabs(self.capacity.are_archives_online)
         }
     }
 

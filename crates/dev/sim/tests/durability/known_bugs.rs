@@ -1,7 +1,7 @@
 //! Expected failures: each test asserts a promise about space that an open bug of `docs/known-issues.md` breaks.
 
 use blindcast_format::StripeGeometry;
-use blindcast_sim::{Options, generate_scenario, list_problems, simulate};
+use blindcast_sim::{Options, generate_scenario, list_problems, run_sweep, simulate};
 
 use crate::fixture::{Cluster, PACK_LENGTH, seconds};
 
@@ -29,4 +29,12 @@ fn short_packs_use_the_gaps_of_full_tabs() {
     scenario.storage.stripe_parity_count = Some(6);
     let options = Options { has_real_bytes: true, thread_count: Some(1), ..Options::default() };
     assert_eq!(list_problems(&simulate(&scenario, options).unwrap()), Vec::<String>::new());
+}
+
+/// space-refusal-is-late. The two smallest of four tabs fill first, so the last pack finds only two.
+#[test]
+#[should_panic(expected = "failed within headroom_bytes")]
+fn upload_of_nearly_all_of_the_headroom_is_saved_on_few_tabs() {
+    let report = run_sweep([465, 915, 968, 1063].map(|offset| 4_280_000_000 + offset));
+    assert!(report.failures.is_empty(), "{report}");
 }

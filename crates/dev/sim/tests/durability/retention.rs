@@ -128,6 +128,22 @@ fn second_archive_is_incomplete_until_it_has_the_packs_of_deleted_titles() {
     assert_eq!(cluster.get_statistics(0).tabs.unarchived_pack_count, 0);
 }
 
+#[test]
+fn deleted_title_counts_as_unarchived_while_only_an_offline_archive_has_it() {
+    let mut cluster = Cluster::start_with_title(3, 3);
+    let former = cluster.start_enrolled_archive(200);
+    cluster.world.run_for(seconds(10));
+    cluster.delete_title(1);
+    cluster.wait_until(seconds(60), <[usize]>::is_empty);
+    cluster.world.control(former, Control::Stop { is_silent: false });
+    cluster.start_enrolled_archive(201);
+    cluster.world.run_for(seconds(90));
+    assert_eq!(cluster.get_statistics(0).tabs.unarchived_pack_count, 22);
+    cluster.world.commit(Command::RetireArchive { key: derive_archive_key(200) }).unwrap();
+    cluster.world.run_for(seconds(5));
+    assert_eq!(cluster.get_statistics(0).tabs.unarchived_pack_count, 0);
+}
+
 /// Returns a cluster whose enrolled archive has never run, and whose only running tab has surplus
 /// replicas of a deleted title.
 fn start_with_only_surplus_replicas() -> Cluster {
