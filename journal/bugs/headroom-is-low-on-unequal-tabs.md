@@ -1,13 +1,11 @@
-# The headroom was 0 beside two large tabs and one archive
+# The headroom is low on unequal tabs
 
-**Found by** an earlier model-run test, and kept as a known issue.
+This is the cost of [headroom-exceeds-small-tabs](headroom-exceeds-small-tabs.md). In simulation, after a tab of 30 packs
+replaced one of three large ones (200 packs, one archive), the headroom was 0 instead of 28, and an upload of 10 packs that
+was saved before is refused.
 
-**How it showed:** An upload that evictions on the small third tab would have fitted was refused.
-
-**Cause:** Every last replica counted against the small tab's quota, wherever it was.
+**Cause:** Every last replica counted against the small tab, wherever it was.
 
 **Fix:** Gateways measure each tab's evictable replicas; see [one model of space](../space-model.md).
 
-**Cost:** None beyond that measurement.
-
-**Test:** `upload_that_fits_beside_two_large_tabs_is_saved` (simulated).
+**Test:** `upload_that_fits_beside_two_large_tabs_is_saved` (simulated), formerly an expected failure.

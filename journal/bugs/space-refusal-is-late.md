@@ -10,6 +10,8 @@ Its confirmation then waits 25 s for evictions. The uploader gives up only on a 
 
 **Fix.** A repeated confirmation continues the first one's wait. Simulated refusals took 52 to 58 s before, and take under 42 s now. On real processes, 3 of 10 runs had such a refusal, after 41 to 43 s instead of 61.
 
-**Remaining.** A refusal at once needs each tab's count of kept replicas, as does [the low headroom on unequal tabs](headroom-is-low-on-unequal-tabs.md).
+With [one model of space](../space-model.md), a confirmation knows whether any tab can make space, and no longer waits for evictions. The slowest simulated refusal takes 21 s.
+
+**Remaining.** An upload of nearly all of the headroom on a few tabs can still be admitted and then refused, because the smaller tabs fill first.
 
 **Tests.** `admitted_upload_that_does_not_fit_waits_for_evictions_only_once` (simulated), and `tests/known-bugs/storage/space-refusal-is-late.py`, which failed in 2 of 7 runs before.
