@@ -15,7 +15,7 @@ takedown of 5 s, an ended pass, and anything whose pass or revision the backup l
 | **Record each refusal at the routers, and admit the rest** | Chosen. Refusals are rare, and had a marker for limited showings already |
 
 If a marker is lost too, the viewer gets a rental instead of a refund. So does a payment from the downtime that a first settlement would have refused.
-A canceled showing, a deleted revision, refunded credit and a full showing still refuse, because each is a record.
+A canceled showing, a confirmed deletion, refunded credit and a full showing still refuse, because each is a record.
 
 A replayed rental starts anew. Its first link is unknown, and where the length of an outage is unknown, the viewer gets time.
 
@@ -28,6 +28,9 @@ A replayed rental starts anew. Its first link is unknown, and where the length o
 
 The property test showed that a rebuilt revision can be newer than a deletion which the backup's revision has suffered, so a publication retires only
 the revisions up to the one on sale.
+
+Reading showed that a payment was also judged again without any restore, when the refund that had ended its rental turned out to be another payment's. That
+now takes the replay's admission too.
 
 For vouchers' seats, reserving one for each unused voucher needed no marker, but 1,000 printed vouchers would have stopped a showing's sales after
 each failover. Only tickets with a limit get a marker. One for every voucher would also keep them from working twice, but batches have up to 100,000, and

@@ -64,7 +64,7 @@ impl Storefront {
         let (is_test, mut result) = (stripe.is_test, Ok(()));
         // A refund that was pending in the backup would otherwise be booked at the present time.
         if !is_test && self.database.read_rows(|store| store.is_recovering_payments()).await? {
-            self.replay_refund_changes(stripe).await?;
+            result = self.replay_refund_changes(stripe).await;
         }
         for (order_id, intent) in
             self.database.transact(move |store| store.list_automatic_refunds(is_test)).await?

@@ -103,8 +103,7 @@ impl Store<'_> {
     /// before its payment does not.
     fn has_binding_order(&self, sale: Sale) -> ApiResult<bool> {
         let Some(order) = sale.find_order() else { return Ok(false) };
-        Ok(order.rental_id.is_some()
-            || self.get_order(get_paid_order_id(&order.payment.order_id))?.was_pending)
+        Ok(self.get_order(get_paid_order_id(&order.payment.order_id))?.was_pending)
     }
 
     fn check_offer_terms(&self, sale: Sale, title: &StoredTitle) -> ApiResult<()> {

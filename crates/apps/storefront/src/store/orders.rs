@@ -358,9 +358,9 @@ impl Store<'_> {
         public_id: RentalId,
     ) -> ApiResult<Result<u64, &'static str>> {
         let Order { viewer, ref offer, revision_id, rental_period_s, .. } = *order;
-        let admission = match order.replayed_at {
-            Some(_) => self.readmit_payment(order)?,
-            None => self.admit_payment(order)?,
+        let admission = match order.replayed_at.is_some() || order.rental_id.is_some() {
+            true => self.readmit_payment(order)?,
+            false => self.admit_payment(order)?,
         };
         let seat = match admission {
             Ok(seat) => seat,

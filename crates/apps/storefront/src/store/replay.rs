@@ -92,13 +92,13 @@ impl Store<'_> {
         self.execute(sql, (PENDING_DURATION_S, backup_s)).map(drop)
     }
 
-    /// Like `admit_payment`, but refuses only on a record that says so. A title that is unavailable
-    /// now keeps the rental waiting, like those that the backup has.
+    /// Like `admit_payment`, for one that has been admitted. It refuses only on a record that says so.
+    /// A title that is unavailable now keeps the rental waiting, like those that the backup has.
     pub(super) fn readmit_payment(&self, order: &Order) -> ApiResult<Result<Seat, &'static str>> {
         let (title, order_id) = (self.get_title(order.offer.title_id)?, &order.payment.order_id);
         let marker = get_refund_marker(self.find_order_rental_id(title.id, order_id)?);
-        let sql =
-            "SELECT is_deleted OR EXISTS (SELECT 1 FROM showings WHERE id = ? AND is_canceled)
+        let sql = "SELECT is_deleted OR is_denial_final
+            OR EXISTS (SELECT 1 FROM showings WHERE id = ? AND is_canceled)
             FROM revisions WHERE id = ?";
         if self.is_id_revoked(title.id, marker)?
             || self.query_value(sql, (order.showing_id, order.revision_id))?

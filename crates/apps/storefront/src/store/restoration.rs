@@ -53,6 +53,11 @@ impl Store<'_> {
             None if self.is_behind_file(file)? => self.get_latest_change_time()?,
             None => return Ok(()),
         };
+        // A refunded rental must end even while the reconciliation fails.
+        let sql = "UPDATE orders SET has_unsettled_refunds = TRUE WHERE payment_intent IS NOT NULL
+            AND (SELECT backup_at IS NOT NULL FROM clock)
+            AND rental_id IN (SELECT id FROM rentals WHERE NOT is_revoked AND expires_at > ?)";
+        self.execute(sql, [start_s])?;
         self.record_lost_interval(file, start_s)
     }
 

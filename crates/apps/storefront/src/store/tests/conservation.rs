@@ -200,7 +200,16 @@ impl History {
     fn record_settlements(&mut self, events: &[(usize, bool)]) {
         for &(index, _) in events.iter().filter(|(_, is_refund)| !is_refund) {
             let rental = self.transact(|store| self.ledger[index].find_rental(store)).unwrap();
+            let is_available = |rental: &Rental| {
+                self.transact(|store| store.is_scope_available(rental.revision_id, &rental.scope))
+                    .unwrap()
+            };
+            // A replay can start a rental during a confirmed loss.
+            let is_refused = (rental.as_ref())
+                .is_some_and(|rental| rental.created_at == self.now_s && !is_available(rental));
             let entry = &mut self.ledger[index];
+            entry.has_ended_before_deletion |= is_refused;
+            entry.refused_at = entry.refused_at.or(is_refused.then_some(self.now_s));
             entry.has_evidence |= !entry.is_settled && rental.is_none();
             entry.is_settled = true;
         }
@@ -257,7 +266,8 @@ impl History {
             });
             // Of a replay's records, the model lacks only the order in which payments have taken seats.
             let can_refuse_replay = |store: &Store| {
-                let sql = "SELECT is_deleted OR EXISTS (SELECT 1 FROM showings WHERE seat_count IS NOT NULL OR is_canceled)
+                let sql = "SELECT is_deleted OR is_denial_final
+                    OR EXISTS (SELECT 1 FROM showings WHERE seat_count IS NOT NULL OR is_canceled)
                     FROM revisions WHERE id = ?";
                 Ok(order.rental_id.is_none()
                     && (store.query_value(sql, [order.revision_id])?
@@ -280,6 +290,11 @@ impl History {
                 "a refund is due without evidence: {:?}",
                 self.transact(describe)
             );
+            // A later publication can move the order away from its deleted revision.
+            let entries = self.ledger.iter_mut();
+            entries
+                .filter(|entry| entry.payment.order_id == order.payment.order_id)
+                .for_each(|entry| entry.has_evidence = true);
         }
     }
 

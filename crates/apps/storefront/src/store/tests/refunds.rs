@@ -445,3 +445,16 @@ fn share_is_requested_in_tens_of_minor_units_and_with_a_new_key_after_a_stored_e
     assert_eq!((keys[0] == keys[1], keys[1] == keys[2]), (true, false));
     assert_eq!(amounts, ["3340"; 3]);
 }
+
+#[test]
+fn payment_whose_refund_was_anothers_stays_admitted_while_its_title_is_unavailable() {
+    let fixture = Fixture::new();
+    let payment = fixture.pay_offer("film");
+    fixture.transact(|store| store.refund_order(&payment.order_id));
+    fixture.record_check(0, Some(false));
+    fixture
+        .transact(|store| store.settle_order(&Payment { amount: Amount(10), ..payment.clone() }));
+    fixture.record_check(5, None);
+    fixture.assert_no_refund();
+    assert!(fixture.list_unlocked(5)[0]);
+}
