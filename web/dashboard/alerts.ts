@@ -47,6 +47,18 @@ export function listAlerts(overview: Overview): Alert[] {
     storefront.state === "failing" ? "danger" : "warning",
     `The storefront reports a fault: ${storefront.cause}`,
   );
+  // A router that is not ready may only be behind the catalog.
+  const unknownCount = routers
+    .map(
+      ({ status }) =>
+        (status?.reason === null && status.statistics?.repair.unknown_replica_count) || 0,
+    )
+    .reduce((sum, count) => sum + count, 0);
+  addAlert(
+    unknownCount > 0,
+    "warning",
+    `Replicas of packs that the catalog lacks, as after a restore: ${formatCount(unknownCount)}. Nothing repairs them. Restore a later catalog, or upload their films again and run "blindcast catalog collect-unknown".`,
+  );
   const { absentUrls } = collectEdges(routers);
   addAlert(
     absentUrls.length > 0,

@@ -55,7 +55,11 @@ export interface RouterStatus {
   statistics: {
     tabs: { local_count: number };
     delivery: { edges: Edge[]; absent_edges: string[]; viewer_count: number };
-    repair: { mean_visit_s: number | null; median_visit_s: number | null };
+    repair: {
+      mean_visit_s: number | null;
+      median_visit_s: number | null;
+      unknown_replica_count: number;
+    };
     is_archive_required: boolean;
   } | null;
 }

@@ -1,14 +1,16 @@
 // What the volunteer page shows and keeps when its settings, its router or the catalog are lost.
 
 import assert from "node:assert/strict";
-import { readdir, readFile, writeFile } from "node:fs/promises";
-import { join } from "node:path";
+import { readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { dirname, join, resolve } from "node:path";
 import { after, before, test } from "node:test";
 
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
+import { BINARY, runProgram, stopProcess } from "./support/fixture.js";
 import { startServer } from "./support/storefront.js";
 import { startVolunteer, waitForState } from "./support/volunteer.js";
+import { waitUntil } from "./support/wait.js";
 
 let cluster;
 
@@ -104,4 +106,47 @@ test("a second tab takes over while the pages' server is down", async () => {
   await waitForState(second, "Volunteering");
   assert.equal(await second.locator("#tab-id").textContent(), first.tabId);
   await context.close();
+});
+
+test("a page outlasts a restore, and warns about the packs that the backup lacks", async (t) => {
+  const cluster = await Cluster.start({ routerCount: 1 });
+  t.after(() => cluster.stop());
+  const operatorFile = `--operator-file=${join(cluster.directory, "operator.toml")}`;
+  const runCatalog = (...words) => runProgram(BINARY, ["catalog", ...words, operatorFile]);
+  const backup = join(cluster.directory, "catalog.backup");
+  await runCatalog("backup", `--output=${backup}`);
+  const page = await startVolunteer(await launchProfile(cluster, "only"), cluster.urls.volunteer);
+  const others = ["a", "b"].map((name) => cluster.startNativeTab(name));
+  await cluster.waitForTabCount(3);
+  await cluster.runCommand("upload", "--raw", import.meta.filename);
+  await Promise.all(others.map((child) => stopProcess(child)));
+
+  const [{ pid, command }] = cluster.routers;
+  const config = command.find((argument) => argument.endsWith(".toml"));
+  const [, dataDirectory] = /^data_directory = "(.*)"/m.exec(await readFile(config, "utf8"));
+  const getStatus = () =>
+    fetch(cluster.urls.volunteer).then(
+      ({ status }) => status,
+      () => 0,
+    );
+  process.kill(pid, "SIGKILL");
+  await waitUntil("the router has stopped", async () => (await getStatus()) === 0);
+  await rm(resolve(dirname(config), dataDirectory), { recursive: true });
+  await runCatalog("restore", backup, "--backup-only", `--config-file=${config}`);
+  cluster.spawnCommand(...command.slice(1));
+  await waitUntil("the router restores its catalog", async () => (await getStatus()) === 503);
+  assert.equal((await page.reload()).status(), 503);
+
+  await page.locator("#last-replicas").getByText("may have the only copy").waitFor();
+  await page.getByRole("button", { name: "Stop and erase" }).click();
+  await page
+    .locator("#erase-effect")
+    .getByText(/Nobody replaces.*may be lost/)
+    .waitFor();
+  const dashboard = await openPage(page.context(), cluster.urls.dashboard);
+  const alert = dashboard.getByText("Replicas of packs that the catalog lacks");
+  await alert.waitFor();
+  await runCatalog("collect-unknown");
+  await alert.waitFor({ state: "hidden" });
+  await page.locator("#last-replicas").waitFor({ state: "hidden" });
 });

@@ -7,8 +7,10 @@ import type { Status } from "./worker";
 
 type TabState = Status["statistics"]["state"];
 
+const NO_COUNTS = { lastCount: 0, unknownCount: 0 };
+
 /** The latest answer of a router. Its warning stays while no router answers. */
-let latestCount = 0;
+let latestCounts = NO_COUNTS;
 
 function describeLastReplicas(count: number, isStandby: boolean, isOffline: boolean): string {
   if (isOffline) {
@@ -28,6 +30,13 @@ function describeLastReplicas(count: number, isStandby: boolean, isOffline: bool
       );
 }
 
+function describeUnknownPacks(count: number): string {
+  return translate(
+    "This browser may have the only copy of {count, plural, one {# pack} other {# packs}} that the routers have no record of. Nobody replaces such a copy.",
+    { count },
+  );
+}
+
 function describeRemedy(tabState: TabState | undefined): string {
   switch (tabState) {
     case "paused":
@@ -44,10 +53,20 @@ export function renderLastReplicas(state: SessionState | undefined): void {
   const status =
     state?.kind === "running" ? state.status : isStandby ? state.ownerStatus : undefined;
   const count = status?.last_replica_count;
-  latestCount = state === undefined ? 0 : (count ?? latestCount);
+  if (state === undefined) {
+    latestCounts = NO_COUNTS;
+  } else if (status !== undefined && count !== undefined) {
+    latestCounts = { lastCount: count, unknownCount: status.statistics.unknown_pack_count };
+  }
+  const { lastCount, unknownCount } = latestCounts;
   const tabState = status?.statistics.state;
   const isOffline = status === undefined ? !isStandby : tabState !== "serving";
-  const warning = latestCount > 0 ? describeLastReplicas(latestCount, isStandby, isOffline) : "";
+  const warning = [
+    lastCount > 0 ? describeLastReplicas(lastCount, isStandby, isOffline) : "",
+    unknownCount > 0 ? describeUnknownPacks(unknownCount) : "",
+  ]
+    .join(" ")
+    .trim();
   setText("last-replicas", `${warning} ${describeRemedy(tabState)}`);
   getElement("last-replicas", HTMLElement).hidden = warning === "";
   setText(

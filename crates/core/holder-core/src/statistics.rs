@@ -27,6 +27,9 @@ pub struct TabStatistics {
     pub pack_count: u64,
     /// The answer to `Tab::request_last_replica_count`.
     pub last_replica_count: u32,
+    /// From the same answer, the stored packs that the catalog lacks.
+    #[serde(default)]
+    pub unknown_pack_count: u32,
     pub stored_bytes: u64,
     /// The configured quota, or less if the store has no room for it.
     pub quota_bytes: u64,

@@ -424,7 +424,8 @@ impl Tab {
                     self.send_to_gateway(TabMessage::DeletionRefused { serial });
                 }
             }
-            GatewayMessage::LastReplicaCount { count } => {
+            GatewayMessage::LastReplicaCount { count, unknown_count } => {
+                self.statistics.unknown_pack_count = unknown_count;
                 self.statistics.last_replica_count = count;
                 self.last_replicas_counted_at = Some(now);
             }

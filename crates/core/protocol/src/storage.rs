@@ -179,9 +179,11 @@ pub enum GatewayMessage {
     Discard {
         serial: PackSerial,
     },
-    /// The number of saved packs of which no other tab or archive has a copy that counts.
     LastReplicaCount {
+        /// Saved packs of which no other tab or archive has a copy that counts.
         count: u32,
+        /// Packs that the catalog lacks, as after a restore. Nothing counts or repairs their copies.
+        unknown_count: u32,
     },
     EvictDamaged(Box<EvictionOrder>),
     /// `is_own` if the catalog has one of the packs, and none of their serials names another pack.

@@ -102,7 +102,12 @@ impl Inventory {
         let last_replicas = scope.directory.list_sole_copies(tab);
         let last_replicas = last_replicas.filter(|entry| entry.state == PackState::Saved);
         let count = last_replicas.count() as u32;
-        scope.send_to_tab(self.session, GatewayMessage::LastReplicaCount { count });
+        let unknown_count = self.count_unknown_serials() as u32;
+        scope.send_to_tab(self.session, GatewayMessage::LastReplicaCount { count, unknown_count });
+    }
+
+    pub fn count_unknown_serials(&self) -> usize {
+        self.unknown_serials.len()
     }
 
     pub fn take_unknown_serials(&mut self) -> Vec<PackSerial> {

@@ -107,6 +107,9 @@ pub struct RepairStatistics {
     pub deleted_replica_count: u64,
     /// Replicas of packs that the catalog removed.
     pub collected_replica_count: u64,
+    /// Replicas on this gateway's nodes of packs that the catalog lacks, as after a restore.
+    #[serde(default)]
+    pub unknown_replica_count: u64,
     /// All bytes that the archive nodes of this gateway have sent.
     #[serde(default)]
     pub archive_sent_bytes: u64,

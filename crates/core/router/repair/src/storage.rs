@@ -305,6 +305,7 @@ impl Storage {
             is_coordinating: self.synchronization.allows_repair(),
             task_count: self.coordinator.get_task_count(),
             active_copy_count: self.gateway.get_order_count(),
+            unknown_replica_count: self.gateway.count_unknown_replicas(),
             ..self.shared.statistics
         }
     }

@@ -37,6 +37,7 @@ export interface TabStatistics {
     is_relay_only: boolean;
     nat: { ipv4: "Unknown" | "Open" | "Restricted" | "Symmetric"; has_ipv6: boolean };
     pack_count: number;
+    unknown_pack_count: number;
     stored_bytes: number;
     quota_bytes: number;
     active_copy_count: number;

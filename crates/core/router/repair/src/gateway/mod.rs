@@ -91,6 +91,10 @@ impl Gateway {
         self.destinations.visits.estimate_lengths_s()
     }
 
+    pub(crate) fn count_unknown_replicas(&self) -> u64 {
+        self.tabs.values().map(|tab| tab.inventory.count_unknown_serials() as u64).sum()
+    }
+
     /// Archive nodes are not counted.
     pub(crate) fn count_local_tabs(&self) -> u64 {
         self.tabs.values().filter(|tab| !tab.record.is_archive).count() as u64
