@@ -75,6 +75,13 @@ test("every language has the same messages, with the same placeholders", async (
   }
 });
 
+test("a missing page is in the browser's language", async () => {
+  const context = await launchProfile(cluster, "missing", { locale: "pt-BR" });
+  const page = await openPage(context, `${cluster.urls.storefront}films/2027`);
+  await page.getByRole("link", { name: catalogs.pt["All films"] }).waitFor();
+  await context.close();
+});
+
 test("every text in the pages' HTML has a translation", async () => {
   const context = await launchProfile(cluster, "texts", { locale: "de" });
   await context.route("**/messages-de.js", (route) => {

@@ -11,7 +11,7 @@ import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
 import { runProgram } from "./support/fixture.js";
 import { startMailServer } from "./support/mail.js";
-import { seekTo, startWatching } from "./support/player.js";
+import { seekTo, startWatching, waitForPlayback } from "./support/player.js";
 import { restartStorefront } from "./support/storefront.js";
 import { waitUntil } from "./support/wait.js";
 
@@ -126,6 +126,72 @@ test("a receipt follows a voucher, and its link restores the rental and the posi
   await tablet.getByRole("button", { name: /Resume at 0:5\d/ }).waitFor();
   await tablet.context().close();
   assert.equal(mails.length, 1);
+});
+
+async function rentFilm(profile) {
+  const buyer = await openPage(
+    await launchProfile(cluster, profile),
+    `${cluster.urls.storefront}?title=${titleId}`,
+  );
+  await buyer.getByRole("button", { name: "Rent Whole film" }).click();
+  const [code] = (await cluster.runCommand("voucher", titleId)).codes;
+  await buyer.getByPlaceholder("Voucher code").fill(code);
+  await buyer.keyboard.press("Enter");
+  await buyer.getByRole("link", { name: "Watch now" }).waitFor();
+  return buyer;
+}
+
+test("an address that follows the viewing saves its position, while the mail server is down", async () => {
+  const options = ["--smtp-url=smtp://127.0.0.1:9", "--mail-from=films@example.org"];
+  await restartStorefront(cluster, ...options, "--public-url", cluster.urls.storefront);
+  const buyer = await rentFilm("commuter");
+  const playerUrl = `${cluster.urls.storefront}player/?title=${titleId}`;
+  const player = await startWatching(buyer.context(), playerUrl);
+  await player.keyboard.press("k");
+  await seekTo(player, 41);
+  await player.getByText("0:41 /").waitFor();
+  await player.close();
+  const form = buyer.locator("#recovery");
+  await form.getByLabel("Email address for receipts").fill("bo@example.org");
+  await form.getByRole("button", { name: "Send me receipts" }).click();
+  await form.getByText("go to bo@example.org").waitFor();
+  const fetchRentals = async (id) => (await fetch(`/api/titles/${id}/rentals`)).json();
+  assert.equal((await buyer.evaluate(fetchRentals, titleId)).position?.position_s, 41);
+  await buyer.context().close();
+});
+
+test("the player's report and its refusal of a device", async (t) => {
+  const player = await rentFilm("traveler");
+  await player.route(/\/access/, async (route) => {
+    const access = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...access, needs_device_lease: true } });
+  });
+  await player.getByRole("link", { name: "Watch now" }).click();
+  const startButton = player.getByRole("button", { name: "Start watching" });
+  await startButton.waitFor();
+  await Promise.all([player.waitForResponse(/\/access/), startButton.click()]);
+  await waitForPlayback(player);
+
+  await t.test("a report that is due while offline is sent afterwards", async () => {
+    await player.context().setOffline(true);
+    await waitUntil("the page is offline", () => player.evaluate(() => !navigator.onLine));
+    await player.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+    const report = player.waitForResponse(/progress$/);
+    await player.context().setOffline(false);
+    assert.equal((await report).request().postDataJSON().is_start, true);
+  });
+
+  await t.test("the refusal disappears once the film plays again", async () => {
+    await player.keyboard.press("k");
+    const refusal = { status: 409, json: { error: "Too many devices." } };
+    await player.route(/device$/, (route) => route.fulfill(refusal), { times: 1 });
+    await player.keyboard.press("k");
+    await player.getByText(refusal.json.error).waitFor();
+    await player.keyboard.press("k");
+    await waitForPlayback(player);
+    assert.ok(await player.getByText(refusal.json.error).isHidden());
+  });
+  await player.context().close();
 });
 
 test("shows right-to-left text, the filmmaker and the cooperative's branding", async () => {

@@ -57,6 +57,13 @@ async function takeSeat(page) {
   return page;
 }
 
+/** A waiting room would otherwise learn of the move at its next poll. */
+async function announceMove(page) {
+  await page.evaluate(() => dispatchEvent(new Event("focus")));
+  const isMoved = async () => !(await getText(page, "overlay-heading")).includes("days");
+  await waitUntil("the page knows of the move", isMoved);
+}
+
 function waitForCommonPosition(page) {
   return waitUntil("the player is at the common position", async () => {
     const [beforeMs, timeS, afterMs] = [Date.now(), await getTime(page), Date.now()];
@@ -96,14 +103,10 @@ before(async () => {
     await hidePage(hiddenPages[product]);
   }
   await schedulePremiere(15_000);
-  for (const page of [suspendedPage, ...Object.values(hiddenPages)]) {
-    await page.evaluate(() => dispatchEvent(new Event("focus")));
-    await waitUntil("the page knows of the move", async () =>
-      /starts in 0:\d\d/.test(await getText(page, "overlay-heading")),
-    );
-  }
+  await announceMove(suspendedPage);
   blockedUrls = /\/api\//;
   await suspendedPage.evaluate(() => window.suspend());
+  await Promise.all(Object.values(hiddenPages).map(announceMove));
 });
 
 after(() => cluster?.stop());

@@ -11,6 +11,7 @@ mod cluster;
 mod error;
 mod failed_reads;
 mod http;
+mod language;
 mod mail;
 mod maintenance;
 mod metrics;

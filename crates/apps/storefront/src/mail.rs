@@ -13,6 +13,7 @@ use reqwest::Url;
 use crate::{
     clock::format_time,
     error::{ApiError, ApiResult},
+    language::Texts,
     state::Storefront,
     store::{Purchase, Receipt, ViewerId},
 };
@@ -41,42 +42,6 @@ pub(crate) struct Mailer {
     public_url: Url,
 }
 
-/// The subject, the word for an order, that for a voucher, and the link's explanation.
-fn get_texts(language: &str) -> [&'static str; 4] {
-    match language {
-        "de" => [
-            "Ihr Beleg",
-            "Bestellung",
-            "Gutschein",
-            "Dieser private Link öffnet Ihre Ausleihen auf jedem Gerät, dort, wo Sie aufgehört haben. Geben Sie ihn nicht weiter.",
-        ],
-        "es" => [
-            "Tu recibo",
-            "Pedido",
-            "Cupón",
-            "Este enlace privado abre tus alquileres en cualquier dispositivo, donde los dejaste. No lo compartas.",
-        ],
-        "fr" => [
-            "Votre reçu",
-            "Commande",
-            "Bon",
-            "Ce lien privé ouvre vos locations sur tout appareil, là où vous en étiez. Ne le transmettez pas.",
-        ],
-        "pt" => [
-            "Seu recibo",
-            "Pedido",
-            "Cupom",
-            "Este link privado abre seus aluguéis em qualquer aparelho, de onde você parou. Não o compartilhe.",
-        ],
-        _ => [
-            "Your receipt",
-            "Order",
-            "Voucher",
-            "This private link opens your rentals on any device, where you stopped. Do not pass it on.",
-        ],
-    }
-}
-
 impl Mailer {
     /// Returns `None` if no mail server is configured.
     pub(crate) fn from_options(
@@ -102,7 +67,8 @@ impl Mailer {
     }
 
     fn create_message(&self, site_name: &str, receipt: &Receipt) -> anyhow::Result<Message> {
-        let [subject, order, voucher, explanation] = get_texts(&receipt.language);
+        let Texts { receipt: subject, order, voucher, link_explanation: explanation, .. } =
+            *Texts::from_tags([&*receipt.language]);
         let mut text = format!("{subject} · {site_name}\n\n");
         for Purchase { name, created_at, payment } in &receipt.purchases {
             let source = payment

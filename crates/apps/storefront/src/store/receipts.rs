@@ -10,7 +10,10 @@ use super::{
     receipt_links::ReceiptLink, rentals::Rental, shares::get_paid_order_id, transaction::Store,
     viewers::ViewerId,
 };
-use crate::error::{ApiError, ApiResult};
+use crate::{
+    error::{ApiError, ApiResult},
+    language::Texts,
+};
 
 /// Seconds for which an address is kept. A bank debit can take this long.
 pub(super) const ADDRESS_LIFETIME_S: u64 = 14 * 24 * 3600;
@@ -99,13 +102,13 @@ impl Store<'_> {
         *self.compute_mac("blindcast v1 receipt address", mailbox.as_bytes()).as_bytes()
     }
 
-    fn describe_purchase(&self, rental: &Rental) -> ApiResult<Purchase> {
+    fn describe_purchase(&self, rental: &Rental, texts: &Texts) -> ApiResult<Purchase> {
         let name = match &rental.pass_id {
             Some(id) => self.get_pass(id)?.terms.collection,
             None => {
                 let name = self.get_title(rental.title_id)?.listing.name;
-                let label =
-                    rental.scope.create_label(&self.get_revision(rental.revision_id)?.metadata);
+                let label = texts
+                    .create_label(&rental.scope, &self.get_revision(rental.revision_id)?.metadata);
                 if rental.scope == Scope::Film { name } else { format!("{name} ({label})") }
             }
         };
@@ -143,7 +146,7 @@ impl Store<'_> {
         rentals.retain(|rental| rental.pass_id.clone().is_none_or(|id| pass_ids.insert(id)));
         let purchases = rentals
             .iter()
-            .map(|rental| self.describe_purchase(rental))
+            .map(|rental| self.describe_purchase(rental, Texts::from_tags([&*language])))
             .collect::<ApiResult<_>>()?;
         let link = self.create_receipt_link(sender, &address);
         self.record_receipt_link(link)?;
@@ -175,12 +178,17 @@ impl Store<'_> {
         self.execute(sql, (ADDRESS_LIFETIME_S, self.now_s, MAX_ADDRESS_COUNT)).map(drop)
     }
 
-    /// Only a viewer who has had a receipt has asked for rentals that follow them between devices.
+    /// Only a viewer who has had a receipt, or to whom one is due, has asked for rentals that follow
+    /// them between devices.
     pub(crate) fn keeps_position(&self, viewer: ViewerId, title_id: TitleId) -> ApiResult<bool> {
-        Ok(self
-            .list_viewer_rentals(viewer, Some(title_id))?
-            .iter()
-            .any(|rental| rental.has_receipt))
+        let rentals = self.list_viewer_rentals(viewer, Some(title_id))?;
+        let has_receipt = rentals.iter().any(|rental| rental.has_receipt);
+        if has_receipt || rentals.iter().all(|rental| rental.source == "free" || rental.is_revoked)
+        {
+            return Ok(has_receipt);
+        }
+        let sql = "SELECT count(*) FROM receipt_addresses WHERE viewer = ?";
+        Ok(self.query_value::<u64>(sql, [self.resolve_viewer(viewer)?.0])? > 0)
     }
 
     pub(crate) fn find_position(

@@ -67,6 +67,17 @@ fn only_a_purchase_gets_a_receipt_which_is_repeated_until_it_is_accepted() {
 }
 
 #[test]
+fn receipt_names_its_purchases_in_its_language() {
+    let fixture = Fixture::new();
+    fixture.transact(|store| store.set_receipt_address(VIEWER, "ana@example.org", "pt"));
+    fixture.pay_offer("film");
+    fixture.rent_subtitles(0);
+    let (receipt, _) = fixture.start_receipts(0).pop().unwrap();
+    let name = &receipt.purchases.last().unwrap().name;
+    assert!(name.contains("(Legendas: "), "{name}");
+}
+
+#[test]
 fn one_mailbox_gets_a_limited_number_of_receipts_a_day() {
     let fixture = Fixture::new();
     for index in 0..=MAX_DAILY_MAIL_COUNT {
@@ -93,6 +104,7 @@ fn position_needs_a_receipt_and_follows_merged_viewers() {
     fixture.pay_offer("film");
     assert!(save_position().is_err());
     fixture.give_address(VIEWER, "ana@example.org");
+    save_position().unwrap();
     let (receipt, link) = fixture.start_receipts(0).pop().unwrap();
     fixture.transact(|store| store.finish_receipt(&receipt));
     save_position().unwrap();
