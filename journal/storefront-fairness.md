@@ -20,3 +20,11 @@ With the finders' scripts on SQLite, the slowest of about 80 purchases from anot
 new limit, so they do not show the queues' own gain. The benchmark of a premiere was not repeated.
 
 The first test of the order failed on PostgreSQL, with the other address served 199th: it had its slot at once, but had to open a connection while an open one served the flood.
+
+## The other routes
+
+A further script sent 900 requests a second to six routes in turn, on both databases and on a machine with a load of 50. Another address's slowest purchase took 0.23 s beside checkouts,
+free claims and a pass's page, vouchers and checkouts. Beside a poster of 6 MB it took 2.9 s, so the site now admits one unscaled poster a second from an address.
+On SQLite, the flooding address got only 320 free claims a second, perhaps because at most 12 of its writes share a commit.
+
+All viewers also share the Stripe account's rate limit, so an address creates at most 6 sessions at a time.

@@ -33,6 +33,10 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 40;
 /// Checks of titles that one address waits for at a time. A pass has up to 100 films.
 const MAX_CHECK_COUNT_PER_CLIENT: usize = 128;
 
+/// Stripe sessions that one address creates at a time. At 300 ms each, that is below an account's
+/// default limit of 25 a second.
+const MAX_CHECKOUT_COUNT_PER_CLIENT: usize = 6;
+
 /// For the save of the audience counts at the exit.
 const FINAL_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -132,6 +136,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         public_url: options.public_url,
         trusted_proxies: options.trusted_proxies,
         check_queues: ClientQueues::new(MAX_CHECK_COUNT_PER_CLIENT),
+        checkout_queues: ClientQueues::new(MAX_CHECKOUT_COUNT_PER_CLIENT),
         owner_limits: Default::default(),
         screener_openings: Default::default(),
         releases: Default::default(),

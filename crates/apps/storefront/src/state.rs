@@ -35,6 +35,7 @@ pub(crate) struct Storefront {
     pub(crate) public_url: Option<Url>,
     pub(crate) trusted_proxies: Vec<IpAddr>,
     pub(crate) check_queues: ClientQueues,
+    pub(crate) checkout_queues: ClientQueues,
     pub(crate) owner_limits: OwnerRequestLimits,
     pub(crate) screener_openings: ScreenerOpenings,
     pub(crate) releases: Releases,

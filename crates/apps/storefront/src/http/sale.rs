@@ -60,6 +60,17 @@ impl Product {
         read.await
     }
 
+    /// Records an answer of the routers about each film that is at most `max_age` old, and returns the films.
+    async fn check_titles(
+        &self,
+        storefront: &Storefront,
+        max_age: Duration,
+    ) -> ApiResult<Vec<TitleId>> {
+        let title_ids = self.list_titles(storefront).await?;
+        try_join_all(title_ids.iter().map(|id| storefront.check_title(*id, max_age))).await?;
+        Ok(title_ids)
+    }
+
     async fn list_titles(&self, storefront: &Storefront) -> ApiResult<Vec<TitleId>> {
         match self.clone() {
             Self::Offer(offer) => Ok(vec![offer.title_id]),
@@ -82,15 +93,13 @@ struct SaleRequest {
 
 impl SaleRequest {
     /// Runs `sell` after the checks that need more than the database: the viewer's country and terms,
-    /// and an answer of the routers about each film that is at most `max_age` old.
+    /// and the routers' answers about `title_ids`, which are from [`Product::check_titles`].
     async fn run_sale<T: Send + 'static>(
         self,
         storefront: &Arc<Storefront>,
-        max_age: Duration,
+        title_ids: Vec<TitleId>,
         mut sell: impl FnMut(&Store, &Self) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let title_ids = self.product.list_titles(storefront).await?;
-        try_join_all(title_ids.iter().map(|id| storefront.check_title(*id, max_age))).await?;
         let state = storefront.clone();
         let sale = storefront.database.transact(move |store| {
             if let Product::Offer(offer) = &self.product {
@@ -164,7 +173,8 @@ pub(super) async fn claim_offer(
         (Product::Pass(id), Some(code)) => store.redeem_pass_voucher(viewer, id, code),
         (Product::Pass(_), None) => Err(ApiError::PaymentRequired),
     };
-    SaleRequest { viewer, address, product, terms }.run_sale(&storefront, max_age, claim).await?;
+    let title_ids = product.check_titles(&storefront, max_age).await?;
+    SaleRequest { viewer, address, product, terms }.run_sale(&storefront, title_ids, claim).await?;
     if let Some(title_id) = marked_id {
         storefront.send_sale_markers(title_id).await;
     }
@@ -219,8 +229,14 @@ async fn create_checkout(
     }
     let (viewer, jar) = identify_buyer(storefront, headers)?;
     let page_url = product.get_page_url();
+    let title_ids = product.check_titles(storefront, Duration::ZERO).await?;
+    // All viewers share the rate limit of the Stripe account.
+    let _slot = match storefront.stripe {
+        Some(_) => storefront.checkout_queues.acquire_slot().await?,
+        None => None,
+    };
     let request = SaleRequest { viewer, address, product, terms };
-    let order = request.run_sale(storefront, Duration::ZERO, |store, sale| sale.start_order(store));
+    let order = request.run_sale(storefront, title_ids, |store, sale| sale.start_order(store));
     let (payment, terms, description) = order.await?;
     let remainder = payment.amount;
     let url = match storefront.create_payment_page(payment, &terms, &description).await {

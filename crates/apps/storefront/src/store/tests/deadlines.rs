@@ -17,6 +17,7 @@ use futures_util::{FutureExt, future::join_all};
 
 use super::{
     super::{client_queues::MAX_COUNT_PER_CLIENT, database::Locking, postgres::Session},
+    refunds::{create_storefront, start_stripe_mock},
     *,
 };
 
@@ -149,24 +150,55 @@ fn transaction_waits_for_few_of_those_that_another_address_has_queued() {
     assert!(index < 100, "{index}");
 }
 
-#[tokio::test]
-async fn request_that_exceeds_stripes_rate_limit_is_repeated() {
+#[test]
+fn request_that_exceeds_stripes_rate_limit_is_repeated() {
     use axum::http::StatusCode;
 
     let is_first = Arc::new(AtomicBool::new(true));
+    let refusal = r#"{"error": {"code": "amount_too_small", "message": "small"}}"#;
     let routes =
         axum::Router::new().fallback(async move || match is_first.swap(false, Ordering::SeqCst) {
             true => (StatusCode::TOO_MANY_REQUESTS, "{}"),
-            false => (
-                StatusCode::BAD_REQUEST,
-                r#"{"error": {"code": "amount_too_small", "message": "small"}}"#,
-            ),
+            false => (StatusCode::BAD_REQUEST, refusal),
         });
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url: reqwest::Url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
-    tokio::spawn(axum::serve(listener, routes).into_future());
-    let stripe =
-        crate::stripe::Stripe::new(url.clone(), "sk_live_mock", &format!("whsec_{:032}", 0), url);
-    let result = stripe.unwrap().fetch_checkout("cs").await;
+    let (fixture, runtime) = (Fixture::create_empty(None), create_runtime());
+    let storefront =
+        create_storefront(fixture.database.clone(), start_stripe_mock(&runtime, routes));
+    let result = runtime.block_on(storefront.stripe.unwrap().fetch_checkout("cs"));
     assert_eq!(result.err(), Some(ApiError::AmountTooSmall("small".into())));
+}
+
+#[test]
+fn one_address_leaves_stripes_rate_limit_to_the_others() {
+    let (fixture, runtime) = (Fixture::create_in_sqlite(), create_runtime());
+    let (sender, mut sessions) = tokio::sync::mpsc::unbounded_channel();
+    // No session is ever completed.
+    let routes = axum::Router::new().fallback(async move |form: String| {
+        sender.send(form.contains("subtitle")).unwrap();
+        std::future::pending::<()>().await
+    });
+    let mut storefront =
+        create_storefront(fixture.database.clone(), start_stripe_mock(&runtime, routes));
+    storefront.trusted_proxies = vec![[127, 0, 0, 1].into()];
+    runtime.block_on(async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/api/offers/{TITLE_ID}", listener.local_addr().unwrap());
+        let routes = crate::http::create_router(storefront.into(), None);
+        tokio::spawn(crate::http::serve_connections(listener, routes, std::future::pending()));
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        for (address, scope, expected) in
+            [("192.0.2.1", "film", false), ("192.0.2.2", "subtitle:fr", true)]
+        {
+            for _ in 0..5 {
+                tokio::spawn(
+                    client
+                        .get(format!("{url}:{scope}/checkout"))
+                        .header("x-forwarded-for", address)
+                        .send(),
+                );
+            }
+            let session = tokio::time::timeout(Duration::from_secs(60), sessions.recv()).await;
+            assert_eq!(session, Ok(Some(expected)));
+        }
+    });
 }

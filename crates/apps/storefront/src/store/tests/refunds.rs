@@ -172,14 +172,17 @@ fn every_reconciliation_finds_the_failure_of_an_old_refund() {
     }
 }
 
-fn start_stripe_mock(runtime: &tokio::runtime::Runtime, routes: axum::Router) -> reqwest::Url {
+pub(super) fn start_stripe_mock(
+    runtime: &tokio::runtime::Runtime,
+    routes: axum::Router,
+) -> reqwest::Url {
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
     runtime.spawn(axum::serve(listener, routes).into_future());
     url
 }
 
-fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Storefront {
+pub(super) fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Storefront {
     let stripe =
         crate::stripe::Stripe::new(url.clone(), "sk_live_mock", &format!("whsec_{:032}", 0), url);
     crate::state::Storefront {
@@ -189,7 +192,8 @@ fn create_storefront(database: Database, url: reqwest::Url) -> crate::state::Sto
         router_session: Default::default(),
         public_url: None,
         trusted_proxies: Vec::new(),
-        check_queues: ClientQueues::new(1),
+        check_queues: ClientQueues::new(128),
+        checkout_queues: ClientQueues::new(1),
         owner_limits: Default::default(),
         screener_openings: Default::default(),
         releases: Default::default(),
