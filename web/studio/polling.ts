@@ -1,5 +1,6 @@
 // Keeps a part of a view current.
 
+import { describeError } from "./controls";
 import { sleep } from "./progress";
 
 export const POLL_INTERVAL_MS = 5000;
@@ -19,4 +20,8 @@ export function pollWhileConnected(
     } while (element.isConnected);
   })();
   return element;
+}
+
+export function describeRefreshFailure(error: unknown): string {
+  return `This may be out of date. ${describeError(error)}`;
 }

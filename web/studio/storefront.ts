@@ -60,6 +60,8 @@ export interface DelegatedScreener {
   content: string;
   expires_at: number | null;
   is_revoked: boolean;
+  /** False while the routers refuse its version, and for good once the film was deleted. */
+  is_deliverable?: boolean;
   /** The fragment, which only its creator gets. */
   link: string | null;
 }

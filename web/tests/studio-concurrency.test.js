@@ -103,6 +103,15 @@ test("a price is not published in a currency that the form did not show", async 
   assert.deepEqual(await fetchListing(), expected);
 });
 
+test("another currency asks for the chapters' prices of a film that has been edited", async () => {
+  await cluster.runCommand("edit", titleId, "--name=Test film, edited");
+  await page.reload();
+  await unlockStudio(page);
+  await page.getByLabel("Currency").selectOption("USD");
+  await clickButton(page, "Publish changes");
+  await page.getByText("The price of chapter 2 is in JPY: enter each chapter's price").waitFor();
+});
+
 test("a chapter's price applies only to the cut that the form shows", async () => {
   const recut = await generateFilm(cluster.directory, {
     chapterTitles: ["Trailer", "Feature"],

@@ -5,6 +5,7 @@ import { createElement } from "../../shared/dom";
 import { formatTime } from "../../shared/format";
 import { createBadge, createBlock, createImage } from "../controls";
 import { POLL_INTERVAL_MS, pollWhileConnected } from "../polling";
+import { getSaleState } from "../sale-state";
 import type { Session } from "../session";
 import { sendCommand, type Summary } from "../storefront";
 
@@ -43,13 +44,22 @@ const HEALTH_TEXTS = {
     "danger",
     "Some parts are on no computer that is online. If they do not return, upload the same file again to repair it.",
   ],
+  deleted: ["Deleted", "danger", "It is no longer in the cooperative's catalog."],
   unknown: ["Unknown", "", "The cooperative's routers are not answering."],
+} as const;
+
+const SALE_BADGES = {
+  upcoming: ["On sale later", ""],
+  open: ["Published", "ok"],
+  ended: ["Sale ended", "warning"],
 } as const;
 
 const EARLIER_VERSION_TEXT =
   "An earlier version has parts that no computer that is online has intact, so its links may not play.";
 
-export function describeHealth(health?: HealthView): { badge: HTMLElement; explanation: string } {
+export type Health = Partial<Omit<HealthView, "state">> & { state?: keyof typeof HEALTH_TEXTS };
+
+export function describeHealth(health?: Health): { badge: HTMLElement; explanation: string } {
   const [label, tone, explanation] = HEALTH_TEXTS[health?.state ?? "unknown"];
   if (health?.has_lost_earlier_version) {
     return {
@@ -65,19 +75,24 @@ export function watchHealth(
   session: Session,
   titleId: string,
   element: HTMLElement = createElement("span"),
-  render = (health?: HealthView): Node[] => [describeHealth(health).badge],
+  render = (health?: Health): Node[] => [describeHealth(health).badge],
 ): HTMLElement {
   return pollWhileConnected(element, async () => {
-    const health = await session.studio.getHealth(titleId).catch(() => undefined);
+    const health = await session.studio
+      .getHealth(titleId)
+      .catch((error: unknown): Health | undefined =>
+        (error as Error).name === "TitleNotFoundError" ? { state: "deleted" } : undefined,
+      );
     element.replaceChildren(...render(health));
   });
 }
 
-function createSaleBadge({ is_listed: isListed, denial }: Summary): HTMLElement {
-  if (!isListed) {
+function createSaleBadge({ is_listed: isListed, denial, listing }: Summary): HTMLElement {
+  if (!isListed || listing === null) {
     return createBadge("Draft");
   }
-  return denial ? createBadge("Not on sale", "warning") : createBadge("Published", "ok");
+  const [label, tone] = SALE_BADGES[getSaleState(listing).phase];
+  return denial ? createBadge("Not on sale", "warning") : createBadge(label, tone);
 }
 
 /** `filmCount` is the number of films whose badges the view shows. */

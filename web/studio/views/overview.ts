@@ -1,6 +1,6 @@
 // Whether a film is safe, its original files, and its deletion.
 
-import type { HealthView, OwnedTitle } from "../../generated/studio";
+import type { OwnedTitle } from "../../generated/studio";
 import { formatBytes } from "../../shared/format";
 import {
   confirmAction,
@@ -17,14 +17,14 @@ import { reserveDownloadFile } from "../downloads";
 import { isOriginalOf } from "../originals";
 import { sendCommand } from "../storefront";
 import type { ViewContext } from "./context";
-import { describeHealth, watchHealth } from "./film-status";
+import { describeHealth, type Health, watchHealth } from "./film-status";
 
 const RETENTION_TEXT =
   "If the cooperative has an archive, it can be restored for 30 days, with the command line.";
 
 export function createOverview(context: ViewContext, film: OwnedTitle): Content[] {
   const { session, transfers, titles } = context;
-  const renderHealth = (health?: HealthView) => [
+  const renderHealth = (health?: Health) => [
     createText(describeHealth(health).explanation, ""),
     createStatistics({
       "Fewest copies": String(health?.replica_count ?? "–"),
@@ -110,18 +110,17 @@ async function deleteFilm(
   { session, signal, refreshView }: ViewContext,
   film: OwnedTitle,
 ): Promise<void> {
-  if (
-    !(await confirmAction(
-      `Delete ${film.name}?`,
-      `All of its links stop working for good. ${RETENTION_TEXT}`,
-      "Delete",
-    ))
-  ) {
+  const fetchSummary = () => sendCommand(session, film.id, { kind: "GetSummary" });
+  const showing = (await fetchSummary()).listing?.showing;
+  const premiereText = showing
+    ? `Its premiere cannot take place, and its tickets (${showing.ticket_count}) are lost. `
+    : "";
+  const consequence = `${premiereText}All of its links stop working for good. ${RETENTION_TEXT}`;
+  if (!(await confirmAction(`Delete ${film.name}?`, consequence, "Delete"))) {
     return;
   }
-  const { paid_rental_count: rentalCount } = await sendCommand(session, film.id, {
-    kind: "GetSummary",
-  });
+  // A viewer may have paid while the dialog was open.
+  const { paid_rental_count: rentalCount } = await fetchSummary();
   if (rentalCount > 0) {
     throw new Error(
       `paid rentals are still running (${rentalCount}): unpublish the film, and wait until they end`,

@@ -9,6 +9,7 @@ import {
 } from "../../shared/decimal-input";
 import { createElement } from "../../shared/dom";
 import {
+  confirmAction,
   type Content,
   createBadge,
   createBlock,
@@ -22,6 +23,7 @@ import {
   formatDate,
   saveFile,
 } from "../controls";
+import { describeRefreshFailure, pollWhileConnected } from "../polling";
 import { type Listing, type Pass, sendCommand } from "../storefront";
 import type { ViewContext } from "./context";
 
@@ -29,6 +31,13 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
   const { session, refreshView } = context;
   const hasConsent = pass.films.some((each) => each.title_id === film.id && each.has_consent);
   const toggleConsent = async () => {
+    const consequence = "Its sale ends for all of its films. Sold passes continue.";
+    if (
+      hasConsent &&
+      !(await confirmAction(`Withdraw from ${pass.name}?`, consequence, "Withdraw"))
+    ) {
+      return;
+    }
     const command = { kind: "SetPassConsent", pass_id: pass.id, is_given: !hasConsent } as const;
     await sendCommand(session, film.id, command);
     await refreshView(
@@ -84,10 +93,33 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
   );
 }
 
+/** Replaces the cards only when a pass has changed, so that the focus stays. */
+async function watchPasses(context: ViewContext, film: OwnedTitle): Promise<HTMLElement> {
+  const [cards, warning] = [createBlock("view"), createText("", "notice warning")];
+  let shownJson = "";
+  const update = async () => {
+    const { passes } = await sendCommand(context.session, film.id, { kind: "ListPasses" });
+    if (JSON.stringify(passes) !== shownJson) {
+      shownJson = JSON.stringify(passes);
+      cards.replaceChildren(...passes.map((pass) => createPassCard(context, film, pass)));
+    }
+    warning.textContent = "";
+  };
+  await update();
+  return pollWhileConnected(createBlock("stack", warning, cards), () =>
+    update().catch((error: unknown) => {
+      warning.textContent = describeRefreshFailure(error);
+    }),
+  );
+}
+
 /** Returns the Unix time of the local midnight that is `dayCount` days after `date` begins. */
 function getMidnight(date: string, dayCount: number): number {
-  const time = new Date(`${date}T00:00`);
-  return time.setDate(time.getDate() + dayCount) / 1000;
+  // Local arithmetic would keep the hour of a day that starts at 01:00.
+  const day = new Date(date);
+  return (
+    new Date(day.getUTCFullYear(), day.getUTCMonth(), day.getUTCDate() + dayCount).getTime() / 1000
+  );
 }
 
 function createProposalForm(
@@ -158,14 +190,11 @@ function createProposalForm(
 
 export async function createPasses(context: ViewContext, film: OwnedTitle): Promise<Content[]> {
   const { listing } = await sendCommand(context.session, film.id, { kind: "GetSummary" });
-  const passes = listing
-    ? (await sendCommand(context.session, film.id, { kind: "ListPasses" })).passes
-    : [];
   return [
     createText(
       "A pass opens a collection of several members' films for one payment. It is on sale while every owner agrees, and every film is published, plays and has no premiere ahead.",
     ),
-    ...passes.map((pass) => createPassCard(context, film, pass)),
+    listing ? await watchPasses(context, film) : "",
     listing?.details.collections.length
       ? createProposalForm(context, film, listing)
       : createText(

@@ -9,9 +9,7 @@ import {
 import { createElement } from "../../shared/dom";
 import { formatError } from "../../shared/format";
 import { HttpError } from "../../shared/http";
-import { formatStart } from "../../shared/showing";
 import {
-  confirmAction,
   type Content,
   createBlock,
   createButton,
@@ -22,18 +20,17 @@ import {
   createImage,
   createSelect,
   createText,
-  saveFile,
 } from "../controls";
 import { type FormValues, isChapterScope, ListingDraft } from "../listing-draft";
-import { pollWhileConnected } from "../polling";
-import { type ListedFilm, type Listing, sendCommand, type Summary } from "../storefront";
+import { getSaleState } from "../sale-state";
+import { type ListedFilm, type Listing, sendCommand } from "../storefront";
 import type { ViewContext } from "./context";
 import { describeDetails, DetailFields } from "./details";
+import { watchListing } from "./listing-status";
 import { describeSchedule, ScheduleFields } from "./schedule";
 
 const HOUR_S = 3600;
 const DEFAULT_RENTAL_PERIOD_S = 48 * HOUR_S;
-const VOUCHER_COUNT = 10;
 const HTTP_CONFLICT = 409;
 
 const STALE_LISTING_TEXT =
@@ -166,7 +163,6 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
     draftNotices.replaceChildren(...createDraftNotices(draft, controls, discardDraft, renderDraft));
   };
   draft.onchange = renderDraft;
-  renderDraft();
   for (const control of controls) {
     control.oninput = () => {
       const saved = draft.setValue(control.name, control.value);
@@ -265,17 +261,16 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
       if (cause instanceof HttpError && cause.status === HTTP_CONFLICT) {
         return refreshView(STALE_LISTING_TEXT, "warning");
       }
-      throw formatError(cause).includes("the chapters have changed")
-        ? new Error("the chapters have changed: enter each chapter's price again, or clear it", {
-            cause,
-          })
-        : cause;
+      // The storefront's advice names an option of the command line.
+      const reason = /the chapters have changed|the price of chapter:\d+ is in \w+/.exec(
+        formatError(cause),
+      );
+      const advice = "enter each chapter's price again, or clear it";
+      throw reason ? new Error(`${reason[0].replace(":", " ")}: ${advice}`, { cause }) : cause;
     }
     await removeDraft();
-    const { showing, opens } = schedule.controls;
-    await refreshView(
-      showing.value || opens.value ? "Published." : "Published. Viewers can rent it now.",
-    );
+    const latest = await sendCommand(session, film.id, { kind: "GetSummary" }).catch(() => null);
+    await refreshView(describePublication(latest?.listing));
   };
   const main = createBlock(
     "view",
@@ -320,6 +315,8 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
     `What you type is kept as a draft in this browser.${film.share ? "" : " Publishing gives the storefront the keys of this film, and of no other."}`,
     "muted small",
   );
+  // The notices name the controls by their labels, which exist only now.
+  renderDraft();
   return [
     watchListing(context, film, summary),
     draftNotices,
@@ -331,6 +328,14 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
       explanation,
     ),
   ];
+}
+
+function describePublication(listing?: Listing | null): string {
+  if (!listing || listing.showing) {
+    return "Published.";
+  }
+  const { phase, text } = getSaleState(listing);
+  return `Published. ${phase === "open" ? "Viewers can rent it now." : text}`;
 }
 
 function createDraftNotices(
@@ -366,86 +371,4 @@ function createDraftNotices(
     createBlock("notice row spread", "This is your unpublished draft.", discard),
     ...conflicts,
   ];
-}
-
-/** The form keeps showing `summary`, so that nothing changes between a look and a click. */
-function watchListing(context: ViewContext, film: ListedFilm, summary: Summary): HTMLElement {
-  const { session, refreshView } = context;
-  const current = summary.is_listed ? [createListingActions(context, film, summary.denial)] : [];
-  current.push(...createShowingActions(context, film, summary));
-  const warning = createBlock(
-    "notice warning row spread",
-    "This listing has changed since you opened it.",
-    createButton("Show the current listing", () => refreshView(), "compact"),
-  );
-  const element = createBlock("stack", ...current);
-  return pollWhileConnected(element, async () => {
-    const latest = await sendCommand(session, film.id, { kind: "GetSummary" }).catch(() => summary);
-    const isChanged =
-      latest.listing_version !== summary.listing_version || latest.denial !== summary.denial;
-    if (isChanged && !element.contains(warning)) {
-      element.replaceChildren(warning);
-    }
-  });
-}
-
-function createShowingActions(
-  { session, refreshView }: ViewContext,
-  film: ListedFilm,
-  { listing, listing_version: version }: Summary,
-): HTMLElement[] {
-  const showing = listing?.showing;
-  if (showing === undefined) {
-    return [];
-  }
-  const cancelShowing = async () => {
-    const consequence = "Every ticket is refunded, and the film is taken off sale.";
-    if (await confirmAction("Cancel the premiere?", consequence, "Refund all tickets")) {
-      await sendCommand(session, film.id, {
-        kind: "Publish",
-        base_version: version ?? undefined,
-        offers: [],
-        showing: { kind: "Cancel" },
-      });
-      await refreshView("The premiere is canceled.");
-    }
-  };
-  const time = formatStart(showing, showing.time_zone);
-  const text = `The premiere is on ${time}. Tickets sold: ${showing.ticket_count}.`;
-  const button = createButton("Cancel the premiere", cancelShowing, "danger compact");
-  return [createBlock("card row spread", text, button)];
-}
-
-function createListingActions(
-  { session, refreshView }: ViewContext,
-  film: ListedFilm,
-  denial?: string,
-): HTMLElement {
-  const unpublish = async () => {
-    await sendCommand(session, film.id, { kind: "Unpublish" });
-    await refreshView("Unpublished. Current rentals continue.");
-  };
-  const unpublishButton = createButton("Unpublish", unpublish, "danger compact");
-  if (denial) {
-    const text = `The version that you published cannot be rented: ${denial}.`;
-    return createBlock("card row spread", text, unpublishButton);
-  }
-  const downloadVouchers = async () => {
-    const { codes } = await sendCommand(session, film.id, {
-      kind: "CreateVouchers",
-      count: VOUCHER_COUNT,
-    });
-    saveFile(new Blob([codes.join("\n")]), "vouchers.txt");
-  };
-  const href = `${session.storefrontUrl.href}?title=${film.id}`;
-  const actions = [
-    createElement(
-      "a",
-      { className: "button compact", href, target: "_blank" },
-      "View in the storefront",
-    ),
-    film.share ? "" : createButton(`Create ${VOUCHER_COUNT} vouchers`, downloadVouchers, "compact"),
-    unpublishButton,
-  ];
-  return createBlock("card row spread", "This film is on sale.", createBlock("row", ...actions));
 }

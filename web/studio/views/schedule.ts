@@ -133,6 +133,13 @@ export class ScheduleFields {
     if (startsAt === undefined && seats.value !== "") {
       throw new Error("seats need a premiere: enter its time, or clear the seats");
     }
+    const [opensAt, closesAt] = [
+      readTime(opens, window?.opens_at),
+      readTime(closes, window?.closes_at),
+    ];
+    if ((closesAt ?? Infinity) <= (opensAt ?? 0)) {
+      throw new Error("“On sale until” must be later than “On sale from”");
+    }
     const seatCount = seats.value === "" ? undefined : seats.valueAsNumber;
     return {
       showing:
@@ -145,12 +152,7 @@ export class ScheduleFields {
               seat_count: seatCount,
             }
           : undefined,
-      window: isChanged(opens, closes)
-        ? {
-            opens_at: readTime(opens, window?.opens_at),
-            closes_at: readTime(closes, window?.closes_at),
-          }
-        : undefined,
+      window: isChanged(opens, closes) ? { opens_at: opensAt, closes_at: closesAt } : undefined,
     };
   }
 }

@@ -98,6 +98,7 @@ export function createScreenerForm(
 ): HTMLElement {
   const label = createElement("input", {
     required: true,
+    pattern: ".*\\S.*",
     dir: "auto",
     maxLength: MAX_LABEL_LENGTH,
   });
@@ -145,7 +146,10 @@ async function revokeTicket(
 /** Without `getFragment`, the link cannot be copied. */
 export function createScreenerRow(
   context: ViewContext,
-  screener: Pick<DelegatedScreener, "label" | "content" | "expires_at" | "is_revoked">,
+  screener: Pick<
+    DelegatedScreener,
+    "label" | "content" | "expires_at" | "is_revoked" | "is_deliverable"
+  >,
   revokeLink: () => Promise<void>,
   getFragment?: () => Promise<string> | string,
 ): HTMLElement {
@@ -185,7 +189,11 @@ export function createScreenerRow(
   } else if ((expiresAt ?? Infinity) * 1000 < Date.now()) {
     row.append(createBadge("Expired"));
   } else {
-    row.append(getFragment ? copy : "", createButton("Revoke", revoke, "danger compact"));
+    const action =
+      screener.is_deliverable === false
+        ? createBadge("Does not play", "danger")
+        : getFragment && copy;
+    row.append(action ?? "", createButton("Revoke", revoke, "danger compact"));
   }
   return row;
 }

@@ -38,18 +38,20 @@ pub(super) fn describe_screeners(
     title_id: TitleId,
     signer: PublicKey,
 ) -> ApiResult<Value> {
-    let describe_screener = |Screener { member, label, content, link, is_revoked }| {
-        let claims = link.ticket.get_unverified_claims();
-        json!({
-            "ticket_id": claims.id.to_string(),
-            "member": member.to_checked_text(),
-            "label": label,
-            "content": content,
-            "expires_at": claims.expiry_s,
-            "is_revoked": is_revoked,
-            "link": (member == signer && !is_revoked).then(|| link.to_fragment()),
-        })
-    };
+    let describe_screener =
+        |Screener { member, label, content, link, is_revoked, is_deliverable }| {
+            let claims = link.ticket.get_unverified_claims();
+            json!({
+                "ticket_id": claims.id.to_string(),
+                "member": member.to_checked_text(),
+                "label": label,
+                "content": content,
+                "expires_at": claims.expiry_s,
+                "is_revoked": is_revoked,
+                "is_deliverable": is_deliverable,
+                "link": (member == signer && !is_revoked).then(|| link.to_fragment()),
+            })
+        };
     Ok(store.list_screeners(title_id)?.into_iter().map(describe_screener).collect())
 }
 

@@ -89,6 +89,7 @@ fn format_lists(reply: &Value) -> Vec<String> {
             get_texts(screener, ["ticket_id", "label", "content", "member"]);
         let end = match screener["expires_at"].as_u64() {
             _ if screener["is_revoked"] == true => "revoked".into(),
+            _ if screener["is_deliverable"] == false => "does not play".into(),
             Some(time_s) => format!("until {}", format_time(time_s)),
             None => "never expires".into(),
         };

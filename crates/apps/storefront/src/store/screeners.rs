@@ -19,6 +19,8 @@ pub(crate) struct Screener {
     pub(crate) content: String,
     pub(crate) link: Link,
     pub(crate) is_revoked: bool,
+    /// False while the routers refuse its revision, and for good once the title was deleted.
+    pub(crate) is_deliverable: bool,
 }
 
 impl Store<'_> {
@@ -77,8 +79,14 @@ impl Store<'_> {
             for id in link.ticket.get_unverified_rental_ids().unwrap_or_default() {
                 is_revoked |= self.is_id_revoked(title_id, *id)?;
             }
+            let is_deliverable =
+                match self.find_revision_id(title_id, &link.get_root().to_string())? {
+                    Some(id) => self.is_revision_deliverable(title_id, id)?,
+                    None => false,
+                };
             let (label, content) = (row.get("label")?, row.get("content")?);
-            Ok(Screener { member: parse_column(row, "member")?, label, content, link, is_revoked })
+            let member = parse_column(row, "member")?;
+            Ok(Screener { member, label, content, link, is_revoked, is_deliverable })
         })
     }
 

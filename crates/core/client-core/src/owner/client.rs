@@ -123,6 +123,11 @@ impl OwnerClient {
         id
     }
 
+    /// Stops repeating the request `id`. It may still take effect.
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.pending.remove(&id);
+    }
+
     /// Stops repeating all requests and discards their results. They may still take effect.
     pub fn cancel_requests(&mut self) {
         self.pending.clear();

@@ -26,6 +26,8 @@ impl From<StudioError> for JsValue {
             converted.set_name("UnrestoredError");
         } else if matches!(error.downcast_ref(), Some(RequestError::Refused(_))) {
             converted.set_name("RefusedError");
+        } else if matches!(error.downcast_ref(), Some(RequestError::TitleNotFound(_))) {
+            converted.set_name("TitleNotFoundError");
         }
         converted.into()
     }

@@ -1,6 +1,12 @@
 //! An unlocked owner and its requests to the routers.
 
-use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    pin::pin,
+    rc::Rc,
+    time::Duration,
+};
 
 use anyhow::anyhow;
 use blindcast_authoring::{
@@ -47,6 +53,8 @@ pub struct Studio {
     pub(super) router_urls: Vec<String>,
     driver: Rc<Driver<OwnerClient>>,
     waiters: Waiters,
+    /// The number of [`ClientEvent::Receiving`], which extend the timeout of every request.
+    progress_count: Rc<Cell<u64>>,
 }
 
 #[wasm_bindgen]
@@ -62,16 +70,19 @@ impl Studio {
         let config = OwnerClientConfig { router_urls, seed, is_relay_only: true };
         let mut client = OwnerClient::new(&config, owner.derive_signing_key(), host.get_time());
         client.set_cluster_id(environment.load_state(CLUSTER_STATE_KEY).await?);
-        let waiters = Waiters::default();
-        let event_waiters = waiters.clone();
-        let driver = Driver::start(host, client, move |_, event| {
-            if let ClientEvent::Response { id, result } = event
-                && let Some(sender) = event_waiters.borrow_mut().remove(&id)
-            {
-                let _ = sender.send(result);
+        let (waiters, progress_count) = (Waiters::default(), Rc::new(Cell::new(0)));
+        let (event_waiters, event_count) = (waiters.clone(), progress_count.clone());
+        let driver = Driver::start(host, client, move |_, event| match event {
+            ClientEvent::Response { id, result } => {
+                if let Some(sender) = event_waiters.borrow_mut().remove(&id) {
+                    let _ = sender.send(result);
+                }
             }
+            ClientEvent::Receiving => event_count.set(event_count.get() + 1),
+            _ => {}
         });
-        Ok(Self { owner, environment, router_urls: config.router_urls, driver, waiters })
+        let router_urls = config.router_urls;
+        Ok(Self { owner, environment, router_urls, driver, waiters, progress_count })
     }
 
     #[wasm_bindgen(js_name = getPublicKey)]
@@ -255,21 +266,28 @@ impl Studio {
     }
 
     async fn send_request(&self, request: Request) -> anyhow::Result<Response> {
-        let (known_cluster, (sender, receiver)) = (self.get_cluster_id(), oneshot::channel());
-        self.driver.call(|client, now| {
-            self.waiters.borrow_mut().insert(client.send_request(now, request), sender)
+        let (known_cluster, (sender, mut receiver)) = (self.get_cluster_id(), oneshot::channel());
+        let id = self.driver.call(|client, now| {
+            let id = client.send_request(now, request);
+            self.waiters.borrow_mut().insert(id, sender);
+            id
         });
-        let timeout = pin!(self.environment.sleep(REQUEST_TIMEOUT));
-        let Either::Left((Ok(result), _)) = select(receiver, timeout).await else {
-            // A request that was reported as failed must not be sent once a router returns.
-            self.waiters.take();
-            return Err(create_timeout_error(
-                REQUEST_TIMEOUT,
-                self.driver.call(|client, _| {
-                    client.cancel_requests();
-                    client.describe_delay()
-                }),
-            ));
+        let result = loop {
+            let progress_count = self.progress_count.get();
+            let timeout = pin!(self.environment.sleep(REQUEST_TIMEOUT));
+            match select(&mut receiver, timeout).await {
+                Either::Left((Ok(result), _)) => break result,
+                Either::Right(_) if self.progress_count.get() != progress_count => {}
+                _ => {
+                    // A request that was reported as failed must not be sent once a router returns.
+                    self.waiters.borrow_mut().remove(&id);
+                    let cause = self.driver.call(|client, _| {
+                        client.cancel_request(id);
+                        client.describe_delay()
+                    });
+                    return Err(create_timeout_error(REQUEST_TIMEOUT, cause));
+                }
+            }
         };
         if known_cluster.is_none() {
             self.environment.save_state(CLUSTER_STATE_KEY, &self.get_cluster_id()).await?;

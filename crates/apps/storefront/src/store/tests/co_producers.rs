@@ -139,6 +139,24 @@ fn screener_has_only_its_chapter_and_ends_with_its_creators_rights() {
 }
 
 #[test]
+fn screener_of_a_deleted_title_is_not_deliverable_after_its_restoration() {
+    let fixture = Fixture::new();
+    fixture.set_share(0, 1, Some(0)).unwrap();
+    let count_deliverable = || {
+        let screeners = fixture.transact(|store| store.list_screeners(TITLE_ID));
+        screeners.iter().filter(|screener| screener.is_deliverable).count()
+    };
+    fixture.create_screener(1).unwrap();
+    assert_eq!(count_deliverable(), 1);
+    fixture.set_denial(Some("deleted"));
+    assert_eq!(count_deliverable(), 0);
+    let offers = change_offers("chapters=none");
+    fixture.publish_revision(1, ["Act 1", "Act 2"], "subtitle:fr", offers).unwrap();
+    fixture.create_screener(1).unwrap();
+    assert_eq!(count_deliverable(), 1);
+}
+
+#[test]
 fn restore_recovers_shares_and_removals_from_the_routers() {
     let fixture = Fixture::new();
     fixture.set_share(0, 1, Some(1000)).unwrap();

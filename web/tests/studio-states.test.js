@@ -1,0 +1,111 @@
+// What an open Studio page says about a film whose sale changes, or that is deleted elsewhere.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { Cluster } from "./support/cluster.js";
+import { generateFilm } from "./support/film.js";
+import { clickButton, fillFields, openOwnerStudio, openTab } from "./support/studio.js";
+import { waitUntil } from "./support/wait.js";
+
+const REQUEST_TIMEOUT_MS = 20_000;
+const YEAR = new Date().getFullYear() + 1;
+
+let cluster, page, titleId, link;
+
+before(async () => {
+  cluster = await Cluster.start({ routerCount: 1, tabCount: 3 });
+  const path = await generateFilm(cluster.directory, { chapterDurationS: 2 });
+  ({ title_id: titleId, link } = await cluster.runCommand("upload", path));
+  await publish("--offer=film=free", "--collections=Festival");
+  page = await openOwnerStudio(cluster, "owner");
+  await page.getByRole("link", { name: /Test film/ }).click();
+});
+
+after(() => cluster?.stop());
+
+function publish(...options) {
+  return cluster.runCommand("publish", titleId, ...options);
+}
+
+test("a film is on sale only within its window", async () => {
+  await openTab(page, "Storefront");
+  await fillFields(page, {
+    "On sale from": `${YEAR}-06-01T12:00`,
+    "On sale until": "2020-01-01T12:00",
+  });
+  await clickButton(page, "Publish changes");
+  await page.getByText("“On sale until” must be later than “On sale from”").waitFor();
+  await fillFields(page, { "On sale until": "" });
+  await clickButton(page, "Publish changes");
+  await page.getByText(/^This film goes on sale on/).waitFor();
+  await page.getByText("On sale later", { exact: true }).waitFor();
+
+  await fillFields(page, { "On sale from": "", "On sale until": "2020-01-01T12:00" });
+  await clickButton(page, "Publish changes");
+  await page.getByText(/^Published. The sale of this film ended on/).waitFor();
+  await page.getByText("Sale ended", { exact: true }).waitFor();
+  await publish("--window=all=..");
+});
+
+test("a pass follows its consents, and ends at midnight after a day that had none", async () => {
+  const devTools = await page.context().newCDPSession(page);
+  await devTools.send("Emulation.setTimezoneOverride", { timezoneId: "America/Santiago" });
+  await openTab(page, "Passes");
+  const day = `${YEAR}-09-0${2 + ((7 - new Date(Date.UTC(YEAR, 8, 2)).getUTCDay()) % 7)}`;
+  await fillFields(page, { "Price in EUR": "9", "First day": day, "Last day": day });
+  await clickButton(page, "Propose");
+  await page.getByText(/until .* 12:00\sAM/).waitFor();
+  const [{ id }] = (await cluster.runCommand("pass", "list", titleId)).passes;
+  await cluster.runCommand("pass", "withdraw", titleId, id);
+  await page.getByText("Not agreed").waitFor();
+});
+
+test("the tickets of a premiere are counted, and a deletion mentions them", async () => {
+  await publish(`--showing=${YEAR}-07-01 20:00`, "--time-zone=UTC");
+  await openTab(page, "Storefront");
+  await page.getByText("Tickets sold: 0").waitFor();
+  const viewer = await page.context().newPage();
+  await viewer.goto(`${cluster.urls.storefront}?title=${titleId}`);
+  await viewer.getByRole("button", { name: "Get a ticket" }).click();
+  await page.bringToFront();
+  await page.getByText("Tickets sold: 1").waitFor();
+  await openTab(page, "Overview");
+  await clickButton(page, "Delete film");
+  assert.match(await page.getByRole("dialog").innerText(), /premiere.*tickets \(1\)/);
+  await page.keyboard.press("Escape");
+});
+
+test("the timeout of one request to the routers fails no other", async () => {
+  await openTab(page, "Screeners");
+  await page.getByLabel(/^Link/).fill(link);
+  await page.getByText("Safe", { exact: true }).waitFor();
+  const [[worker], [{ pid }]] = [page.workers(), cluster.routers];
+  const waitForRequests = (count) =>
+    waitUntil(`${count} are pending`, () =>
+      worker.evaluate((n) => self.timeouts[n - 1] && n, count),
+    );
+  process.kill(pid, "SIGSTOP");
+  try {
+    await worker.evaluate((timeoutMs) => {
+      const { setTimeout } = self;
+      self.timeouts = [];
+      self.setTimeout = (callback, delayMs) =>
+        delayMs === timeoutMs ? self.timeouts.push(callback) : setTimeout(callback, delayMs);
+    }, REQUEST_TIMEOUT_MS);
+    await waitForRequests(1);
+    await clickButton(page, "Revoke this link");
+    await waitForRequests(2);
+    await worker.evaluate(() => self.timeouts[0]());
+    await page.getByText("Unknown", { exact: true }).waitFor();
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await page.getByText("The link no longer plays.").waitFor();
+});
+
+test("a film that is deleted elsewhere is shown as deleted", async () => {
+  await openTab(page, "Overview");
+  await cluster.runCommand("delete", titleId);
+  await page.getByText("It is no longer in the cooperative's catalog.").waitFor();
+});
