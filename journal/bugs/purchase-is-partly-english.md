@@ -10,4 +10,4 @@ others `Accept-Language`. Letting the page send its label was rejected, because 
 
 **Cost.** In a translated label, a subtitle's language is its tag, as in "Legendas: FR". Errors with technical details stay English.
 
-**Test.** The tests of `language.rs`, `receipt_names_its_purchases_in_its_language`, and `languages.test.js`.
+**Test.** The tests of `language.rs`, `receipt_names_its_purchases_in_its_language`, `payment.test.js` and `languages.test.js`.

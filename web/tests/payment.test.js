@@ -68,6 +68,13 @@ afterEach(async () => {
 });
 after(() => cluster?.stop());
 
+test("the payment page describes the order in the browser's language", async () => {
+  const page = await openTitlePage({ locale: "pt-BR" });
+  await page.getByRole("button", { name: /Filme completo/ }).click();
+  await page.goto(await page.locator("dialog a[href*=checkout]").evaluate((link) => link.href));
+  assert.match(provider.orders.pop().description, /\(Filme completo\)$/);
+});
+
 test("a late webhook leaves no way to pay twice, and a refund is explained", async () => {
   const page = await openTitlePage();
   await page.getByRole("button", { name: "Rent Whole film" }).click();

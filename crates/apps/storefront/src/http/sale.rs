@@ -25,6 +25,7 @@ use super::{
 use crate::{
     cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult, Conflict},
+    language::Texts,
     state::Storefront,
     store::{OrderTerms, Payment, Store, ViewerId},
 };
@@ -123,19 +124,24 @@ impl SaleRequest {
     }
 
     /// Returns the order with its description for the payment page.
-    fn start_order(&self, store: &Store) -> ApiResult<(Payment, OrderTerms, String)> {
+    fn start_order(
+        &self,
+        store: &Store,
+        texts: &Texts,
+    ) -> ApiResult<(Payment, OrderTerms, String)> {
         let ((payment, terms), name, label) = match &self.product {
             Product::Pass(id) => {
                 let order = store.start_pass_order(self.viewer, id)?;
-                (order, store.get_pass(id)?.terms.collection, "Pass".into())
+                (order, store.get_pass(id)?.terms.collection, texts.pass.into())
             }
             Product::Offer(offer) => {
                 let title = store.get_title(offer.title_id)?;
                 let label = match title.showing.is_some() && offer.scope.is_playable() {
-                    true => "Premiere ticket".into(),
-                    false => {
-                        offer.scope.create_label(&store.get_revision(title.revision_id)?.metadata)
-                    }
+                    true => texts.ticket.into(),
+                    false => texts.create_label(
+                        &offer.scope,
+                        &store.get_revision(title.revision_id)?.metadata,
+                    ),
                 };
                 (store.start_order(self.viewer, offer, self.address)?, title.listing.name, label)
             }
@@ -236,7 +242,9 @@ async fn create_checkout(
         None => None,
     };
     let request = SaleRequest { viewer, address, product, terms };
-    let order = request.run_sale(storefront, title_ids, |store, sale| sale.start_order(store));
+    let texts = Texts::from_headers(headers);
+    let order =
+        request.run_sale(storefront, title_ids, move |store, sale| sale.start_order(store, texts));
     let (payment, terms, description) = order.await?;
     let remainder = payment.amount;
     let url = match storefront.create_payment_page(payment, &terms, &description).await {
