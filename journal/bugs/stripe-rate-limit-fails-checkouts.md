@@ -8,6 +8,6 @@
 
 **Fix.** Such a request is repeated after random delays for 15 s. None of the 200 failed. The manual states the limit.
 
-**Cost.** Those checkouts took 783 requests. A sustained rate above the account's limit still fails.
+**Cost.** Those checkouts took 783 requests, and 249 once an address had only 6 in progress. A sustained rate above the account's limit still fails.
 
 **Test.** `request_that_exceeds_stripes_rate_limit_is_repeated`.
