@@ -30,6 +30,11 @@ function showError(error: unknown): void {
   setText("error", describeError(error));
 }
 
+function setLoading(isLoading: boolean): void {
+  view.inert = isLoading;
+  setText("loading", isLoading ? "Waiting for the cooperative…" : "");
+}
+
 function getInvitationLink(): string | undefined {
   return location.hash.startsWith("#invitation=") ? location.href : undefined;
 }
@@ -95,7 +100,7 @@ async function showViews(account: Account, session: Session): Promise<void> {
       link.ariaCurrent =
         link.hash && (location.hash || "#films").startsWith(link.hash) ? "page" : null;
     }
-    view.inert = true;
+    setLoading(true);
     const { hash } = location;
     const content = await createView(getPath(), signal).catch((error: unknown) => [
       createText(describeError(error), "notice danger"),
@@ -104,7 +109,7 @@ async function showViews(account: Account, session: Session): Promise<void> {
     if (!signal.aborted) {
       const notice = createElement("p", { className: `notice ${tone}`, role: "status" }, message);
       unsavedInput.replaceView(hash, notice, ...content);
-      view.inert = false;
+      setLoading(false);
       notice.scrollIntoView({ block: "center" });
     }
   }

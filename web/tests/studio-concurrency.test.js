@@ -107,6 +107,7 @@ test("another currency asks for the chapters' prices of a film that has been edi
   await cluster.runCommand("edit", titleId, "--name=Test film, edited");
   await page.reload();
   await unlockStudio(page);
+  await page.getByText("Outside the storefront, it is named “Test film, edited”.").waitFor();
   await page.getByLabel("Currency").selectOption("USD");
   await clickButton(page, "Publish changes");
   await page.getByText("The price of chapter 2 is in JPY: enter each chapter's price").waitFor();

@@ -48,6 +48,18 @@ test("a film is on sale only within its window", async () => {
   await publish("--window=all=..");
 });
 
+test("a slow storefront is announced, and a period beyond its limit is refused", async () => {
+  await page.route("**/api/owner", () => {});
+  await page.getByRole("link", { name: "Rentals" }).click();
+  await page.getByText("Waiting for the cooperative…").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.goBack();
+  await page.getByText("Waiting for the cooperative…").waitFor({ state: "detached" });
+  await fillFields(page, { "Rental period in hours": "9999999" });
+  await clickButton(page, "Publish changes");
+  await page.getByText("Rental period in hours: Enter at most").waitFor();
+});
+
 test("a pass follows its consents, and ends at midnight after a day that had none", async () => {
   const devTools = await page.context().newCDPSession(page);
   await devTools.send("Emulation.setTimezoneOverride", { timezoneId: "America/Santiago" });
@@ -57,13 +69,19 @@ test("a pass follows its consents, and ends at midnight after a day that had non
   await clickButton(page, "Propose");
   await page.getByText(/until .* 12:00\sAM/).waitFor();
   const [{ id }] = (await cluster.runCommand("pass", "list", titleId)).passes;
-  await cluster.runCommand("pass", "withdraw", titleId, id);
+  await clickButton(page, "Withdraw");
+  await clickButton(page.getByRole("dialog"), "Withdraw");
   await page.getByText("Not agreed").waitFor();
+  await cluster.runCommand("pass", "agree", titleId, id);
+  await page.getByText("Agreed", { exact: true }).waitFor();
 });
 
 test("the tickets of a premiere are counted, and a deletion mentions them", async () => {
-  await publish(`--showing=${YEAR}-07-01 20:00`, "--time-zone=UTC");
   await openTab(page, "Storefront");
+  await fillFields(page, { Premiere: `${YEAR}-08-01T20:00` });
+  await publish(`--showing=${YEAR}-07-01 20:00`, "--time-zone=UTC");
+  await clickButton(page, "Show the current listing");
+  await page.getByText("Premiere: the form shows what was published").waitFor();
   await page.getByText("Tickets sold: 0").waitFor();
   const viewer = await page.context().newPage();
   await viewer.goto(`${cluster.urls.storefront}?title=${titleId}`);
@@ -78,6 +96,8 @@ test("the tickets of a premiere are counted, and a deletion mentions them", asyn
 
 test("the timeout of one request to the routers fails no other", async () => {
   await openTab(page, "Screeners");
+  await page.getByLabel("Who is it for?").fill("  ");
+  assert.equal(await page.locator("#screener-label:invalid").count(), 1);
   await page.getByLabel(/^Link/).fill(link);
   await page.getByText("Safe", { exact: true }).waitFor();
   const [[worker], [{ pid }]] = [page.workers(), cluster.routers];

@@ -31,6 +31,8 @@ import { describeSchedule, ScheduleFields } from "./schedule";
 
 const HOUR_S = 3600;
 const DEFAULT_RENTAL_PERIOD_S = 48 * HOUR_S;
+/** The storefront's limit of 100 years. */
+const MAX_RENTAL_HOURS = 100 * 366 * 24;
 const HTTP_CONFLICT = 409;
 
 const STALE_LISTING_TEXT =
@@ -79,7 +81,7 @@ export function listScopes(film: ListedFilm): Map<string, string> {
 }
 
 function getLabel(control: Control): string {
-  return control.ariaLabel ?? control.labels?.[0]?.firstChild?.textContent ?? control.name;
+  return control.ariaLabel ?? control.closest("label")?.firstChild?.textContent ?? control.name;
 }
 
 function createControls(film: ListedFilm) {
@@ -104,6 +106,7 @@ function createControls(film: ListedFilm) {
     currency: createSelect(currencies, "currency"),
     hours: createElement("input", {
       name: "hours",
+      max: String(MAX_RENTAL_HOURS),
       inputMode: "decimal",
       required: true,
     }),
@@ -272,13 +275,15 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
     const latest = await sendCommand(session, film.id, { kind: "GetSummary" }).catch(() => null);
     await refreshView(describePublication(latest?.listing));
   };
+  const nameHint =
+    published.name === film.name ? "" : `Outside the storefront, it is named “${film.name}”.`;
   const main = createBlock(
     "view",
     createCard(
       "Film page",
       createBlock(
         "grid",
-        createField("Title", fields.name),
+        createField("Title", fields.name, nameHint),
         createField("Filmmaker", fields.filmmaker),
       ),
       createField("Description", fields.description),
