@@ -70,6 +70,14 @@ export function describeRentalTimes(times: RentalTimes): string {
   if (times.starts_at !== null) {
     return translate("Ticket for {date}", { date: formatDate(times.starts_at) });
   }
+  if (times.starts_by !== null && times.owed_s !== undefined) {
+    const seconds = times.owed_s;
+    const unitS = [3600, 60].find((length) => seconds >= 2 * length) ?? 1;
+    return translate("{period} left after an outage. Start watching by {date}", {
+      period: formatPeriod(seconds - (seconds % unitS)),
+      date: formatDate(times.starts_by),
+    });
+  }
   return times.starts_by === null
     ? translate("Until {date}", { date: formatDate(times.expires_at) })
     : translate("Start watching by {date}", { date: formatDate(times.starts_by) });

@@ -57,6 +57,8 @@ export interface RentalTimes {
   expires_at: number;
   /** The latest start of a rental that waits for its first playback. */
   starts_by: number | null;
+  /** The seconds that an outage has left of a rental that had ended. They start with its playback. */
+  owed_s?: number;
   /** The start of a ticket's premiere, until then. */
   starts_at: number | null;
 }
