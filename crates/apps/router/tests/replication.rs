@@ -237,16 +237,13 @@ async fn access_change_succeeds_beside_a_partitioned_and_a_stopped_router() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn repeated_deletion_names_the_skipped_router() {
-    let cluster = Cluster::start(5, false).await;
-    let leader = cluster.find_leader().await;
-    let (client, isolated) = (cluster.create_client(leader), (leader + 1) % 5);
-    cluster.routers[isolated].set_blocked(true, true);
-    // As after the first copy of the command, the catalog lacks the title.
+async fn deletion_of_a_title_that_was_never_deleted_is_no_repeat() {
+    let cluster = Cluster::start(1, false).await;
+    let client = cluster.create_client(0);
     let (requester, title) = (client.get_public_key(), TitleId([1; 16]));
     let command = Command::DeleteTitleVersion { requester, title, updated: Default::default() };
-    let receipt = client.execute(&command).await.unwrap();
-    assert_eq!(receipt.skipped_routers, [cluster.routers[isolated].get_status().id]);
+    let error = client.execute(&command).await.unwrap_err();
+    assert!(error.to_string().contains("is not in the catalog"), "{error}");
 }
 
 /// Puts a firewall before the router. At each change of `drops`, it silently drops the established connections.
