@@ -107,11 +107,10 @@ impl Storefront {
                 Ok(marker)
             }
             // Only Stripe's payments take seats in a replay.
-            PaymentSource::Event(payment_id) => {
-                store.settle_payment(&payment, recovery_id)?;
-                payment_id.iter().try_for_each(|id| store.identify_payment(&payment, id))?;
-                Ok(None)
+            PaymentSource::Event(Some(id)) => {
+                store.settle_named_payment(&payment, id, recovery_id).map(|()| None)
             }
+            PaymentSource::Event(None) => store.settle_payment(&payment, recovery_id).map(|_| None),
         });
         let Some((title_id, marker)) = settle_order.await? else { return Ok(()) };
         match self.send_revocation(title_id, marker).await {

@@ -224,15 +224,27 @@ impl Store<'_> {
         ] {
             self.execute(sql, [end_s])?;
         }
+        let sql =
+            "DELETE FROM confirmed_losses RETURNING revision_id, scope, started_at, duration_s";
+        let confirmed: BTreeMap<RevisionScope, (u64, u64)> =
+            BTreeMap::from_iter(self.query_rows(sql, (), |row| {
+                Ok(((row.get(0)?, row.get(1)?), (row.get(2)?, row.get(3)?)))
+            })?);
         // The loss may be that of a revision which the backup lacks. Rentals move by scope, so it is
         // that of the rental's scope, and the next check ends it if the backup's revision plays.
-        for ((revision_id, scope), start_s) in denials {
+        for (key @ (revision_id, scope), start_s) in denials {
             self.execute(
                 "INSERT INTO scope_losses VALUES (?1, ?2, ?3)
                 ON CONFLICT (revision_id, scope) DO UPDATE SET denied_at = ?3",
                 (revision_id, scope, start_s),
             )?;
+            // The rentals that have ended in a loss that continues keep their claim to a refund.
+            let same_loss = confirmed.get(key).filter(|(started_at, _)| started_at >= start_s);
+            if let Some((started_at, duration_s)) = same_loss {
+                let sql = "INSERT INTO confirmed_losses VALUES (?, ?, ?, ?, ?)";
+                self.execute(sql, (revision_id, scope, started_at, end_s, duration_s))?;
+            }
         }
-        self.execute("DELETE FROM confirmed_losses", ()).map(drop)
+        Ok(())
     }
 }

@@ -78,6 +78,16 @@ impl Store<'_> {
                  co-producers of {id}: run the storefront until the routers' leader has answered"
             )));
         }
+        let sql = "SELECT id FROM held_payments
+            WHERE NOT is_refunded AND NOT is_test AND refund_reason IS NULL AND paid_at < ?1 AND ?1 <= ?2";
+        if let Some(id) =
+            self.query_rows(sql, (end_s, self.now_s), |row| row.get::<String>(0))?.first()
+        {
+            return Err(ApiError::Invalid(format!(
+                "the statement of {month} may be incomplete, because the payment of order {id} is held: \
+                 have its owner publish again what it is for, refund it, or wait 7 days"
+            )));
+        }
         match self
             .find_reconciliation_time()?
             .filter(|time_s| (time_s + 1..=self.now_s).contains(&end_s))

@@ -86,6 +86,14 @@ impl Store<'_> {
         )
     }
 
+    /// Returns whether a publication of the title has followed the latest attempt of one of its payments.
+    pub(super) fn has_held_payment_to_retry(&self, title_id: TitleId) -> ApiResult<bool> {
+        let sql = "SELECT count(*) > 0 FROM held_payments JOIN titles ON titles.id = title_id
+            WHERE title_id = ? AND NOT is_pass AND NOT is_refunded AND NOT is_test
+            AND refund_reason IS NULL AND changed_at >= attempted_at";
+        self.query_value(sql, [title_id.to_string()])
+    }
+
     /// Returns the time of the payment, if that was held and is known.
     pub(crate) fn release_held_payment(&self, order_id: &str) -> ApiResult<Option<u64>> {
         let sql = "DELETE FROM held_payments WHERE id = ? RETURNING paid_at";

@@ -253,10 +253,17 @@ impl Store<'_> {
         })?;
         let mut unmatched = succeeded.to_vec();
         for (id, refund) in rows {
-            // Rows of schema version 3 have their event's time, so only the amounts are compared.
-            if let Some(index) = unmatched.iter().position(|other| *other == refund) {
+            // A row has at most what remained of the payment, which a dispute can exceed.
+            let is_source = |other: &Refund| {
+                other.created_at == refund.created_at && other.amount >= refund.amount
+            };
+            let index = unmatched.iter().position(|other| *other == refund);
+            // Rows of schema version 3 have their event's time, so equal amounts suffice.
+            let has_failed =
+                failed.iter().any(|other| other.amount == refund.amount || is_source(other));
+            if let Some(index) = index.or_else(|| unmatched.iter().position(is_source)) {
                 unmatched.swap_remove(index);
-            } else if failed.iter().any(|other| other.amount == refund.amount) {
+            } else if has_failed {
                 self.record_failed_refund(&id, refund, failed_at)?;
             }
         }

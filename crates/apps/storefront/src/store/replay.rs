@@ -138,8 +138,10 @@ impl Store<'_> {
         let mut terms = terms.clone();
         let sql = "SELECT count(*) = 0 FROM showings WHERE id = ?";
         if terms.showing_id.is_some() && self.query_value(sql, [terms.showing_id])? {
-            // The owner has scheduled the lost showing again, or it has taken place.
-            terms.showing_id = title.showing.as_ref().map(|showing| showing.id);
+            // The owner has scheduled the lost showing again, or it has taken place. An unconfirmed
+            // showing is the backup's, which the lost one has replaced.
+            let later_showing = title.showing.as_ref().filter(|showing| !showing.is_unconfirmed);
+            terms.showing_id = later_showing.map(|showing| showing.id);
             if terms.showing_id.is_none()
                 && terms.showing_end.is_none_or(|end_s| end_s > self.now_s)
             {

@@ -125,8 +125,10 @@ impl Store<'_> {
 
     /// Refuses a new buyer while a seat that seems free may be that of a lost ticket.
     pub(crate) fn check_seat_recovery(&self, title: &StoredTitle) -> ApiResult<()> {
-        let recovery_id = title.showing.as_ref().and_then(|showing| showing.recovery_id);
-        recovery_id.map_or(Ok(()), |_| Err(ApiError::Busy))
+        let Some(showing) = &title.showing else { return Ok(()) };
+        let is_recovering = showing.recovery_id.is_some()
+            || showing.seat_count.is_some() && self.has_held_payment_to_retry(title.id)?;
+        if is_recovering { Err(ApiError::Busy) } else { Ok(()) }
     }
 
     pub(crate) fn is_sold_out(&self, showing: &Showing) -> ApiResult<bool> {

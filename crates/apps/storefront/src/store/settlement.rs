@@ -58,25 +58,40 @@ impl Store<'_> {
         Ok(title_ids)
     }
 
-    /// Names a settled payment by its provider's `payment_id`. If a payment of the same order and
-    /// amount has another name, this is a second one, which is due a refund.
-    pub(crate) fn identify_payment(&self, payment: &Payment, payment_id: &str) -> ApiResult<()> {
-        let sql = "SELECT id, payment_id FROM orders WHERE (id = ?1 OR intended_order_id = ?1)
-            AND amount = ?2 AND currency = upper(?3) AND paid_at IS NOT NULL ORDER BY payment_id";
-        let parameters = (&payment.order_id, payment.amount.0, &payment.currency);
-        let rows: Vec<(String, String)> =
-            self.query_rows(sql, parameters, |row| Ok((row.get(0)?, row.get(1)?)))?;
-        let unnamed_id = rows.first().filter(|(_, name)| name.is_empty()).map(|(id, _)| id);
-        match (unnamed_id, rows.iter().any(|(_, name)| name == payment_id)) {
-            (None, true) => return Ok(()),
-            // The settlement has taken the repetition of a named payment for a new one.
-            (Some(id), true) => self.execute("DELETE FROM orders WHERE id = ?", [id]).map(drop),
-            (Some(id), false) => self
-                .execute("UPDATE orders SET payment_id = ? WHERE id = ?", (payment_id, id))
-                .map(drop),
-            (None, false) => self.record_surplus_payment(payment, payment_id, "duplicate"),
-        }?;
-        self.apply_refund_events(&self.get_order(&payment.order_id)?)
+    /// Like [`Self::settle_payment`], for a payment that its provider calls `payment_id`. If one of the
+    /// same order and amount has another name, this is a second one, which is due a refund.
+    pub(crate) fn settle_named_payment(
+        &self,
+        payment: &Payment,
+        payment_id: &str,
+        recovery_id: Option<u64>,
+    ) -> ApiResult<()> {
+        let is_equal =
+            "(id = ?1 OR intended_order_id = ?1) AND amount = ?2 AND currency = upper(?3)
+            AND paid_at IS NOT NULL";
+        let Payment { order_id, amount, currency } = payment;
+        let sql = format!("SELECT payment_id, id = ?1 FROM orders WHERE {is_equal}");
+        let rows: Vec<(String, bool)> =
+            self.query_rows(&sql, (order_id, amount.0, currency), |row| {
+                Ok((row.get(0)?, row.get(1)?))
+            })?;
+        // A repetition writes nothing, because a further row would move refunds between the rows.
+        if rows.iter().any(|(name, _)| name == payment_id) {
+            return Ok(());
+        }
+        if rows.is_empty() {
+            self.settle_payment(payment, recovery_id)?;
+        } else if rows.iter().all(|(name, _)| !name.is_empty()) {
+            let is_price = rows.iter().any(|(_, is_order)| *is_order);
+            self.record_surplus_payment(
+                payment,
+                payment_id,
+                if is_price { "duplicate" } else { "wrong amount" },
+            )?;
+            return self.apply_refund_events(&self.get_order(order_id)?);
+        }
+        let sql = format!("UPDATE orders SET payment_id = ?4 WHERE {is_equal} AND payment_id = ''");
+        self.execute(&sql, (order_id, amount.0, currency, payment_id)).map(drop)
     }
 
     /// Like `settle_order`, but fails with [`ApiError::Busy`] if a restore makes the result uncertain.

@@ -316,6 +316,26 @@ fn dispute_leaves_the_earnings_until_it_is_won_and_makes_no_refund_due() {
 }
 
 #[test]
+fn won_dispute_of_a_partly_refunded_payment_is_credited_in_its_own_month() {
+    let (fixture, later_s) = (Fixture::new(), 40 * 86_400);
+    let Payment { order_id, amount, .. } = fixture.pay_offer("film");
+    let refund = Refund { created_at: 1, amount: Amount(500) };
+    let list =
+        [ListedRefund { id: "re".into(), refund, state: RefundState::Succeeded, share_id: None }];
+    for (changed_at, is_won) in [(2, false), (2, false), (later_s, true), (later_s, true)] {
+        let dispute =
+            Dispute { id: "dp".into(), payment_intent: "pi".into(), amount, changed_at, is_won };
+        let record = |store: &Store| {
+            store.set_provider_ids(&order_id, None, Some("pi"))?;
+            store.record_dispute(&dispute)?;
+            store.record_refund_list(&order_id, &list)
+        };
+        fixture.database.transact_at(changed_at, record).unwrap();
+    }
+    assert_eq!(fixture.list_monthly_nets(), ["3.00", "0.00"]);
+}
+
+#[test]
 fn equal_refunds_count_once_for_each_event_id_at_the_time_of_its_first_delivery() {
     let fixture = Fixture::new();
     let order_id = fixture.pay_offer("film").order_id;
@@ -337,14 +357,23 @@ fn equal_refunds_count_once_for_each_event_id_at_the_time_of_its_first_delivery(
 }
 
 #[test]
+fn repeated_event_of_a_refunded_wrong_payment_changes_no_month() {
+    let fixture = Fixture::new();
+    let payment = Payment { amount: Amount(10), ..fixture.create_order("film").unwrap() };
+    let settle = |store: &Store| store.settle_named_payment(&payment, "first", None);
+    fixture.transact(settle);
+    fixture.transact(|store| store.refund_payment(&payment.order_id, Some(payment.amount), None));
+    fixture.database.transact_at(40 * 86_400, settle).unwrap();
+    assert_eq!(fixture.list_monthly_nets(), ["0.00"]);
+}
+
+#[test]
 fn second_payment_of_the_same_amount_is_due_a_refund_that_ends_no_rental() {
     for (amount, expected) in [(3500, &["duplicate"][..]), (10, &["wrong amount"; 2])] {
         let fixture = Fixture::new();
         let payment = Payment { amount: Amount(amount), ..fixture.create_order("film").unwrap() };
         for (now_s, id) in (0..).zip(["first", "first", "second", "first", "second"]) {
-            let settle = |store: &Store| {
-                store.settle_order(&payment).and_then(|()| store.identify_payment(&payment, id))
-            };
+            let settle = |store: &Store| store.settle_named_payment(&payment, id, None);
             fixture.database.transact_at(now_s, settle).unwrap();
         }
         assert_eq!(fixture.list_refund_reasons(), expected);

@@ -270,3 +270,56 @@ fn restore_keeps_a_start_that_the_backup_has_and_the_heartbeat_file_lacks() {
     fixture.save_backup();
     assert_eq!(fixture.restore_backup().list_expiries(), [3 + PERIOD_S]);
 }
+
+#[test]
+fn restore_during_a_loss_keeps_the_refund_of_a_rental_that_has_ended_in_it() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.record_heartbeat(5, Ok(()));
+    fixture.record_check(10, Some(false));
+    fixture.record_heartbeat(2 * PERIOD_S, Ok(()));
+    fixture.save_backup();
+    let fixture = fixture.restore_with_markers(2 * PERIOD_S);
+    fixture.record_check(2 * PERIOD_S + 1, Some(true));
+    assert_eq!(fixture.list_evidence(), ["deletion"]);
+}
+
+#[test]
+fn ended_month_has_no_statement_while_one_of_its_payments_is_held() {
+    let fixture = Fixture::new();
+    let held =
+        HeldPayment { paid_at: Some(1), ..create_held_payment(&fixture.start_checkout(0).0) };
+    let check_month = || {
+        fixture.database.transact_at(40 * 86_400, |store| store.check_month_completion("1970-01"))
+    };
+    fixture.transact(|store| store.hold_payment(&held, false));
+    assert!(check_month().is_err());
+    fixture.transact(|store| store.hold_payment(&held, true));
+    assert_eq!(check_month(), Ok(()));
+}
+
+#[test]
+fn held_ticket_is_retried_before_a_new_buyer_takes_its_seat() {
+    let fixture = Fixture::new();
+    let held = create_held_payment(&fixture.start_checkout(0).0);
+    let hold_at =
+        |now_s| fixture.database.transact_at(now_s, |store| store.hold_payment(&held, false));
+    hold_at(1).unwrap();
+    fixture.schedule_showing_at(2, 1000, Some(1));
+    let publish = |store: &Store| store.publish_title(TITLE_ID, None, Default::default(), false);
+    fixture.database.transact_at(2, publish).unwrap();
+    let check = |store: &Store| store.check_seat_recovery(&store.get_title(TITLE_ID)?);
+    assert_eq!(fixture.database.transact_at(2, check), Err(ApiError::Busy));
+    hold_at(3).unwrap();
+    assert_eq!(fixture.database.transact_at(3, check), Ok(()));
+}
+
+#[test]
+fn ticket_of_a_lost_showing_is_not_given_to_the_backups_canceled_one() {
+    let (fixture, now_s) = (Fixture::new(), crate::clock::get_unix_seconds());
+    fixture.schedule_showing_at(now_s, now_s + 1000, None);
+    fixture.save_backup();
+    let mut checkout = fixture.start_checkout(now_s);
+    checkout.1.showing_id = checkout.1.showing_id.map(|id| id + 1);
+    assert!(!fixture.restore_backup().replay_payment(now_s, &checkout));
+}
