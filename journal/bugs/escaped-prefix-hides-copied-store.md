@@ -6,7 +6,7 @@
 
 **Cause:** The prefix was encoded twice.
 
-**Fix:** It is taken literally, unless only the encoded form has objects.
+**Fix:** It is taken literally, unless the encoded form has packs or the only identity. The first version took any object for a store, which [hid an upgraded one](prefix-marker-hides-upgraded-store.md).
 
 **Cost:** Up to two listings at start for such a prefix.
 

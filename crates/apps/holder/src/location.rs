@@ -71,23 +71,45 @@ impl Location {
     }
 }
 
-/// Returns `prefix` as it is written, unless only its percent-encoded form has a store, which is
-/// where releases up to 0.4.0 created one.
+/// What a prefix has of a store.
+#[derive(PartialEq, Eq)]
+enum StoreContent {
+    None,
+    Identity,
+    Packs,
+}
+
+async fn find_content(
+    objects: &dyn ObjectStore,
+    prefix: &ObjectPath,
+) -> anyhow::Result<StoreContent> {
+    let (mut files, mut content) = (objects.list(Some(prefix)), StoreContent::None);
+    while let Some(file) = files.try_next().await? {
+        match file.location.filename() {
+            Some(name) if parse_record_name(name).is_some() => return Ok(StoreContent::Packs),
+            Some(IDENTITY_NAME) => content = StoreContent::Identity,
+            _ => {}
+        }
+    }
+    Ok(content)
+}
+
+/// Returns `prefix` as it is written, unless its percent-encoded form, which releases up to 0.4.0
+/// used, has packs or the only identity.
 async fn resolve_prefix(objects: &dyn ObjectStore, prefix: &str) -> anyhow::Result<ObjectPath> {
     let encoded = ObjectPath::from(prefix);
     let literal = ObjectPath::parse(prefix);
     if literal.as_ref().is_ok_and(|literal| *literal == encoded) {
         return Ok(encoded);
     }
-    let has_store = async |prefix: &ObjectPath| {
-        objects.list(Some(prefix)).try_next().await.map(|file| file.is_some())
+    let is_encoded = match (find_content(objects, &encoded).await?, &literal) {
+        (StoreContent::None, _) => false,
+        (StoreContent::Identity, Ok(literal)) => {
+            find_content(objects, literal).await? == StoreContent::None
+        }
+        _ => true,
     };
-    if let Ok(literal) = &literal
-        && has_store(literal).await?
-    {
-        return Ok(literal.clone());
-    }
-    Ok(if has_store(&encoded).await? { encoded } else { literal? })
+    Ok(if is_encoded { encoded } else { literal? })
 }
 
 pub(crate) fn build_bucket(builder: AmazonS3Builder, name: &str) -> object_store::Result<AmazonS3> {
@@ -155,6 +177,20 @@ mod tests {
             let path = ObjectPath::parse(format!("{existing}/{IDENTITY_NAME}")).unwrap();
             objects.put(&path, "".into()).await.unwrap();
             assert_eq!(resolve_prefix(&objects, "cinéma").await.unwrap().as_ref(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn other_objects_under_the_literal_prefix_do_not_hide_an_encoded_store() {
+        let objects = InMemory::new();
+        let record =
+            format_record_name(&PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 });
+        for (encoded_name, literal_name) in [(IDENTITY_NAME, "notes.txt"), (&record, IDENTITY_NAME)]
+        {
+            for path in [format!("cin%C3%A9ma/{encoded_name}"), format!("cinéma/{literal_name}")] {
+                objects.put(&ObjectPath::parse(path).unwrap(), "".into()).await.unwrap();
+            }
+            assert_eq!(resolve_prefix(&objects, "cinéma").await.unwrap().as_ref(), "cin%C3%A9ma");
         }
     }
 
