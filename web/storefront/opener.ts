@@ -13,20 +13,29 @@ async function sendToken(frame: Window): Promise<void> {
   frame.postMessage(code, location.origin);
 }
 
+/** Returns no channel if the browser blocks site data. */
+function openChannel(titleId: string): BroadcastChannel | undefined {
+  try {
+    return new BroadcastChannel(`blindcast.watch.${titleId}`);
+  } catch {
+    return undefined;
+  }
+}
+
 /**
  * Makes "Watch now" pass the viewer's token to the frame. A payment returns to another tab, which
  * has no reference to the frame, so that tab tells the frame's window of the click.
  */
 export function attachWatchLink(titleId: string, isOpenedByFrame: boolean): void {
   const link = getElement("watch", HTMLAnchorElement);
-  const channel = new BroadcastChannel(`blindcast.watch.${titleId}`);
+  const channel = openChannel(titleId);
   // On a site with an opener policy, the film plays in this window.
   const frame = isOpenedByFrame ? (opener as Window | null) : null;
   if (frame === null) {
-    link.onclick = () => channel.postMessage(null);
+    link.onclick = () => channel?.postMessage(null);
     return;
   }
-  channel.onmessage = () => sendToken(frame).catch(showError);
+  channel?.addEventListener("message", () => void sendToken(frame).catch(showError));
   link.onclick = (event) => {
     event.preventDefault();
     sendToken(frame).then(

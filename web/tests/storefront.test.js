@@ -258,6 +258,19 @@ test("a large poster is scaled for each page, and a damaged one is refused", asy
   );
 });
 
+test("a film's page opens in a browser that refuses a BroadcastChannel", async () => {
+  const blocked = await context.newPage();
+  // Firefox throws this error while it blocks cookies.
+  await blocked.addInitScript(() => {
+    window.BroadcastChannel = function () {
+      throw new DOMException("The operation is insecure.", "SecurityError");
+    };
+  });
+  await blocked.goto(`${cluster.urls.storefront}?title=${titleId}`);
+  await blocked.getByRole("link", { name: "Watch now" }).waitFor();
+  await blocked.close();
+});
+
 test("says that a title is unknown", async () => {
   await page.goto(`${cluster.urls.storefront}?title=00`);
   await page.getByText("The storefront has no such title.").waitFor();
