@@ -126,6 +126,9 @@ export class ListingDraft {
     if (isTimeField(name)) {
       return `${describeSchedule(this.listing, "UTC")[name] ?? ""}Z`;
     }
+    if (name === "time_zone" && !this.listing?.showing) {
+      return "";
+    }
     const isPricing = (name: string) => name === "currency" || isScope(name);
     return isPricing(name)
       ? JSON.stringify(Object.entries(filterValues(this.published, isPricing)).sort())
@@ -134,6 +137,11 @@ export class ListingDraft {
 
   #isOutdated(name: string): boolean {
     const { values, bases } = this.#record;
+    // The drafted zone always applies to the form's times. Only a premiere has a published zone.
+    if (name === "time_zone") {
+      const zones = [values[name], bases?.[name] ?? this.published[name]];
+      return Boolean(this.listing?.showing) && !zones.includes(this.published[name]);
+    }
     const [value = "", published = ""] = [values[name], this.getPublishedValues()[name]];
     const isPublished =
       isScope(name) && value && published

@@ -251,3 +251,22 @@ test("a drafted time keeps its zone when a premiere is published in another", as
     [Date.parse(`${YEAR}-12-24T19:00Z`), Date.parse(`${YEAR}-07-01T11:00Z`), "Asia/Tokyo"],
   );
 });
+
+test("a drafted zone does not replace that of a later premiere unless it is chosen", async () => {
+  const fetchZone = async () => (await (await fetchListing()).json()).showing.time_zone;
+  const publishConflict = async (timeZone) => {
+    await first.getByLabel("Time zone").selectOption("Europe/Paris");
+    const premiere = [`--showing=${YEAR}-07-01 20:00`, `--time-zone=${timeZone}`];
+    await cluster.runCommand("publish", titleId, ...premiere);
+    await reopenListing(first);
+  };
+  await publishConflict("America/Chicago");
+  await publishChanges(first, "Published.");
+  assert.equal(await fetchZone(), "America/Chicago");
+
+  await publishConflict("Asia/Tokyo");
+  await first.getByText("the premiere stays announced in Asia/Tokyo").waitFor();
+  await clickButton(first, "Use my value");
+  await publishChanges(first, "Published.");
+  assert.equal(await fetchZone(), "Europe/Paris");
+});

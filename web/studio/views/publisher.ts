@@ -343,6 +343,21 @@ function describePublication(listing?: Listing | null): string {
   return `Published. ${phase === "open" ? "Viewers can rent it now." : text}`;
 }
 
+/** Returns why the outdated `value` is not published, unless publishing it would change nothing. */
+function describeConflict(
+  draft: ListingDraft,
+  control: Control,
+  value: string,
+): string | undefined {
+  if (draft.isForOtherCut(control.name)) {
+    return "the chapters have changed since";
+  }
+  if (control.name === "time_zone") {
+    return `the premiere stays announced in ${draft.published.time_zone}, which was published after`;
+  }
+  return control.value === value ? undefined : "the form shows what was published after";
+}
+
 function createDraftNotices(
   draft: ListingDraft,
   controls: Control[],
@@ -357,12 +372,10 @@ function createDraftNotices(
       const text = `You entered “${value}” for ${name.replace(":", " ")}, which the film no longer has.`;
       return value === "" ? [] : [createText(text, "notice warning")];
     }
-    if (!(name in outdated) || (control.value === value && !draft.isForOtherCut(name))) {
+    const cause = name in outdated && describeConflict(draft, control, value);
+    if (!cause) {
       return [];
     }
-    const cause = draft.isForOtherCut(name)
-      ? "the chapters have changed since"
-      : "the form shows what was published after";
     const text = `${getLabel(control)}: ${cause} you entered “${value}”.`;
     const restore = () => draft.setValue(control.name, value).then(renderDraft);
     const button = createButton("Use my value", restore, "compact");
