@@ -85,6 +85,20 @@ test("the monthly choice is shown and can be changed after the start", async () 
   await context.close();
 });
 
+test("a monthly choice after the start keeps a typed disk limit", async () => {
+  const context = await launchProfile(cluster, "typed");
+  const limits = { "Disk (GB)": 1, "Traffic a day": 1.8 };
+  const page = await startVolunteer(context, cluster.urls.volunteer, limits);
+  await page.getByLabel("Up to 300 GB").check();
+  const readSettings = () => JSON.parse(localStorage.getItem("blindcast.volunteer.v1"));
+  await waitUntil(
+    "dailyGb is saved",
+    async () => (await page.evaluate(readSettings)).dailyGb === 9,
+  );
+  assert.equal((await page.evaluate(readSettings)).diskGb, 1);
+  await context.close();
+});
+
 test("a second tab takes over while the pages' server is down", async () => {
   const context = await launchProfile(cluster, "takeover");
   let isDown = false;

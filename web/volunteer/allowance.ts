@@ -26,6 +26,13 @@ export function renderAllowance(dailyGb: number | undefined): void {
   }
 }
 
+/** Returns whether the disk limit is the one that the choice with this daily limit fills in. */
+export function isAllowance({ diskGb, dailyGb }: Partial<Limits>): boolean {
+  return Object.values(ALLOWANCES).some(
+    (allowance) => allowance && allowance.diskGb === diskGb && allowance.dailyGb === dailyGb,
+  );
+}
+
 /** Shows the choice first in the consent form, and afterwards above the controls. */
 export function placeAllowance(hasConsent: boolean): void {
   const fieldset = getElement("allowance", HTMLElement);

@@ -8,7 +8,7 @@ import { scheduleUpgrade } from "../shared/upgrade";
 import { formatError } from "../shared/format";
 import { fetchJson } from "../shared/http";
 import { translate } from "../shared/translate";
-import { renderAllowance, watchAllowance } from "./allowance";
+import { isAllowance, renderAllowance, watchAllowance } from "./allowance";
 import {
   getConsentCode,
   getEmbeddingSite,
@@ -249,7 +249,9 @@ async function startPage(): Promise<void> {
     );
   }
   watchAllowance((allowance) => {
-    fillLimitsForm(allowance, ["diskGb", "dailyGb"]);
+    // After the start a choice applies at once, so it leaves a typed disk limit unchanged.
+    const keepsDiskLimit = session !== undefined && !isAllowance(readLimitsForm());
+    fillLimitsForm(allowance, keepsDiskLimit ? ["dailyGb"] : ["diskGb", "dailyGb"]);
     if (session !== undefined) {
       runAction(saveLimits);
     }
