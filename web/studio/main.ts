@@ -13,6 +13,7 @@ import {
   showResultCard,
 } from "./controls";
 import { removeUnusedDownloads } from "./downloads";
+import { findFocusedField, isolateField, restoreFocus } from "./focused-field";
 import { removeAllTemporaryFiles, type Session, type StudioConfig } from "./session";
 import { Transfers } from "./transfers";
 import { UnsavedInput } from "./unsaved-input";
@@ -30,8 +31,12 @@ function showError(error: unknown): void {
   setText("error", describeError(error));
 }
 
-function setLoading(isLoading: boolean): void {
-  view.inert = isLoading;
+/** `editableField` accepts input while the rest of the view is inert. */
+function setLoading(isLoading: boolean, editableField?: HTMLInputElement): void {
+  view.inert = isLoading && !editableField;
+  if (editableField) {
+    isolateField(view, editableField);
+  }
   setText("loading", isLoading ? "Waiting for the cooperative…" : "");
 }
 
@@ -82,6 +87,10 @@ async function showViews(account: Account, session: Session): Promise<void> {
     const getHeading = () => titles.find(({ id }) => id === titleId)?.name ?? "Studio";
     const refreshView = bindRefresh(signal, getHeading);
     const titles = await session.listTitles();
+    unsavedInput.discardViews((hash) => {
+      const filmId = /^#films\/([^/]+)/.exec(hash)?.[1];
+      return filmId !== undefined && titles.every(({ id }) => id !== filmId);
+    });
     const context = { session, transfers, signal, refreshView, titles };
     if (section === "earnings") {
       return createEarningsPage(context);
@@ -100,16 +109,21 @@ async function showViews(account: Account, session: Session): Promise<void> {
       link.ariaCurrent =
         link.hash && (location.hash || "#films").startsWith(link.hash) ? "page" : null;
     }
-    setLoading(true);
     const { hash } = location;
+    const field = hash === unsavedInput.shownHash ? findFocusedField(view) : undefined;
+    setLoading(true, field);
     const content = await createView(getPath(), signal).catch((error: unknown) => [
       createText(describeError(error), "notice danger"),
       createBlock("row", createButton("Try again", refreshView)),
     ]);
     if (!signal.aborted) {
       const notice = createElement("p", { className: `notice ${tone}`, role: "status" }, message);
+      const focusedField = field && findFocusedField(view);
       unsavedInput.replaceView(hash, notice, ...content);
       setLoading(false);
+      if (focusedField) {
+        restoreFocus(focusedField);
+      }
       notice.scrollIntoView({ block: "center" });
     }
   }

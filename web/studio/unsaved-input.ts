@@ -2,6 +2,7 @@
 // another view. It covers the controls that have an ID, which must name what the value applies to
 // within its view. A form that has been saved resets itself first.
 
+import { createBlock, createButton, createText } from "./controls";
 import { preventUnloadWhile } from "./unload-guard";
 
 type Control = HTMLInputElement | HTMLSelectElement;
@@ -30,6 +31,41 @@ function restoreControl(source: Control): boolean {
   return target !== null;
 }
 
+/** Returns the page's input with the ID of `source`, if its saved value has changed since. */
+function findUpdatedInput(source: Control): HTMLInputElement | undefined {
+  const target = document.getElementById(source.id);
+  const isUpdated =
+    source instanceof HTMLInputElement &&
+    target instanceof HTMLInputElement &&
+    source.defaultValue !== target.defaultValue;
+  return isUpdated ? target : undefined;
+}
+
+function createConflictNotices(source: Control): HTMLElement[] {
+  const target = findUpdatedInput(source);
+  if (target === undefined || target.value === source.value.trim()) {
+    return [];
+  }
+  const text = `The form shows “${target.value}”, which was saved after you entered “${source.value}”.`;
+  return [createText(text, "notice warning")];
+}
+
+function createDiscardNotice(view: HTMLElement): HTMLElement {
+  const discardInput = () => {
+    for (const control of listUnsavedControls(view)) {
+      control.form?.reset();
+      control.dispatchEvent(new Event("change"));
+    }
+    notice.remove();
+  };
+  const notice = createBlock(
+    "notice warning row spread",
+    "This page has input from your earlier visit, which you did not submit.",
+    createButton("Discard input", discardInput, "compact"),
+  );
+  return notice;
+}
+
 export class UnsavedInput {
   readonly #controlsByHash = new Map<string, Control[]>();
   #shownHash = location.hash;
@@ -42,16 +78,33 @@ export class UnsavedInput {
     );
   }
 
-  /** Shows `content` as the view of `hash`, with what was last entered in that view. */
+  get shownHash(): string {
+    return this.#shownHash;
+  }
+
+  /** Discards the input of the views whose hash satisfies `isRemoved`. */
+  discardViews(isRemoved: (hash: string) => boolean): void {
+    for (const hash of [...this.#controlsByHash.keys()].filter(isRemoved)) {
+      this.#controlsByHash.delete(hash);
+    }
+  }
+
+  /** Shows `content` as the view of `hash`, with its earlier input where no later value is saved. */
   replaceView(hash: string, ...content: (Node | string)[]): void {
     const listControls = (hash: string) => this.#controlsByHash.get(hash)?.filter(isChanged) ?? [];
+    const hasEarlierInput = listControls(hash).length > 0;
     const shown = listUnsavedControls(this.view).filter(
       ({ form }) => form ?? hash === this.#shownHash,
     );
     this.#controlsByHash.set(this.#shownHash, [...listControls(this.#shownHash), ...shown]);
     this.view.replaceChildren(...content);
     this.#shownHash = hash;
-    const unrestored = listControls(hash).filter((control) => !restoreControl(control));
+    const controls = listControls(hash);
+    const unrestored = controls.filter((each) => !findUpdatedInput(each) && !restoreControl(each));
+    this.view.prepend(...controls.flatMap(createConflictNotices));
+    if (hasEarlierInput && listUnsavedControls(this.view).length > 0) {
+      this.view.prepend(createDiscardNotice(this.view));
+    }
     // A view that failed to load has no form.
     this.#controlsByHash.set(hash, this.view.querySelector("form") ? [] : unrestored);
   }

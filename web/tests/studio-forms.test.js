@@ -124,6 +124,43 @@ test("typed names survive a visit to another tab, and a reload asks first", asyn
   assert.equal(await page.getByLabel("Chapter 3").inputValue(), "Dusk");
 });
 
+test("earlier input does not replace a later rename, and can be discarded", async () => {
+  await fillFields(page, { Name: "Abandoned" });
+  await page.getByLabel("Remove Subtitles: Spanish").check();
+  await openTab(page, "Overview");
+  await cluster.runCommand("edit", upload.title_id, "--name=Final name");
+  await openTab(page, "Edit");
+  assert.equal(await page.getByLabel("Name", { exact: true }).inputValue(), "Final name");
+  await page.getByText("which was saved after you entered “Abandoned”").waitFor();
+  assert.ok(await page.getByLabel("Remove Subtitles: Spanish").isChecked());
+  await clickButton(page, "Discard input");
+  await clickButton(page, "Save changes");
+  await page.getByText("Nothing has changed.").waitFor();
+});
+
+test("a field keeps the focus and the caret when a track is added", async () => {
+  await chooseSubtitles("nl");
+  await startBlockedEdit("Add track");
+  await page.getByLabel("Chapter 1").fill("Mng");
+  await page.keyboard.press("Home");
+  await page.keyboard.press("ArrowRight");
+  await page.evaluate(() => window.releaseEditLock());
+  await page.getByText("The track is added.").waitFor();
+  await page.keyboard.type("orni");
+  assert.equal(await page.getByLabel("Chapter 1").inputValue(), "Morning");
+});
+
+test("a deleted film's input does not prevent an unload", async () => {
+  const isUnloadPrevented = () => !dispatchEvent(new Event("beforeunload", { cancelable: true }));
+  await fillFields(page, { "Chapter 3": "Night" });
+  await openTab(page, "Overview");
+  assert.equal(await page.evaluate(isUnloadPrevented), true);
+  await cluster.runCommand("delete", upload.title_id);
+  await page.getByRole("link", { name: "Edit", exact: true }).click();
+  await page.getByText("It may have been deleted.").waitFor();
+  assert.equal(await page.evaluate(isUnloadPrevented), false);
+});
+
 test("browsers revalidate Studio's files, so that an upgrade reaches them", async () => {
   const { headers } = await fetch(new URL("studio_bg.wasm", cluster.urls.studio), {
     method: "HEAD",
