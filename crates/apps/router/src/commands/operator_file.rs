@@ -43,7 +43,7 @@ async fn write_operator_file(path: &Path, operator: &OperatorConfig) -> anyhow::
 
 /// A restored cluster accepts the same key as the one that it was copied from, so only `router_urls`
 /// decides which of them a command reaches. If the file at `path` lacks the restored router, a copy
-/// gets its URLs instead, and the usual file stays that of the running cluster. Returns a line for
+/// gets its URL instead, and the usual file stays that of the running cluster. Returns a line for
 /// the report in both cases.
 pub(super) async fn redirect_operator_file(
     path: &Path,
@@ -55,9 +55,7 @@ pub(super) async fn redirect_operator_file(
     }
     let (mut operator, own_url): (OperatorConfig, _) = (load_toml(path)?, config.to_record()?.url);
     let former_urls = std::mem::take(&mut operator.router_urls);
-    let is_former =
-        |url: &String| former_urls.iter().any(|former| normalize_url(former) == normalize_url(url));
-    if is_former(&own_url) {
+    if former_urls.iter().any(|url| normalize_url(url) == normalize_url(&own_url)) {
         return Ok(None);
     }
     if !is_copy {
@@ -67,8 +65,8 @@ pub(super) async fn redirect_operator_file(
             path.display()
         )));
     }
-    operator.router_urls = list_router_urls(config)?;
-    operator.router_urls.retain(|url| !is_former(url));
+    // Any other URL in `config` may be one of the running cluster.
+    operator.router_urls = vec![own_url];
     write_operator_file(path, &operator).await?;
     Ok(Some(format!(
         "{} now lists {:?} instead of {former_urls:?}.",
