@@ -29,7 +29,7 @@ These were compared on paper, and only the chosen ones were built.
 ## What still depends on a clock
 
 - Of two restores that do not descend from each other, the later `catalog restore` wins, by its machine's clock. The loser's routers
-  exit and keep their files.
+  exit and keep their files. A restore that is still pending [waits instead](bugs/restore-yields-to-former-router.md).
 - `archives retire --force` of an offline node covers its commands up to that time. If its clock was ahead of that, it conflicts when
   it returns, and the same command then gives up its reported head.
 - One or two routers have no majority against the leader's clock.

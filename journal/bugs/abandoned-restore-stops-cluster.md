@@ -7,13 +7,12 @@
 **Cause.** Each adoption dated the history anew, and after the history that it continued. The pending restore announced
 that history and ignored the answers.
 
-**Fix.** The history is dated by `catalog restore`. A pending restore first probes without naming a history, and exits
-for good if a router's is later than that command. It announces its own only to the routers that have just answered.
+**Fix.** The history is dated by `catalog restore`. A pending restore first probes without naming a history, and waits
+if a router's is later than that command. It announces its own only to the routers that have just answered.
 
 **Cost.** Two probes per round instead of one, until the restore ends.
 
-**Limit.** If no router of the later cluster answers until the abandoned restore has ended on that cluster's archive, it
-replaces the cluster, as a deliberate restore would. Refusing an archive's later history would block every restore on a
-machine whose clock is behind.
+The first version of this fix [overlooked the archives](abandoned-restore-adopts-successor.md), and
+[exited for good](restore-yields-to-former-router.md).
 
-**Test.** `router_with_an_abandoned_restore_exits_beside_a_later_one`.
+**Test.** `router_with_an_abandoned_restore_waits_beside_a_later_one`.

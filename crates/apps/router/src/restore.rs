@@ -41,6 +41,17 @@ pub(crate) fn get_backup_path(directory: &Path) -> PathBuf {
     directory.join("pending-restore.backup")
 }
 
+/// Returns where a pending restore records a history that is dated after its start.
+pub(crate) fn get_later_history_path(directory: &Path) -> PathBuf {
+    directory.join("pending-restore-later-history-v1.json")
+}
+
+/// Returns the date of that history, or 0.
+pub(crate) fn read_later_history(directory: &Path) -> anyhow::Result<WallTime> {
+    let path = get_later_history_path(directory);
+    if fs::exists(&path)? { read_json(&path) } else { Ok(WallTime::default()) }
+}
+
 /// The operator's choices. They are in the data directory until the archives have been replayed.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PendingRestore {
@@ -53,6 +64,9 @@ pub(crate) struct PendingRestore {
     /// Of the latest `catalog restore`, which dates the history whenever a catalog is adopted.
     #[serde(default = "get_wall_time")]
     pub(crate) command_time: WallTime,
+    /// The date of the latest history that is known to precede that command, whatever the clocks say.
+    #[serde(default)]
+    pub(crate) preceding_history: WallTime,
     /// Each repeat reads it anew.
     pub(crate) saved_summary: Option<SavedSummary>,
     /// What 0.3.0 stored instead of `saved_summary`.
@@ -67,15 +81,21 @@ impl PendingRestore {
         self.skipped_archives.sort();
         self.skipped_archives.dedup();
         self.is_backup_sufficient |= earlier.is_backup_sufficient;
+        self.preceding_history = self.preceding_history.max(earlier.preceding_history);
     }
 
-    /// Returns the time after which a history is that of a later restore than this one.
+    /// Returns the earliest date of the history that this restore starts.
+    fn compute_history_time(&self) -> WallTime {
+        self.command_time.max(WallTime(self.preceding_history.0.saturating_add(1)))
+    }
+
+    /// Returns the time after which a history may be that of a later restore than this one.
     pub(crate) fn compute_start_time(&self, store: &Store) -> anyhow::Result<WallTime> {
         let origin = store.catalog.get_version().tables.read_origin()?;
         let backup_history =
             origin.and_then(|origin| origin.backup_position).map(|position| position.history);
         // The clock may be behind that of the backup's cluster.
-        Ok(self.command_time.max(WallTime(backup_history.unwrap_or(0))))
+        Ok(self.command_time.max(self.preceding_history).max(WallTime(backup_history.unwrap_or(0))))
     }
 
     pub(crate) fn to_plan(&self) -> RestorePlan {
@@ -95,6 +115,7 @@ impl PendingRestore {
     pub(crate) fn remove(directory: &Path) -> io::Result<()> {
         fs::remove_file(directory.join(PENDING_FILE_NAME))?;
         fs::remove_file(get_backup_path(directory)).ok();
+        fs::remove_file(get_later_history_path(directory)).ok();
         sync_directory(directory)
     }
 }
@@ -119,12 +140,13 @@ pub(crate) fn restore(
         Some(earlier) => restore.add_choices(earlier),
         None => check_store_is_empty(&store)?,
     }
+    restore.preceding_history = restore.preceding_history.max(read_later_history(directory)?);
     let write_pending_file = || write_json(&directory.join(PENDING_FILE_NAME), restore);
     let (copy_path, origin) =
         (get_backup_path(directory), store.catalog.get_version().tables.read_origin()?);
     let Some(path) = backup_path else {
         if check_store_is_empty(&store).is_err() {
-            store.catalog.write(|tables| apply_choices(tables, config, restore))?;
+            store.catalog.write(|tables| apply_repeat(tables, config, restore))?;
         }
         return write_pending_file().map(|()| None);
     };
@@ -155,7 +177,7 @@ pub(crate) fn restore(
         let BackupIncludedError(origin) = error.downcast()?;
         store.catalog.write(|tables| {
             tables.write_origin(origin)?;
-            apply_choices(tables, config, restore)
+            apply_repeat(tables, config, restore)
         })?;
         anyhow::Ok(origin.position.cluster)
     });
@@ -192,7 +214,7 @@ pub(crate) fn install_restored_catalog(
     restore: &PendingRestore,
     write_content: impl FnOnce(&mut SnapshotFile) -> anyhow::Result<RestoreOrigin>,
 ) -> anyhow::Result<ClusterId> {
-    start_history(config, store, restore.command_time, |file| {
+    start_history(config, store, restore.compute_history_time(), |file| {
         let origin = write_content(file)?;
         file.write(|tables| {
             tables.record_ancestor(origin)?;
@@ -201,6 +223,20 @@ pub(crate) fn install_restored_catalog(
             apply_choices(tables, config, restore)
         })
     })
+}
+
+/// Applies a repeated command to the catalog that the pending restore has, and dates that by it.
+fn apply_repeat(
+    tables: &mut WritableTables<'_>,
+    config: &RouterConfig,
+    restore: &PendingRestore,
+) -> anyhow::Result<()> {
+    let mut meta = tables.read_meta()?;
+    if let Some(history) = &mut meta.history {
+        history.created = history.created.max(restore.compute_history_time());
+    }
+    tables.write_meta(&meta)?;
+    apply_choices(tables, config, restore)
 }
 
 /// Applies the choices as commands of a term of their own, so that no earlier backup includes them.
@@ -284,6 +320,7 @@ mod tests {
             skipped_archives: Vec::new(),
             is_backup_sufficient,
             command_time: get_wall_time(),
+            preceding_history: WallTime::default(),
             saved_summary: None,
             retired_archives_v4: None,
         }
@@ -315,7 +352,7 @@ mod tests {
             fs::read_dir(&config.data_directory).unwrap().map(|entry| entry.unwrap().path());
         let mut markers = paths.filter(|path| path.to_string_lossy().contains("/marker-"));
         fs::remove_file(markers.next().unwrap()).unwrap();
-        let replay = Replay::new(config.clone(), choices, Store::open(&config).unwrap());
+        let replay = Replay::new(config.clone(), choices, Store::open(&config).unwrap()).unwrap();
         while replay.finish().is_err() {
             std::thread::sleep(Duration::from_millis(100));
         }

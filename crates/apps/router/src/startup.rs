@@ -13,10 +13,7 @@ use crate::{
     http::{Listener, create_fault_routes, create_replay_routes},
     raft::rpc::Rpc,
     restore::PendingRestore,
-    store::{
-        Store,
-        successor::{check_successor, create_successor_error, record_successor},
-    },
+    store::{Store, successor::check_successor},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -55,35 +52,32 @@ pub(crate) async fn prepare_store(
     let Some(restore) = PendingRestore::read(&config.data_directory)? else {
         return Ok((store, false));
     };
-    let start_time = restore.compute_start_time(&store)?;
     let (rpc, mut hidden_rpc) =
         (Rpc::new(config, store.catalog.clone())?, Rpc::new(config, store.catalog.clone())?);
     hidden_rpc.is_history_hidden = true;
-    let replay = Arc::new(Replay::new(config.clone(), restore, store));
+    let replay = Arc::new(Replay::new(config.clone(), restore, store)?);
     let routes = create_replay_routes(replay.clone(), &config.cluster_secret);
     // Routers that kept their directories exit, before they confirm commands that would be lost.
     // An adopted catalog is later than the cluster that supplied it, so that is looked for first.
-    let announce_history = async move {
+    let announce_history = async {
+        // They hold the catalog open until this future is dropped.
+        let (rpc, hidden_rpc) = (rpc, hidden_rpc);
         loop {
             let probes = hidden_rpc.probe_all_routers(&config.router_urls).await;
-            if let Some(probe) = probes
-                .values()
-                .find(|probe| probe.history.is_some_and(|other| other.created > start_time))
-            {
-                record_successor(&config.data_directory, &probe.url);
-                return create_successor_error(&probe.url);
+            let latest = probes.values().filter_map(|probe| Some(probe.history?.created)).max();
+            if replay.check_history_order(latest).is_ok() {
+                rpc.probe_urls(probes.into_keys()).await;
             }
-            rpc.probe_urls(probes.into_keys()).await;
             sleep(RETRY_INTERVAL).await;
         }
     };
     let finish = async {
         tokio::select! {
-            () = retry_step(faults, || std::future::ready(replay.finish())) => Ok(()),
-            error = announce_history => Err(error),
+            () = retry_step(faults, || std::future::ready(replay.finish())) => {}
+            never = announce_history => never,
         }
     };
-    listener.serve_until(routes.merge(create_fault_routes(faults)), finish).await?;
+    listener.serve_until(routes.merge(create_fault_routes(faults)), finish).await;
     // Opened anew, because an adopted catalog changes the state of the disk.
     let open = open_store(config.clone(), mode);
     Ok((listener.serve_until(create_fault_routes(faults), open).await?, true))

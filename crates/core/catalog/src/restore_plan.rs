@@ -16,6 +16,9 @@ use crate::{CatalogNode, Comparison, Head, Summary};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedSummary {
     pub head: Head,
+    /// The date of the cluster's history. It is 0 in the files of 0.4.0.
+    #[serde(default)]
+    pub history: WallTime,
     /// Whether each archive is retired.
     pub retirements: BTreeMap<PublicKey, bool>,
 }
@@ -24,7 +27,7 @@ impl SavedSummary {
     /// Converts the list that 0.3.0 kept. Every catalog of schema version 5 supersedes it.
     pub fn from_retired_archives(keys: BTreeSet<PublicKey>) -> Self {
         let retirements = keys.into_iter().map(|key| (key, true)).collect();
-        Self { head: Head::default().to_diverged(), retirements }
+        Self { head: Head::default().to_diverged(), history: WallTime::default(), retirements }
     }
 }
 

@@ -144,7 +144,7 @@ fn routers_that_keep_their_directories_and_quorum_exit_beside_a_restored_one() {
 }
 
 #[test]
-fn router_with_an_abandoned_restore_exits_beside_a_later_one() {
+fn router_with_an_abandoned_restore_waits_beside_a_later_one() {
     let mut fixture = Fixture::start(2);
     let mut archive = Archive::enroll(&fixture, "archive");
     lose_routers(&mut fixture);
@@ -156,9 +156,31 @@ fn router_with_an_abandoned_restore_exits_beside_a_later_one() {
     archive.process = None;
     fixture.routers[0].start();
     archive.start(&fixture);
-    fixture.routers[0].wait_for_exit();
-    assert!(fs::read_to_string(&fixture.routers[0].log).unwrap().contains("was restored"));
+    fixture.routers[0].wait_for_response("/ready", "dated after this restore");
     fixture.cluster.run_command(&["member", "list"]);
+    // The wait outlasts a restart while the later cluster is down, and a repeat ends it.
+    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
+    fixture.routers[0].start();
+    fixture.routers[0].wait_for_response("/ready", "dated after this restore");
+    fixture.routers[0].stop(Signal::KILL);
+    fixture.restore_catalog(&[]);
+    fixture.routers[1].wait_for_exit();
+    fixture.routers[0].wait_for_response("/ready", "200 OK");
+}
+
+#[test]
+fn saved_summary_orders_a_restore_whose_clock_is_behind() {
+    let mut fixture = Fixture::start(1);
+    let _archive = Archive::enroll(&fixture, "archive");
+    fixture.cluster.run_command(&["routers", "wait", "--count=1"]);
+    lose_routers(&mut fixture);
+    fixture.cluster.run_command(&["catalog", "restore", &fixture.get_config_argument(0)]);
+    let path = fixture.routers[0].config.data_directory.join("pending-restore-v1.json");
+    let mut pending: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    pending["command_time"] = 1.into();
+    fs::write(path, pending.to_string()).unwrap();
+    fixture.routers[0].start();
+    fixture.assert_recovery(1);
 }
 
 #[test]
@@ -211,6 +233,9 @@ fn copy_of_the_operator_file_reaches_only_the_rehearsal() {
     );
     fs::write(cluster.get_path("rehearsal.toml"), config).unwrap();
     fs::copy(cluster.get_path("cluster/operator.toml"), cluster.get_path("copy.toml")).unwrap();
+    // The copy lacks a router of the running cluster, which the rehearsal's `router_urls` lists.
+    let text = fs::read_to_string(cluster.get_path("copy.toml")).unwrap();
+    fs::write(cluster.get_path("copy.toml"), text.replace(&url, "ws://127.0.0.1:2")).unwrap();
     for option in ["--operator-file=copy.toml", "--operator-file=cluster/operator.toml"] {
         let restore = ["catalog", "restore", "catalog.backup", "--config-file=rehearsal.toml"];
         cluster.run_command(&[&restore[..], &[option]].concat());

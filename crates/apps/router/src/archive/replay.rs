@@ -13,12 +13,19 @@ use blindcast_catalog::{
     ArchiveAnswer, CatalogView, Head, Refusal, RestorePlan, RestoreSource, RestoreWait,
 };
 use blindcast_format::PublicKey;
-use blindcast_protocol::archive::{ArchivePoll, LogPosition};
+use blindcast_process::files::write_json;
+use blindcast_protocol::{
+    WallTime,
+    archive::{ArchivePoll, LogPosition},
+};
 
 use super::files::{SEGMENT_HEADER, replay_files, replay_segments};
 use crate::{
     RouterConfig,
-    restore::{PendingRestore, get_backup_path, install_restored_catalog, read_source_position},
+    restore::{
+        PendingRestore, get_backup_path, get_later_history_path, install_restored_catalog,
+        read_later_history, read_source_position,
+    },
     store::{Store, backup::read_backup, catalog::DiskCatalog, lineage::RestoreOrigin},
 };
 
@@ -36,6 +43,10 @@ pub(crate) struct Replay {
     config: RouterConfig,
     restore: PendingRestore,
     plan: RestorePlan,
+    /// See [`PendingRestore::compute_start_time`].
+    start_time: WallTime,
+    /// The latest date of the histories that this restore has met.
+    latest_history: Mutex<WallTime>,
     /// Locked while an archive sends its files.
     state: Mutex<State>,
 }
@@ -143,14 +154,41 @@ impl State {
 }
 
 impl Replay {
-    pub(crate) fn new(config: RouterConfig, restore: PendingRestore, store: Store) -> Self {
+    pub(crate) fn new(
+        config: RouterConfig,
+        restore: PendingRestore,
+        store: Store,
+    ) -> anyhow::Result<Self> {
+        let start_time = restore.compute_start_time(&store)?;
+        let latest_history = Mutex::new(read_later_history(&config.data_directory)?);
         let state = Mutex::new(State {
             store: Some(store),
             discovery_start: Instant::now(),
             polls: BTreeMap::new(),
             errors: BTreeMap::new(),
         });
-        Self { config, plan: restore.to_plan(), restore, state }
+        Ok(Self { config, plan: restore.to_plan(), start_time, latest_history, restore, state })
+    }
+
+    /// Fails if the history dated `created`, or one that was met earlier, may be a later restore's.
+    /// A wrong clock looks the same, so the restore waits for the operator, also after a restart.
+    pub(crate) fn check_history_order(&self, created: Option<WallTime>) -> anyhow::Result<()> {
+        let mut latest = self.latest_history.lock().expect("no thread panics with the lock");
+        if let Some(created) = created.filter(|created| *created > self.start_time.max(*latest)) {
+            *latest = created;
+            let path = get_later_history_path(&self.config.data_directory);
+            if let Err(error) = write_json(&path, &created) {
+                tracing::error!("cannot record the later history: {error:#}");
+            }
+        }
+        ensure!(
+            *latest <= self.start_time,
+            "the restore waits, because a router or an archive node has a catalog that is dated \
+             after this restore began; if the cluster was restored elsewhere since, move this \
+             router's data directory away and start it again; if a clock was wrong, or to replace \
+             that cluster, stop this router and repeat `blindcast catalog restore`"
+        );
+        Ok(())
     }
 
     fn lock_state(&self) -> anyhow::Result<MutexGuard<'_, State>> {
@@ -163,6 +201,7 @@ impl Replay {
         key: PublicKey,
         poll: &ArchivePoll,
     ) -> anyhow::Result<Option<FileRequest>> {
+        self.check_history_order(None)?;
         let mut state = self.lock_state()?;
         // Its files may fail to arrive, and the catalog may not list it yet.
         let previous = state.polls.insert(key, poll.clone());
@@ -206,8 +245,10 @@ impl Replay {
             file.write(|tables| {
                 let answer = state.get_answer(&source, key);
                 self.plan.check_adoption(&source, key, answer, &tables.read_summary()?)?;
+                let position = read_source_position(tables, &self.config)?;
+                self.check_history_order(Some(WallTime(position.history)))?;
                 Ok(RestoreOrigin {
-                    position: read_source_position(tables, &self.config)?,
+                    position,
                     archive: Some(key),
                     was_archive_retired: false,
                     backup_position: origin.and_then(|origin| origin.backup_position),
@@ -228,6 +269,7 @@ impl Replay {
     /// Closes the store once no archive can have a newer catalog. An error says what it awaits.
     pub(crate) fn finish(&self) -> anyhow::Result<()> {
         let mut state = self.lock_state()?;
+        self.check_history_order(None)?;
         let catalog = state.get_catalog()?;
         let source = state.read_source()?;
         let answers =
@@ -251,7 +293,7 @@ impl Replay {
 #[cfg(test)]
 mod tests {
     use blindcast_catalog::{Command, apply};
-    use blindcast_protocol::{RouterId, WallTime};
+    use blindcast_protocol::RouterId;
 
     use super::*;
     use crate::{Secret, archive::files::FileContent, bootstrap, restore::restore};
@@ -286,13 +328,51 @@ mod tests {
             skipped_archives: Vec::new(),
             is_backup_sufficient: true,
             command_time: WallTime::default(),
+            preceding_history: WallTime::default(),
             saved_summary: None,
             retired_archives_v4: None,
         };
         restore(&config, Some(&path), &mut choices).unwrap();
-        let replay = Replay::new(config.clone(), choices, Store::open(&config).unwrap());
+        let replay = Replay::new(config.clone(), choices, Store::open(&config).unwrap()).unwrap();
         replay.receive_files(key, &discarded[..]).unwrap_err();
         let refusal = replay.lock_state().unwrap().errors[&key].downcast_ref().copied();
         assert_eq!(refusal, Some(Refusal::Diverged { other: None }));
+    }
+
+    #[test]
+    fn history_that_is_dated_after_the_restore_is_adopted_only_by_a_repeat() {
+        let (directory, key) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
+        let [later, config] = ["later", "restored"].map(|name| {
+            let (path, address) = (directory.path().join(name), ([127, 0, 0, 1], 1).into());
+            RouterConfig::new(RouterId(0), path, address, Secret::generate())
+        });
+        bootstrap(&later, PublicKey([2; 32])).unwrap();
+        let catalog = Store::open(&later).unwrap().catalog;
+        let command = Command::EnrollArchive { key, name: String::new() };
+        catalog.write(|tables| Ok(apply(tables, WallTime::default(), &command)?.result?)).unwrap();
+        let mut snapshot = Vec::new();
+        FileContent::Snapshot(catalog.get_version()).write_file(&mut snapshot).unwrap();
+        let run_command = || {
+            let mut choices = PendingRestore {
+                new_operator: None,
+                skipped_archives: Vec::new(),
+                is_backup_sufficient: false,
+                command_time: WallTime(1),
+                preceding_history: WallTime::default(),
+                saved_summary: None,
+                retired_archives_v4: None,
+            };
+            restore(&config, None, &mut choices).unwrap();
+        };
+        let start_replay = || {
+            let choices = PendingRestore::read(&config.data_directory).unwrap().unwrap();
+            Replay::new(config.clone(), choices, Store::open(&config).unwrap()).unwrap()
+        };
+        run_command();
+        start_replay().receive_files(key, &snapshot[..]).unwrap_err();
+        let error = start_replay().finish().unwrap_err();
+        assert!(error.to_string().contains("dated after this restore"), "{error}");
+        run_command();
+        start_replay().receive_files(key, &snapshot[..]).unwrap();
     }
 }

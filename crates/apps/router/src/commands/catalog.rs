@@ -167,12 +167,17 @@ impl CatalogCommand {
                 } else {
                     None
                 };
+                let saved_summary = read_saved_summary(operator_path)?;
                 let mut choices = PendingRestore {
                     new_operator,
                     skipped_archives,
                     is_backup_sufficient: backup_only,
                     command_time: get_wall_time(),
-                    saved_summary: read_saved_summary(operator_path)?,
+                    preceding_history: saved_summary
+                        .as_ref()
+                        .map(|saved| saved.history)
+                        .unwrap_or_default(),
+                    saved_summary,
                     retired_archives_v4: None,
                 };
                 let mut report = match restore(&config, backup.as_deref(), &mut choices)? {

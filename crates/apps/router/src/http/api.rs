@@ -193,10 +193,15 @@ async fn get_summary(
     Json(saved_head): Json<Head>,
 ) -> ApiResult<Json<(SavedSummary, bool)>> {
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
-    let summary = server.replica.store.catalog.get_version().tables.read_summary();
-    let summary = summary.map_err(to_internal_error)?;
+    let version = server.replica.store.catalog.get_version();
+    let summary = version.tables.read_summary().map_err(to_internal_error)?;
+    let history = server.replica.rpc.get_history().map_err(to_internal_error)?;
+    let history = history.map(|history| history.created).unwrap_or_default();
     let is_later = summary.supersedes(saved_head);
-    Ok(Json((SavedSummary { head: summary.head, retirements: summary.retirements }, is_later)))
+    Ok(Json((
+        SavedSummary { head: summary.head, history, retirements: summary.retirements },
+        is_later,
+    )))
 }
 
 async fn list_archive_packs(Observer(server, _): Observer) -> ApiResult<Json<Vec<ArchivePacks>>> {

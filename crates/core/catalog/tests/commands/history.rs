@@ -223,7 +223,7 @@ fn restore_follows_the_saved_summary_whatever_the_clocks_read() {
     fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
     fixture.enroll_archive(ARCHIVE);
     let head = Head { time: fixture.now + LEASE_DURATION, ..Head::default().to_diverged() };
-    let saved = SavedSummary { head, retirements: Default::default() };
+    let saved = SavedSummary { head, history: Default::default(), retirements: Default::default() };
     fixture.catalog.write(|tables| order_after_summary(tables, &saved));
     assert!(!fixture.read_summary().supersedes(head));
     fixture.apply_at(0, 0, Command::ExcludeArchive { key: ARCHIVE }).unwrap();

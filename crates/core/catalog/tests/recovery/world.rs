@@ -299,7 +299,11 @@ impl World {
         let copy = &self.nodes[leader].copy;
         let summary = copy.read_summary();
         if self.saved.as_ref().is_none_or(|(saved, _)| summary.supersedes(saved.head)) {
-            let saved = SavedSummary { head: summary.head, retirements: summary.retirements };
+            let saved = SavedSummary {
+                head: summary.head,
+                history: Default::default(),
+                retirements: summary.retirements,
+            };
             self.saved = Some((saved, copy.commands.clone()));
         }
     }
