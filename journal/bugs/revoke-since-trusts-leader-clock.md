@@ -9,8 +9,8 @@
 **Fix.** Entries take [the majority's time](../log-time.md). The period ends at the earlier of that and the operator's
 time, and a link is dated no earlier than the command before it.
 
-**Cost.** After all routers' clocks were ahead, later links count as that recent, so the command may revoke more than
-was meant. `member add` undoes that.
+**Cost.** After all routers' clocks were ahead, the command [can revoke more](clock-step-widens-revoke-since.md) than was
+meant. `member add` undoes that.
 
 **Test.** `no_single_wrong_clock_keeps_a_recent_credential_from_being_revoked` and
 `log_has_the_leader_s_time_unless_most_routers_agree_on_another`.

@@ -58,7 +58,7 @@ impl<T: WriteTables> Transaction<'_, T> {
             }
             Command::RemoveMemberAndRevoke { key, issued, period } => {
                 self.update_member(key, |member| member.is_enrolled = false)?;
-                self.restrict_owner(key, Some(period), self.wall_time.min(issued))?;
+                self.restrict_owner(key, Some(period), issued)?;
             }
             Command::RaiseSchemaVersion { version } => {
                 if !has_version(self.tables, version)? {
@@ -153,6 +153,7 @@ impl<T: WriteTables> Transaction<'_, T> {
             }
             Command::SetTakedown { title, is_taken_down: true } => {
                 self.check_title_is_known(title)?;
+                self.void_pending_deletions(title)?;
                 if self.tables.get::<Takedowns>(&title)?.is_none() {
                     self.tables.insert::<Takedowns>(title, ())?;
                     self.record_denial(AccessDenial::Title(title))?;
@@ -163,6 +164,7 @@ impl<T: WriteTables> Transaction<'_, T> {
                 if self.tables.get::<Takedowns>(&title)?.is_none() {
                     self.check_title_is_known(title)?;
                 }
+                self.void_pending_deletions(title)?;
                 self.tables.remove::<Takedowns>(&title)?;
                 for (root, ()) in self.tables.list_prefix::<OperatorDeletions, _, _>(title)? {
                     self.tables.remove::<OperatorDeletions>(&(title, root))?;

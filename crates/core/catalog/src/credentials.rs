@@ -15,7 +15,7 @@ use crate::{
     Rejection,
     conflicts::compute_head_time,
     history::has_version,
-    schema::{Credentials, RestrictedOwners, RevokedCredentials},
+    schema::{CredentialEntryTimes, Credentials, RestrictedOwners, RevokedCredentials},
     table::{ReadTables, StorageResult, WriteTables},
     transaction::{ApplyResult, Transaction},
 };
@@ -52,17 +52,22 @@ impl<T: WriteTables> Transaction<'_, T> {
                 if has_version(self.tables, 6)? {
                     time = compute_head_time(self.tables, time)?.unwrap_or(time);
                 }
+                if time != self.wall_time {
+                    self.tables
+                        .insert::<CredentialEntryTimes>((id.owner, id.digest), self.wall_time)?;
+                }
                 Ok(self.tables.insert::<Credentials>((id.owner, id.digest), time)?)
             }
             CredentialStatus::Refused => Err(Rejection::NotEnrolled { owner: id.owner }.into()),
         }
     }
 
+    /// `issued` is the operator's time. The period ends at the earlier of that and the entry's.
     pub(crate) fn restrict_owner(
         &mut self,
         owner: PublicKey,
         revoked_period: Option<Duration>,
-        period_end: WallTime,
+        issued: WallTime,
     ) -> StorageResult<()> {
         if self.tables.get::<RestrictedOwners>(&owner)?.is_none() {
             self.tables.insert::<RestrictedOwners>(owner, ())?;
@@ -70,7 +75,12 @@ impl<T: WriteTables> Transaction<'_, T> {
         }
         let Some(revoked_period) = revoked_period else { return Ok(()) };
         for (digest, registration_time) in self.tables.list_prefix::<Credentials, _, _>(owner)? {
-            if registration_time + revoked_period >= period_end {
+            let mut time = registration_time;
+            // A head's time that is over a period ahead of both clocks stems from a wrong clock.
+            if time > self.wall_time.max(issued) + revoked_period {
+                time = self.tables.get::<CredentialEntryTimes>(&(owner, digest))?.unwrap_or(time);
+            }
+            if time + revoked_period >= self.wall_time.min(issued) {
                 self.tables.remove::<Credentials>(&(owner, digest))?;
                 if self.has_term()? {
                     self.tables.insert::<RevokedCredentials>((owner, digest), registration_time)?;

@@ -198,4 +198,6 @@ define_tables! {
     TitleVersions, title_versions: (PublicKey, TitleId) => u64;
     /// Each owner's most recently released leases, oldest first, from schema version 6 on.
     ReleasedLeases, released_leases: PublicKey => Vec<LeaseId>;
+    /// The time of the entry that registered a credential, if the log's head was dated later.
+    CredentialEntryTimes, credential_entry_times: (PublicKey, [u8; 32]) => WallTime;
 }

@@ -25,6 +25,18 @@ impl<T: WriteTables> Transaction<'_, T> {
         self.tables.insert::<TitleVersions>(scope, version + 1)
     }
 
+    /// Deletions, also the operator's, are conditional on this time.
+    fn increment_update_time(&mut self, title: TitleId) -> StorageResult<()> {
+        let Some(mut record) = self.tables.get::<Titles>(&title)? else { return Ok(()) };
+        record.updated += Duration::from_micros(1);
+        self.tables.insert::<Titles>(title, record)
+    }
+
+    /// For a takedown or its end, after which the operator expects the title to exist.
+    pub(crate) fn void_pending_deletions(&mut self, title: TitleId) -> StorageResult<()> {
+        if has_version(self.tables, 6)? { self.increment_update_time(title) } else { Ok(()) }
+    }
+
     pub(crate) fn affirm_title(
         &mut self,
         owner: PublicKey,
@@ -33,11 +45,10 @@ impl<T: WriteTables> Transaction<'_, T> {
     ) -> ApplyResult<Outcome> {
         self.authorize_upload(owner, title)?;
         let record = self.tables.get::<Titles>(&title)?;
-        let record = record.filter(|record| record.revisions.last() == Some(&root));
-        let mut record = record.ok_or(Rejection::ParentMismatch { title })?;
-        // Deletions, also the operator's, are conditional on this time.
-        record.updated += Duration::from_micros(1);
-        self.tables.insert::<Titles>(title, record)?;
+        if record.is_none_or(|record| record.revisions.last() != Some(&root)) {
+            return Err(Rejection::ParentMismatch { title }.into());
+        }
+        self.increment_update_time(title)?;
         self.raise_title_version((owner, title))?;
         Ok(Outcome::Committed { root, is_new: false })
     }

@@ -153,3 +153,36 @@ fn no_single_wrong_clock_keeps_a_recent_credential_from_being_revoked() {
         assert_eq!(fixture.catalog.get_credential_status(id), Refused, "{registered:?} {issued:?}");
     }
 }
+
+#[test]
+fn corrected_clock_step_does_not_widen_a_later_revocation() {
+    let (day, period) = (Duration::from_secs(86_400), Duration::from_secs(3600));
+    let mut fixture = Fixture::new();
+    let correct = fixture.now;
+    fixture.begin_term(1, false);
+    fixture.apply(Command::RaiseSchemaVersion { version: 6 }).unwrap();
+    fixture.now = correct + 30 * day;
+    fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
+    let ids = [1, 2].map(|byte| CredentialId { owner: fixture.owner, digest: [byte; 32] });
+    for (id, time) in ids.into_iter().zip([correct, correct + 2 * day]) {
+        fixture.now = time;
+        fixture.apply(Command::RegisterCredential(id)).unwrap();
+    }
+    let (key, issued) = (fixture.owner, fixture.now);
+    fixture.apply(Command::RemoveMemberAndRevoke { key, issued, period }).unwrap();
+    assert_eq!(ids.map(|id| fixture.catalog.get_credential_status(id)), [Registered, Refused]);
+}
+
+#[test]
+fn takedown_and_its_end_void_the_operator_s_late_deletion() {
+    let fixture = Fixture::new();
+    fixture.begin_term(1, false);
+    fixture.apply(Command::RaiseSchemaVersion { version: 6 }).unwrap();
+    fixture.save_revision(&[1]);
+    for is_taken_down in [true, false] {
+        let deletion = fixture.create_deletion(OPERATOR);
+        fixture.apply(Command::SetTakedown { title: TITLE, is_taken_down }).unwrap();
+        assert_eq!(fixture.apply(deletion), Err(Rejection::TitleUpdated { title: TITLE }));
+    }
+    fixture.apply(fixture.create_deletion(OPERATOR)).unwrap();
+}
