@@ -12,6 +12,7 @@ which confirms a title's state also changes something that earlier requests depe
 |---|---|---|
 | An upload that adds no revision | `AffirmTitle` raises the title's version, and adds 1 µs to `Title::updated`. | A deletion, by the owner or the operator, and a commit. |
 | A repeated deletion | It raises the title's version. | An undeletion and a commit. |
+| A takedown, or its end | It adds 1 µs to `Title::updated`. | A deletion. |
 | The end of an upload | The catalog keeps the owner's last 256 released leases. | A reservation. |
 
 The code is in `crates/core/catalog/src/versions.rs`.
@@ -29,7 +30,8 @@ The code is in `crates/core/catalog/src/versions.rs`.
 
 ## Cost
 
-An upload that adds no revision commits one more command. Not measured.
+An upload that adds no revision commits one more command. Another device's commit is then refused, and
+[repeated](bugs/repeated-upload-starves-revision.md) after one lookup. Not measured.
 
 ## Limits
 

@@ -6,9 +6,7 @@ use blindcast_authoring::{
     outcome::{describe_lost_tracks, list_lost_names},
     summary::issue_link,
 };
-use blindcast_client_core::owner::{
-    LostTracks, SavedUpload, Source, SourceRequest, UploadConfig, UploadError,
-};
+use blindcast_client_core::owner::{LostTracks, SavedUpload, Source, SourceRequest, UploadConfig};
 use blindcast_format::{Fingerprint, TicketId, TitleId};
 use blindcast_keys::LinkIssuer;
 use blindcast_native::memory;
@@ -65,15 +63,17 @@ pub(crate) fn save_revision(
     let fingerprint = upload.source_fingerprint;
     let has_repaired = state.value.repair_fingerprints.contains(&fingerprint);
     upload.is_repeated_repair = has_repaired && !upload.is_rotating_keys;
-    let result = runtime.block_on(run_upload(upload, runner, create_source, |progress, epochs| {
+    let report_state = |progress, epochs, is_repair: bool| {
         display.show_upload(progress);
-        state.update_value(|state| state.epochs = epochs);
-    }));
-    let error = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
-    if !has_repaired && matches!(error, Some(UploadError::OnlyRepaired { is_superseded: true, .. }))
-    {
-        state.update_value(|state| state.repair_fingerprints.push(fingerprint));
-    }
+        state.update_value(|state| {
+            state.epochs = epochs;
+            if !has_repaired {
+                state.repair_fingerprints.retain(|other| *other != fingerprint);
+                state.repair_fingerprints.extend(is_repair.then_some(fingerprint));
+            }
+        });
+    };
+    let result = runtime.block_on(run_upload(upload, runner, create_source, report_state));
     runtime.shutdown_background();
     display.clear();
     result

@@ -1,5 +1,7 @@
 //! A request that a stalled connection delivers late undoes no command that was confirmed since.
 
+use std::time::Duration;
+
 use blindcast_catalog::{CatalogView, Command, schema::SCHEMA_VERSION};
 use blindcast_format::{Manifest, PackId, Revision};
 use blindcast_protocol::owner::{BOOKING_DURATION, NewPack, Request, RequestError, RequestResult};
@@ -45,6 +47,25 @@ fn repeated_upload_voids_an_earlier_deletion_and_commit() {
     assert_eq!(cluster.send_as_owner(create_commit(0)).err(), Some(RequestError::RevisionConflict));
     assert_eq!(cluster.list_roots(), [saved.get_root()]);
     cluster.send_as_owner(create_commit(1)).unwrap();
+}
+
+#[test]
+fn frequent_repeats_of_an_upload_do_not_starve_another_device_s_revision() {
+    let mut cluster = Cluster::start_with_current_schema();
+    let root = cluster.upload_film(&Film::default()).revision.get_root();
+    let film = Film { first_chapter_length: 12, ..Film::default() };
+    let mut config = cluster.create_upload_config(&film);
+    config.is_revision = true;
+    let uploader = cluster.start_configured_upload(&film, config);
+    let owner = cluster.owner.derive_signing_key().get_public_key();
+    for _ in 0..400 {
+        if cluster.world.commit(Command::AffirmTitle { owner, title: TITLE, root }).is_err() {
+            break;
+        }
+        cluster.world.run_for(Duration::from_millis(200));
+    }
+    assert_eq!(cluster.list_roots().len(), 2);
+    cluster.finish_upload(uploader).result.unwrap();
 }
 
 #[test]

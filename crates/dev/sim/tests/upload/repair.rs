@@ -102,6 +102,27 @@ fn source_restores_its_revisions_in_every_epoch() {
 }
 
 #[test]
+fn repair_of_an_earlier_cut_is_reported_before_it_restores_a_pack() {
+    let mut cluster = Cluster::start(6);
+    let cuts =
+        [10, 12, 14].map(|first_chapter_length| Film { first_chapter_length, ..Film::default() });
+    cluster.save_revisions(cuts.each_ref());
+    // The second run finds the revision intact, and returns to it.
+    for expected in [true, false] {
+        let mut config = cluster.create_upload_config(&cuts[1]);
+        config.is_revision = true;
+        let uploader = cluster.start_configured_upload(&cuts[1], config);
+        let is_repair = cluster.world.run_until(crate::TIMEOUT, |world| {
+            let mut events = world.take_events(uploader).into_iter();
+            events.find(|(_, event)| matches!(event, crate::UploadEvent::SourceRequired))?;
+            Some(world.call(uploader, |uploader, _| uploader.is_repairing_superseded_revision()))
+        });
+        assert_eq!(is_repair, Some(expected));
+        assert_eq!(cluster.finish_upload(uploader).result.is_err(), expected);
+    }
+}
+
+#[test]
 fn repair_of_an_earlier_cut_and_its_repeat_keep_the_latest() {
     let mut cluster = Cluster::start(6);
     let cuts =

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     sync::Arc,
     time::Duration,
 };
@@ -12,11 +13,12 @@ use std::{
 use blindcast_format::{PackRef, PackSerial, Revision};
 use blindcast_protocol::{
     Timestamp,
-    owner::{CatalogRecord, Holders, NewPack, Request},
+    owner::{CatalogRecord, Holders, NewPack, Request, RequestError, UploadContext},
 };
 
 use super::{
     CommitState, SavedUpload, UploadError, UploadProgress, UploadStage, Uploader,
+    history::History,
     requests::Purpose,
     stage::{NewRevision, Stage},
 };
@@ -252,6 +254,30 @@ impl Uploader {
         let request = Request::CommitRevision { lease, revision, is_parent_live, title_version };
         self.send_request(now, Purpose::Commit, request);
         self.stage = Stage::Committing(new);
+    }
+
+    /// Repeats only the commit if another command has confirmed the title without changing it.
+    pub(super) fn resolve_commit_conflict(
+        &mut self,
+        now: Timestamp,
+        context: UploadContext,
+    ) -> Result<(), UploadError> {
+        let owner = self.config.owner.derive_signing_key().get_public_key();
+        let history = History::verify(context, owner, self.config.title_id)?;
+        match mem::replace(&mut self.stage, Stage::Preparing) {
+            Stage::Committing(new)
+                if history.0.title_version != new.history.0.title_version
+                    && history.get_parent() == new.history.get_parent()
+                    && history.get_origin() == new.history.get_origin() =>
+            {
+                self.commit_revision(now, NewRevision { history, ..new });
+                Ok(())
+            }
+            _ => {
+                self.has_superseded_packs = true;
+                self.restart_attempt(now, &RequestError::RevisionConflict.to_string())
+            }
+        }
     }
 
     /// Continues once `revision` is in the catalog and on tabs. Where archives are enrolled, one of

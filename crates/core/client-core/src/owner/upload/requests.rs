@@ -38,6 +38,8 @@ pub(super) enum Purpose {
         queue_index: usize,
     },
     Commit,
+    /// Follows a commit that was refused for a conflict.
+    ConflictLookup,
     Affirmation,
     Relocation,
     Release,
@@ -218,6 +220,13 @@ impl Uploader {
             (_, Err(error @ RequestError::NoSpareSpace), _) => {
                 self.is_space_scarce = true;
                 self.restart_attempt(now, &error.to_string())?;
+            }
+            (Purpose::Commit, Err(RequestError::RevisionConflict), _) => {
+                let request = Request::PrepareUpload { title: self.config.title_id };
+                self.send_request(now, Purpose::ConflictLookup, request);
+            }
+            (Purpose::ConflictLookup, Ok(Response::UploadContext(context)), _) => {
+                self.resolve_commit_conflict(now, context)?;
             }
             // The next attempt usually builds the same packs.
             (_, Err(error @ RequestError::RevisionConflict), _) => {

@@ -160,6 +160,7 @@ impl Uploader {
     }
 
     fn request_source(&mut self, target: Target) {
+        self.has_begun_repair |= target.healed.is_some();
         self.events
             .extend(self.find_source(&target).is_none().then_some(UploadEvent::SourceRequired));
         self.stage = Stage::AwaitingSource(target);
