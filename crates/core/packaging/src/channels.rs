@@ -264,15 +264,39 @@ fn read_sample_entry_layout(entry: &[u8]) -> Option<ChannelLayout> {
 /// `channel_count` channels in another order than that of a WAVE file.
 pub fn read_reordered_channels(track: &MovieTrack, channel_count: u32) -> Option<[Vec<usize>; 6]> {
     let labels = read_entry_labels(&track.sample_entry)?.ok()?;
+    route_channels(&labels)
+        .filter(|_| labels.len() == channel_count as usize && !labels.is_sorted())
+}
+
+/// Selects one mix: a repeated label belongs to a further one, and a downmix is not added to its mix.
+fn route_channels(labels: &[u32]) -> Option<[Vec<usize>; 6]> {
     let speakers: Vec<_> =
         labels.iter().map(|label| Speaker::from_label(*label)).collect::<Option<_>>()?;
-    let list_channels = |speaker| {
-        // A stereo downmix beside the mix itself must not be added to it.
-        let is_of_speaker = |index: &usize| {
-            speakers[*index] == speaker && !DOWNMIX_LABELS.contains(&labels[*index])
-        };
-        (0..labels.len()).filter(is_of_speaker).collect()
-    };
-    (labels.len() == channel_count as usize && !labels.is_sorted())
-        .then(|| STANDARD_SPEAKERS.map(list_channels))
+    Some(STANDARD_SPEAKERS.map(|speaker| {
+        let (downmix, mix): (Vec<_>, Vec<_>) = (0..labels.len())
+            .filter(|index| speakers[*index] == speaker)
+            .filter(|index| !labels[..*index].contains(&labels[*index]))
+            .partition(|index| DOWNMIX_LABELS.contains(&labels[*index]));
+        if mix.is_empty() { downmix } else { mix }
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn routes_the_channels_of_one_mix() {
+        let cases: [(&[u32], [&[usize]; 6]); 6] = [
+            (&[38, 39, 38, 39], [&[0], &[1], &[], &[], &[], &[]]),
+            (&[39, 38], [&[1], &[0], &[], &[], &[], &[]]),
+            (&[38, 39, 3, 3], [&[0], &[1], &[2], &[], &[], &[]]),
+            (&[38, 39, 1, 2, 3, 4, 5, 6], [&[2], &[3], &[4], &[5], &[6], &[7]]),
+            (&[1, 2, 3, 4, 5, 6, 1, 2], [&[0], &[1], &[2], &[3], &[4], &[5]]),
+            (&[3, 7, 8, 1, 2, 5, 6, 4], [&[1, 3], &[2, 4], &[0], &[7], &[5], &[6]]),
+        ];
+        for (labels, expected) in cases {
+            assert_eq!(route_channels(labels).unwrap(), expected, "{labels:?}");
+        }
+    }
 }

@@ -381,7 +381,18 @@ fn describe_mix(audio: &AudioStream) -> Option<String> {
     let (channel_count, name) = audio.decoded.layouts.last().filter(|(count, _)| *count > 2)?;
     let encoded_count = get_encoded_channel_count(audio);
     let target = if encoded_count == 6 { "5.1" } else { "stereo" };
-    Some(if create_downmix_filter(audio).is_some() {
+    let routed = audio.decoded.speaker_channels.as_ref().map(|channels| channels.concat());
+    let omitted_numbers = Vec::from_iter(
+        (0..*channel_count as usize)
+            .filter(|index| routed.as_ref().is_some_and(|routed| !routed.contains(index)))
+            .map(|index| (index + 1).to_string()),
+    );
+    Some(if !omitted_numbers.is_empty() {
+        format!(
+            "saved as {target} without the channels of a further mix ({} of {channel_count})",
+            omitted_numbers.join(", ")
+        )
+    } else if create_downmix_filter(audio).is_some() {
         format!("its {channel_count} channels are sent left and right in turn")
     } else if is_unlabeled(name) {
         let guess = ["3.0", "4.0", "5.0", "5.1", "6.1", "7.1"].get(*channel_count as usize - 3)?;
