@@ -103,9 +103,16 @@ fn has_same_tags(stream: &FileStream, other: &FileStream) -> bool {
         == (&other.title, other.is_forced, other.is_accessible)
 }
 
+/// Returns whether `tag` is `prefix`, or that with further subtags such as a region.
+fn has_tag_prefix(tag: &str, prefix: &str) -> bool {
+    tag.strip_prefix(prefix).is_some_and(|rest| rest.is_empty() || rest.starts_with('-'))
+}
+
+/// An export may add or omit a tag or its region, and earlier releases did not read the region.
 fn has_compatible_language(stream: &FileStream, track: &SavedTrack) -> bool {
     let languages = stream.language.as_ref().zip(track.stream.language.as_ref());
-    has_same_kind(stream, track) && languages.is_none_or(|(new, old)| new == old)
+    has_same_kind(stream, track)
+        && languages.is_none_or(|(new, old)| has_tag_prefix(new, old) || has_tag_prefix(old, new))
 }
 
 fn has_compatible_forced_flag(stream: &FileStream, track: &SavedTrack) -> bool {

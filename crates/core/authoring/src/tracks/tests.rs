@@ -157,6 +157,10 @@ fn audio_and_subtitles_are_matched_by_the_same_rules() {
         ("- fr", "fr -", "10"),
         ("fra=a fra", "fre=a fre", "01"),
         ("en !fra", "en fre", "01"),
+        ("en !pt", "en pt-BR", "?"),
+        ("en !pt-BR", "en pt", "?"),
+        ("en !pt-PT", "en pt-BR", "0+"),
+        ("en pt=a", "en pt-BR=a", "01"),
         // Content.
         ("en=a en=b", "en=b", "1"),
         ("en=a en=b", "en=b en", "10"),
