@@ -21,7 +21,7 @@ text, and the revision that `import` saved. A run applies the difference between
 | And with a private latest revision? | The subtitles fail their row. An edit follows the latest revision, so publishing it would release the private one. |
 | A changed row of an unpublished film? | It waits. Any publication lists the film again. |
 | A crash between an edit and its record? | The repeat accepts a latest revision that has this edit's fingerprint and directly follows the one on sale. The fingerprint alone would also accept the owner's same edit of a private cut. |
-| The progress file of 0.4.0? | Its hashes are computed again. If the files match, the row gets a record, with its cells if those match too. For a moved row, a revision's fingerprint shows whether its files are the same, and the row fails if not. Its cells then count as published, with a note. Failing every moved row was tried first, and left no remedy but publishing all of them again. |
+| The progress file of 0.4.0? | Its hashes are computed again. If the files match, the row gets a record, with its cells if those match too. For a moved row, a revision's fingerprint shows whether its files are the same, and the row fails if not. Failing every moved row was tried first, and left no remedy but publishing all of them again. Counting its cells as published [skipped a changed price](bugs/upgraded-import-skips-changed-price.md), and applying all cells of a changed row [reverted one](bugs/upgraded-import-reverts-price.md). Such a row must now equal its listing once, or it fails with the differing columns. |
 
 ## Cost
 

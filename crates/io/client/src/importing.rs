@@ -39,6 +39,15 @@ pub fn find_status(config: &ClientConfig, title: TitleId) -> anyhow::Result<Opti
     }
 }
 
+/// Returns whether the catalog records the deletion of `title`, which has no live revision. A catalog
+/// that was restored from before the title's upload does not.
+pub fn has_deletion_record(config: &ClientConfig, title: TitleId) -> anyhow::Result<bool> {
+    match execute_request(config, Request::PrepareUpload { title })? {
+        Response::UploadContext(context) => Ok(context.parent.is_some()),
+        _ => Err(create_mismatch_error()),
+    }
+}
+
 /// The title of a file that has been hashed before.
 #[derive(Clone, Copy)]
 pub struct ExpectedTitle {

@@ -86,6 +86,45 @@ fn moved_catalog_applies_only_its_changed_cells() {
 }
 
 #[test]
+fn row_without_recorded_cells_fails_until_it_equals_its_listing() {
+    let cluster = Cluster::start(1, 3);
+    generate_film(&cluster, "a", 1);
+    run_program(
+        "ffmpeg",
+        "-f lavfi -i color -frames:v 1 {}",
+        &[&cluster.get_path("catalog/a.png")],
+    );
+    let create_text = |price, year| format!("file,price,year,poster\na.mp4,{price},{year},a.png");
+    let id = &import_catalog(&cluster, &create_text(3, 1990), &[])[0];
+    cluster.run_command(&["publish", id, "--offer=film=9"]);
+    // Release 0.4.0 recorded only a hash of each step's inputs.
+    let steps = serde_json::json!({ "publish 0": id }).to_string();
+    fs::write(cluster.get_path("catalog/catalog.csv.progress"), steps).unwrap();
+
+    write_catalog(&cluster, &create_text(3, 1991));
+    cluster.assert_failure(&IMPORT, "differs in [price, year]");
+    assert_eq!(fetch_price(&cluster, id).unwrap(), "9.00 EUR");
+    import_catalog(&cluster, &create_text(9, 1990), &[]);
+    import_catalog(&cluster, &create_text(5, 1990), &[]);
+    assert_eq!(fetch_price(&cluster, id).unwrap(), "5.00 EUR");
+}
+
+#[test]
+fn recorded_film_that_the_catalog_never_deleted_is_saved() {
+    let cluster = Cluster::start(1, 3);
+    generate_film(&cluster, "a", 1);
+    // The progress file is newer than the catalog, as after a restore from a backup.
+    let config = blindcast_client::ClientConfig::load(Some(&cluster.get_config_path()));
+    let path = cluster.get_path("catalog/a.mp4");
+    let id = blindcast_client::importing::identify_film(&config.unwrap(), &path).unwrap();
+    let steps = serde_json::json!({ "publish 0": id }).to_string();
+    fs::write(cluster.get_path("catalog/catalog.csv.progress"), steps).unwrap();
+
+    assert_eq!(import_catalog(&cluster, "file,price\na.mp4,3", &[]), [id.to_string()]);
+    assert_eq!(fetch_price(&cluster, &id.to_string()).unwrap(), "3.00 EUR");
+}
+
+#[test]
 fn changed_row_keeps_subtitle_edits_and_private_revisions() {
     let cluster = Cluster::start(1, 3);
     generate_film(&cluster, "a", 1);

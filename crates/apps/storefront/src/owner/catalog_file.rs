@@ -134,7 +134,7 @@ fn parse_table(text: &str) -> anyhow::Result<Vec<(usize, Cells)>> {
 }
 
 /// Accepts a decimal comma, and refuses what may be a thousands separator.
-fn normalize_price(text: &str, currency: Option<&str>) -> anyhow::Result<String> {
+pub(super) fn normalize_price(text: &str, currency: Option<&str>) -> anyhow::Result<String> {
     let price = text.to_lowercase().replace(',', ".");
     let has_three_decimals =
         price.rsplit_once('.').is_some_and(|(_, fraction)| fraction.len() == 3);

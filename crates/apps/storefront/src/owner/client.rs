@@ -78,6 +78,13 @@ impl StorefrontClient {
         let request = self.http.post(self.url.join("api/owner")?).body(encode_request(&request));
         self.runtime.block_on(fetch_json(request))
     }
+
+    /// Returns the BLAKE3 hash of the file at `path`.
+    pub(super) fn fetch_hash(&self, path: &str) -> anyhow::Result<String> {
+        let request = self.http.get(self.url.join(path)?);
+        let fetch = async { request.send().await?.error_for_status()?.bytes().await };
+        Ok(blake3::hash(&self.runtime.block_on(fetch)?).to_string())
+    }
 }
 
 /// Returns the lines that say where the revocations of `reply` have not arrived yet.

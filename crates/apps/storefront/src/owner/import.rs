@@ -10,8 +10,8 @@ use anyhow::{Context, ensure};
 use blindcast_client::{
     ClientConfig, SubtitleDownloader, fetch_title,
     importing::{
-        ExpectedTitle, add_subtitles, correct_encodings, find_status, identify_film,
-        save_or_repair_film,
+        ExpectedTitle, add_subtitles, correct_encodings, find_status, has_deletion_record,
+        identify_film, save_or_repair_film,
     },
 };
 use blindcast_format::{MerkleRoot, TitleId};
@@ -19,12 +19,13 @@ use blindcast_listing::Action;
 use blindcast_media::{PackageOptions, read_subtitle_text};
 use blindcast_protocol::{health::TitleState, owner::Status};
 use reqwest::Url;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{
     catalog_file::{CatalogOptions, CatalogRow, Cells, parse_changes, read_catalog},
     client::StorefrontClient,
     commands::{PublishOptions, Report, TitleOptions, URL_VARIABLE, publish_title},
+    import_comparison::list_differing_columns,
     import_progress::{Progress, StepMatch, TitleRecord},
 };
 
@@ -159,11 +160,13 @@ impl Importer {
     }
 
     /// Returns the record of a title that release 0.4.0 has published. Its steps identify neither
-    /// the files nor the cells of a row whose paths or modification times have changed.
+    /// the files nor the cells of a row whose paths or modification times have changed. A cell that
+    /// then differs from `listing` may be the row's change or the owner's, so the row fails.
     fn convert_steps(
         &self,
         title: &ImportedTitle,
         steps: StepMatch,
+        listing: &Value,
     ) -> anyhow::Result<TitleRecord> {
         if !steps.has_same_files {
             ensure!(
@@ -171,15 +174,22 @@ impl Importer {
                 "an earlier release imported it with other subtitles or encodings, and did not record \
                  which: import it once with those, or remove the row for one run to apply all its cells"
             );
-            eprintln!(
-                "An earlier release imported this row from another path, so its present cells count as \
-                 published. If you have changed one since, apply it with `publish {}`.",
+        }
+        if !steps.has_same_cells {
+            let poster_path = listing["poster_url"].as_str().filter(|_| title.poster.is_some());
+            let poster_hash = poster_path.map(|path| self.client.fetch_hash(path)).transpose()?;
+            let columns = list_differing_columns(&title.cells, listing, poster_hash.as_deref())?;
+            ensure!(
+                columns.is_empty(),
+                "its listing differs in [{}], and the earlier release that imported it did not record \
+                 which has changed: copy the listing's values into the row, or apply the row's with \
+                 `publish {}`",
+                columns.join(", "),
                 title.id
             );
         }
-        let has_same_cells = steps.has_same_cells || !steps.has_same_files;
         Ok(TitleRecord {
-            cells: has_same_cells.then(|| title.create_recorded_cells()),
+            cells: Some(title.create_recorded_cells()),
             subtitles: title.subtitles.clone(),
             ..TitleRecord::default()
         })
@@ -253,15 +263,37 @@ impl Importer {
         self.progress.save_record(title.id, record)
     }
 
+    /// Saves a title that the catalog lacks. `cells` are those that have been published.
+    fn save_title(
+        &mut self,
+        title: &ImportedTitle,
+        cells: Option<BTreeMap<String, String>>,
+    ) -> anyhow::Result<TitleRecord> {
+        let record = TitleRecord {
+            cells,
+            stream_encodings: title.encodings.clone(),
+            subtitles: title.subtitles.clone(),
+            saved_root: Some(self.upload_title(title, false)?.0),
+            is_release_pending: true,
+        };
+        self.progress.save_record(title.id, &record).map(|()| record)
+    }
+
     fn import_title(&mut self, title: &ImportedTitle) -> anyhow::Result<Outcome> {
-        let (id, stored) = (title.id, self.progress.find_record(title.id));
+        let (id, mut stored) = (title.id, self.progress.find_record(title.id));
         let steps = if stored.is_none() { self.match_steps(title)? } else { None };
         let was_published =
             steps.is_some() || stored.as_ref().is_some_and(|record| record.cells.is_some());
         let status = find_status(&self.config, id)?;
-        if status.is_none() && was_published {
-            eprintln!("Title {id} has been deleted since its import, and stays so.");
-            return Ok(Outcome::Withdrawn);
+        if status.is_none() {
+            if was_published && has_deletion_record(&self.config, id)? {
+                eprintln!("Title {id} has been deleted since its import, and stays so.");
+                return Ok(Outcome::Withdrawn);
+            }
+            let has_same_cells = steps.as_ref().is_some_and(|steps| steps.has_same_cells);
+            let cells = (stored.and_then(|record| record.cells))
+                .or_else(|| has_same_cells.then(|| title.create_recorded_cells()));
+            stored = Some(self.save_title(title, cells)?);
         }
         let mut summary = self.client.send_action(id, Action::GetSummary)?;
         let published_root: Option<MerkleRoot> =
@@ -279,15 +311,8 @@ impl Importer {
             return repair.map(|()| Outcome::Withdrawn);
         }
         let mut record = match (stored, steps.filter(|_| published_root.is_some())) {
-            _ if status.is_none() => TitleRecord {
-                cells: None,
-                stream_encodings: title.encodings.clone(),
-                subtitles: title.subtitles.clone(),
-                saved_root: Some(self.upload_title(title, false)?.0),
-                is_release_pending: true,
-            },
             (Some(record), _) => record,
-            (None, Some(steps)) => self.convert_steps(title, steps)?,
+            (None, Some(steps)) => self.convert_steps(title, steps, &summary["listing"])?,
             (None, None) => TitleRecord {
                 saved_root: Some(self.upload_title(title, true)?.0),
                 ..TitleRecord::default()

@@ -6,6 +6,7 @@ mod client;
 pub(crate) mod co_producers;
 pub(crate) mod commands;
 pub(crate) mod import;
+mod import_comparison;
 mod import_progress;
 pub(crate) mod passes;
 mod schedule;
