@@ -88,7 +88,13 @@ pub(crate) fn find_truncation(
     let tolerance = SECOND + 2 * duration / scan.packet_count as i64;
     let min_duration = ends.max().unwrap_or(0).saturating_add(tolerance);
     let declared = declared.filter(|declared| scan.packet_count > 1 && declared.0 > min_duration);
-    Ok(declared.map(|time| format!("{end}, but its header declares {:.1} s", to_seconds(time.0))))
+    // `ffmpeg -c copy` keeps the source's sample count in the header of a FLAC file that it trims.
+    let remedy = match format_name {
+        "flac" => "; if it was trimmed on purpose, encode it again with `ffmpeg -c:a flac`",
+        _ => "",
+    };
+    let declared_s = declared.map(|time| to_seconds(time.0));
+    Ok(declared_s.map(|time_s| format!("{end}, but its header declares {time_s:.1} s{remedy}")))
 }
 
 /// The formats that declare no length consist of packets or frames, of which the last is whole.

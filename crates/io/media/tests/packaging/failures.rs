@@ -349,6 +349,13 @@ fn refuses_a_dub_that_is_shorter_than_its_header_declares() {
         let options = PackageOptions { repaired_dub_version: Some(5), ..options };
         package_tracks(&metadata, &options).unwrap();
     }
+    // The header of a trimmed copy declares the source's length, so the error names a remedy.
+    workspace.generate_source("long.flac", "-f lavfi -i sine=d=20");
+    let path = workspace.generate_source("trimmed.flac", "-i long.flac -t 6 -c copy");
+    let audio = vec![TrackFile { language: "fr".into(), path }];
+    let error = package_tracks(&metadata, &PackageOptions { audio, ..Default::default() }).err();
+    let message = error.expect("the trimmed file was accepted").to_string();
+    assert!(message.contains("-c:a flac"), "{message}");
     // A file that was written to a pipe declares no length.
     for format in ["wav", "flac", "mp3"] {
         let bytes = workspace.run_program("ffmpeg", &format!("{AUDIO} -f {format} -"), &source);
