@@ -1,0 +1,1 @@
+../history/volume_snapshots.py

@@ -1,0 +1,1 @@
+../overload/overload_harness.py

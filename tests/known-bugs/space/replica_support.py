@@ -1,0 +1,1 @@
+../replicas/replica_support.py
