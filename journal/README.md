@@ -33,6 +33,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Deletion, retention and fresh keys](title-lifecycle.md)
 - [Studio](studio.md)
 - [Track identity](track-identity.md)
+- [One inventory of a file's streams](stream-inventory.md)
+- [What a repeated import applies](import-records.md)
 
 ## Seeks and playback
 
@@ -78,6 +80,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Locating several segments per request](locating-ahead.md)
 - [The order of work in an overloaded router](ordered-overload.md)
 - [The cost of a viewer on the core thread](core-thread-cost.md)
+- [The waiting room's clock and timers](waiting-room-clocks.md)
 
 ## Connections
 
@@ -102,6 +105,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Seeks when no partition has a majority](partitions-without-a-majority.md)
 - [Resolving names, and the storefront's router session](name-resolution.md)
 - [Clients that misbehave](abusive-clients.md)
+- [Bounds between a viewer and a disk](overload-bounds.md)
 
 ## Storage and repair
 
@@ -128,6 +132,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Real browsers on a home link](home-link.md)
 - [The window on relayed copies](relay-window.md)
 - [Requiring an archive](required-archive.md)
+- [One model of space](space-model.md)
+- [No film rests on one store by default](single-store.md)
 
 ## The catalog
 
@@ -137,6 +143,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The catalog on archive nodes](archived-catalog.md)
 - [When a revocation returns](revocation-propagation.md)
 - [One comparison decides which copy of the catalog survives](catalog-recovery.md)
+- [Wall clocks in the catalog's log](log-time.md)
+- [Owners' requests that arrive late](late-requests.md)
 
 ## The storefront
 
@@ -162,6 +170,15 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Connecting a TV](televisions.md)
 - [Embedding the player](embedding.md)
 - [Free subtitles](free-subtitles.md)
+- [Refunds only on evidence](refund-evidence.md)
+- [A restore replays](restore-replay.md)
+- [Only one database acts](one-acting-database.md)
+- [Migrating PostgreSQL in place](postgres-migrations.md)
+- [One check for every sale](sale-admission.md)
+- [Deadlines for PostgreSQL](postgres-deadlines.md)
+- [A queue for each address](storefront-fairness.md)
+- [A cookie that no other host can set](viewer-cookie.md)
+- [Links in receipts](receipt-links.md)
 
 ## Runners, tests and code
 
