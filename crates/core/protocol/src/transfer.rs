@@ -113,6 +113,11 @@ impl Read {
             && self.get_block_count() <= MAX_READ_BLOCK_COUNT
     }
 
+    /// Returns whether this may be a router's challenge, for whose refusal a busy holder would stop counting.
+    pub fn can_be_challenge(&self) -> bool {
+        self.origin == ReadOrigin::Store && self.get_block_count() == 1
+    }
+
     pub fn get_block_count(&self) -> u32 {
         self.slices.iter().map(|blocks| blocks.len()).sum()
     }

@@ -35,7 +35,11 @@ fn transfer_frames(sender: &mut Multiplexer, receiver: &mut Multiplexer) -> Vec<
 }
 
 fn is_read_delivered(tab: &mut Multiplexer, connection: ConnectionId) -> bool {
-    let pack = PackRef { serial: PackSerial(0), id: PackId([0; 32]), length: 1 };
+    is_pack_read_delivered(tab, connection, 1 << 20)
+}
+
+fn is_pack_read_delivered(tab: &mut Multiplexer, connection: ConnectionId, length: u32) -> bool {
+    let pack = PackRef { serial: PackSerial(0), id: PackId([0; 32]), length };
     let (slices, origin) = (vec![pack.get_all_blocks()], ReadOrigin::Store);
     let read = Read {
         deadline: None,
@@ -56,6 +60,7 @@ fn refuses_reads_on_data_channels_until_their_queues_drain() {
     let mut tab = create_multiplexer();
     tab.send(CHANNEL, Priority::Seek, TabMessage::Padding(vec![0; 100].into()).into());
     assert!(!is_read_delivered(&mut tab, CHANNEL));
+    assert!(!is_pack_read_delivered(&mut tab, CHANNEL, 1));
     assert!(is_read_delivered(&mut tab, SESSION));
     let expected = TransferMessage::Refuse { request: RequestId(7), reason: RefusalReason::Busy };
     let replies = transfer_frames(&mut tab, &mut create_multiplexer());
@@ -71,6 +76,7 @@ fn refuses_reads_of_a_trusted_session_only_behind_data_of_their_priority() {
     assert!(is_read_delivered(&mut tab, SESSION));
     tab.send(SESSION, Priority::Seek, create_data(2, length));
     assert!(!is_read_delivered(&mut tab, SESSION));
+    assert!(is_pack_read_delivered(&mut tab, SESSION, 1), "a challenge was refused");
     tab.discard(SESSION, RequestId(2), None);
     assert!(is_read_delivered(&mut tab, SESSION));
 }

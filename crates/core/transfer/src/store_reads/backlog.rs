@@ -25,6 +25,9 @@ pub(crate) struct Backlog {
 
 impl Backlog {
     pub(crate) fn admits_read(&self, read: &Read, is_channel: bool) -> bool {
+        if !is_channel && read.can_be_challenge() {
+            return self.count_blocks(read.priority) < 2 * MAX_ROUTER_BLOCK_COUNT;
+        }
         // The repeated reads of one record that does not answer must not take the whole limit.
         let cancelled_count = self.cancelled_block_counts.get(&read.pack.serial);
         cancelled_count.is_none_or(|count| *count < MAX_READ_BLOCK_COUNT)

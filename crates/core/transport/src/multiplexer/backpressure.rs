@@ -5,7 +5,7 @@
 
 use blindcast_protocol::{
     ConnectionId, Message, Priority, RequestId,
-    transfer::{RefusalReason, TransferMessage},
+    transfer::{Read, RefusalReason, TransferMessage},
 };
 
 use super::{Connection, ConnectionKind, Multiplexer};
@@ -29,9 +29,7 @@ impl<F: Frame> Multiplexer<F> {
     /// busy. Returns `message` unless it is refused.
     pub fn admit_message(&mut self, connection: ConnectionId, message: Message) -> Option<Message> {
         match message {
-            Message::Transfer(TransferMessage::Read(read))
-                if self.is_busy(connection, read.priority) =>
-            {
+            Message::Transfer(TransferMessage::Read(read)) if self.is_busy(connection, &read) => {
                 self.refuse_as_busy(connection, read.request);
                 None
             }
@@ -39,10 +37,12 @@ impl<F: Frame> Multiplexer<F> {
         }
     }
 
-    fn is_busy(&self, connection: ConnectionId, priority: Priority) -> bool {
+    fn is_busy(&self, connection: ConnectionId, read: &Read) -> bool {
         self.connections.get(&connection).is_some_and(|state| {
             if state.can_shed_data() {
-                state.count_preceding_bytes(priority) >= self.limits.busy_trusted_payload_length
+                !read.can_be_challenge()
+                    && state.count_preceding_bytes(read.priority)
+                        >= self.limits.busy_trusted_payload_length
             } else {
                 state.kind == ConnectionKind::DataChannel
                     && self.untrusted_queued_length >= self.limits.busy_queued_length

@@ -62,6 +62,10 @@ fn burst_of_a_router_is_refused_as_busy_until_the_store_answers() {
     let expected = vec![RefusalReason::Busy; BURST_READ_COUNT as usize - tokens.len()];
     assert_eq!(take_refusals(&mut endpoint), expected);
 
+    let challenge = create_read(0, 0, vec![BlockRange { start: 0, end: 1 }], Priority::Playback);
+    endpoint.handle_read(Timestamp(0), ROUTER, challenge);
+    assert_eq!(take_tokens(&mut endpoint).len(), 1, "a challenge was refused");
+
     endpoint.cancel_reads(ROUTER, None);
     assert!(read_pack(&mut endpoint, BURST_READ_COUNT, Priority::Playback).is_none());
     assert!(read_pack(&mut endpoint, BURST_READ_COUNT, Priority::Seek).is_some());
