@@ -47,6 +47,20 @@ fills that wait for each other, so that limit is twice as high.
 The remaining failures are seeks that got nothing for their whole timeout, which ends with an explicit error. In the last row a third of
 the archive's bytes went to seeks that did not finish, because refused fetches compete at random instead of in their order of arrival.
 
+## On real processes
+
+The three scripts of `tests/known-bugs/overload`, on 32 idle cores, three times each and alternating with 0.4.0. The exception for
+[challenges](bugs/busy-challenge-starts-probation.md) came later.
+
+| Script | 0.4.0 | Now |
+| --- | --- | --- |
+| 320 seeks in 1 s | Ended at 3.2 to 3.5 GiB, with at most 1 seek completed | 192 to 197 MiB, and all completed in 9 to 10 s |
+| 280 relayed seeks in 5 s | 15 to 26 views lacked a running router | None; the slowest seek took 25 to 27 s |
+| Twice 100 seeks in 0.2 s, which need 1.6 s of the uplink | 186 to 191 took over 2.4 s, the slowest 4.1 to 6.0 s; up to 2 departures | 3, 0 and 23 did, the slowest 2.4 to 2.5 s; no departure |
+
+The last script therefore still fails in two runs of three. In a profile on another machine, the archive's one network thread took about 1.4 s for
+each burst, and no function dominated: a fifth was the allocator, 10% copying and 5% hashing.
+
 ## Why the runners missed it
 
 The simulator did show the closed sessions, but no scenario sent more than 64 MiB of seeks to one holder. It cannot show the
