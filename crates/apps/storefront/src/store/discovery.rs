@@ -36,10 +36,18 @@ impl Store<'_> {
         }
     }
 
-    /// Returns the playable trailer of `film_id` that was changed last.
+    /// If the title `id` is a trailer, makes it the one that its film shows.
+    pub(super) fn select_trailer(&self, id: TitleId) -> ApiResult<()> {
+        let sql = "UPDATE titles SET trailer_sequence = 1 + (
+                SELECT max(trailer_sequence) FROM titles AS others WHERE others.trailer_of = titles.trailer_of
+            ) WHERE id = ? AND trailer_of IS NOT NULL";
+        self.execute(sql, [id.to_string()]).map(drop)
+    }
+
+    /// Returns the playable trailer of `film_id` that was selected last.
     pub(crate) fn find_trailer(&self, film_id: TitleId) -> ApiResult<Option<TitleId>> {
         let sql = "SELECT id FROM titles WHERE trailer_of = ? AND is_listed AND denial IS NULL
-            ORDER BY changed_at DESC, id LIMIT 1";
+            ORDER BY trailer_sequence DESC, id LIMIT 1";
         Ok(self.query_catalog(sql, [film_id.to_string()], |row| parse_column(row, "id"))?.pop())
     }
 

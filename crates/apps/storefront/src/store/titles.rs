@@ -213,8 +213,10 @@ impl Store<'_> {
         changes: ListingChanges,
         is_restoration: bool,
     ) -> ApiResult<()> {
-        let (current_id, listing) =
-            self.find_title(id)?.map(|title| (title.revision_id, title.listing)).unzip();
+        let title = self.find_title(id)?;
+        let selects_trailer = changes.details.trailer_of.is_some()
+            || title.as_ref().is_some_and(|title| !title.is_listed);
+        let (current_id, listing) = title.map(|title| (title.revision_id, title.listing)).unzip();
         if is_restoration {
             self.retire_revisions(id)?;
         }
@@ -229,7 +231,8 @@ impl Store<'_> {
         if is_restoration {
             self.revoke_retired_rentals(id)?;
         }
-        self.save_title(id, revision_id, &listing.map_err(ApiError::Invalid)?)
+        self.save_title(id, revision_id, &listing.map_err(ApiError::Invalid)?)?;
+        if selects_trailer { self.select_trailer(id) } else { Ok(()) }
     }
 
     fn save_title(&self, id: TitleId, revision_id: RevisionId, listing: &Listing) -> ApiResult<()> {

@@ -1,3 +1,7 @@
+-- Of a film's trailers, the one with the highest number is shown.
+ALTER TABLE titles ADD COLUMN trailer_sequence INTEGER NOT NULL DEFAULT 0;
+UPDATE titles SET trailer_sequence = changed_at WHERE trailer_of IS NOT NULL;
+
 -- The token that has made the purchase, which keeps it if it is separated from `viewer`. NULL is `viewer`.
 ALTER TABLE rentals ADD COLUMN buyer BLOB;
 ALTER TABLE orders ADD COLUMN buyer BLOB;

@@ -69,6 +69,29 @@ fn only_a_films_owner_gives_it_a_trailer() {
 }
 
 #[test]
+fn film_shows_the_trailer_that_was_given_to_it_last() {
+    let (fixture, later_id) = (Fixture::new(), TitleId([6; 16]));
+    let details = DetailChanges { trailer_of: Some(TITLE_ID.to_string()), ..Default::default() };
+    let name_film = ListingChanges { details, ..Default::default() };
+    let change_first = |time_s, changes: ListingChanges| {
+        let publish = |store: &Store| store.publish_title(OTHER_ID, None, changes.clone(), false);
+        fixture.database.transact_at(time_s, publish).unwrap();
+        fixture.transact(|store| store.find_trailer(TITLE_ID)).unwrap()
+    };
+    // Both are published within one second.
+    for id in [OTHER_ID, later_id] {
+        fixture.publish_other(id, OWNER, name_film.clone()).unwrap();
+        assert_eq!(fixture.transact(|store| store.find_trailer(TITLE_ID)), Some(id));
+    }
+    let rename = ListingChanges { name: Some("New".into()), ..Default::default() };
+    assert_eq!(change_first(1, rename), later_id);
+    assert_eq!(change_first(2, name_film.clone()), OTHER_ID);
+    fixture.publish_other(later_id, OWNER, name_film).unwrap();
+    fixture.transact(|store| store.unlist_title(OTHER_ID));
+    assert_eq!(change_first(3, ListingChanges::default()), OTHER_ID);
+}
+
+#[test]
 fn description_is_shared_only_beyond_the_budget_of_reads_and_never_when_it_is_old() {
     let (titles, start) = (PopularTitles::default(), Instant::now());
     let fixture = Fixture::new();

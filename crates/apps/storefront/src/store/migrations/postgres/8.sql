@@ -8,6 +8,9 @@ BEGIN
     RETURN NULL;
 END $$;
 
+ALTER TABLE titles ADD COLUMN trailer_sequence BIGINT NOT NULL DEFAULT 0;
+UPDATE titles SET trailer_sequence = changed_at WHERE trailer_of IS NOT NULL;
+
 ALTER TABLE rentals ADD COLUMN buyer BYTEA;
 ALTER TABLE orders ADD COLUMN buyer BYTEA;
 
