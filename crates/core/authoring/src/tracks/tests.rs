@@ -362,8 +362,8 @@ fn invalid_assignment_is_refused_with_its_cause() {
 }
 
 /// An export omits streams, changes content, and either reorders its streams or changes one flag.
-#[test]
-fn random_export_gets_its_own_tracks_or_options_that_select_them() {
+/// Returns the number of exports by their outcome.
+fn match_random_exports(exchanges_equal_streams: bool) -> BTreeMap<&'static str, usize> {
     let mut outcome_counts = BTreeMap::new();
     for seed in 0..3000 {
         let mut rng = StdRng::seed_from_u64(seed);
@@ -376,10 +376,13 @@ fn random_export_gets_its_own_tracks_or_options_that_select_them() {
             Export::parse(is_audio, &Vec::from_iter((0..words.len()).map(create_word)).join(" "));
         let mut indices = Vec::from_iter((0..words.len()).filter(|_| rng.random_ratio(4, 5)));
         let mut flipped_index = None;
-        if rng.random() {
+        if !rng.random::<bool>() {
+            flipped_index = Some(rng.random_range(0..descriptions.len()));
+        } else if exchanges_equal_streams {
             indices.shuffle(&mut rng);
         } else {
-            flipped_index = Some(rng.random_range(0..descriptions.len()));
+            let keys: BTreeMap<_, u32> = words.iter().map(|word| (word, rng.random())).collect();
+            indices.sort_by_key(|index| keys[&words[*index]]);
         }
         let change_word = |index: &usize| {
             let word = match (words[*index], flipped_index == Some(*index)) {
@@ -394,7 +397,21 @@ fn random_export_gets_its_own_tracks_or_options_that_select_them() {
         let expected = Vec::from_iter(indices.iter().map(|index| &*first.streams[*index].name));
         let saved = save_export(&first, rng.random_range(2..=3));
         let result = match_export(&saved, &first, &export, &[]);
-        *outcome_counts.entry(result.is_ok()).or_insert(0) += 1;
+        // Nothing shows whether two changed streams with one description have been exchanged.
+        let changed = Vec::from_iter(
+            (export.words.iter().zip(&indices)).filter(|(word, _)| !word.contains('=')),
+        );
+        let is_ambiguous = changed.iter().enumerate().any(|(position, (word, index))| {
+            (changed[..position].iter())
+                .any(|(other, other_index)| word == other || words[**index] == words[**other_index])
+        });
+        assert!(!(is_ambiguous && result.is_ok()), "seed {seed}: {:?}", export.words);
+        let outcome = match result {
+            Ok(_) => "accepted",
+            Err(_) if is_ambiguous => "ambiguous",
+            Err(_) => "refused",
+        };
+        *outcome_counts.entry(outcome).or_insert(0) += 1;
         let actual = result.unwrap_or_else(|error| {
             let options = Vec::from_iter(
                 (export.streams.iter().zip(&expected))
@@ -406,12 +423,21 @@ fn random_export_gets_its_own_tracks_or_options_that_select_them() {
         });
         assert_eq!(actual, expected, "seed {seed}: {:?} to {:?}", first.words, export.words);
     }
-    assert!(outcome_counts[&true] > 1900 && outcome_counts[&false] > 100, "{outcome_counts:?}");
+    outcome_counts
+}
+
+#[test]
+fn random_export_gets_its_own_tracks_or_options_that_select_them() {
+    for exchanges_equal_streams in [false, true] {
+        let counts = match_random_exports(exchanges_equal_streams);
+        assert!(counts["accepted"] + counts["ambiguous"] > 2200, "{counts:?}");
+        assert!(counts["refused"] > 100, "{counts:?}");
+    }
 }
 
 /// Exports reorder, omit, add, change and revert streams, and edits remove tracks. The two Italian
 /// streams differ only in content, so a choice may be needed if they exchange their positions, or if
-/// neither has saved content.
+/// neither has saved content. Once both are removed, they are exchanged only if one has saved content.
 #[test]
 fn stream_keeps_its_track_through_random_exports_and_removals() {
     let descriptions = ["it", "it", "-", "de", "fr", "en/Mix", "en/Commentary"];
@@ -432,11 +458,18 @@ fn stream_keeps_its_track_through_random_exports_and_removals() {
             italian_order.rotate_left(is_exchanged.into());
             let position = rng.random_range(0..=indices.len());
             indices.splice(position..position, italian_order);
+            let is_removed = |index| {
+                let track = tracks.get(&index).map(|(track, _)| track);
+                track.is_some_and(|track| live_tracks.iter().all(|live| live.name != track.name))
+            };
+            let needs_saved_content = is_exchanged && is_removed(0) && is_removed(1);
             let choose_word = |index: &usize| {
                 let versions = tracks.get(index).map(|(_, word)| word.split('=').skip(1));
                 let content = match Vec::from_iter(versions.into_iter().flatten()).choose(&mut rng)
                 {
-                    Some(&version) if rng.random() => version.into(),
+                    Some(&version) if (needs_saved_content && *index == 0) || rng.random() => {
+                        version.into()
+                    }
                     _ => format!("{index}.{step}"),
                 };
                 format!("{}={content}", descriptions[*index])
@@ -481,9 +514,7 @@ fn stream_keeps_its_track_through_random_exports_and_removals() {
                         .push(Track { name: name.clone(), ..revision.tracks[position].clone() });
                 }
                 let (track, word) = tracks.get_mut(index).unwrap();
-                // An exchange of two removed tracks saves nothing.
-                let is_live = |live: &Track| live.name == name || live.name == track.name;
-                assert!(name == track.name || !live_tracks.iter().any(is_live), "{context}");
+                assert_eq!(name, track.name, "{context}");
                 if live_tracks.iter().any(|track| track.name == name) {
                     *word += &format!("={}", export.words[position].split_once('=').unwrap().1);
                 }
