@@ -1,11 +1,13 @@
-# A FLAC dub that ffmpeg has trimmed is refused as truncated
+# A FLAC dub that ffmpeg had trimmed was refused as truncated
 
 **Found by** an independent model-run test of the fix.
 
-**Symptom.** `--audio` refuses the result of `ffmpeg -i long.flac -t 6 -c copy`, although it covers the whole film.
+**Symptom.** `--audio` and Studio refused the result of `ffmpeg -i long.flac -t 6 -c copy`, although it covered the whole film.
 
-**Cause.** Its header keeps the source's sample count, and the [check for truncation](truncated-dub-is-saved.md) ignores the film's duration.
+**Cause.** Its header keeps the source's sample count, and the [check for truncation](truncated-dub-is-saved.md) ignored the film's duration.
 
-**Still open.** Dubs are scanned before the film, so the check lacks that duration. The error now names the remedy, `ffmpeg -c:a flac`.
+**Fix.** A dub is compared with its header only if it ends over a second before the film. Dubs are therefore scanned after the film's packets, and still before any decoding.
 
-**Test.** `refuses_a_dub_that_is_shorter_than_its_header_declares` checks the message.
+**Cost.** A bad dub is reported after the scan of the film instead of before it.
+
+**Test.** `refuses_a_dub_that_is_shorter_than_its_header_declares`, and the last test of `web/tests/studio-inventory.test.js`.

@@ -175,6 +175,24 @@ test("both refuse Dolby Vision without a compatible base layer", async () => {
   }
 });
 
+test("a dub from an .aac file is saved without its ADTS headers", async () => {
+  const titleId = await findTitleId("defaults.mp4");
+  await runTool("ffmpeg", "-f lavfi -i sine=1500:r=48000:d=3 -ac 2 dub.aac");
+  await page.locator(`a[href="#films/${titleId}"]`).click();
+  await openTab(page, "Edit");
+  await page.getByLabel("Kind").selectOption("audio");
+  await page.getByLabel("Language", { exact: true }).fill("nl");
+  await page.getByLabel("File", { exact: true }).setInputFiles(getPath("dub.aac"));
+  await clickButton(page, "Add track");
+  await page.getByText("copied without loss").waitFor();
+  await page.getByRole("link", { name: "Films", exact: true }).click();
+  await downloadTrack(titleId, "audio:nl", "dub.mka");
+  const readPackets = async (name, filter) =>
+    (await runTool("ffmpeg", `-i ${name} -map 0:a -c copy ${filter}-frames:a 50 -f data -`)).stdout;
+  const expected = await readPackets("dub.aac", "-bsf:a aac_adtstoasc ");
+  assert.ok(expected.equals(await readPackets("dub.mka", "")));
+});
+
 test("Studio refuses a dub that is shorter than its header declares", async () => {
   await page.locator(`a[href="#films/${await findTitleId("hdr.webm")}"]`).click();
   await openTab(page, "Edit");
@@ -187,4 +205,10 @@ test("Studio refuses a dub that is shorter than its header declares", async () =
     await clickButton(page, "Add track");
     await page.getByText(`cannot use ${name}: it is incomplete`).waitFor();
   }
+  // A trimmed copy declares the length of its source, but lacks nothing of the film.
+  await runTool("ffmpeg", "-f lavfi -i sine=d=20 long.flac");
+  await runTool("ffmpeg", "-i long.flac -t 5 -c copy trimmed.flac");
+  await page.getByLabel("File", { exact: true }).setInputFiles(getPath("trimmed.flac"));
+  await clickButton(page, "Add track");
+  await page.getByText("Changes saved").waitFor();
 });

@@ -29,6 +29,7 @@ import {
   createPacketTable,
   describeStream,
   getContainerId,
+  INVENTORY_VERSION,
   type PackagingContext,
   SECOND,
   toMicroseconds,
@@ -219,6 +220,16 @@ async function scanAudio(
   return { times, maxDrift, endTime: packets.end_time, sampleRate, channelCount };
 }
 
+/** Returns the raw AAC of an ADTS frame with one block (ISO/IEC 13818-7, 6.2), which MP4 stores. */
+function stripAdtsHeader(frame: Uint8Array): Uint8Array {
+  const header = new DataView(frame.buffer, frame.byteOffset).getUint32(0);
+  const [hasCrc, channelConfiguration] = [(header & 0x10000) === 0, (header >> 6) & 7];
+  if (header >>> 20 !== 0xfff || channelConfiguration === 0) {
+    throw new Error("its AAC frames have no header that declares their channels");
+  }
+  return frame.subarray(hasCrc ? 9 : 7);
+}
+
 /** Throws the reason why the stream must be encoded. */
 async function copyAudio(
   context: PackagingContext,
@@ -238,7 +249,13 @@ async function copyAudio(
   ) {
     throw new Error("a part of it is outside the film");
   }
-  const packets = await copyPackets(context, track, origin, tracks.getDuration());
+  const hasAdts =
+    codec === "aac" && !decoderConfig.description && context.packagingVersion >= INVENTORY_VERSION;
+  const rewritePacket = hasAdts ? stripAdtsHeader : undefined;
+  const packets = await copyPackets(context, track, origin, tracks.getDuration(), rewritePacket);
+  // The muxer derives the stream's configuration from an ADTS header.
+  const firstPacket = hasAdts ? await new EncodedPacketSink(track).getFirstPacket() : undefined;
+  const format = { type: "audio", codec, decoderConfig } as const;
   tracks.addAudio(
     {
       ...labels,
@@ -246,7 +263,7 @@ async function copyAudio(
       channel_count: scan.channelCount,
       max_drift: scan.maxDrift,
     },
-    await describeStream(context.spool, packets, { type: "audio", codec, decoderConfig }),
+    await describeStream(context.spool, packets, format, firstPacket?.data),
   );
 }
 

@@ -474,7 +474,11 @@ export async function addTrackFile(
   // The other formats declare no duration, or one that also covers other streams.
   if (format === FLAC || format === MP3) {
     const declaredS = (await input.getDurationFromMetadata([track])) ?? 0;
-    checkDeclaredEnd(toMicroseconds(await track.computeDuration()), declaredS);
+    const actualEnd = toMicroseconds(await track.computeDuration());
+    // A trimmed copy can keep the header of its source.
+    if (actualEnd < tracks.getDuration() - MAX_MISSING_DURATION) {
+      checkDeclaredEnd(actualEnd, declaredS);
+    }
   }
   await noteUnlistedAudio(context, input, hashed);
   const container =

@@ -99,14 +99,19 @@ type StreamFormat =
   | { type: "video"; codec: VideoCodec; decoderConfig: VideoDecoderConfig }
   | { type: "audio"; codec: AudioCodec; decoderConfig: AudioDecoderConfig };
 
-/** Muxes the first packet, so that the library writes the stream's sample description. */
+function readFirstPacket(spool: Spool, packets: PacketTable): Uint8Array {
+  const data = new Uint8Array(packets.lengths[0] ?? 0);
+  spool.file.readExact(packets.offsets[0] ?? 0, data);
+  return data;
+}
+
+/** Muxes the first packet, whose bytes are `data`, so that the library writes the stream's sample description. */
 export async function describeStream(
   spool: Spool,
   packets: PacketTable,
   format: StreamFormat,
+  data = readFirstPacket(spool, packets),
 ): Promise<SpooledStream> {
-  const data = new Uint8Array(packets.lengths[0] ?? 0);
-  spool.file.readExact(packets.offsets[0] ?? 0, data);
   const [packet, target] = [new EncodedPacket(data, "key", 0, 1), new BufferTarget()];
   const output = new Output({ format: new Mp4OutputFormat({ fastStart: "fragmented" }), target });
   if (format.type === "video") {

@@ -1,6 +1,7 @@
 //! The speakers of an audio stream, which WebCodecs does not report and ffmpeg 5 does not reorder.
 
 use std::{
+    collections::BTreeSet,
     f32::consts::FRAC_1_SQRT_2,
     io::{self, Cursor, Read, Seek},
 };
@@ -12,6 +13,7 @@ use self::Speaker::{Center, Left, LeftSurround, LowFrequency, Right, RightSurrou
 use crate::{
     PackagingError,
     h264::{BitReader, to_bits},
+    layout_tags::find_layout_labels,
     mp4::{MovieTrack, find_box, read_movie_tracks},
     zero_fill::read_range,
 };
@@ -23,7 +25,11 @@ const FLAC_MASK_PREFIX: &str = "WAVEFORMATEXTENSIBLE_CHANNEL_MASK=0X";
 const POSITION_LABELS: [u32; 15] = [1, 2, 3, 4, 5, 6, 7, 8, 33, 34, 9, 10, 11, 10, 11];
 
 /// The left and the right total of a matrix-encoded downmix.
-const DOWNMIX_LABELS: [u32; 2] = [38, 39];
+const LEFT_TOTAL_LABEL: u32 = 38;
+const RIGHT_TOTAL_LABEL: u32 = 39;
+
+/// The centered speakers behind and above the listener. In the front center they would lower the dialogue.
+const REAR_CENTER_LABELS: [u32; 3] = [9, 12, 17];
 
 #[derive(Debug, PartialEq, Serialize)]
 pub enum ChannelLayout {
@@ -233,20 +239,10 @@ fn read_entry_labels(entry: &[u8]) -> Option<Result<Vec<u32>, u32>> {
     Some(Ok(match tag >> 16 {
         0 => descriptions.iter().copied().step_by(5).collect(),
         1 => iter_mask_labels(*mask).collect(),
-        110 | 139 => vec![1, 2, 5, 6, 3, 9],
-        114 => vec![3, 1, 2],
-        116 => vec![3, 1, 2, 9],
-        118 => vec![1, 2, 5, 6, 3],
-        119 => vec![1, 3, 2, 5, 6],
-        120 => vec![3, 1, 2, 5, 6],
-        121 => vec![1, 2, 3, 4, 5, 6],
-        122 => vec![1, 2, 5, 6, 3, 4],
-        123 => vec![1, 3, 2, 5, 6, 4],
-        124 => vec![3, 1, 2, 5, 6, 4],
-        127 => vec![3, 7, 8, 1, 2, 5, 6, 4],
-        129 => vec![1, 2, 5, 6, 3, 4, 7, 8],
-        141 => vec![3, 1, 2, 5, 6, 9],
-        _ => return Some(Err(*tag)),
+        layout_id => match find_layout_labels(layout_id) {
+            Some(labels) => labels.into(),
+            None => return Some(Err(*tag)),
+        },
     }))
 }
 
@@ -261,23 +257,47 @@ fn read_sample_entry_layout(entry: &[u8]) -> Option<ChannelLayout> {
 }
 
 /// Returns the channels of each speaker of 5.1, in the standard order, if `track` declares
-/// `channel_count` channels in another order than that of a WAVE file.
-pub fn read_reordered_channels(track: &MovieTrack, channel_count: u32) -> Option<[Vec<usize>; 6]> {
+/// `channel_count` channels. If `knows_layout`, the decoder has their set of speakers, and so needs no
+/// routing for one mix in the order of a WAVE file.
+pub fn read_reordered_channels(
+    track: &MovieTrack,
+    channel_count: u32,
+    knows_layout: bool,
+) -> Option<[Vec<usize>; 6]> {
     let labels = read_entry_labels(&track.sample_entry)?.ok()?;
-    route_channels(&labels)
-        .filter(|_| labels.len() == channel_count as usize && !labels.is_sorted())
+    let is_standard =
+        knows_layout && labels.is_sorted() && select_mix(&labels).len() == labels.len();
+    route_channels(&labels).filter(|_| labels.len() == channel_count as usize && !is_standard)
 }
 
-/// Selects one mix: a repeated label belongs to a further one, and a downmix is not added to its mix.
+/// Returns the channels of the mix with the most speakers, or of the first such mix. A mix is a run of
+/// channels that repeats no speaker. Channels without a speaker belong to none.
+fn select_mix(labels: &[u32]) -> Vec<usize> {
+    let get_position = |index: usize| match labels[index] {
+        LEFT_TOTAL_LABEL => 1,
+        RIGHT_TOTAL_LABEL => 2,
+        label => label,
+    };
+    let indices = Vec::from_iter(
+        (0..labels.len()).filter(|index| Speaker::from_label(labels[*index]).is_some()),
+    );
+    let list_run = |start: usize| {
+        let mut positions = BTreeSet::new();
+        let run =
+            indices[start..].iter().take_while(|index| positions.insert(get_position(**index)));
+        Vec::from_iter(run.copied())
+    };
+    (0..indices.len()).rev().map(list_run).max_by_key(Vec::len).unwrap_or_default()
+}
+
 fn route_channels(labels: &[u32]) -> Option<[Vec<usize>; 6]> {
-    let speakers: Vec<_> =
-        labels.iter().map(|label| Speaker::from_label(*label)).collect::<Option<_>>()?;
+    let mix = Some(select_mix(labels)).filter(|mix| !mix.is_empty())?;
     Some(STANDARD_SPEAKERS.map(|speaker| {
-        let (downmix, mix): (Vec<_>, Vec<_>) = (0..labels.len())
-            .filter(|index| speakers[*index] == speaker)
-            .filter(|index| !labels[..*index].contains(&labels[*index]))
-            .partition(|index| DOWNMIX_LABELS.contains(&labels[*index]));
-        if mix.is_empty() { downmix } else { mix }
+        let is_routed = |index: &&usize| match REAR_CENTER_LABELS.contains(&labels[**index]) {
+            true => matches!(speaker, LeftSurround | RightSurround),
+            false => Speaker::from_label(labels[**index]) == Some(speaker),
+        };
+        mix.iter().filter(is_routed).copied().collect()
     }))
 }
 
@@ -287,12 +307,18 @@ mod tests {
 
     #[test]
     fn routes_the_channels_of_one_mix() {
-        let cases: [(&[u32], [&[usize]; 6]); 6] = [
+        let cases: [(&[u32], [&[usize]; 6]); 12] = [
             (&[38, 39, 38, 39], [&[0], &[1], &[], &[], &[], &[]]),
             (&[39, 38], [&[1], &[0], &[], &[], &[], &[]]),
             (&[38, 39, 3, 3], [&[0], &[1], &[2], &[], &[], &[]]),
             (&[38, 39, 1, 2, 3, 4, 5, 6], [&[2], &[3], &[4], &[5], &[6], &[7]]),
             (&[1, 2, 3, 4, 5, 6, 1, 2], [&[0], &[1], &[2], &[3], &[4], &[5]]),
+            (&[1, 2, 1, 2, 3, 4, 5, 6], [&[2], &[3], &[4], &[5], &[6], &[7]]),
+            (&[1, 2, 3, 1, 2, 5, 6, 4], [&[3], &[4], &[2], &[7], &[5], &[6]]),
+            (&[1, 2, 1, 2], [&[0], &[1], &[], &[], &[], &[]]),
+            (&[1, 3, 2, 5, 6, 4, 0, 0], [&[0], &[2], &[1], &[5], &[3], &[4]]),
+            (&[1, 3, 2, 5, 6, 4, 40, 41], [&[0], &[2], &[1], &[5], &[3], &[4]]),
+            (&[1, 3, 2, 5, 6, 4, 9], [&[0], &[2], &[1], &[5], &[3, 6], &[4, 6]]),
             (&[3, 7, 8, 1, 2, 5, 6, 4], [&[1, 3], &[2, 4], &[0], &[7], &[5], &[6]]),
         ];
         for (labels, expected) in cases {

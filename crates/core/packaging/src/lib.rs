@@ -14,6 +14,7 @@ pub mod inventory;
 pub mod ladder;
 pub mod language;
 pub mod layout;
+mod layout_tags;
 pub mod matroska;
 pub mod mp4;
 mod mux;

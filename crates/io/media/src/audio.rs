@@ -3,7 +3,10 @@
 //! Each ffmpeg process opens and demuxes all streams of the source. One process therefore handles
 //! many tracks, which keeps the CPU time linear in their number.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 use blindcast_packaging::{
     SECOND,
@@ -332,6 +335,9 @@ fn check_copy(audio: &AudioStream, origin: i64, plan: &Plan) -> Result<String, S
 }
 
 pub(crate) fn get_encoded_channel_count(audio: &AudioStream) -> u32 {
+    if let Some(speakers) = &audio.decoded.speaker_channels {
+        return if BTreeSet::from_iter(speakers.concat()).len() >= 6 { 6 } else { 2 };
+    }
     match audio.decoded.layouts.last() {
         _ if create_downmix_filter(audio).is_some() => 2,
         Some((6.., _)) => 6,
@@ -340,14 +346,17 @@ pub(crate) fn get_encoded_channel_count(audio: &AudioStream) -> u32 {
     }
 }
 
-fn is_unlabeled(layout_name: &str) -> bool {
+pub(crate) fn is_unlabeled(layout_name: &str) -> bool {
     layout_name == "unknown" || layout_name.ends_with(" channels")
 }
 
 /// Returns a filter that sends each channel to its declared speaker. ffmpeg 5 keeps only the set of
 /// speakers, and takes the channels to be in the standard order.
 fn create_routing_filter(audio: &AudioStream) -> Option<String> {
-    let speakers = audio.decoded.speaker_channels.as_ref()?.iter().enumerate();
+    let speakers = audio.decoded.speaker_channels.as_ref()?;
+    // A downmix from 5.1 leaves room for all six channels, which would make a stereo mix quieter.
+    let layout = if speakers[2..].iter().all(Vec::is_empty) { "stereo" } else { "5.1" };
+    let speakers = speakers.iter().enumerate();
     let outputs = speakers.filter(|(_, channels)| !channels.is_empty()).map(|(index, channels)| {
         let terms = Vec::from_iter(channels.iter().map(|channel| format!("c{channel}")));
         format!("|c{index}<{}", terms.join("+"))
@@ -356,7 +365,7 @@ fn create_routing_filter(audio: &AudioStream) -> Option<String> {
     let channel_count = audio.stream.channels;
     let indices = Vec::from_iter((0..channel_count).map(|index| index.to_string())).join("|");
     let outputs = String::from_iter(outputs);
-    Some(format!("channelmap=map={indices}:channel_layout={channel_count}c,pan=5.1{outputs},"))
+    Some(format!("channelmap=map={indices}:channel_layout={channel_count}c,pan={layout}{outputs},"))
 }
 
 /// Returns a filter, or none, that keeps the channels which ffmpeg's downmix would drop.
@@ -389,9 +398,15 @@ fn describe_mix(audio: &AudioStream) -> Option<String> {
     );
     Some(if !omitted_numbers.is_empty() {
         format!(
-            "saved as {target} without the channels of a further mix ({} of {channel_count})",
+            "saved as {target} without the channels outside its main mix ({} of {channel_count})",
             omitted_numbers.join(", ")
         )
+    } else if routed.is_some() && (encoded_count != *channel_count || is_unlabeled(name)) {
+        format!(
+            "its {channel_count} channels follow their declared order, and are saved as {target}"
+        )
+    } else if routed.is_some() {
+        return None;
     } else if create_downmix_filter(audio).is_some() {
         format!("its {channel_count} channels are sent left and right in turn")
     } else if is_unlabeled(name) {

@@ -36,5 +36,5 @@ pub use mpegts::{MpegTsConverter, add_mpegts_timestamp_map};
 pub use options::{PackageOptions, Rendition, SubtitleEncoding, TrackFile, parse_encoding};
 pub use package::{PackagedFilm, check_film, check_subtitles, package_film, package_tracks};
 pub use progress::PackagingProgress;
-pub use subtitles::read_subtitle_text;
+pub use subtitles::{read_file_cues, read_stream_cues, read_subtitle_text};
 pub use work::WorkDirectory;

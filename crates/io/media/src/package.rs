@@ -29,6 +29,7 @@ use crate::{
     source::{AudioStream, Film, Source, check_track_count, read_headers},
     spool::SpooledTrack,
     subtitles::{SubtitleTracks, add_embedded_tracks, read_files},
+    truncation::TruncationRules,
     video::{VideoEncoder, copy_video},
 };
 
@@ -72,8 +73,14 @@ pub fn package_film(
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let pool = create_pool(core_count)?;
     let input = Input::open("film", path, work)?;
-    let mut files = TrackFiles::read(options, work)?;
-    let film = pool.install(|| package_source(input, options, &mut files, report_progress));
+    let (mut files, mut notes) = (TrackFiles::read(options)?, Vec::new());
+    let version = options.get_packaging_version();
+    let rules = TruncationRules { is_strict: version >= INVENTORY_VERSION, film_duration: None };
+    let film = pool.install(|| {
+        let source = Source::scan(input, "video", version, rules, &mut notes)?;
+        files.scan_audio(options, work, source.get_scanned_duration())?;
+        package_source(&source, options, &mut files, notes, report_progress)
+    });
     film.and_then(|film| film.add_track_files(files, options, report_progress)).inspect_err(
         |error| {
             // A later run must not resume from the step that was refused.
@@ -106,7 +113,8 @@ pub fn package_tracks(
     options: &PackageOptions,
 ) -> Result<PackagedFilm, MediaError> {
     let work = WorkDirectory::create_temporary()?;
-    let files = TrackFiles::read(options, &work)?;
+    let mut files = TrackFiles::read(options)?;
+    files.scan_audio(options, &work, metadata.timeline.get_duration_ms() as i64 * 1000)?;
     let metadata = Metadata { tracks: Vec::new(), ..metadata.clone() };
     let (notes, versioned_dubs, tracks) = Default::default();
     PackagedFilm { metadata, notes, versioned_dubs, tracks, _work: work }.add_track_files(
@@ -124,44 +132,53 @@ struct TrackFiles<'a> {
 }
 
 impl<'a> TrackFiles<'a> {
-    fn read(options: &'a PackageOptions, work: &WorkDirectory) -> Result<Self, MediaError> {
+    /// Reads only the subtitles.
+    fn read(options: &PackageOptions) -> Result<Self, MediaError> {
         check_track_count(options.subtitles.len() + options.audio.len())?;
-        let mut files = Self { subtitles: read_files(options)?, audio: Vec::new() };
+        Ok(Self { subtitles: read_files(options)?, audio: Vec::new() })
+    }
+
+    fn scan_audio(
+        &mut self,
+        options: &'a PackageOptions,
+        work: &WorkDirectory,
+        film_duration: i64,
+    ) -> Result<(), MediaError> {
+        let rules = TruncationRules {
+            is_strict: options.repaired_dub_version.is_none(),
+            film_duration: Some(film_duration),
+        };
         for TrackFile { language, path } in &options.audio {
             let name = format!("audio:{language}");
-            if files.audio.iter().any(|(other, ..)| other == language) {
+            if self.audio.iter().any(|(other, ..)| other == language) {
                 return Err(MediaError::DuplicateTrack { name });
             }
-            let mut notes = Vec::new();
-            let input = Input::open(&name, path, work)?;
-            let (version, is_strict) =
-                (options.get_packaging_version(), options.repaired_dub_version.is_none());
-            let source = Source::scan(input, "audio", version, is_strict, &mut notes)?;
-            files.audio.push((language, source, notes));
+            let (input, mut notes) = (Input::open(&name, path, work)?, Vec::new());
+            let version = options.get_packaging_version();
+            let source = Source::scan(input, "audio", version, rules, &mut notes)?;
+            self.audio.push((language, source, notes));
         }
-        Ok(files)
+        Ok(())
     }
 }
 
-/// Returns the video, audio and renditions of `input`, and adds its subtitles to `files`.
+/// Returns the video, audio and renditions of `source`, and adds its subtitles to `files`.
 fn package_source(
-    input: Input,
+    source: &Source,
     options: &PackageOptions,
     files: &mut TrackFiles,
+    notes: Vec<String>,
     report_progress: ProgressCallback,
 ) -> Result<PackagedFilm, MediaError> {
-    let mut notes = Vec::new();
-    let version = options.get_packaging_version();
-    let source = Source::scan(input, "video", version, version >= INVENTORY_VERSION, &mut notes)?;
-    if source.allows_single_pass(version) {
+    if source.allows_single_pass(options.get_packaging_version()) {
         let subtitles = files.subtitles.clone();
-        let result = package_streams(&source, options, files, notes.clone(), true, report_progress);
+        let result = package_streams(source, options, files, notes.clone(), true, report_progress);
         if let Ok(film) = separate_copy_failure(result)? {
             return Ok(film);
         }
         files.subtitles = subtitles;
     }
-    package_streams(&source, options, files, notes, false, report_progress)
+    package_streams(source, options, files, notes, false, report_progress)
 }
 
 /// With `is_single_pass`, it fails with `Mismatch` or `ProgramFailed` unless the video is what its

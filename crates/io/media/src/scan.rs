@@ -9,7 +9,7 @@ use crate::{
     ffmpeg::{Invocation, strip_log_prefix},
     input::Input,
     probe::{Probe, Stream},
-    truncation::find_truncation,
+    truncation::{TruncationRules, find_truncation},
 };
 
 const MAX_DURATION_S: u64 = 24 * 3600;
@@ -145,12 +145,12 @@ pub(crate) fn check_duration(duration: i64) -> Result<(), MediaError> {
     Ok(check_limit("the duration in seconds", (duration / SECOND).max(0) as u64, MAX_DURATION_S)?)
 }
 
-/// Fails if the file is truncated. See `Source::scan` for `is_strict`.
+/// Fails if the file is truncated.
 pub(crate) fn scan_packets(
     input: &Input,
     probe: &Probe,
     primary: &Stream,
-    is_strict: bool,
+    rules: TruncationRules,
 ) -> Result<FileScan, MediaError> {
     let entries = "packet=stream_index,pts,dts,duration,size,flags:packet_side_data=side_data_type";
     let mut process = (input.add_to(Invocation::new_ffprobe().add_options("-v level+warning")))
@@ -181,7 +181,7 @@ pub(crate) fn scan_packets(
         }
     }
     let diagnostics = process.wait()?;
-    if let Some(cause) = find_truncation(input, probe, primary, &scans, &diagnostics, is_strict)? {
+    if let Some(cause) = find_truncation(input, probe, primary, &scans, &diagnostics, rules)? {
         return Err(MediaError::Truncated { path: input.original_path.clone(), cause });
     }
     let demuxer_prefix = format!("[{} @ ", probe.format.format_name);

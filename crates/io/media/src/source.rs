@@ -22,6 +22,7 @@ use tempfile::TempDir;
 
 use crate::{
     MediaError,
+    audio::is_unlabeled,
     decode::{
         DecodedAudio, DecodedVideo, decode_audio, decode_video, find_first_frame_time,
         read_bitstream_orientation,
@@ -36,6 +37,7 @@ use crate::{
     progress::{ProgressCallback, ProgressTracker},
     scan::{FileScan, StreamScan, check_duration, scan_packets},
     subtitles::TTML_OMISSION,
+    truncation::TruncationRules,
 };
 
 /// Audio that starts earlier than this before the video is part of the film, not encoder delay.
@@ -94,17 +96,16 @@ pub(crate) struct Film<'a> {
 }
 
 impl Source {
-    /// Reads the packets of `input`, which must have a stream of `codec_type`. `is_strict` adds the
-    /// checks for truncation that packaging versions before `INVENTORY_VERSION` lack.
+    /// Reads the packets of `input`, which must have a stream of `codec_type`.
     pub(crate) fn scan(
         input: Input,
         codec_type: &str,
         packaging_version: u32,
-        is_strict: bool,
+        rules: TruncationRules,
         notes: &mut Vec<String>,
     ) -> Result<Self, MediaError> {
         let mut source =
-            Self::scan_packets(input, codec_type, is_strict)?.check_zero_fill(packaging_version)?;
+            Self::scan_packets(input, codec_type, rules)?.check_zero_fill(packaging_version)?;
         if packaging_version >= 3 && source.probe.format.is_mp4() {
             source.apply_movie_tracks(codec_type)?;
         }
@@ -144,7 +145,8 @@ impl Source {
         if join_recordings(input, probe, scans, &streams, *primary_index, &path)? {
             notes.push(format!("timestamps: made continuous, because they jump at {time_s:.1} s"));
         }
-        let remux = Self::scan_packets(input.open_remux(path), codec_type, false)?;
+        let remux =
+            Self::scan_packets(input.open_remux(path), codec_type, TruncationRules::default())?;
         Ok(Self { _remux_directory: Some(directory), ..remux }.report_damage(notes))
     }
 
@@ -223,6 +225,12 @@ impl Source {
         Ok(joinable)
     }
 
+    /// Returns the duration of the primary stream's packets.
+    pub(crate) fn get_scanned_duration(&self) -> i64 {
+        let scan = &self.scans[self.primary_index];
+        scan.end_time.saturating_sub(scan.first_time.max(0))
+    }
+
     /// Returns the default video stream, if it has packets and a known size.
     pub(crate) fn find_video(&self) -> Option<&Stream> {
         let stream = *self.probe.list_streams("video").first()?;
@@ -279,10 +287,14 @@ impl Source {
         scan.visible_times.filter(|_| scan.has_hidden_packets && packaging_version >= 3)
     }
 
-    fn scan_packets(input: Input, codec_type: &str, is_strict: bool) -> Result<Self, MediaError> {
+    fn scan_packets(
+        input: Input,
+        codec_type: &str,
+        rules: TruncationRules,
+    ) -> Result<Self, MediaError> {
         let (probe, primary_index) = read_headers(&input, codec_type)?;
         let FileScan { streams: scans, unlisted_count, damage } =
-            scan_packets(&input, &probe, &probe.streams[primary_index], is_strict)?;
+            scan_packets(&input, &probe, &probe.streams[primary_index], rules)?;
         Ok(Self {
             input,
             probe,
@@ -470,10 +482,11 @@ impl Source {
         for AudioStream { stream, decoded, .. } in streams {
             if self.probe.format.is_mp4()
                 && stream.codec_name.starts_with("pcm_")
-                && stream.channels > 2
+                && stream.channels > 1
             {
+                let knows_layout = !decoded.layouts.iter().any(|(_, name)| is_unlabeled(name));
                 decoded.speaker_channels = self.read_movie_track(stream, |_, track| {
-                    Ok(read_reordered_channels(&track, stream.channels))
+                    Ok(read_reordered_channels(&track, stream.channels, knows_layout))
                 })?;
             }
         }

@@ -15,8 +15,9 @@ use blindcast_title::FileStream;
 use encoding_rs::Encoding;
 
 use crate::{
-    MediaError, PackageOptions, TrackFile, ffmpeg::Invocation, mp4_text::extract_text,
-    probe::Stream, source::Source,
+    MediaError, PackageOptions, TrackFile, WorkDirectory, ffmpeg::Invocation, input::Input,
+    inventory::create_inventory, mp4_text::extract_text, probe::Stream, source::Source,
+    truncation::TruncationRules,
 };
 
 /// ffmpeg 5 takes such a stream for data.
@@ -68,6 +69,22 @@ pub fn read_subtitle_text(
     options: &PackageOptions,
 ) -> Result<String, MediaError> {
     Ok(read_document(&file.path, &format!("{:?}", file.path), &file.language, options)?.0)
+}
+
+/// Returns the cues of the subtitle file `file`, at its own times.
+pub fn read_file_cues(file: &TrackFile, options: &PackageOptions) -> Result<Vec<Cue>, MediaError> {
+    let TrackFile { language, path } = file;
+    Ok(read_track(path, None, format!("{path:?}"), Some(language), options)?.cues)
+}
+
+/// Returns the cues of all text streams of the film at `path`, at its container's times.
+pub fn read_stream_cues(path: &Path, options: &PackageOptions) -> Result<Vec<Cue>, MediaError> {
+    let (work, version) = (WorkDirectory::create_temporary()?, options.get_packaging_version());
+    let (input, notes) = (Input::open("film", path, &work)?, &mut Vec::new());
+    let source = Source::scan(input, "video", version, TruncationRules::default(), notes)?;
+    let (inventory, mut tracks) = (create_inventory(&source, &[], version)?, SubtitleTracks::new());
+    add_embedded_tracks(&mut tracks, &source, &inventory, 0, options, notes)?;
+    Ok(tracks.into_values().flat_map(|track| track.cues).collect())
 }
 
 /// Reads the cues at `path`. An embedded stream has `shifted`: the path and the `first_offset_ms` of a [`ShiftedExtraction`].

@@ -21,6 +21,15 @@ const OGG_TAIL_LENGTH: u64 = 1 << 17;
 /// Bytes at the end of an MPEG stream that have its last packet, which has at most 65,541.
 const MPEG_TAIL_LENGTH: u64 = 1 << 17;
 
+/// What makes a file count as truncated.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TruncationRules {
+    /// Adds the checks that packaging versions before `INVENTORY_VERSION` lack.
+    pub(crate) is_strict: bool,
+    /// For a dub, the duration of its film. Its header may declare further sound that it lacks.
+    pub(crate) film_duration: Option<i64>,
+}
+
 /// Returns what shows that `input` is incomplete. `diagnostics` are the packet scan's messages.
 pub(crate) fn find_truncation(
     input: &Input,
@@ -28,7 +37,7 @@ pub(crate) fn find_truncation(
     primary: &Stream,
     scans: &[StreamScan],
     diagnostics: &str,
-    is_strict: bool,
+    TruncationRules { is_strict, film_duration }: TruncationRules,
 ) -> Result<Option<String>, MediaError> {
     let (scan, kind) = (&scans[primary.index], &primary.codec_type);
     let duration = scan.end_time.saturating_sub(scan.first_time);
@@ -62,7 +71,9 @@ pub(crate) fn find_truncation(
             "{end}, within a packet; if nothing is missing, remux it with `ffmpeg -c copy`"
         )));
     }
-    let declares_audio_duration = is_strict
+    let covers_film =
+        film_duration.is_some_and(|film| duration.min(scan.end_time) >= film - SECOND);
+    let checks_audio_duration = (is_strict && !covers_film)
         && (probe.format.is_mp4() || matches!(format_name, "aiff" | "flac" | "mp3" | "w64"));
     let (declared, compared_scans) = match format_name {
         _ if diagnostics.contains("Estimating duration from bitrate") => return Ok(None),
@@ -77,7 +88,7 @@ pub(crate) fn find_truncation(
         }
         // These declare only the duration of the longest stream.
         "matroska,webm" | "flv" | "asf" => (probe.format.duration, scans),
-        _ if probe.format.allows_clock_jumps() || !(kind == "video" || declares_audio_duration) => {
+        _ if probe.format.allows_clock_jumps() || !(kind == "video" || checks_audio_duration) => {
             return Ok(None);
         }
         _ => (primary.duration, std::slice::from_ref(scan)),

@@ -349,13 +349,23 @@ fn refuses_a_dub_that_is_shorter_than_its_header_declares() {
         let options = PackageOptions { repaired_dub_version: Some(5), ..options };
         package_tracks(&metadata, &options).unwrap();
     }
-    // The header of a trimmed copy declares the source's length, so the error names a remedy.
+    // The header of a trimmed copy declares the source's length, which matters only within the film.
     workspace.generate_source("long.flac", "-f lavfi -i sine=d=20");
-    let path = workspace.generate_source("trimmed.flac", "-i long.flac -t 6 -c copy");
-    let audio = vec![TrackFile { language: "fr".into(), path }];
-    let error = package_tracks(&metadata, &PackageOptions { audio, ..Default::default() }).err();
-    let message = error.expect("the trimmed file was accepted").to_string();
-    assert!(message.contains("-c:a flac"), "{message}");
+    let trim_copy = |duration_s: u64| {
+        let options = format!("-i long.flac -t {duration_s} -c copy");
+        let path = workspace.generate_source("trimmed.flac", &options);
+        let audio = vec![TrackFile { language: "fr".into(), path }];
+        PackageOptions { audio, ..Default::default() }
+    };
+    let duration_s = metadata.timeline.get_duration_ms() / 1000;
+    let options = trim_copy(duration_s);
+    package_tracks(&metadata, &options).unwrap();
+    package_once(&source, &options).unwrap();
+    let options = trim_copy(duration_s - 2);
+    for result in [package_tracks(&metadata, &options), package_once(&source, &options)] {
+        let message = result.err().expect("the short file was accepted").to_string();
+        assert!(message.contains("-c:a flac"), "{message}");
+    }
     // A file that was written to a pipe declares no length.
     for format in ["wav", "flac", "mp3"] {
         let bytes = workspace.run_program("ffmpeg", &format!("{AUDIO} -f {format} -"), &source);

@@ -1,0 +1,105 @@
+//! The speakers of Core Audio's predefined channel layouts.
+
+// The values of `AudioChannelLabel`, by their abbreviations in CoreAudioBaseTypes.h.
+const L: u32 = 1;
+const R: u32 = 2;
+const C: u32 = 3;
+const LFE: u32 = 4;
+const LS: u32 = 5;
+const RS: u32 = 6;
+const LC: u32 = 7;
+const RC: u32 = 8;
+const CS: u32 = 9;
+const LSD: u32 = 10;
+const RSD: u32 = 11;
+const TS: u32 = 12;
+const VHL: u32 = 13;
+const VHC: u32 = 14;
+const VHR: u32 = 15;
+const RLS: u32 = 33;
+const RRS: u32 = 34;
+const LW: u32 = 35;
+const RW: u32 = 36;
+const LT: u32 = 38;
+const RT: u32 = 39;
+
+/// Returns the label of each channel. `layout_id` is the upper half of an `AudioChannelLayoutTag`.
+pub(crate) fn find_layout_labels(layout_id: u32) -> Option<&'static [u32]> {
+    Some(match layout_id {
+        108 | 132 => &[L, R, LS, RS],
+        109 | 118 => &[L, R, LS, RS, C],
+        110 | 139 => &[L, R, LS, RS, C, CS],
+        111 => &[L, R, LS, RS, C, CS, LW, RW],
+        113 => &[L, R, C],
+        114 => &[C, L, R],
+        115 => &[L, R, C, CS],
+        116 => &[C, L, R, CS],
+        117 => &[L, R, C, LS, RS],
+        119 => &[L, C, R, LS, RS],
+        120 => &[C, L, R, LS, RS],
+        121 => &[L, R, C, LFE, LS, RS],
+        122 => &[L, R, LS, RS, C, LFE],
+        123 => &[L, C, R, LS, RS, LFE],
+        124 => &[C, L, R, LS, RS, LFE],
+        125 => &[L, R, C, LFE, LS, RS, CS],
+        126 => &[L, R, C, LFE, LS, RS, LC, RC],
+        127 => &[C, LC, RC, L, R, LS, RS, LFE],
+        128 => &[L, R, C, LFE, LS, RS, RLS, RRS],
+        129 => &[L, R, LS, RS, C, LFE, LC, RC],
+        130 => &[L, R, C, LFE, LS, RS, LT, RT],
+        131 => &[L, R, CS],
+        133 => &[L, R, LFE],
+        134 => &[L, R, LFE, CS],
+        135 => &[L, R, LFE, LS, RS],
+        136 => &[L, R, C, LFE],
+        137 => &[L, R, C, LFE, CS],
+        138 => &[L, R, LS, RS, LFE],
+        140 => &[L, R, LS, RS, C, RLS, RRS],
+        141 => &[C, L, R, LS, RS, CS],
+        142 => &[C, L, R, LS, RS, CS, LFE],
+        143 => &[C, L, R, LS, RS, RLS, RRS],
+        144 => &[C, L, R, LS, RS, RLS, RRS, CS],
+        148 => &[L, R, LS, RS, C, LC, RC],
+        150 => &[L, C, R],
+        151 => &[L, C, R, CS],
+        152 => &[L, C, R, LFE],
+        153 => &[L, R, CS, LFE],
+        154 => &[L, C, R, CS, LFE],
+        155 => &[L, C, R, LS, RS, CS],
+        156 => &[L, C, R, LS, RS, RLS, RRS],
+        157 => &[L, C, R, LS, RS, LFE, CS],
+        158 => &[L, C, R, LS, RS, LFE, TS],
+        159 => &[L, C, R, LS, RS, LFE, VHC],
+        160 => &[L, C, R, LS, RS, LFE, RLS, RRS],
+        161 => &[L, C, R, LS, RS, LFE, LC, RC],
+        162 => &[L, C, R, LS, RS, LFE, LSD, RSD],
+        163 => &[L, C, R, LS, RS, LFE, LW, RW],
+        164 => &[L, C, R, LS, RS, LFE, VHL, VHR],
+        165 => &[L, C, R, LS, RS, LFE, CS, TS],
+        166 => &[L, C, R, LS, RS, LFE, CS, VHC],
+        167 => &[L, C, R, LS, RS, LFE, TS, VHC],
+        168 => &[C, L, R, LFE],
+        169 => &[C, L, R, CS, LFE],
+        170 => &[LC, RC, L, R, LS, RS],
+        171 => &[C, L, R, RLS, RRS, TS],
+        172 => &[C, CS, L, R, RLS, RRS],
+        173 => &[LC, RC, L, R, LS, RS, LFE],
+        174 => &[C, L, R, RLS, RRS, TS, LFE],
+        175 => &[C, CS, L, R, RLS, RRS, LFE],
+        176 => &[LC, C, RC, L, R, LS, RS],
+        177 => &[LC, C, RC, L, R, LS, RS, LFE],
+        178 => &[LC, RC, L, R, LS, RS, RLS, RRS],
+        179 => &[LC, C, RC, L, R, LS, CS, RS],
+        180 => &[LC, RC, L, R, LS, RS, RLS, RRS, LFE],
+        181 => &[LC, C, RC, L, R, LS, CS, RS, LFE],
+        182 => &[C, L, R, LS, RS, LFE, CS],
+        183 => &[C, L, R, LS, RS, RLS, RRS, LFE],
+        184 => &[C, L, R, LS, RS, LFE, VHL, VHR],
+        185 => &[L, R, RLS, RRS],
+        186 => &[L, R, C, RLS, RRS],
+        187 => &[L, R, C, LFE, RLS, RRS],
+        188 => &[L, R, C, LFE, CS, LS, RS],
+        189 => &[L, R, C, LFE, RLS, RRS, LS, RS],
+        _ => return None,
+    })
+}
