@@ -36,6 +36,10 @@ pub struct Undeletion {
 }
 
 impl TitleState {
+    pub fn has_deleted(&self, root: MerkleRoot) -> bool {
+        self.deleted_roots.contains(&root)
+    }
+
     pub fn record_deletion(&mut self, latest: &VerifiedHeader, roots: &[MerkleRoot]) {
         self.epochs.record_latest(latest, false);
         self.epochs.record_deletion(latest.get_description());
@@ -52,7 +56,7 @@ pub fn open_latest(
     let issuer = open_title(owner, summary)?;
     let (title, root) = (issuer.header.get_title_id(), issuer.header.get_root());
     ensure!(
-        !state.deleted_roots.contains(&root),
+        !state.has_deleted(root),
         "the router lists a revision of title {title} that this device deleted: delete it again"
     );
     let mut metadata = read_metadata(&issuer)?;

@@ -18,10 +18,10 @@ use blindcast_authoring::{
 use blindcast_client_core::owner::{
     BaseRevision, SavedUpload, Source, SourceRequest, UploadConfig, UploadError,
 };
-use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
+use blindcast_format::{Fingerprint, Revision, TicketId, TitleId, VerifiedHeader};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
-use blindcast_packaging::{PACKAGING_VERSION, UHD_VERSION};
+use blindcast_packaging::{INVENTORY_VERSION, PACKAGING_VERSION, UHD_VERSION};
 use blindcast_protocol::owner::{Request, Response};
 use blindcast_title::{Metadata, Track};
 
@@ -63,9 +63,20 @@ pub struct UploadOptions {
     imported_title: Option<ExpectedTitle>,
 }
 
-/// Returns the subtitle track that a link grants, as one WebVTT document. It is called on a blocking
-/// thread of a runtime.
+/// Returns the subtitle track that a link grants, as one WebVTT document. It blocks.
 pub type SubtitleDownloader = fn(&ClientConfig, Link) -> anyhow::Result<String>;
+
+/// Returns the track `name` of the revision with `header` as one WebVTT document.
+pub(crate) fn download_subtitle_track(
+    config: &ClientConfig,
+    header: &VerifiedHeader,
+    name: &str,
+    download_subtitles: SubtitleDownloader,
+) -> anyhow::Result<String> {
+    let issuer = LinkIssuer::for_owner(config.get_owner()?, header.clone());
+    let link = issue_link(&issuer, &[name.into()], &[], TicketId(rand::random()), None)?;
+    download_subtitles(config, link)
+}
 
 /// A command whose files have been hashed.
 struct Upload {
@@ -381,6 +392,8 @@ impl Upload {
             saved_duration_ms: Some(saved.timeline.get_duration_ms()),
             subtitle_leads_ms: subtitle_leads_ms.collect(),
             keeps_shadowed_streams: true,
+            prefers_utf8: self.options.package.prefers_utf8
+                && !(is_own_revision && saved.packaging_version < INVENTORY_VERSION),
             ..self.options.package.clone()
         };
         let history = TitleHistory::open(&self.owner, &request.revisions)?;
@@ -436,11 +449,8 @@ impl Upload {
         Ok(())
     }
 
-    /// Returns the track `name` of `saved` as one WebVTT document.
     fn download_subtitle_track(&self, saved: &Revision, name: &str) -> anyhow::Result<String> {
-        let issuer = LinkIssuer::for_owner(&self.owner, saved.get_header().clone());
-        let link = issue_link(&issuer, &[name.into()], &[], TicketId(rand::random()), None)?;
-        (self.download_subtitles)(&self.config, link)
+        download_subtitle_track(&self.config, saved.get_header(), name, self.download_subtitles)
     }
 
     fn create_new_source(

@@ -287,8 +287,10 @@ pub(crate) fn download_subtitles(client: &ClientConfig, link: Link) -> anyhow::R
         }
         Ok(join_subtitle_segments(&chunks)?)
     };
-    (tokio::runtime::Handle::current().block_on(tokio::time::timeout(SUBTITLE_TIMEOUT, download)))
-        .with_context(|| format!("no result within {SUBTITLE_TIMEOUT:?}"))?
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async { tokio::time::timeout(SUBTITLE_TIMEOUT, download).await });
+    runtime.shutdown_background();
+    result.with_context(|| format!("no result within {SUBTITLE_TIMEOUT:?}"))?
 }
 
 /// Repeats `operation` while it fails with an error for which `is_transient` is true.

@@ -2,10 +2,16 @@
 
 use std::fs;
 
+use blindcast_client::{
+    ClientConfig,
+    importing::{ExpectedTitle, identify_film, save_or_repair_film},
+};
 use blindcast_holder_core::store::parse_record_name;
+use blindcast_media::{PackageOptions, TrackFile};
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Cluster, run_program, wait_until};
+use crate::support::{ChildGuard, Cluster, run_program, wait_until};
 
 /// Writes the film `NAME.mp4` to the catalog's directory.
 fn generate_film(cluster: &Cluster, name: &str, duration_s: u32) {
@@ -114,14 +120,68 @@ fn recorded_film_that_the_catalog_never_deleted_is_saved() {
     let cluster = Cluster::start(1, 3);
     generate_film(&cluster, "a", 1);
     // The progress file is newer than the catalog, as after a restore from a backup.
-    let config = blindcast_client::ClientConfig::load(Some(&cluster.get_config_path()));
+    let config = ClientConfig::load(Some(&cluster.get_config_path()));
     let path = cluster.get_path("catalog/a.mp4");
-    let id = blindcast_client::importing::identify_film(&config.unwrap(), &path).unwrap();
+    let id = identify_film(&config.unwrap(), &path).unwrap();
     let steps = serde_json::json!({ "publish 0": id }).to_string();
     fs::write(cluster.get_path("catalog/catalog.csv.progress"), steps).unwrap();
 
     assert_eq!(import_catalog(&cluster, "file,price\na.mp4,3", &[]), [id.to_string()]);
     assert_eq!(fetch_price(&cluster, &id.to_string()).unwrap(), "3.00 EUR");
+}
+
+/// Replaces the cluster's only router with one that has only the backup `name`.
+fn restore_catalog(cluster: &Cluster, name: &str) -> ChildGuard {
+    let router = &cluster.routers[0];
+    router.send_signal(Signal::KILL);
+    let config_path = router.command.iter().find(|word| word.ends_with(".toml")).unwrap();
+    wait_until("the router has stopped", || fs::remove_dir_all(&router.data_dir).is_ok());
+    let config_path = config_path.rsplit('=').next().unwrap();
+    cluster.run_command(&[
+        "catalog",
+        "restore",
+        name,
+        "--backup-only",
+        "--config-file",
+        config_path,
+    ]);
+    let process = ChildGuard(router.create_restart_command().spawn().unwrap());
+    wait_until("the tabs have registered", || {
+        let output = cluster.create_command(&["status"]).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["tab_count"] == 3
+    });
+    process
+}
+
+#[test]
+fn import_after_a_lossy_restore_releases_only_its_own_revision() {
+    let cluster = Cluster::start(1, 3);
+    ["a", "b", "c", "d", "recut"].into_iter().for_each(|name| generate_film(&cluster, name, 1));
+    write_cue(&cluster, "fr", b"first");
+    import_catalog(&cluster, "file,price,subtitles\na.mp4,3,fr=fr.srt", &[]);
+    cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    write_cue(&cluster, "fr", b"corrected");
+    let text = "file,price,subtitles\na.mp4,3,fr=fr.srt\nb.mp4,3\nc.mp4,3\nd.mp4,3";
+    let ids = import_catalog(&cluster, text, &[]);
+    cluster.upload_file(&cluster.get_path("catalog/recut.mp4"), &["--revision-of", &ids[1]]);
+    cluster.run_command(&["publish", &ids[1], "--latest"]);
+    cluster.run_command(&["delete", &ids[2], "--yes"]);
+    let _router = restore_catalog(&cluster, "catalog.backup");
+
+    let output = cluster.create_command(&IMPORT).output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    let is_failed = |number| errors.contains(&format!("row {number}: its revision on sale"));
+    assert_eq!([2, 3, 4, 5].map(is_failed), [true, true, false, false], "{errors}");
+    assert_eq!(
+        [1, 2, 3].map(|index| fetch_price(&cluster, &ids[index]).is_some()),
+        [false, false, true]
+    );
+    assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 3);
+    for id in &ids[..2] {
+        cluster.run_command(&["publish", id, "--latest"]);
+    }
+    assert_eq!(import_catalog(&cluster, text, &[]).len(), 3);
+    assert_eq!(download_cue(&cluster, &ids[0], "subtitle:fr"), "corrected");
 }
 
 #[test]
@@ -179,6 +239,98 @@ fn named_encoding_spares_utf_8_rows_and_can_be_corrected() {
     }
 }
 
+/// Saves and publishes `file` as release 0.4.0 did, which read even UTF-8 in the named encoding.
+fn import_as_earlier_release(cluster: &Cluster, file: &str, subtitles: Option<&str>) -> String {
+    let config = ClientConfig::load(Some(&cluster.get_config_path())).unwrap();
+    let get_path = |name| cluster.get_path(&format!("catalog/{name}"));
+    let subtitles = subtitles.map(|name| TrackFile { language: "ru".into(), path: get_path(name) });
+    let package = PackageOptions {
+        subtitles: Vec::from_iter(subtitles),
+        subtitle_encodings: vec!["ru=windows-1252".parse().unwrap()],
+        packaging_version: Some(5),
+        ..Default::default()
+    };
+    let id = identify_film(&config, &get_path(file)).unwrap();
+    let title = ExpectedTitle { id, is_saved: false, base_root: None };
+    save_or_repair_film(&config, &get_path(file), package, title, |_, _| unreachable!()).unwrap();
+    cluster.run_command(&["publish", &id.to_string(), "--offer=film=3"]);
+    id.to_string()
+}
+
+fn lose_all_packs(cluster: Cluster, title_id: &str) -> Cluster {
+    for entry in cluster.tabs.iter().flat_map(|tab| fs::read_dir(&tab.data_dir).unwrap()).flatten()
+    {
+        if parse_record_name(entry.file_name().to_str().unwrap()).is_some() {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let cluster = cluster.crash_and_restart();
+    let is_lost = || cluster.run_command(&["status", title_id])["state"] == "lost";
+    wait_until("the title is lost", is_lost);
+    cluster
+}
+
+#[test]
+fn subtitles_that_an_earlier_release_misread_are_corrected_unless_edited() {
+    let cluster = Cluster::start(1, 3);
+    ["a", "b"].into_iter().for_each(|name| generate_film(&cluster, name, 1));
+    write_cue(&cluster, "utf-8", "Да".as_bytes());
+    write_cue(&cluster, "legacy", b"\xc4\xe0");
+    write_cue(&cluster, "edited", "Нет".as_bytes());
+    let paths =
+        ["a.mp4", "legacy.srt", "c.mkv"].map(|name| cluster.get_path(&format!("catalog/{name}")));
+    let options = "-i {} -i {} -c copy -metadata:s:s language=ru {}";
+    run_program("ffmpeg", options, &paths.each_ref().map(|path| &**path));
+    let lost_id = import_as_earlier_release(&cluster, "a.mp4", Some("utf-8.srt"));
+    let cluster = lose_all_packs(cluster, &lost_id);
+    let ids = [
+        lost_id,
+        import_as_earlier_release(&cluster, "b.mp4", Some("utf-8.srt")),
+        import_as_earlier_release(&cluster, "c.mkv", None),
+    ];
+    cluster.run_command(&["edit", &ids[1], "--subtitle=ru=catalog/edited.srt"]);
+    cluster.run_command(&["publish", &ids[1], "--latest"]);
+    let steps =
+        serde_json::json!({ "publish 0": ids[0], "publish 1": ids[1], "publish 2": ids[2] });
+    fs::write(cluster.get_path("catalog/catalog.csv.progress"), steps.to_string()).unwrap();
+
+    let text = "file,price,subtitles\na.mp4,3,ru=utf-8.srt\nb.mp4,3,ru=utf-8.srt\nc.mkv,3";
+    let import_with = |encoding: &str| {
+        import_catalog(&cluster, text, &[&format!("--subtitle-encoding=ru={encoding}")]);
+        ids.each_ref().map(|id| download_cue(&cluster, id, "subtitle:ru"))
+    };
+    let get_root = || {
+        let titles = cluster.run_command(&["list"])["titles"].take();
+        let title = titles.as_array().unwrap().iter().find(|title| title["title_id"] == ids[2]);
+        title.unwrap()["merkle_root"].clone()
+    };
+    let expected_root = get_root();
+    assert_eq!(import_with("windows-1252"), ["Да", "Нет", "Äà"]);
+    assert_eq!(get_root(), expected_root);
+    assert_eq!(import_with("windows-1251"), ["Да", "Нет", "Да"]);
+}
+
+#[test]
+fn added_subtitles_are_free_unless_the_owner_has_priced_all_subtitles() {
+    let cluster = Cluster::start(1, 3);
+    generate_film(&cluster, "a", 1);
+    ["fr", "de", "en"].into_iter().for_each(|name| write_cue(&cluster, name, name.as_bytes()));
+    let import_subtitles = |files: &str| {
+        let id = import_catalog(&cluster, &format!("file,price,subtitles\na.mp4,3,{files}"), &[]);
+        let offers = fetch_listing(&cluster, &id[0])["offers"].take();
+        let prices = offers.as_array().unwrap()[1..].iter().map(|offer| {
+            format!("{} {}", offer["scope"]["track"], offer["price"]).replace('"', "")
+        });
+        (id[0].clone(), Vec::from_iter(prices).join(", "))
+    };
+    let (id, _) = import_subtitles("fr=fr.srt");
+    cluster.run_command(&["publish", &id, "--offer=subtitle:fr=1"]);
+    write_cue(&cluster, "fr", b"changed");
+    assert_eq!(import_subtitles("fr=fr.srt;de=de.srt").1, "subtitle:de null, subtitle:fr 1.00 EUR");
+    cluster.run_command(&["publish", &id, "--offer=subtitles=2"]);
+    assert!(import_subtitles("en=en.srt").1.contains("subtitle:en 2.00 EUR"));
+}
+
 #[test]
 fn repeated_import_repairs_a_lost_film_and_adds_no_revision() {
     let cluster = Cluster::start(1, 3);
@@ -188,14 +340,7 @@ fn repeated_import_repairs_a_lost_film_and_adds_no_revision() {
     let text = "file,price,subtitles\na.mp4,3,fr=fr.srt;en=en.srt";
     let id = &import_catalog(&cluster, text, &[])[0];
     let expected = cluster.run_command(&["edit", id, "--name=Edited"])["merkle_root"].take();
-    for entry in cluster.tabs.iter().flat_map(|tab| fs::read_dir(&tab.data_dir).unwrap()).flatten()
-    {
-        if parse_record_name(entry.file_name().to_str().unwrap()).is_some() {
-            fs::remove_file(entry.path()).unwrap();
-        }
-    }
-    let cluster = cluster.crash_and_restart();
-    wait_until("the title is lost", || cluster.run_command(&["status", id])["state"] == "lost");
+    let cluster = lose_all_packs(cluster, id);
 
     import_catalog(&cluster, text, &[]);
     assert_ne!(cluster.run_command(&["status", id])["state"], "lost");

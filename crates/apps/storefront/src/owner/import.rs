@@ -1,21 +1,22 @@
 //! The `import` command, which uploads and publishes each row of a catalog.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use blindcast_authoring::summary::read_metadata;
 use blindcast_client::{
     ClientConfig, SubtitleDownloader, fetch_title,
     importing::{
-        ExpectedTitle, add_subtitles, correct_encodings, find_status, has_deletion_record,
+        EncodingCheck, ExpectedTitle, add_subtitles, find_status, has_deletion_record,
         identify_film, save_or_repair_film,
     },
 };
 use blindcast_format::{MerkleRoot, TitleId};
-use blindcast_listing::Action;
+use blindcast_listing::{Action, OfferChange, Scope};
 use blindcast_media::{PackageOptions, read_subtitle_text};
 use blindcast_protocol::{health::TitleState, owner::Status};
 use reqwest::Url;
@@ -24,10 +25,11 @@ use serde_json::{Value, json};
 use super::{
     catalog_file::{CatalogOptions, CatalogRow, Cells, parse_changes, read_catalog},
     client::StorefrontClient,
-    commands::{PublishOptions, Report, TitleOptions, URL_VARIABLE, publish_title},
+    commands::{PublishOptions, Report, TitleOptions, URL_VARIABLE, list_items, publish_title},
     import_comparison::list_differing_columns,
     import_progress::{Progress, StepMatch, TitleRecord},
 };
+use crate::store::DATA_LOSS_REASON;
 
 #[derive(clap::Args)]
 pub struct ImportOptions {
@@ -113,6 +115,35 @@ fn is_unreadable(state: Option<TitleState>) -> bool {
     state.is_some_and(TitleState::is_unreadable)
 }
 
+/// Fails if the storefront cannot deliver the revision on sale, unless a repair may change that.
+fn check_sale(
+    id: TitleId,
+    published_root: Option<MerkleRoot>,
+    roots: &[MerkleRoot],
+    denial: Option<&str>,
+) -> anyhow::Result<()> {
+    ensure!(
+        published_root.is_none_or(|root| roots.contains(&root)),
+        "its revision on sale was deleted, or a restore has lost it: repeat the changes that title \
+         {id} lacks, and run `publish {id} --latest`"
+    );
+    match denial.filter(|denial| *denial != DATA_LOSS_REASON) {
+        Some(denial) => bail!("the storefront cannot sell it: {denial}"),
+        None => Ok(()),
+    }
+}
+
+/// Returns the revision that is on sale, or that this import is to put there.
+fn get_base_root(
+    title: &ImportedTitle,
+    record: &TitleRecord,
+    published_root: Option<MerkleRoot>,
+) -> anyhow::Result<MerkleRoot> {
+    let pending_root = record.saved_root.filter(|_| record.is_release_pending);
+    (pending_root.or(published_root).or(record.saved_root))
+        .with_context(|| format!("run `publish {}` first", title.id))
+}
+
 impl Importer {
     fn upload_title(
         &self,
@@ -132,7 +163,7 @@ impl Importer {
         published_root: Option<MerkleRoot>,
     ) -> anyhow::Result<()> {
         let result = self.upload_title(title, true);
-        let Status { state, latest_state, .. } =
+        let (Status { state, latest_state, .. }, _) =
             find_status(&self.config, title.id)?.context("the title has been deleted")?;
         let latest_root = fetch_title(&self.config, title.id)?.header.get_root();
         let is_latest_on_sale = published_root.is_none_or(|root| root == latest_root);
@@ -195,65 +226,110 @@ impl Importer {
         })
     }
 
-    /// Saves the subtitle files and encodings that differ from `record` on top of the revision that is on sale, or
-    /// that this import is to put there.
-    fn save_subtitles(
+    /// Saves the streams that were read in another encoding again, and removes such files from `record`.
+    fn correct_encodings(
         &mut self,
         title: &ImportedTitle,
         record: &mut TitleRecord,
         published_root: Option<MerkleRoot>,
     ) -> anyhow::Result<()> {
+        let changed = (title.encodings.iter())
+            .filter(|(language, name)| record.stream_encodings.get(*language) != Some(name));
+        let languages = BTreeSet::from_iter(changed.map(|(language, _)| &**language));
+        if !languages.is_empty() {
+            let check = EncodingCheck {
+                config: &self.config,
+                download_subtitles: self.download_subtitles,
+                title_id: title.id,
+                file: title.file,
+                package: title.package,
+                languages,
+                base_root: get_base_root(title, record, published_root)?,
+                imported_roots: self.progress.list_earlier_roots(title.id),
+            };
+            let misread = check.find_misread_subtitles()?;
+            if misread.has_stream {
+                let package = PackageOptions { subtitles: Vec::new(), ..title.package.clone() };
+                let base = ExpectedTitle {
+                    id: title.id,
+                    is_saved: true,
+                    base_root: Some(check.base_root),
+                };
+                let (root, _) = save_or_repair_film(
+                    &self.config,
+                    title.file,
+                    package,
+                    base,
+                    self.download_subtitles,
+                )?;
+                (record.saved_root, record.is_release_pending) = (Some(root), true);
+            }
+            record.subtitles.retain(|language, _| !misread.file_languages.contains(language));
+        }
+        record.stream_encodings.clone_from(&title.encodings);
+        self.progress.save_record(title.id, record)
+    }
+
+    /// Saves the subtitle files and encodings that differ from `record`.
+    fn save_subtitles(
+        &mut self,
+        title: &ImportedTitle,
+        record: &mut TitleRecord,
+        (first_root, published_root): (MerkleRoot, Option<MerkleRoot>),
+    ) -> anyhow::Result<()> {
+        if record.stream_encodings != title.encodings {
+            self.correct_encodings(title, record, published_root)?;
+        }
         let mut package = title.package.clone();
         (package.subtitles).retain(|file| {
             record.subtitles.get(&file.language) != title.subtitles.get(&file.language)
         });
-        let get_base_root = |record: &TitleRecord| {
-            let pending_root = record.saved_root.filter(|_| record.is_release_pending);
-            (pending_root.or(published_root).or(record.saved_root))
-                .with_context(|| format!("run `publish {}` first", title.id))
-        };
-        if record.stream_encodings != title.encodings {
-            let base = ExpectedTitle {
-                id: title.id,
-                is_saved: true,
-                base_root: Some(get_base_root(record)?),
-            };
-            let is_changed = |language: &str| {
-                record.stream_encodings.get(language) != title.encodings.get(language)
-            };
-            let root = correct_encodings(
-                &self.config,
-                title.file,
-                title.package,
-                base,
-                is_changed,
-                self.download_subtitles,
-            )?;
-            record.saved_root = root.or(record.saved_root);
-            record.is_release_pending |= root.is_some();
-            record.stream_encodings.clone_from(&title.encodings);
-            self.progress.save_record(title.id, record)?;
-        }
         if !package.subtitles.is_empty() {
-            record.saved_root =
-                Some(add_subtitles(&self.config, title.id, get_base_root(record)?, package)?);
-            record.is_release_pending = true;
+            let base_root = get_base_root(title, record, published_root)?;
+            let root = add_subtitles(&self.config, title.id, base_root, package.clone())?;
+            (record.saved_root, record.is_release_pending) = (Some(root), true);
+            let languages = package.subtitles.into_iter().map(|file| file.language);
+            record.subtitle_roots.extend(languages.map(|language| (language, [first_root, root])));
         }
         record.subtitles.clone_from(&title.subtitles);
         self.progress.save_record(title.id, record)
+    }
+
+    /// Returns the offers that make the subtitles free that the latest revision adds to `listing`. The
+    /// owner's price for all subtitles, or for an earlier track of that name, has precedence.
+    fn list_subtitle_offers(
+        &self,
+        id: TitleId,
+        listing: &Value,
+    ) -> anyhow::Result<Vec<OfferChange>> {
+        if !listing["subtitle_default"].is_null() {
+            return Ok(Vec::new());
+        }
+        let metadata = read_metadata(&fetch_title(&self.config, id)?)?;
+        let is_new = |name: &String| {
+            list_items(listing, "subtitle_scopes").all(|scope| scope != name)
+                && listing["absent_subtitles"].get(name).is_none()
+        };
+        let names = Scope::list_subtitles(&metadata).map(|scope| scope.to_string()).filter(is_new);
+        names.map(|name| format!("{name}=free").parse().map_err(anyhow::Error::msg)).collect()
     }
 
     fn publish_changes(
         &mut self,
         title: &ImportedTitle,
         record: &mut TitleRecord,
+        listing: &Value,
     ) -> anyhow::Result<()> {
         let cells = title.list_changed_cells(record);
         if !cells.is_empty() || record.is_release_pending || record.cells.is_none() {
             let poster = title.poster.filter(|_| cells.contains_key("poster")).cloned();
+            let mut changes = parse_changes(&cells)?;
+            if record.is_release_pending && !listing.is_null() {
+                changes.offers.extend(self.list_subtitle_offers(title.id, listing)?);
+            }
             let options = PublishOptions::for_import(
                 TitleOptions { title_id: title.id, storefront: Some(self.client.url.clone()) },
-                (parse_changes(&cells)?, poster),
+                (changes, poster),
                 record.saved_root,
                 record.is_release_pending,
             );
@@ -268,13 +344,15 @@ impl Importer {
         &mut self,
         title: &ImportedTitle,
         cells: Option<BTreeMap<String, String>>,
+        is_release_pending: bool,
     ) -> anyhow::Result<TitleRecord> {
         let record = TitleRecord {
             cells,
             stream_encodings: title.encodings.clone(),
             subtitles: title.subtitles.clone(),
             saved_root: Some(self.upload_title(title, false)?.0),
-            is_release_pending: true,
+            is_release_pending,
+            ..TitleRecord::default()
         };
         self.progress.save_record(title.id, &record).map(|()| record)
     }
@@ -284,24 +362,40 @@ impl Importer {
         let steps = if stored.is_none() { self.match_steps(title)? } else { None };
         let was_published =
             steps.is_some() || stored.as_ref().is_some_and(|record| record.cells.is_some());
-        let status = find_status(&self.config, id)?;
-        if status.is_none() {
-            if was_published && has_deletion_record(&self.config, id)? {
-                eprintln!("Title {id} has been deleted since its import, and stays so.");
-                return Ok(Outcome::Withdrawn);
-            }
-            let has_same_cells = steps.as_ref().is_some_and(|steps| steps.has_same_cells);
-            let cells = (stored.and_then(|record| record.cells))
-                .or_else(|| has_same_cells.then(|| title.create_recorded_cells()));
-            stored = Some(self.save_title(title, cells)?);
-        }
         let mut summary = self.client.send_action(id, Action::GetSummary)?;
         let published_root: Option<MerkleRoot> =
             serde_json::from_value(summary["merkle_root"].take())?;
+        let mut live = find_status(&self.config, id)?;
+        if live.is_none() {
+            if was_published
+                && (stored.as_ref().is_some_and(|record| record.is_deleted)
+                    || has_deletion_record(&self.config, id, published_root)?)
+            {
+                eprintln!("Title {id} has been deleted since its import, and stays so.");
+                if let Some(record) = stored {
+                    self.progress.save_record(id, &TitleRecord { is_deleted: true, ..record })?;
+                }
+                return Ok(Outcome::Withdrawn);
+            }
+            if was_published {
+                eprintln!("A restore has lost title {id}. If you had deleted it, delete it again.");
+            }
+            // The row's file must not replace another revision that the owner has put on sale.
+            let mut own_roots = self.progress.list_earlier_roots(id);
+            own_roots.extend(stored.as_ref().and_then(|record| record.saved_root));
+            let is_released =
+                !was_published || published_root.is_none_or(|root| own_roots.contains(&root));
+            let has_same_cells = steps.as_ref().is_some_and(|steps| steps.has_same_cells);
+            let cells = (stored.and_then(|record| record.cells))
+                .or_else(|| has_same_cells.then(|| title.create_recorded_cells()));
+            stored = Some(self.save_title(title, cells, is_released)?);
+            (live, summary["denial"]) = (find_status(&self.config, id)?, Value::Null);
+        }
+        let (status, roots) = live.context("the title has been deleted")?;
         let is_withdrawn =
             was_published && published_root.is_some() && summary["is_listed"] == false;
         let mut repair = Ok(());
-        if status.as_ref().is_some_and(|status| is_unreadable(status.state)) {
+        if is_unreadable(status.state) {
             repair = self.repair_title(title, published_root);
         }
         if is_withdrawn {
@@ -318,6 +412,8 @@ impl Importer {
                 ..TitleRecord::default()
             },
         };
+        record.is_deleted = false;
+        record.remove_lost_revisions(&roots);
         if published_root.is_none() {
             record.cells = None;
         } else if record.is_release_pending {
@@ -327,9 +423,12 @@ impl Importer {
                 ![record.saved_root, Some(latest_root)].contains(&published_root);
         }
         self.progress.save_record(id, &record)?;
+        if !record.is_release_pending {
+            check_sale(id, published_root, &roots, summary["denial"].as_str())?;
+        }
         // A price must not wait for subtitles or a repair.
-        let subtitles = self.save_subtitles(title, &mut record, published_root);
-        self.publish_changes(title, &mut record)?;
+        let subtitles = self.save_subtitles(title, &mut record, (roots[0], published_root));
+        self.publish_changes(title, &mut record, &summary["listing"])?;
         repair.and(subtitles.context("its subtitles are not saved")).map(|()| Outcome::OnSale)
     }
 

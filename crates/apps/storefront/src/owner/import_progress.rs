@@ -28,6 +28,30 @@ pub(super) struct TitleRecord {
     pub(super) saved_root: Option<MerkleRoot>,
     /// Whether `import` has yet to put that revision on sale.
     pub(super) is_release_pending: bool,
+    /// By language, the title's first revision and the later one in which `import` saved that file.
+    #[serde(default)]
+    pub(super) subtitle_roots: BTreeMap<String, [MerkleRoot; 2]>,
+    /// Whether the last import found the title deleted.
+    #[serde(default)]
+    pub(super) is_deleted: bool,
+}
+
+impl TitleRecord {
+    /// Forgets what `import` saved in revisions that are not among the title's `roots`.
+    pub(super) fn remove_lost_revisions(&mut self, roots: &[MerkleRoot]) {
+        for (language, [first_root, _]) in
+            self.subtitle_roots.extract_if(.., |_, [_, root]| !roots.contains(root))
+        {
+            // `undelete` replaces all roots and keeps the tracks. A restore loses only the last ones.
+            if roots.first() == Some(&first_root) {
+                self.subtitles.remove(&language);
+            }
+        }
+        if self.saved_root.take_if(|root| !roots.contains(root)).is_some() {
+            self.is_release_pending = false;
+            self.stream_encodings.clear();
+        }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -137,6 +161,12 @@ impl Progress {
     ) -> anyhow::Result<()> {
         self.get_catalog().titles.insert(title_id, record.clone());
         self.save_file()
+    }
+
+    /// Returns the revisions with subtitle files that release 0.4.0 has saved for `title_id`.
+    pub(super) fn list_earlier_roots(&self, title_id: TitleId) -> Vec<MerkleRoot> {
+        let steps = self.file.steps.iter().filter(|(_, id)| **id == title_id);
+        steps.filter_map(|(key, _)| key.strip_prefix("revision ")?.parse().ok()).collect()
     }
 
     /// Returns `None` unless release 0.4.0 has published `title_id`. Its inputs were each file, after

@@ -1,21 +1,21 @@
 //! What `import` does with a title. It saves a revision only on top of one that it knows.
 
+mod encodings;
+
 use std::path::Path;
 
-use blindcast_authoring::{
-    identity::InputKind,
-    summary::{create_mismatch_error, read_metadata},
-};
+use blindcast_authoring::{identity::InputKind, summary::create_mismatch_error};
 use blindcast_format::{MerkleRoot, TitleId};
 use blindcast_media::PackageOptions;
-use blindcast_protocol::owner::{Request, RequestError, Response, Status};
+use blindcast_protocol::owner::{Request, RequestError, Response, Status, UploadContext};
 
+pub use self::encodings::{EncodingCheck, MisreadSubtitles};
 use crate::{
     ClientConfig, SubtitleDownloader,
     edit::{EditOptions, edit_title},
     input::InputFile,
     progress::ProgressDisplay,
-    request::{execute_request, fetch_summary, fetch_title},
+    request::{execute_request, fetch_summary},
     upload::{UploadOptions, save_file},
 };
 
@@ -27,23 +27,37 @@ pub fn identify_film(config: &ClientConfig, path: &Path) -> anyhow::Result<Title
     Ok(input.content.digest.to_title_id())
 }
 
-/// Returns the health of `title`, or `None` if it has no live revision.
-pub fn find_status(config: &ClientConfig, title: TitleId) -> anyhow::Result<Option<Status>> {
+/// Returns the health and the roots of `title`, or `None` if it has no live revision.
+pub fn find_status(
+    config: &ClientConfig,
+    title: TitleId,
+) -> anyhow::Result<Option<(Status, Vec<MerkleRoot>)>> {
     match fetch_summary(config, title) {
         Err(error) if error.downcast_ref() == Some(&RequestError::TitleNotFound(title)) => Ok(None),
         Err(error) => Err(error),
-        Ok(_) => match execute_request(config, Request::GetStatus { title: Some(title) })? {
-            Response::Status(status) => Ok(Some(status)),
+        Ok(summary) => match execute_request(config, Request::GetStatus { title: Some(title) })? {
+            Response::Status(status) => Ok(Some((status, summary.roots))),
             _ => Err(create_mismatch_error()),
         },
     }
 }
 
-/// Returns whether the catalog records the deletion of `title`, which has no live revision. A catalog
-/// that was restored from before the title's upload does not.
-pub fn has_deletion_record(config: &ClientConfig, title: TitleId) -> anyhow::Result<bool> {
+/// Returns whether `title`, which has no live revision, is known to have been deleted. A catalog that
+/// was restored from before its upload has no record of that, but this device may have deleted the
+/// revision `published_root`.
+pub fn has_deletion_record(
+    config: &ClientConfig,
+    title: TitleId,
+    published_root: Option<MerkleRoot>,
+) -> anyhow::Result<bool> {
+    let state = config.state.open_title(title)?.value;
+    Ok(published_root.is_some_and(|root| state.has_deleted(root))
+        || fetch_upload_context(config, title)?.parent.is_some())
+}
+
+fn fetch_upload_context(config: &ClientConfig, title: TitleId) -> anyhow::Result<UploadContext> {
     match execute_request(config, Request::PrepareUpload { title })? {
-        Response::UploadContext(context) => Ok(context.parent.is_some()),
+        Response::UploadContext(context) => Ok(context),
         _ => Err(create_mismatch_error()),
     }
 }
@@ -69,28 +83,6 @@ pub fn save_or_repair_film(
     let options = UploadOptions::for_import(file, package, expected_title);
     let (saved, has_same_files) = save_file(config, options, download_subtitles)?;
     Ok((saved.revision.get_root(), has_same_files))
-}
-
-/// Saves `file` again if the title's latest revision has read a stream of it in another encoding than
-/// `package` names, and `is_changed` accepts that stream's language. Returns the new root.
-pub fn correct_encodings(
-    config: &ClientConfig,
-    file: &Path,
-    package: &PackageOptions,
-    title: ExpectedTitle,
-    is_changed: impl Fn(&str) -> bool,
-    download_subtitles: SubtitleDownloader,
-) -> anyhow::Result<Option<MerkleRoot>> {
-    let origin = read_metadata(&fetch_title(config, title.id)?)?.origin.unwrap_or_default();
-    let named = package.list_subtitle_encodings();
-    let is_outdated = |(language, name): (&String, &String)| {
-        is_changed(language) && named.get(language).is_some_and(|other| other != name)
-    };
-    if !origin.subtitle_encodings.iter().any(is_outdated) {
-        return Ok(None);
-    }
-    let package = PackageOptions { subtitles: Vec::new(), ..package.clone() };
-    Ok(Some(save_or_repair_film(config, file, package, title, download_subtitles)?.0))
 }
 
 /// Applies the subtitle files of `package` to the revision `base_root`, and returns the result's root.
