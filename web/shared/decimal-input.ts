@@ -1,12 +1,16 @@
 // Text fields for decimal numbers. Browsers' number fields silently drop a decimal comma in most
 // locales, which turns "0,5" into 5.
 
-import { translate } from "./translate";
+import { getLanguage, translate } from "./translate";
 
-/** Returns `NaN` for other text, and for a comma that may separate thousands, as in "1,000". */
+/**
+ * Returns `NaN` for other text, and for a separator that may be one of thousands: as in "1,000",
+ * and on a translated page as in "1.000".
+ */
 export function parseDecimal(text: string): number {
   const number = text.trim();
-  const isValid = /^(\d+[.,]?\d*|[.,]\d+)$/.test(number) && !/^[1-9]\d{0,2},\d{3}$/.test(number);
+  const ambiguous = getLanguage() === "en" ? /^[1-9]\d{0,2},\d{3}$/ : /^[1-9]\d{0,2}[.,]\d{3}$/;
+  const isValid = /^(\d+[.,]?\d*|[.,]\d+)$/.test(number) && !ambiguous.test(number);
   return isValid ? Number(number.replace(",", ".")) : NaN;
 }
 

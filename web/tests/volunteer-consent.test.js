@@ -132,6 +132,7 @@ test("a store that outlived its consent can be erased", async () => {
   });
   await page.reload();
   await page.getByRole("button", { name: "Erase them" }).click();
+  await page.getByRole("button", { name: "Keep the packs" }).waitFor();
   await page.getByRole("button", { name: "Erase", exact: true }).click();
   await page.getByText("Everything that this page stored is erased.").waitFor();
   await context.close();

@@ -96,6 +96,11 @@ test("a monthly choice after the start keeps a typed disk limit", async () => {
     async () => (await page.evaluate(readSettings)).dailyGb === 9,
   );
   assert.equal((await page.evaluate(readSettings)).diskGb, 1);
+  // This is also the disk limit of the present choice.
+  await page.getByLabel("Disk (GB)").fill("2");
+  await page.getByLabel("Unmetered").check();
+  await waitUntil("no dailyGb is saved", async () => !(await page.evaluate(readSettings)).dailyGb);
+  assert.equal((await page.evaluate(readSettings)).diskGb, 2);
   await context.close();
 });
 
@@ -119,6 +124,33 @@ test("a second tab takes over while the pages' server is down", async () => {
   await first.close();
   await waitForState(second, "Volunteering");
   assert.equal(await second.locator("#tab-id").textContent(), first.tabId);
+  await context.close();
+});
+
+test("a second tab says that the first is frozen, and that its erasure waits", async () => {
+  const context = await launchProfile(cluster, "frozen");
+  const first = await startVolunteer(context, cluster.urls.volunteer);
+  const second = await openPage(context, cluster.urls.volunteer);
+  await waitForState(second, "Standing by");
+  const devTools = await context.newCDPSession(first);
+  await devTools.send("Debugger.enable");
+  await devTools.send("Debugger.pause");
+  await second.getByText("but does not answer").waitFor();
+  await second.getByRole("button", { name: "Stop and erase" }).click();
+  await second.getByRole("button", { name: "Erase", exact: true }).click();
+  await second.getByText("close the other tabs").waitFor();
+  await devTools.send("Debugger.resume");
+  await second.getByText("Everything that this page stored is erased.").waitFor();
+  await second.getByText("close the other tabs").waitFor({ state: "hidden" });
+  await context.close();
+});
+
+test("a German limit of “1.000” is refused, and not read as 1", async () => {
+  const context = await launchProfile(cluster, "german", { locale: "de-DE" });
+  const page = await openPage(context, cluster.urls.volunteer);
+  await page.locator("#dailyGb").fill("1.000");
+  await page.locator("#dailyGb").press("Tab");
+  await page.getByText("ohne Tausendertrennzeichen").waitFor();
   await context.close();
 });
 

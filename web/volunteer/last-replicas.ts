@@ -60,7 +60,8 @@ export function renderLastReplicas(state: SessionState | undefined): void {
   }
   const { lastCount, unknownCount } = latestCounts;
   const tabState = status?.statistics.state;
-  const isOffline = status === undefined ? !isStandby : tabState !== "serving";
+  const isOffline =
+    status === undefined ? !isStandby || state.isOwnerSilent === true : tabState !== "serving";
   const warning = [
     lastCount > 0 ? describeLastReplicas(lastCount, isStandby, isOffline) : "",
     unknownCount > 0 ? describeUnknownPacks(unknownCount) : "",

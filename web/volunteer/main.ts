@@ -28,6 +28,7 @@ const LIMIT_NAMES = ["diskGb", "uploadMbitS", "downloadMbitS", "dailyGb"] as con
 const limitsForm = getElement("limits", HTMLFormElement);
 const eraseDialog = getElement("erase-dialog", HTMLDialogElement);
 let session: Session | undefined;
+let isDiskLimitTyped = false;
 
 async function refreshView(): Promise<void> {
   const polledSession = session;
@@ -85,6 +86,7 @@ async function reloadSettings(): Promise<void> {
 async function applySettings(): Promise<void> {
   const settings = getSettings();
   fillLimitsForm(settings);
+  isDiskLimitTyped = settings.isDiskLimitTyped === true;
   setText("limits-error", "");
   if (settings.mode === "off") {
     stopSession();
@@ -115,7 +117,7 @@ async function saveLimits(): Promise<void> {
   const limits = readLimitsForm();
   // The limits do not wait for the disk.
   session?.applySettings({ ...getSettings(), ...limits });
-  await saveSettings(limits);
+  await saveSettings({ ...limits, isDiskLimitTyped });
   session?.applySettings();
 }
 
@@ -162,7 +164,7 @@ async function submitConsentCode(): Promise<void> {
 }
 
 async function startVolunteering(limits: Limits): Promise<void> {
-  await saveSettings({ ...limits, mode: "running" });
+  await saveSettings({ ...limits, isDiskLimitTyped, mode: "running" });
   // The tab works without persistence, so the answer does not matter.
   void navigator.storage.persist();
   await applySettings();
@@ -203,11 +205,18 @@ async function togglePause(): Promise<void> {
   await applySettings();
 }
 
+function confirmErasure(cancelLabel: string): void {
+  setText("erase-cancel", cancelLabel);
+  eraseDialog.showModal();
+}
+
 async function stopAndErase(): Promise<void> {
   eraseDialog.close();
   await eraseSettings();
   await applySettings();
-  await eraseStore();
+  const notice = getElement("erasing", HTMLElement);
+  notice.hidden = false;
+  await eraseStore().finally(() => (notice.hidden = true));
   getElement("remaining-store", HTMLElement).hidden = true;
   getElement("erased", HTMLElement).hidden = false;
   getElement("start", HTMLButtonElement).focus();
@@ -250,12 +259,17 @@ async function startPage(): Promise<void> {
   }
   watchAllowance((allowance) => {
     // After the start a choice applies at once, so it leaves a typed disk limit unchanged.
-    const keepsDiskLimit = session !== undefined && !isAllowance(readLimitsForm());
-    fillLimitsForm(allowance, keepsDiskLimit ? ["dailyGb"] : ["diskGb", "dailyGb"]);
-    if (session !== undefined) {
-      runAction(saveLimits);
+    if (session === undefined) {
+      fillLimitsForm(allowance, ["diskGb", "dailyGb"]);
+      isDiskLimitTyped = false;
+      return;
     }
+    // Earlier releases did not record it.
+    isDiskLimitTyped ||= !isAllowance(readLimitsForm());
+    fillLimitsForm(allowance, isDiskLimitTyped ? ["dailyGb"] : ["diskGb", "dailyGb"]);
+    runAction(saveLimits);
   });
+  addHandler(getElement("diskGb", HTMLInputElement), "input", () => void (isDiskLimitTyped = true));
   addHandler(limitsForm, "input", () => renderAllowance(readLimitsForm().dailyGb));
   const proposedLimits = getProposedLimits();
   if (proposedLimits !== undefined) {
@@ -278,8 +292,8 @@ async function startPage(): Promise<void> {
     start: handleStartClick,
     pause: togglePause,
     reload: () => location.reload(),
-    erase: () => eraseDialog.showModal(),
-    "erase-remaining": () => eraseDialog.showModal(),
+    erase: () => confirmErasure(translate("Keep volunteering")),
+    "erase-remaining": () => confirmErasure(translate("Keep the packs")),
     "erase-cancel": () => eraseDialog.close(),
     "erase-confirm": stopAndErase,
   };

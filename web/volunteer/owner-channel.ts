@@ -10,6 +10,8 @@ const MAX_STATUS_AGE_MS = 5000;
 export class OwnerChannel {
   readonly #channel = new BroadcastChannel(CHANNEL_NAME);
   #answer?: { status: Status; timeMs: number };
+  /** The time of the oldest request that no answer has followed. */
+  #requestMs?: number;
 
   /** `getOwnStatus` returns `undefined` unless this page owns the store. */
   constructor(getOwnStatus: () => Promise<Status | undefined>) {
@@ -25,6 +27,7 @@ export class OwnerChannel {
         answerRequest().catch(() => undefined);
       } else {
         this.#answer = { status: data, timeMs: performance.now() };
+        this.#requestMs = undefined;
       }
     };
   }
@@ -32,8 +35,13 @@ export class OwnerChannel {
   /** Requests the owner's status, and returns its previous answer while that is recent. */
   pollStatus(): Status | undefined {
     this.#channel.postMessage("request");
+    this.#requestMs ??= performance.now();
     const { status, timeMs = -Infinity } = this.#answer ?? {};
     return performance.now() - timeMs < MAX_STATUS_AGE_MS ? status : undefined;
+  }
+
+  isOwnerSilent(): boolean {
+    return performance.now() - (this.#requestMs ?? Infinity) > MAX_STATUS_AGE_MS;
   }
 
   close(): void {

@@ -73,7 +73,7 @@ async function refreshRouters(program: Program): Promise<Program> {
 
 export type SessionState =
   | { kind: "starting" }
-  | { kind: "standby"; ownerStatus?: Status }
+  | { kind: "standby"; ownerStatus?: Status; isOwnerSilent?: boolean }
   | { kind: "running"; status: Status }
   | { kind: "retrying"; message: string };
 
@@ -91,7 +91,11 @@ export class Session {
   async getState(): Promise<SessionState> {
     if (this.#volunteer === undefined) {
       return this.#state.kind === "standby" && !document.hidden
-        ? { kind: "standby", ownerStatus: this.#ownerChannel.pollStatus() }
+        ? {
+            kind: "standby",
+            ownerStatus: this.#ownerChannel.pollStatus(),
+            isOwnerSilent: this.#ownerChannel.isOwnerSilent(),
+          }
         : this.#state;
     }
     const failWorker = this.#failWorker;

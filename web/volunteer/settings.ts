@@ -17,6 +17,8 @@ export interface Limits {
 
 export interface Settings extends Limits {
   mode: "off" | "running" | "paused";
+  /** Whether a monthly choice leaves the disk limit unchanged. */
+  isDiskLimitTyped?: boolean;
   /** Orders the two copies. Releases before 0.3.0 wrote none. */
   savedAtMs?: number;
 }

@@ -19,6 +19,13 @@ const STATE_DESCRIPTIONS = {
       "Another tab of this browser is volunteering. This one takes over when that tab closes.",
     ),
   ],
+  owner_silent: [
+    translate("Standing by"),
+    "warning",
+    translate(
+      "Another tab of this browser has the packs, but does not answer. Open that tab, or close it so that this one takes over.",
+    ),
+  ],
   connecting: [
     translate("Connecting"),
     "warning",
@@ -91,7 +98,10 @@ function getStateName(state: SessionState, { mode }: Settings): keyof typeof STA
     }
     return statistics.state === "unregistered" && error ? "refused" : statistics.state;
   }
-  return state.kind === "standby" && mode === "paused" ? "paused" : state.kind;
+  if (state.kind !== "standby") {
+    return state.kind;
+  }
+  return mode === "paused" ? "paused" : state.isOwnerSilent ? "owner_silent" : "standby";
 }
 
 export function renderState(state: SessionState | undefined, settings: Settings): void {
