@@ -85,7 +85,8 @@ const CHARTS: ChartDefinition[] = [
   },
   {
     title: "Capacity",
-    description: "Uploads stop when the headroom reaches zero.",
+    description:
+      "The headroom counts three replicas, so uploads and their parity can use a third of it.",
     formatValue: formatSignedBytes,
     series: [
       { label: "Offered", color: "info", getValue: (point) => point.gauges?.capacity.quota_bytes },

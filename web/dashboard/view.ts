@@ -164,7 +164,7 @@ function createHotTitleTable(titles: HotTitle[], names: Overview["title_names"])
     return createElement(
       "p",
       { className: "empty-state" },
-      "No scene has several viewers at once.",
+      "No scene has enough viewers to need caching tabs.",
     );
   }
   const rows = titles.map((title) => [

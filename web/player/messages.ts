@@ -71,8 +71,9 @@ export function describeMissingAccess(
     return { kind: "message", heading: translate("Your payment is not confirmed yet"), action };
   }
   if (ended !== undefined) {
-    const heading =
-      ended.state === "expired"
+    const heading = ended.is_interrupted
+      ? translate("This film cannot be played")
+      : ended.state === "expired"
         ? translate("Your rental has expired")
         : translate("Your rental has ended");
     return { kind: "message", heading, detail: `${describeRentalState(ended)}.`, action };

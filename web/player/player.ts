@@ -9,7 +9,13 @@ import { formatBytes, formatTime } from "../shared/format";
 import { translateTrackLabel } from "../shared/labels";
 import { OfferDialog } from "../shared/offer-dialog";
 import { createPosition } from "../shared/progress";
-import { claimOffer, fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
+import {
+  claimOffer,
+  fetchTitleState,
+  pollWhileVisible,
+  type TitleState,
+  watchTitleState,
+} from "../shared/rentals";
 import { translate } from "../shared/translate";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { reportProgress } from "./audience";
@@ -178,6 +184,7 @@ export class Player {
         () => this.#state,
         () => this.#refresh(),
       );
+      pollWhileVisible(() => (this.#isAccessPending() ? this.#refresh() : undefined));
     }
     for (const type of ["seeking", "seeked", "playing", "pause", "waiting", "ended", "emptied"]) {
       this.#video.addEventListener(type, () => this.#render());
@@ -186,6 +193,19 @@ export class Player {
     setInterval(() => this.#render(), RENDER_INTERVAL_MS);
     void this.#refresh();
     applyBranding();
+  }
+
+  /** Returns whether the viewer waits for a seat, the start of a sale or the end of an outage. */
+  #isAccessPending(): boolean {
+    if (this.#link !== null || this.#state === undefined || this.#premiere.isWaiting()) {
+      return false;
+    }
+    const { listing, access } = this.#state;
+    return (
+      listing.showing !== null ||
+      listing.upcoming_offers.length > 0 ||
+      access.ended_rentals.some((rental) => rental.is_interrupted)
+    );
   }
 
   #togglePlay(): void {

@@ -7,8 +7,10 @@ import { translate } from "../shared/translate";
 import { describeError } from "./messages";
 import type { OverlayContent } from "./overlay";
 import type { Playback } from "./playback";
+import { requestPlayerFullscreen } from "./presentation";
 import type { Session } from "./session";
 import { playSilence } from "./silence";
+import { IS_TELEVISION } from "./television";
 import { sleep } from "./timer";
 import { WaitingRoom } from "./waiting-room";
 
@@ -35,6 +37,14 @@ export interface PremiereHandlers {
   /** Seeks and plays. */
   playFrom: (timeS: number) => void;
   refresh: () => void;
+}
+
+/** The controls are disabled until the film is open. */
+function createFullscreenAction(): OverlayContent["action"] {
+  const run = () => requestPlayerFullscreen(getElement("video", HTMLVideoElement));
+  return document.fullscreenEnabled && !document.fullscreenElement && !IS_TELEVISION
+    ? { label: translate("Full screen"), run }
+    : undefined;
 }
 
 export class Premiere {
@@ -161,6 +171,7 @@ export class Premiere {
       return {
         ...content,
         detail: translate("{time}. Keep this page open, and the film starts by itself.", { time }),
+        action: createFullscreenAction(),
       };
     }
     const takeSeat = () => {

@@ -25,6 +25,10 @@ async function enterFullscreen(video: HTMLVideoElement): Promise<void> {
   await (screen.orientation as Orientation | undefined)?.lock?.(orientation);
 }
 
+export function requestPlayerFullscreen(video: HTMLVideoElement): void {
+  ignoreRefusal(enterFullscreen(video));
+}
+
 /** Returns the function that toggles full screen. */
 export function attachFullscreen(video: WebKitVideo): () => void {
   const button = getElement("fullscreen", HTMLButtonElement);

@@ -56,5 +56,8 @@ export function translateOfferLabel(label: string): string {
   if (track !== undefined) {
     return translate("{label} subtitles", { label: translateTrackLabel(track) });
   }
+  if (label.startsWith("Subtitles")) {
+    return translateTrackLabel(label);
+  }
   return label === "Whole film" ? translate("Whole film") : label;
 }

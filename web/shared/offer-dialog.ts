@@ -39,9 +39,10 @@ export class OfferDialog {
       { className: "button", onclick },
       translate("Close"),
     );
-    const receiptForm = createReceiptForm(() => void refresh());
-    // A viewer who types an address and then pays expects a receipt.
-    receiptForm.onchange = () => receiptForm.checkValidity() && receiptForm.requestSubmit();
+    const receiptForm = createReceiptForm({
+      submitsOnChange: true,
+      handleSaved: () => void refresh(),
+    });
     this.#dialog.setAttribute("aria-labelledby", this.#heading.id);
     this.#dialog.append(
       createElement(

@@ -6,8 +6,15 @@ import { postJson } from "./http";
 import { uploadPositions } from "./progress";
 import { getLanguage, translate } from "./translate";
 
-/** `handleSaved` is called once the storefront has an address. */
-export function createReceiptForm(handleSaved?: () => void): HTMLFormElement {
+interface ReceiptFormOptions {
+  /** Beside an offer, a viewer who types an address and then pays expects a receipt. */
+  submitsOnChange?: boolean;
+  /** Called once the storefront has an address. */
+  handleSaved?: () => void;
+}
+
+export function createReceiptForm(options: ReceiptFormOptions = {}): HTMLFormElement {
+  const { submitsOnChange, handleSaved } = options;
   const input = createElement("input", { type: "email", autocomplete: "email", required: true });
   const status = createElement("p", { className: "notice small", role: "status" });
   const label = createElement(
@@ -18,6 +25,7 @@ export function createReceiptForm(handleSaved?: () => void): HTMLFormElement {
   );
   const button = createElement("button", { className: "button" }, translate("Send me receipts"));
   const form = createElement("form", { className: "receipt-form" }, label, button, status);
+  form.onchange = () => submitsOnChange && form.checkValidity() && form.requestSubmit();
   form.onsubmit = (event) => {
     event.preventDefault();
     const address = input.value;

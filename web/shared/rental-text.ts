@@ -83,9 +83,15 @@ export function describeRentalTimes(times: RentalTimes): string {
     : translate("Start watching by {date}", { date: formatDate(times.starts_by) });
 }
 
+/** Returns one or two sentences, without the final period. */
 export function describeRentalState(rental: Rental): string {
-  const { state, expires_at: expiresAt } = rental;
-  return {
+  const { state, refund, expires_at: expiresAt } = rental;
+  if (rental.is_interrupted) {
+    return translate(
+      "Interrupted, because it is unavailable at the moment. You get the lost time when it returns",
+    );
+  }
+  const text = {
     active: describeRentalTimes(rental),
     canceled: translate("Ended, because the premiere was canceled"),
     expired: translate("Expired on {date}", { date: formatDate(expiresAt) }),
@@ -93,4 +99,13 @@ export function describeRentalState(rental: Rental): string {
     revoked: translate("Ended by the filmmaker"),
     unavailable: translate("Ended, because it is no longer available"),
   }[state];
+  if (refund === null || state === "refunded") {
+    return text;
+  }
+  const refundText = {
+    due: translate("Your payment will be refunded"),
+    sent: translate("Your payment has been refunded"),
+    voucher: translate("Your voucher is valid again"),
+  }[refund];
+  return `${text}. ${refundText}`;
 }

@@ -6,6 +6,9 @@ import type { Showing } from "./showing";
 
 const PAYMENT_POLL_INTERVAL_MS = 2000;
 
+/** The owner and other viewers can change a state at any time. A page waits for half to all of this. */
+export const STATE_POLL_INTERVAL_MS = 60_000;
+
 export type OfferScope =
   | { kind: "film" }
   | { kind: "chapter"; chapter: number; duration_s: number }
@@ -74,7 +77,12 @@ export interface WaitingRoomAccess {
 
 export interface Rental extends RentalTimes {
   label: string;
+  /** Such as `film`, `chapter:2` or `subtitle:fr`. */
+  scope: string;
   state: "active" | "expired" | "refunded" | "revoked" | "unavailable" | "canceled";
+  /** It is unavailable during an outage, whose end gives it the lost time. */
+  is_interrupted: boolean;
+  refund: "due" | "sent" | "voucher" | null;
 }
 
 export interface Position {
@@ -160,6 +168,15 @@ export function watchPayment(isPending: () => boolean, refresh: () => Promise<vo
     setTimeout(() => void pollPayment(), PAYMENT_POLL_INTERVAL_MS);
   };
   void pollPayment();
+}
+
+/** Calls `refresh` periodically while the page is visible. It must not reject. */
+export function pollWhileVisible(refresh: () => Promise<void> | undefined): void {
+  const poll = async () => {
+    await (document.hidden ? undefined : refresh());
+    pollWhileVisible(refresh);
+  };
+  setTimeout(() => void poll(), (STATE_POLL_INTERVAL_MS * (1 + Math.random())) / 2);
 }
 
 /** Returns the IDs of the offers that unlock all of `offer`, its own included. */

@@ -5,9 +5,9 @@ import { getElement, setText } from "../shared/dom";
 import { fetchJson } from "../shared/http";
 import { translateOfferLabel } from "../shared/labels";
 import { describeRentalState, formatDate } from "../shared/rental-text";
-import type { Rental } from "../shared/rentals";
+import { pollWhileVisible, type Rental } from "../shared/rentals";
 import { translate } from "../shared/translate";
-import { createCard, formatByline, showError, type TitleSummary } from "./common";
+import { createCard, formatByline, reportRefresh, showError, type TitleSummary } from "./common";
 import { readSearch, showFilters } from "./filters";
 import { showPasses } from "./passes";
 import { showRecoveryLink } from "./recovery";
@@ -70,25 +70,33 @@ async function restoreTitles(search: URLSearchParams): Promise<number> {
   return list.children.length;
 }
 
+function createRentalCard(rental: Rentals["rentals"][number]): HTMLElement {
+  const { compare } = new Intl.Collator("en", { numeric: true });
+  const lines = [rental, ...rental.other_rentals]
+    .sort((first, second) => compare(first.scope, second.scope))
+    .flatMap((each) => [translateOfferLabel(each.label), describeRentalState(each)]);
+  return createCard(rental.title, ...lines);
+}
+
+/** Shows the viewer's rentals, and keeps them current. */
 async function showRentals(): Promise<void> {
-  const reply = await fetchJson<Rentals>("api/rentals");
-  const rentals = [...reply.rentals, ...reply.ended_rentals];
-  getElement("rented-titles", HTMLElement).replaceChildren(
-    ...rentals.map((rental) =>
-      createCard(
-        rental.title,
-        ...[rental, ...rental.other_rentals].flatMap((each) => [
-          translateOfferLabel(each.label),
-          describeRentalState(each),
-        ]),
-      ),
-    ),
-  );
-  getElement("rented", HTMLElement).hidden = rentals.length === 0;
-  onpageshow = ({ persisted }) => persisted && void showRentals().catch(showError);
-  if (rentals.length > 0) {
-    await showRecoveryLink();
-  }
+  const section = getElement("rented", HTMLElement);
+  let renderedKey = "";
+  const refresh = async () => {
+    const reply = await fetchJson<Rentals>("api/rentals");
+    const rentals = [...reply.rentals, ...reply.ended_rentals];
+    // Rebuilding unchanged cards would take the keyboard focus away.
+    const key = JSON.stringify(rentals);
+    if (key !== renderedKey) {
+      getElement("rented-titles", HTMLElement).replaceChildren(...rentals.map(createRentalCard));
+      section.hidden = rentals.length === 0;
+      await (section.hidden ? undefined : showRecoveryLink());
+      renderedKey = key;
+    }
+  };
+  await refresh();
+  onpageshow = ({ persisted }) => persisted && void reportRefresh(refresh());
+  pollWhileVisible(() => (section.hidden ? undefined : reportRefresh(refresh())));
 }
 
 function describeSale(title: TitleSummary): string {

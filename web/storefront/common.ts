@@ -1,6 +1,6 @@
 // Parts that the catalog and a title's page share.
 
-import { createElement, getElement } from "../shared/dom";
+import { createElement, getElement, setText } from "../shared/dom";
 import { formatError } from "../shared/format";
 
 export interface TitleHeading {
@@ -26,6 +26,11 @@ export function showError(error: unknown): void {
     notice.textContent = formatError(error);
     notice.scrollIntoView({ block: "nearest" });
   }
+}
+
+/** Shows the error of `refresh`, or else removes that of an earlier one. */
+export function reportRefresh(refresh: Promise<unknown>): Promise<void> {
+  return refresh.then(() => setText("error", ""), showError);
 }
 
 /** Returns the poster, or the title's initial if it has none. Both are decorative. */

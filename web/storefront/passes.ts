@@ -4,10 +4,11 @@ import { setPageName } from "../shared/branding";
 import { createElement, getElement, setText } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { fetchJson, postJson } from "../shared/http";
+import { createReceiptForm } from "../shared/receipt-form";
 import { formatDate } from "../shared/rental-text";
-import { cancelCheckout, watchPayment } from "../shared/rentals";
+import { cancelCheckout, pollWhileVisible, watchPayment } from "../shared/rentals";
 import { translate } from "../shared/translate";
-import { createCard, formatByline, showError, type TitleSummary } from "./common";
+import { createCard, formatByline, reportRefresh, showError, type TitleSummary } from "./common";
 import { showRecoveryLink } from "./recovery";
 
 interface PassSummary {
@@ -68,6 +69,7 @@ function renderPass(pass: Pass): void {
     "pass-closed": isOpen && !pass.is_on_sale,
     "pass-blocked": isOpen && pass.is_on_sale && pass.is_blocked,
     "pass-offer": isOpen && pass.is_on_sale && !pass.is_blocked,
+    "pass-receipts": !pass.is_held && pass.is_on_sale && !pass.is_blocked,
     pass: true,
   };
   for (const [id, isShown] of Object.entries(conditions)) {
@@ -107,7 +109,9 @@ export async function showPass(id: string, refusal: string | null): Promise<void
   setText("pass-error", translate(pass.refusal ?? ""));
   watchPayment(
     () => pass.is_pending,
-    () => refresh().catch(showError),
+    () => reportRefresh(refresh()),
   );
+  pollWhileVisible(() => reportRefresh(refresh()));
+  getElement("pass-receipts", HTMLElement).append(createReceiptForm({ submitsOnChange: true }));
   await render();
 }

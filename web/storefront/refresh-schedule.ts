@@ -1,10 +1,7 @@
 // When a title's page that stays open asks for its state again.
 
-import type { TitleState } from "../shared/rentals";
+import { STATE_POLL_INTERVAL_MS, type TitleState } from "../shared/rentals";
 import { MOVE_DEADLINE_MS } from "../shared/showing";
-
-/** The owner and other viewers can change the state at any time. A page waits for half to all of this. */
-const POLL_INTERVAL_MS = 60_000;
 
 /** All pages of a title share its scheduled changes, so their requests are spread over this time. */
 const MAX_JITTER_MS = 7000;
@@ -36,7 +33,7 @@ export function isRefreshDue(
     requestMs < timeMs && timeMs + JITTER_RATIO * MAX_JITTER_MS <= nowMs;
   return (
     // The clock moves back when it is corrected.
-    Math.abs(nowMs - requestMs) >= (POLL_INTERVAL_MS * (1 + JITTER_RATIO)) / 2 ||
+    Math.abs(nowMs - requestMs) >= (STATE_POLL_INTERVAL_MS * (1 + JITTER_RATIO)) / 2 ||
     (state !== undefined && listChangeTimesMs(state).some(hasPassed))
   );
 }

@@ -47,6 +47,8 @@ export class TitlePage {
   readonly #showing = new ShowingPanel(this.#clock);
   #state?: TitleState;
   #renderedKey = "";
+  /** The offer whose row has the focus, or has opened the dialog. */
+  #focusedOfferId?: string;
   #latestRefresh = Promise.resolve();
   /** The clock's time at the start of the latest refresh. */
   #requestMs = this.#clock.getTimeMs();
@@ -57,6 +59,11 @@ export class TitlePage {
       () => this.#state,
       () => this.refresh(),
     );
+    document.addEventListener("focusin", ({ target }) => {
+      if (target instanceof Element && target.closest("dialog") === null) {
+        this.#focusedOfferId = target.closest("li")?.dataset.offer;
+      }
+    });
     void this.#runSchedule();
   }
 
@@ -112,7 +119,16 @@ export class TitlePage {
     }
     if (wasLocked) {
       watchLink.focus();
+    } else {
+      this.#restoreFocus();
     }
+  }
+
+  /** Focuses the row that has replaced the focused one. It has no effect behind the open dialog. */
+  #restoreFocus(): void {
+    const rows = getElement("offer-groups", HTMLElement).querySelectorAll("li");
+    const row = [...rows].find(({ dataset }) => dataset.offer === this.#focusedOfferId);
+    (row?.querySelector("button") ?? row)?.focus({ preventScroll: true });
   }
 
   #renderOffers(state: TitleState): void {
@@ -139,7 +155,8 @@ export class TitlePage {
       createElement("bdi", {}, translateOfferLabel(offer.label)),
       createElement("small", { className: "muted" }, describeOffer(state.listing, offer)),
     );
-    const row = createElement("li", {}, label);
+    const row = createElement("li", { tabIndex: -1 }, label);
+    row.dataset.offer = offer.id;
     const times = findEntitlement(state, offer);
     if (times !== undefined) {
       row.append(createElement("span", { className: "badge ok" }, describeRentalTimes(times)));
@@ -236,14 +253,13 @@ function renderTerms(state: TitleState): void {
   const parts = offers.filter(({ scope }) => scope.kind !== "subtitle");
   const hasFilm = parts.length > 0 && parts.every((offer) => findEntitlement(state, offer));
   getElement("terms", HTMLElement).hidden = listing.is_blocked || hasFilm;
-  setText(
-    "terms",
-    offers.length > 0
-      ? describeTerms(listing)
-      : translate(
+  const withdrawal =
+    state.access.versions.length > 0
+      ? translate(
           "The filmmaker no longer offers this film. Rentals that have started run to their end.",
-        ),
-  );
+        )
+      : `${translate("The filmmaker no longer offers this film")}.`;
+  setText("terms", offers.length > 0 ? describeTerms(listing) : withdrawal);
 }
 
 function createRentalLine(rental: Rental): HTMLElement {

@@ -73,6 +73,8 @@ export interface Summary {
   /** Why the storefront refuses viewers, even if the title is listed. */
   denial?: string;
   listing: Listing | null;
+  /** Names a price that the payment provider may refuse. */
+  price_warning: string | null;
   /** A publication must name it, and is refused once the listing has changed. */
   listing_version: string | null;
 }
@@ -99,7 +101,11 @@ export interface Sales {
     is_waiting: boolean;
     is_revoked: boolean;
   }[];
-  due_refunds: { order: string; price: string; reason: string }[];
+  due_refunds: {
+    order: string;
+    price: string;
+    reason: "unavailable" | "duplicate" | "wrong amount" | "failed refund";
+  }[];
   earnings: Earnings[];
 }
 

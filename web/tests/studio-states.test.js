@@ -5,6 +5,7 @@ import { after, before, test } from "node:test";
 
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
+import { StripeMock } from "./support/stripe.js";
 import { clickButton, fillFields, openOwnerStudio, openTab } from "./support/studio.js";
 import { waitUntil } from "./support/wait.js";
 
@@ -58,6 +59,30 @@ test("a slow storefront is announced, and a period beyond its limit is refused",
   await fillFields(page, { "Rental period in hours": "9999999" });
   await clickButton(page, "Publish changes");
   await page.getByText("Rental period in hours: Enter at most").waitFor();
+});
+
+test("a price that Stripe refuses is named, and vouchers need an offer for the film", async () => {
+  await StripeMock.start(cluster);
+  const { price_warning: warning } = await publish("--offer=film=none", "--offer=chapters=0.49");
+  assert.match(warning, /Stripe may refuse prices below 0.50 EUR/);
+  await openTab(page, "Overview");
+  await openTab(page, "Storefront");
+  await page.getByText(warning).waitFor();
+  assert.equal(await page.getByRole("button", { name: "Create 10 vouchers" }).count(), 0);
+  assert.equal((await publish("--offer=film=free", "--offer=chapters=none")).price_warning, null);
+});
+
+test("a due refund names its cause", async () => {
+  const rentals = [{ scope: "film", source: "payment", created_at: 0, expires_at: 0 }];
+  const refund = { order: "1", price: "4.00 EUR", reason: "unavailable" };
+  await page.route("**/api/owner", async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    await route.fulfill({ response, json: { ...json, rentals, due_refunds: [refund] } });
+  });
+  await openTab(page, "Rentals");
+  await page.getByText("order 1, because the viewer could not get what they paid for.").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a pass follows its consents, and ends at midnight after a day that had none", async () => {

@@ -29,6 +29,13 @@ const SHARE_HEADING = "Your share";
 const FEE_NOTE =
   "Amounts are what viewers paid, before any fees of the payment provider or the cooperative.";
 
+const REFUND_CAUSES = {
+  unavailable: "the viewer could not get what they paid for",
+  duplicate: "the viewer had already paid for it",
+  "wrong amount": "the amount was not the price",
+  "failed refund": "an earlier refund has failed",
+} satisfies Record<Sales["due_refunds"][number]["reason"], string>;
+
 async function fetchSales(session: Session, titleId: string): Promise<Sales> {
   const { merkle_root: publishedRoot } = await sendCommand(session, titleId, {
     kind: "GetSummary",
@@ -116,7 +123,10 @@ export async function createFilmSales(
   return [
     createTotals([sales]),
     ...sales.due_refunds.map(({ order, price, reason }) =>
-      createText(`A refund of ${price} is due for order ${order}: ${reason}.`, "notice warning"),
+      createText(
+        `A refund of ${price} is due for order ${order}, because ${REFUND_CAUSES[reason]}.`,
+        "notice warning",
+      ),
     ),
     createCard(
       "Earnings",

@@ -37,6 +37,9 @@ export function watchListing(
   const element = createBlock(
     "stack",
     failure,
+    summary.is_listed && summary.price_warning
+      ? createText(summary.price_warning, "notice warning")
+      : "",
     summary.is_listed
       ? createBlock("card row spread", sale, createListingActions(context, film, summary))
       : "",
@@ -83,7 +86,7 @@ function createCancelButton(
 function createListingActions(
   { session, refreshView }: ViewContext,
   film: ListedFilm,
-  { denial }: Summary,
+  { denial, listing }: Summary,
 ): HTMLElement {
   const unpublish = async () => {
     await sendCommand(session, film.id, { kind: "Unpublish" });
@@ -100,6 +103,8 @@ function createListingActions(
     });
     saveFile(new Blob([codes.join("\n")]), "vouchers.txt");
   };
+  // These vouchers are for the whole film.
+  const hasVouchers = !film.share && listing?.offers.some(({ scope }) => scope === "film");
   const href = `${session.storefrontUrl.href}?title=${film.id}`;
   const actions = [
     createElement(
@@ -107,7 +112,9 @@ function createListingActions(
       { className: "button compact", href, target: "_blank" },
       "View in the storefront",
     ),
-    film.share ? "" : createButton(`Create ${VOUCHER_COUNT} vouchers`, downloadVouchers, "compact"),
+    hasVouchers
+      ? createButton(`Create ${VOUCHER_COUNT} vouchers`, downloadVouchers, "compact")
+      : "",
     unpublishButton,
   ];
   return createBlock("row", ...actions);

@@ -76,7 +76,10 @@ export function listScopes(film: ListedFilm): Map<string, string> {
     ),
     ...film.tracks
       .filter(({ kind }) => kind === "subtitle")
-      .map(({ name, label }) => [name, `${label} subtitles`] as const),
+      .map(
+        ({ name, label }) =>
+          [name, label.startsWith("Subtitles") ? label : `${label} subtitles`] as const,
+      ),
   ]);
 }
 

@@ -19,11 +19,12 @@ pub(crate) struct Texts {
     /// Has the placeholder `{label}`.
     subtitles: &'static str,
     /// The translations of [`GENERATED_WORDS`].
-    generated_words: [&'static str; 5],
+    generated_words: [&'static str; 6],
 }
 
 /// The words of labels that an upload or a listing has generated.
-const GENERATED_WORDS: [&str; 5] = ["Whole film", "Chapter", "Part", "Forced", "Hearing impaired"];
+const GENERATED_WORDS: [&str; 6] =
+    ["Whole film", "Chapter", "Part", "Forced", "Hearing impaired", "Subtitles"];
 
 /// The languages of `web/locales`, after the default.
 static TEXTS: [Texts; 5] = [
@@ -53,7 +54,14 @@ static TEXTS: [Texts; 5] = [
         missing_page_advice: "Falls es ein Link zu einem Film ist, kopieren Sie ihn noch einmal vollständig, auch den Teil nach „#“.",
         all_films: "Alle Filme",
         subtitles: "Untertitel: {label}",
-        generated_words: ["Ganzer Film", "Kapitel", "Teil", "Erzwungen", "Für Hörgeschädigte"],
+        generated_words: [
+            "Ganzer Film",
+            "Kapitel",
+            "Teil",
+            "Erzwungen",
+            "Für Hörgeschädigte",
+            "Untertitel",
+        ],
     },
     Texts {
         language: "es",
@@ -73,6 +81,7 @@ static TEXTS: [Texts; 5] = [
             "Parte",
             "Forzados",
             "Para personas sordas",
+            "Subtítulos",
         ],
     },
     Texts {
@@ -87,7 +96,14 @@ static TEXTS: [Texts; 5] = [
         missing_page_advice: "S’il s’agit du lien d’un film, copiez-le de nouveau en entier, y compris la partie après « # ».",
         all_films: "Tous les films",
         subtitles: "Sous-titres : {label}",
-        generated_words: ["Film entier", "Chapitre", "Partie", "Forcés", "Sourds et malentendants"],
+        generated_words: [
+            "Film entier",
+            "Chapitre",
+            "Partie",
+            "Forcés",
+            "Sourds et malentendants",
+            "Sous-titres",
+        ],
     },
     Texts {
         language: "pt",
@@ -101,7 +117,14 @@ static TEXTS: [Texts; 5] = [
         missing_page_advice: "Se for o link de um filme, copie-o inteiro de novo, incluindo a parte depois de “#”.",
         all_films: "Todos os filmes",
         subtitles: "Legendas: {label}",
-        generated_words: ["Filme completo", "Capítulo", "Parte", "Forçadas", "Para surdos"],
+        generated_words: [
+            "Filme completo",
+            "Capítulo",
+            "Parte",
+            "Forçadas",
+            "Para surdos",
+            "Legendas",
+        ],
     },
 ];
 
@@ -129,7 +152,10 @@ impl Texts {
             Scope::Film => Some(self.translate_word(&english).into()),
             Scope::Chapter(_) => self.translate_chapter(&english),
             Scope::Subtitle(name) => (metadata.tracks.iter().find(|track| track.name == *name))
-                .map(|track| self.subtitles.replace("{label}", &self.translate_track(track))),
+                .map(|track| match track.label.strip_prefix("Subtitles") {
+                    Some(suffix) => format!("{}{suffix}", self.translate_word("Subtitles")),
+                    None => self.subtitles.replace("{label}", &self.translate_track(track)),
+                }),
         };
         label.unwrap_or(english)
     }

@@ -88,13 +88,17 @@ impl Scope {
     }
 
     pub fn create_label(&self, metadata: &Metadata) -> String {
-        let label = match self {
-            Self::Film => Some("Whole film".into()),
-            Self::Chapter(number) => (metadata.chapters.get(number.wrapping_sub(1)))
-                .map(|chapter| format!("{number}. {}", chapter.title)),
-            Self::Subtitle(name) => (metadata.tracks.iter().find(|track| track.name == *name))
-                .map(|track| format!("{} subtitles", track.label)),
-        };
+        let label =
+            match self {
+                Self::Film => Some("Whole film".into()),
+                Self::Chapter(number) => (metadata.chapters.get(number.wrapping_sub(1)))
+                    .map(|chapter| format!("{number}. {}", chapter.title)),
+                Self::Subtitle(name) => (metadata.tracks.iter().find(|track| track.name == *name))
+                    .map(|track| match track.label.starts_with("Subtitles") {
+                        true => track.label.clone(),
+                        false => format!("{} subtitles", track.label),
+                    }),
+            };
         label.unwrap_or_else(|| self.to_string())
     }
 }

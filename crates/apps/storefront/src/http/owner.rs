@@ -244,6 +244,7 @@ fn apply_action(
             let revision = store.get_revision(title.revision_id)?;
             let scopes = Scope::list_subtitles(&revision.metadata);
             let unoffered = scopes.filter(|scope| title.listing.find_offer(scope).is_none());
+            reply["price_warning"] = json!(describe_low_price(storefront, &title));
             reply["unoffered_subtitles"] = unoffered.map(|scope| scope.to_string()).collect();
             reply
         }
@@ -272,6 +273,7 @@ fn apply_action(
                 "paid_rental_count": store.count_paid_rentals(title_id)?,
                 "is_listed": title.as_ref().is_some_and(|title| title.is_listed),
                 "listing": title.as_ref().map(|title| describe_listing(store, title)).transpose()?,
+                "price_warning": title.as_ref().and_then(|title| describe_low_price(storefront, title)),
                 "listing_version": store.find_listing_version(title_id)?,
             })
         }
@@ -307,6 +309,20 @@ fn apply_action(
             }
             json!({ "revoked": rental_id })
         }
+    })
+}
+
+/// Stripe's actual minimum depends on the account's currency, so a low price is not refused.
+fn describe_low_price(storefront: &Storefront, title: &StoredTitle) -> Option<String> {
+    let (listing, minimum) =
+        (&title.listing, crate::store::get_minimum_charge(&title.listing.currency));
+    let lowest = listing.offers.iter().filter_map(|offer| offer.price).min()?;
+    (storefront.stripe.is_some() && lowest < minimum).then(|| {
+        let [minimum, lowest] =
+            [minimum, lowest].map(|price| price.format_price(&listing.currency));
+        format!(
+            "Stripe may refuse prices below {minimum}, so viewers may be unable to pay {lowest}."
+        )
     })
 }
 

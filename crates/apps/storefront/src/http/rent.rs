@@ -168,11 +168,18 @@ fn get_state(store: &Store, rental: &Rental) -> ApiResult<&'static str> {
 
 fn describe_rental(store: &Store, rental: &Rental) -> ApiResult<Value> {
     let (label, state) = (create_label(store, rental)?, get_state(store, rental)?);
-    Ok(describe_start(
-        store,
-        rental,
-        json!({ "label": label, "state": state, "expires_at": rental.expires_at }),
-    ))
+    let refund = if state == "active" { None } else { store.find_rental_refund(rental)? };
+    let is_interrupted =
+        state == "unavailable" && refund.is_none() && !store.is_denial_final(rental.revision_id)?;
+    let entry = json!({
+        "label": label,
+        "scope": rental.scope.to_string(),
+        "state": state,
+        "is_interrupted": is_interrupted,
+        "refund": refund,
+        "expires_at": rental.expires_at,
+    });
+    Ok(describe_start(store, rental, entry))
 }
 
 /// Returns what paid chapters take off the film's price, and the price that remains.

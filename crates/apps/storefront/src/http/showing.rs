@@ -94,18 +94,19 @@ fn fold_line(line: &str) -> String {
     text + "\r\n"
 }
 
-/// A showing keeps its UID when it moves, so that a second import updates the event.
+/// A showing keeps its UID when it moves or is canceled, so that a second import updates the event.
 pub(super) async fn get_calendar(
     State(storefront): SharedState,
     Path(title_id): Path<String>,
 ) -> ApiResult<Response> {
     let title_id = parse_id(&title_id, "title")?;
-    let (title, now_s) = storefront
-        .database
-        .read_rows(move |store| Ok((store.get_title(title_id)?, store.now_s)))
-        .await?;
-    let showing =
-        title.showing.filter(|_| title.denial.is_none()).ok_or(ApiError::NotFound("showing"))?;
+    let read_title = move |store: &Store| {
+        Ok((store.get_title(title_id)?, store.find_canceled_showing(title_id)?, store.now_s))
+    };
+    let (title, canceled, now_s) = storefront.database.read_rows(read_title).await?;
+    let is_canceled = title.showing.is_none();
+    let showing = title.showing.or(canceled).filter(|_| title.denial.is_none());
+    let showing = showing.ok_or(ApiError::NotFound("showing"))?;
     let format_utc = |time_s| format_time(time_s).replace(['-', ':'], "");
     let url = storefront
         .public_url
@@ -113,7 +114,8 @@ pub(super) async fn get_calendar(
         .and_then(|url| url.join(&format!("/?title={title_id}")).ok());
     let event = [
         format!("UID:{}@blindcast", showing.id),
-        format!("SEQUENCE:{}", showing.move_count),
+        format!("SEQUENCE:{}", showing.move_count + u64::from(is_canceled)),
+        format!("STATUS:{}", if is_canceled { "CANCELLED" } else { "CONFIRMED" }),
         format!("DTSTAMP:{}", format_utc(now_s)),
         format!("DTSTART:{}", format_utc(showing.starts_at)),
         format!("DTEND:{}", format_utc(showing.starts_at + showing.duration_s)),

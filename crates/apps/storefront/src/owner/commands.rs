@@ -212,6 +212,7 @@ fn attempt_publication(options: PublishOptions, config: &ClientConfig) -> anyhow
     for scope in list_items(&json, "unoffered_subtitles").filter_map(Value::as_str) {
         text += &format!("\n{scope}: not offered; --offer {scope}=free adds it to every rental");
     }
+    text.extend(json["price_warning"].as_str().map(|warning| format!("\n{warning}")));
     if !is_latest_published && !is_released {
         text += "\nThe title has a later revision, which stays private. --latest puts it on sale.";
     }

@@ -41,7 +41,7 @@ impl Credit {
 }
 
 /// Returns the least that Stripe charges. A smaller remainder is waived, since nobody could pay it.
-fn get_minimum_charge(currency: &str) -> Amount {
+pub(crate) fn get_minimum_charge(currency: &str) -> Amount {
     Amount(match currency {
         "GBP" => 300,
         "AED" | "MYR" | "PLN" | "RON" => 2000,

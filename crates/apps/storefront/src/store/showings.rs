@@ -99,6 +99,13 @@ impl Store<'_> {
         self.query_catalog(sql, [title_id.to_string()], Showing::from_row)
     }
 
+    /// Returns the title's canceled showing that would have ended last, unless that time has passed.
+    pub(crate) fn find_canceled_showing(&self, title_id: TitleId) -> ApiResult<Option<Showing>> {
+        let sql = "SELECT * FROM showings WHERE title_id = ? AND is_canceled
+            AND starts_at + duration_s > ? ORDER BY starts_at";
+        Ok(self.query_rows(sql, (title_id.to_string(), self.now_s), Showing::from_row)?.pop())
+    }
+
     /// Returns `None` for a showing that is canceled, or that a restore has lost.
     pub(crate) fn find_showing_by_id(&self, id: u64) -> ApiResult<Option<Showing>> {
         let sql = "SELECT * FROM showings WHERE id = ? AND NOT is_canceled";
