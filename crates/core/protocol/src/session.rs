@@ -120,6 +120,8 @@ pub enum SessionMessage {
     Padding(Bytes),
     /// From a router with many sessions: how much later than usual it may reply during a burst.
     ReplyMargin(Duration),
+    /// A tab's last message before it gives up this router for another, so that the close is no departure.
+    Failover,
 }
 
 /// What a router tells those that it cannot reach. The signing key derives from the cluster secret.

@@ -165,7 +165,7 @@ impl Network {
         let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
             return None;
         };
-        let sender = Sender::Peer(session.peer);
+        let (peer, sender) = (session.peer, Sender::Peer(session.peer));
         session.last_received = now;
         session.is_pong_pending = false;
         if matches!(message, Message::Transfer(TransferMessage::Data { .. })) {
@@ -207,6 +207,9 @@ impl Network {
                 self.send_control(connection, SessionMessage::Pong { sequence });
             }
             Message::Session(SessionMessage::Pong { .. } | SessionMessage::Nat(_)) => {}
+            Message::Session(SessionMessage::Failover) => {
+                self.events.push_back(NetworkEvent::FailoverAnnounced { connection, peer });
+            }
             Message::Session(SessionMessage::Relay { heartbeat, .. }) => {
                 self.handle_relayed_heartbeat(now, connection, &heartbeat);
             }

@@ -38,6 +38,11 @@ pub enum NetworkEvent {
         connection: ConnectionId,
         is_silent: bool,
     },
+    /// The peer is about to close its session and register with another router.
+    FailoverAnnounced {
+        connection: ConnectionId,
+        peer: PeerId,
+    },
     /// A router, possibly this one, was added or removed, or changed its liveness or degradation.
     RoutersChanged,
 }

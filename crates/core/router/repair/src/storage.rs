@@ -406,6 +406,9 @@ impl Storage {
                 let is_moving = self.synchronization.are_tabs_moving(scope);
                 self.gateway.remove_tab(scope, connection, peer, is_moving);
             }
+            NetworkEvent::FailoverAnnounced { connection, peer } => {
+                self.gateway.remove_tab(scope, connection, peer, true);
+            }
             NetworkEvent::SilenceChanged { connection, is_silent } => {
                 self.gateway.set_silent(scope, connection, is_silent);
             }

@@ -11,12 +11,13 @@ use blindcast_protocol::{
     capability::LIFETIME,
     locate::{Denial, LocateMessage},
     mesh::{Batch, CatalogProgress, MeshMessage},
-    session::SessionMessage,
+    session::{Role, SessionMessage},
+    storage::TabMessage,
 };
 use blindcast_router_core::{Router, RouterEvent};
 use support::{
-    START, create_catalog, create_config, create_revision, create_ticket, open_session,
-    take_messages,
+    START, create_catalog, create_config, create_large_catalog, create_registration,
+    create_revision, create_ticket, open_session, open_session_as, take_messages,
 };
 
 const ROUTER_COUNT: usize = 3;
@@ -192,6 +193,32 @@ impl Cluster {
 }
 
 /// Telling 6,000 sessions of a view takes a router 750 ms, longer than an idle router's timeout.
+#[test]
+fn tab_that_announces_a_failover_stays_in_the_directory_after_its_close() {
+    for is_announced in [false, true] {
+        let mut router = Router::new(create_config(0), Arc::new(create_large_catalog(1)), START);
+        // Shortly after a start or a change of the view, every close counts as a failover.
+        let (connection, mut now) = (ConnectionId::FIRST_ACCEPTED, START);
+        while now < START + Duration::from_secs(10) {
+            now = now + STEP;
+            router.handle_timeout(now);
+            take_messages(&mut router);
+        }
+        open_session_as(Role::Tab, &mut router, now, connection, Ipv4Addr::LOCALHOST.into());
+        let registration = TabMessage::Register(Box::new(create_registration(0))).into();
+        let failover = is_announced.then(|| SessionMessage::Failover.into());
+        for message in std::iter::once(registration).chain(failover) {
+            router.handle_input(now, Input::Received { connection, message });
+        }
+        router.handle_input(now, Input::Closed { connection, reason: String::new() });
+        router.handle_timeout(now + Duration::from_secs(1));
+        take_messages(&mut router);
+        let statistics = router.get_statistics();
+        let counts = (statistics.tabs.counted_count, statistics.repair.departure_count);
+        assert_eq!(counts, if is_announced { (1, 0) } else { (0, 1) });
+    }
+}
+
 #[test]
 fn one_paused_router_causes_no_further_view_changes() {
     let mut cluster = Cluster::start(6000);

@@ -260,7 +260,10 @@ impl Sessions {
                 let other = others.find(|session| routers.contains(&session.router))?;
                 outbox.send_control(other.connection, message);
             }
-            SessionMessage::Hello(_) | SessionMessage::Nat(_) | SessionMessage::Padding(_) => {}
+            SessionMessage::Hello(_)
+            | SessionMessage::Nat(_)
+            | SessionMessage::Padding(_)
+            | SessionMessage::Failover => {}
         }
         None
     }
@@ -491,6 +494,10 @@ impl Sessions {
             .next()
             .map(|session| session.url);
         if session_url.is_some() {
+            // The router may not have noticed its fault yet, and may remain the only one that a viewer reaches.
+            if self.role == Role::Tab {
+                outbox.send_control(connection, SessionMessage::Failover);
+            }
             self.postpone_moves(now);
             // All peers of a large router lose it together, and another's promotion of them comes first.
             let spread =

@@ -66,6 +66,30 @@ fn keeps_a_degraded_standby_while_no_other_router_answers() {
     assert_eq!((sessions.list().len(), sessions.attempts.len()), (2, 1));
 }
 
+#[test]
+fn tab_announces_a_failover_before_it_closes_a_gateway_that_is_reported_dead() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    sessions.role = Role::Tab;
+    let [gateway, standby] = [0, 1].map(|index| sessions.sessions[index].connection);
+    let routers = [false, true].into_iter().zip(0..).map(|(is_live, index)| RouterInfo {
+        id: RouterId(index),
+        url: format!("ws://router{index}"),
+        is_live,
+        stun_address: None,
+        rtt_ms: 0,
+    });
+    let view = ClusterView { routers: routers.collect(), is_degraded: false };
+    while outbox.pop().is_some() {}
+    sessions.handle_message(START, standby, SessionMessage::Welcome(view), outbox);
+    let outputs = Vec::from_iter(std::iter::from_fn(|| outbox.pop()));
+    let [Output::Send { connection, message, .. }, Output::Close { .. }, ..] = &outputs[..] else {
+        panic!("expected a message and a close, got {outputs:?}");
+    };
+    assert_eq!(*connection, gateway);
+    assert!(matches!(message, blindcast_protocol::Message::Session(SessionMessage::Failover)));
+}
+
 /// Returns the attempts that are running 1.5 s after the first router's challenge.
 fn count_attempts_after_challenge(challenge_ms: u64) -> usize {
     let outbox = &mut Outbox::default();
