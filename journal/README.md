@@ -8,6 +8,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 
 - [The starting design: what was kept and what changed](starting-design.md)
 - [Check of the promises under faults](promise-check.md)
+- [One history checker](one-history-checker.md)
 - [Values that the product assumed and the harness satisfied](harness-assumptions.md)
 - [What the fixes of 0.3.0 cost a seek](cost-of-fixes.md)
 

@@ -3,9 +3,9 @@
 
 Usage: record_checker.py FILE [--falsify]
 
-A request that succeeded took effect between its start and its end, and at no later time. One that was refused, or that
-reports "not saved", has no effect. Any other failed request may take effect at any time after its start, but that of an
-operator never after a later confirmed one.
+A request that succeeded, or that reports "in effect", took effect between its start and its end, and at no later time.
+One that was refused, or that reports "not saved", has no effect. Any other failed request may take effect at any time after
+its start, but that of an operator never after a later confirmed one.
 """
 import collections
 import copy
@@ -25,16 +25,20 @@ REFUSAL_PATTERN = re.compile("not in the catalog|not among|not a link|neither th
 DENIAL_PATTERN = re.compile("revoked|not in the catalog|expired|taken (the title )?down|removed")
 CREATION_KINDS = ("upload", "reupload", "undelete")
 SAVE_KINDS = CREATION_KINDS + ("revision", "edit", "track_edit")
+# Faults that leave a node's sessions intact, so they excuse nothing.
+FALLBACK_ACTIONS = ("corrupt", "udp_block", "range_block")
+# `relies_on_returns` has no effect while fewer tabs than this share have returned.
+MIN_RETURNING_SHARE = 0.55
 OPERATOR_KINDS = ("takedown", "lift", "member_add", "member_remove")
 
 
 def is_refused(event):
     error = event.get("error", "")
-    return not event["ok"] and bool(REFUSAL_PATTERN.search(error)) and not re.search("not confirmed|may", error)
+    return not event["ok"] and bool(REFUSAL_PATTERN.search(error)) and not re.search("in effect|not confirmed|may", error)
 
 
 def get_effect_end(event):
-    is_bounded = event["ok"] or "not confirmed" in event.get("error", "") or event.get("kind") in OPERATOR_KINDS
+    is_bounded = event["ok"] or re.search("in effect|not confirmed", event.get("error", "")) or event.get("kind") in OPERATOR_KINDS
     return event["end"] if is_bounded else math.inf
 
 
@@ -180,7 +184,7 @@ class Checker:
                    if start - 1 < sample["end"] and sample["start"] < end and (not names or sample["node"] in names))
 
     def list_faulty_nodes(self, start, end):
-        names = {name for fault in self.list_faults(start - RECONNECTION_S, end) if fault["action"] not in ("corrupt", "udp_block")
+        names = {name for fault in self.list_faults(start - RECONNECTION_S, end) if fault["action"] not in FALLBACK_ACTIONS
                  for name in fault["nodes"]}
         return names | {name for event in self.events["recovery"] if event["start"] < end and event["end"] > start for name in event["nodes"]}
 
@@ -264,6 +268,12 @@ class Checker:
         return {name for fault in self.faults if fault["start"] < start and fault["end"] > end
                 and fault["action"] in ("kill", "term", "pause", "isolate", "drop_input", "drop_output") for name in fault["nodes"]}
 
+    def get_replica_target(self, archive_count, time_s):
+        """Return the number of tabs that must hold a pack that archive_count archives hold."""
+        returned = {name for fault in self.list_faults(0, time_s, ["tab"]) if fault["action"] not in FALLBACK_ACTIONS for name in fault["nodes"]}
+        relies_on_returns = self.setup["relies_on_returns"] and len(returned) >= MIN_RETURNING_SHARE * self.setup["tabs"]
+        return 2 if archive_count + relies_on_returns > 1 else 3
+
     def check_repair(self):
         """A tab that has been absent for 20 s no longer counts, and with healthy routers its replicas have been replaced."""
         if self.setup["tab_quota_mib"] < 1000:
@@ -277,7 +287,7 @@ class Checker:
             faulty = self.list_faulty_nodes(start - 15, start)
             if faulty <= absent and not self.was_unready(start - 20, start) and self.has_live_replicas(sample, absent):
                 archive_count = self.setup["archives"] - sum(name.startswith("archive") for name in absent)
-                target = min(2 if archive_count > 1 else 3, self.setup["tabs"] - sum(name.startswith("tab") for name in absent))
+                target = min(self.get_replica_target(archive_count, start), self.setup["tabs"] - sum(name.startswith("tab") for name in absent))
                 self.check_rule("DU2", count >= target or start < self.setup["start"] + 20, f"a pack has {count} live replicas: expected {target}", sample)
 
     # Reads
@@ -306,7 +316,8 @@ class Checker:
                                                   for event in self.events["member_remove"] if event["is_revoking"]]
             items.append(("AC11", self.list_values(writes, start, end, lambda write: write["kind"] != "member_add", False), self.events["member_remove"]))
         if issuer["kind"] == "access":
-            items.append(("SF12", self.list_values(self.list_rental_events(issuer, "rental_revoke"), start, end, lambda _: True, False), []))
+            revocations = self.list_rental_events(issuer, "rental_revoke")
+            items.append(("SF12", self.list_values(revocations, start, end, lambda _: True, False), revocations))
             # The storefront sends a refund's revocation after it has acknowledged the event.
             refunds = [{**event, "ok": event["status"] == 204, "end": self.add_healthy_time(event["end"], 10)}
                        for event in self.list_rental_events(issuer, "payment_refunded")]
@@ -380,7 +391,7 @@ class Checker:
         for fault in self.list_faults(start - RECONNECTION_S, end):
             if fault["peers"]:
                 cuts |= {frozenset((name, peer)) for name in fault["nodes"] for peer in fault["peers"]}
-            elif fault["action"] not in ("corrupt", "udp_block"):
+            elif fault["action"] not in FALLBACK_ACTIONS:
                 stopped.update(fault["nodes"])
         stopped |= {sample["node"] for sample in self.events["ready"] if start - 3 < sample["end"] and sample["start"] < end
                     and sample["status"] != 200 and "cut off from" not in sample["body"]}
@@ -481,6 +492,9 @@ class Checker:
         for replay in self.events["replay"]:
             if (age_s := replay["start"] - replay["read_time"]) > 30.5:
                 self.check_rule("ED5", not replay["is_served"], f"{replay['node']} served a read of {age_s:.1f} s before", replay)
+        for event in self.events["edge_revocation"]:
+            if event["is_confirmed"] and not self.list_faults(event["start"] - RECONNECTION_S, event["end"], ["router"]):
+                self.check_rule("ED1", event["has_exited"], "the edge ran for 10 s after `edges revoke`", event)
         for event in self.events["exit"]:
             self.check_rule("RT2", False, f"{event['node']} exited with {event['exit_code']}: {event['log'][-400:]}", event)
         reported = {}
@@ -494,7 +508,19 @@ class Checker:
         for event in self.events["settling"]:
             self.check_rule("RT2", event["is_settled"], f"not settled in 100 s: {event['readiness']} {event['description']} {event['archives']}", event)
 
+    def check_returned_tabs(self, final):
+        """No film is ever deleted, so a tab with free space keeps their packs until its disk is replaced."""
+        film_packs = {pack for film in self.films.values() for pack in film["data_packs"]}
+        for fault in self.faults:
+            replaced = {name for later in self.list_faults(fault["start"], final["end"], ["tab"])
+                        if later["action"] in ("wipe", "rollback") for name in later["nodes"]}
+            for name in fault.get("stores", {}).keys() - replaced:
+                missing = {item for item in fault["stores"][name] if item.split("-")[1] in film_packs} - set(final["stores"][name])
+                self.check_rule("DU10", not missing, f"{name} has lost {sorted(missing)[:3]}", fault)
+
     def check_final_state(self, final):
+        if self.setup["tab_quota_mib"] > 1000:
+            self.check_returned_tabs(final)
         self.check_rule("RT2", not final["panics"], f"panics: {final['panics'][:3]}", final)
         self.check_rule("P5", not final["leaks"], f"plaintext in {final['leaks']}", final)
         digests = collections.defaultdict(set)
@@ -514,7 +540,7 @@ class Checker:
                 self.check_rule("P6", len({item for _, item in holders[pack["id"]]}) <= 1, f"pack has two serials: {holders[pack['id']]}", final)
                 if self.setup["tab_quota_mib"] > 1000:
                     self.check_rule("MO4", len(pack["holders"]) <= len(tabs), f"pack {pack} is on {tabs}", final)
-                    self.check_rule("DU1", len(tabs) >= (2 if len(archives) > 1 else 3), f"pack {pack['id'][:8]} is on {tabs}", final)
+                    self.check_rule("DU1", len(tabs) >= self.get_replica_target(len(archives), final["end"]), f"pack {pack['id'][:8]} is on {tabs}", final)
         orphans = {pack_id[:8]: [name for name, _ in items] for pack_id, items in holders.items()
                    if pack_id not in live_packs and any(name.startswith("tab") for name, _ in items)}
         # Only an upload that failed without a refusal keeps its lease.
@@ -580,6 +606,20 @@ def list_falsifications():
         ("SF5", "claim", lambda event: event.update(status=200)),
         ("SI1", "access", lambda event: event["is_final"] and event.update(status=200, viewer="other", link=None)),
         ("SF17", "final", lambda event: event["statement"].update(rows=[])),
+        ("UP1", "upload", lambda event: [holders.pop(f"archive-{index}", None) for holders in event["holders"].values() for index in range(9)]),
+        ("P6", "upload", lambda event: [holders.update(other="999-0") for holders in event["holders"].values()]),
+        ("UP4", "upload", lambda event: event.update(merkle_root=str(event["end"]))),
+        ("UP13", "read", serve_link),
+        ("UP16", "revision", lambda event: event.update(ok=False, exit_code=None)),
+        ("RD1", "read", lambda event: event.update(ok=False, exit_code=1, digest="0")),
+        ("AC7", "screeners", lambda event: event.update(screeners=[])),
+        ("AC8", "foreign", lambda event: event.update(ok=True)),
+        ("KY5", "revision", lambda event: event.update(is_rotation=True, epoch=0)),
+        ("ED5", "replay", lambda event: event.update(is_served=True, read_time=event["start"] - 31)),
+        ("ED1", "edge_revocation", lambda event: event.update(has_exited=False)),
+        ("P5", "final", lambda event: event.update(leaks=["tab-0.log"])),
+        ("AR1", "final", lambda event: event["stores"].update({"archive-0": []})),
+        ("DU10", "final", lambda event: [items.clear() for name, items in event["stores"].items() if name.startswith("tab")]),
         ("DU1", "final", lambda event: event["stores"].update({f"tab-{index}": [] for index in range(6)})),
     ]
 
