@@ -12,7 +12,7 @@ as before. A listing with a gap is also repeated after a failed poll.
 
 **Cost.** One HEAD request if the name is not listed.
 
-**Limit.** A node that starts on another machine within the delay has no record. A head object in the bucket would cover
-that, at a second write for every command.
+**Limit.** A node that starts on another machine within the delay has no record, which needed
+[another fix](stale-listing-after-move.md).
 
 **Test.** `refuses_a_listing_without_the_identity_or_the_last_confirmed_file`.

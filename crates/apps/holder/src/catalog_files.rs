@@ -20,6 +20,9 @@ const CONFLICT_FILE_PREFIX: &str = "catalog-conflict-";
 /// Exists while routers refuse this archive as retired.
 const RETIREMENT_FILE_NAME: &str = "catalog-retired";
 
+/// Followed by a random number. See [`write_listing_marker`].
+const MARKER_FILE_PREFIX: &str = "catalog-listing-";
+
 /// Bytes that each segment counts at least, which bounds the number of files.
 const MIN_SEGMENT_WEIGHT: u64 = 1 << 20;
 
@@ -53,10 +56,10 @@ pub(crate) struct CatalogFiles {
 
 impl CatalogFiles {
     /// Fails unless the listing is complete, because the archive would report an earlier position
-    /// and reuse the numbers of the omitted files. `last_name` is an earlier [`Self::get_last_name`].
+    /// and reuse the numbers of the omitted files. It must have each of `required_names` that exists.
     pub(crate) async fn open(
         objects: Arc<dyn ObjectStore>,
-        last_name: Option<String>,
+        required_names: impl IntoIterator<Item = String>,
     ) -> anyhow::Result<Self> {
         // The names of packs start with a digit, and a bucket may have millions.
         let offset = Path::from(CATALOG_FILE_PREFIX);
@@ -73,11 +76,17 @@ impl CatalogFiles {
             (file.label.position.history, file.number, file.label.position.index)
         });
         let mut files = Self { objects, files, has_conflicted: false, was_retired: false };
-        if let Some(name) = last_name.filter(|name| !is_listed(name)) {
+        for name in Vec::from_iter(required_names.into_iter().filter(|name| !is_listed(name))) {
             ensure!(
                 !files.has_file(&name.as_str().into()).await?,
                 "the store's listing omits {name}"
             );
+        }
+        for file in &listing {
+            if file.location.as_ref().starts_with(MARKER_FILE_PREFIX) {
+                // The next listing shows a marker that remains.
+                files.objects.delete(&file.location).await.ok();
+            }
         }
         files.has_conflicted = files.has_file(&files.get_conflict_path()).await?;
         files.was_retired = files.has_file(&RETIREMENT_FILE_NAME.into()).await?;
@@ -244,6 +253,18 @@ impl CatalogFiles {
     }
 }
 
+/// Returns the name of a new empty file. A bucket's delayed listing that has it also has the files
+/// that an earlier process wrote, on whichever machine that ran.
+pub(crate) async fn write_listing_marker(objects: &Arc<dyn ObjectStore>) -> anyhow::Result<String> {
+    check_store_is_mounted(objects).await?;
+    let name = format!("{MARKER_FILE_PREFIX}{:016x}", rand::random::<u64>());
+    // A full or read-only store must still supply its catalog to a restore.
+    if let Err(error) = objects.put(&name.as_str().into(), "".into()).await {
+        tracing::warn!(%error, "cannot check whether the store's listing is delayed");
+    }
+    Ok(name)
+}
+
 /// An empty mount point must not pass for an archive without a catalog.
 async fn check_store_is_mounted(objects: &Arc<dyn ObjectStore>) -> anyhow::Result<()> {
     let result = objects.head(&IDENTITY_NAME.into()).await;
@@ -271,10 +292,13 @@ impl ChecksumVerifier {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::{
         fmt,
-        sync::atomic::{AtomicUsize, Ordering},
+        sync::{
+            Mutex,
+            atomic::{AtomicUsize, Ordering},
+        },
         time::Duration,
     };
 
@@ -404,28 +428,43 @@ mod tests {
         assert!(!files.needs_snapshot());
     }
 
-    /// Counts the calls that delete objects, each of which a bucket takes in one request.
     #[derive(Debug, Default)]
-    struct CountingStore(InMemory, AtomicUsize);
+    pub(crate) struct TestStore {
+        objects: InMemory,
+        /// The calls that delete objects, each of which a bucket takes in one request.
+        deletion_count: AtomicUsize,
+        /// The earlier state that listings show.
+        listed_objects: Mutex<Option<InMemory>>,
+    }
 
-    impl fmt::Display for CountingStore {
+    impl TestStore {
+        pub(crate) fn freeze_listing(&self) {
+            *self.listed_objects.lock().unwrap() = Some(self.objects.fork());
+        }
+
+        pub(crate) fn update_listing(&self) {
+            *self.listed_objects.lock().unwrap() = None;
+        }
+    }
+
+    impl fmt::Display for TestStore {
         fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-            self.0.fmt(formatter)
+            self.objects.fmt(formatter)
         }
     }
 
     #[async_trait::async_trait]
-    impl ObjectStore for CountingStore {
+    impl ObjectStore for TestStore {
         fn delete_stream(
             &self,
             paths: BoxStream<'static, Result<Path>>,
         ) -> BoxStream<'static, Result<Path>> {
-            self.1.fetch_add(1, Ordering::Relaxed);
-            self.0.delete_stream(paths)
+            self.deletion_count.fetch_add(1, Ordering::Relaxed);
+            self.objects.delete_stream(paths)
         }
 
         fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-            self.0.list(prefix)
+            self.listed_objects.lock().unwrap().as_ref().unwrap_or(&self.objects).list(prefix)
         }
 
         async fn put_opts(
@@ -434,11 +473,11 @@ mod tests {
             payload: PutPayload,
             options: PutOptions,
         ) -> Result<PutResult> {
-            self.0.put_opts(path, payload, options).await
+            self.objects.put_opts(path, payload, options).await
         }
 
         async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-            self.0.get_opts(path, options).await
+            self.objects.get_opts(path, options).await
         }
 
         async fn put_multipart_opts(
@@ -446,27 +485,27 @@ mod tests {
             path: &Path,
             options: PutMultipartOptions,
         ) -> Result<Box<dyn MultipartUpload>> {
-            self.0.put_multipart_opts(path, options).await
+            self.objects.put_multipart_opts(path, options).await
         }
 
         async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-            self.0.list_with_delimiter(prefix).await
+            self.objects.list_with_delimiter(prefix).await
         }
 
         async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
-            self.0.copy_opts(from, to, options).await
+            self.objects.copy_opts(from, to, options).await
         }
     }
 
     #[tokio::test]
     async fn deletes_the_replaced_files_together() {
-        let (objects, bytes) = (Arc::new(CountingStore::default()), *blake3::hash(b"").as_bytes());
+        let (objects, bytes) = (Arc::new(TestStore::default()), *blake3::hash(b"").as_bytes());
         objects.put(&IDENTITY_NAME.into(), "".into()).await.unwrap();
         let mut files = CatalogFiles::open(objects.clone(), None).await.unwrap();
         for index in 10..=20 {
             append_bytes(&mut files, index, &bytes).await.unwrap();
         }
-        assert_eq!(objects.1.load(Ordering::Relaxed), 1);
+        assert_eq!(objects.deletion_count.load(Ordering::Relaxed), 1);
         assert_eq!(CatalogFiles::open(objects, None).await.unwrap().files.len(), 1);
     }
 

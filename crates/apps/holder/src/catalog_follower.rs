@@ -25,7 +25,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{catalog_files::CatalogFiles, catalog_keys::KeyHistory};
+use crate::{
+    catalog_files::{CatalogFiles, write_listing_marker},
+    catalog_keys::KeyHistory,
+};
 
 /// Time in which every known router is tried once after errors.
 const RETRY_CYCLE_DURATION: Duration = Duration::from_secs(1);
@@ -107,6 +110,8 @@ pub struct CatalogFollower {
     /// Runs beside the polls, because a restore and each command wait only seconds for one.
     verification: JoinSet<anyhow::Result<()>>,
     is_damaged: bool,
+    /// The name of the file that this process wrote before its first listing.
+    listing_marker: Option<String>,
     pub(crate) fault: FollowerFault,
     pub(crate) keys: KeyHistory,
     poll_id: PollId,
@@ -136,6 +141,7 @@ impl CatalogFollower {
             next_verification: Instant::now(),
             verification: JoinSet::new(),
             is_damaged: false,
+            listing_marker: None,
             fault: FollowerFault::default(),
             keys: KeyHistory::default(),
             poll_id: PollId { start_time_us: get_wall_time().0, sequence: 0 },
@@ -192,10 +198,7 @@ impl CatalogFollower {
         loop {
             let files = match slot {
                 Some(files) => files,
-                None => {
-                    let last_name = self.keys.get_last_file_name();
-                    slot.insert(CatalogFiles::open(self.objects.clone(), last_name).await?)
-                }
+                None => slot.insert(self.open_files().await?),
             };
             self.verify_when_due(files);
             let (client, url) = (self.poll_client.clone(), self.router_urls[0].clone());
@@ -229,6 +232,14 @@ impl CatalogFollower {
             needs_discovery = true;
             self.fault.clear();
         }
+    }
+
+    async fn open_files(&mut self) -> anyhow::Result<CatalogFiles> {
+        if self.listing_marker.is_none() {
+            self.listing_marker = Some(write_listing_marker(&self.objects).await?);
+        }
+        let names = [self.listing_marker.clone(), self.keys.get_last_file_name()];
+        CatalogFiles::open(self.objects.clone(), Vec::from_iter(names.into_iter().flatten())).await
     }
 
     fn verify_when_due(&mut self, files: &CatalogFiles) {
@@ -333,6 +344,7 @@ async fn fetch_router_urls(client: &Client, url: &str) -> anyhow::Result<Vec<Str
 #[cfg(test)]
 mod tests {
     use blindcast_holder_core::store::IDENTITY_NAME;
+    use futures_util::StreamExt;
     use object_store::{
         ObjectStoreExt,
         memory::InMemory,
@@ -344,20 +356,11 @@ mod tests {
     };
 
     use super::*;
+    use crate::catalog_files::tests::TestStore;
 
-    #[tokio::test]
-    async fn polls_while_it_verifies_its_files() {
-        let throttle =
-            ThrottleConfig { wait_get_per_byte: VERIFICATION_INTERVAL, ..Default::default() };
-        let objects = Arc::new(ThrottledStore::new(InMemory::new(), throttle));
-        let label: FileLabel = format!("{}02030104.backup", "01".repeat(16)).parse().unwrap();
-        for name in [IDENTITY_NAME.to_owned(), format!("catalog-000000000000-{label}")] {
-            objects.put(&name.into(), "content".into()).await.unwrap();
-        }
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("ws://{}", listener.local_addr().unwrap());
+    fn create_follower(objects: Arc<dyn ObjectStore>, url: String) -> CatalogFollower {
         let client = configure_client(None).unwrap().build().unwrap();
-        let mut follower = CatalogFollower {
+        CatalogFollower {
             objects,
             name: String::new(),
             identity: SigningKey::from_seed(&[1; 32]),
@@ -369,12 +372,50 @@ mod tests {
             next_verification: Instant::now(),
             verification: JoinSet::new(),
             is_damaged: false,
+            listing_marker: None,
             fault: FollowerFault::default(),
             keys: KeyHistory::default(),
             poll_id: PollId::default(),
             duplicate_detector: DuplicateDetector::default(),
             duplicate_signal: Arc::default(),
-        };
+        }
+    }
+
+    fn format_file_name(number: u64) -> String {
+        format!("catalog-{number:012}-{}02{number:02x}0104.backup", "01".repeat(16))
+    }
+
+    #[tokio::test]
+    async fn first_start_on_a_machine_waits_for_a_delayed_listing() {
+        let store = Arc::new(TestStore::default());
+        for name in [IDENTITY_NAME.to_owned(), format_file_name(0)] {
+            store.put(&name.into(), "".into()).await.unwrap();
+        }
+        store.freeze_listing();
+        store.put(&format_file_name(1).into(), "".into()).await.unwrap();
+        let mut follower = create_follower(store.clone(), String::new());
+        for _ in 0..2 {
+            assert!(follower.open_files().await.is_err(), "accepted a stale listing");
+        }
+        store.update_listing();
+        for _ in 0..2 {
+            let files = follower.open_files().await.unwrap();
+            assert_eq!(files.get_last_name(), Some(format_file_name(1)));
+        }
+        assert_eq!(store.list(None).count().await, 3);
+    }
+
+    #[tokio::test]
+    async fn polls_while_it_verifies_its_files() {
+        let throttle =
+            ThrottleConfig { wait_get_per_byte: VERIFICATION_INTERVAL, ..Default::default() };
+        let objects = Arc::new(ThrottledStore::new(InMemory::new(), throttle));
+        for name in [IDENTITY_NAME.to_owned(), format_file_name(0)] {
+            objects.put(&name.into(), "content".into()).await.unwrap();
+        }
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("ws://{}", listener.local_addr().unwrap());
+        let mut follower = create_follower(objects, url);
         tokio::spawn(async move { follower.follow_router(&mut None).await });
         let accept_poll = async {
             let mut line = String::new();
