@@ -12,7 +12,7 @@ which confirms a title's state also changes something that earlier requests depe
 |---|---|---|
 | An upload that adds no revision | `AffirmTitle` raises the title's version, and adds 1 µs to `Title::updated`. | A deletion, by the owner or the operator, and a commit. |
 | A repeated deletion | It raises the title's version. | An undeletion and a commit. |
-| A takedown, or its end | It adds 1 µs to `Title::updated`. | A deletion. |
+| A takedown, its end, a new link or a publication | It adds 1 µs to `Title::updated`. | A deletion. |
 | The end of an upload | The catalog keeps the owner's last 256 released leases. | A reservation. |
 
 The code is in `crates/core/catalog/src/versions.rs`.
@@ -35,5 +35,5 @@ An upload that adds no revision commits one more command. Another device's commi
 
 ## Limits
 
-- `grant` and `publish` do not void a failed deletion. Its error says that it may still take effect.
+- A co-producer's publication and a viewer's rental do not void a failed deletion. Its error says that it may still take effect.
 - A reservation that arrives after 256 later releases of the same owner uses quota until its lease expires.

@@ -6,8 +6,8 @@
 
 **Cause.** The device recorded the repair only when the command had ended.
 
-**Fix.** It records it before it reads the source for the lost packs, and removes the record if that run goes on to add a revision.
+**Fix.** The repair is recorded before the source is read for the lost packs, and a new revision from that source removes the record.
 
 **Cost.** A repair that fails before it restores a pack is remembered too.
 
-**Test.** `repair_of_an_earlier_cut_is_reported_before_it_restores_a_pack`.
+**Test.** `repair_of_an_earlier_cut_is_recorded_before_it_restores_a_pack`.

@@ -12,6 +12,6 @@ requests](../late-requests.md).
 
 **Cost.** One command for an upload that adds no revision.
 
-**Limit.** `grant` and `publish` do not void the deletion.
+**Limit.** `grant` and `publish` [did not](late-deletion-ends-granted-link.md) void the deletion.
 
 **Test.** `repeated_upload_voids_an_earlier_deletion_and_commit`.

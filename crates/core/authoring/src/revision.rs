@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use blindcast_client_core::owner::{BaseRevision, KnownEpochs};
-use blindcast_format::{Fingerprint, MerkleRoot, VerifiedHeader};
+use blindcast_format::{MerkleRoot, VerifiedHeader};
 use blindcast_keys::RootSecret;
 use blindcast_protocol::owner::TitleSummary;
 use blindcast_title::{Metadata, Track};
@@ -20,9 +20,6 @@ pub struct TitleState {
     deleted_roots: Vec<MerkleRoot>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending_undeletion: Option<Undeletion>,
-    /// The sources with which this device has repaired a superseded revision.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub repair_fingerprints: Vec<Fingerprint>,
 }
 
 /// An `undelete` that this device has requested and not confirmed.

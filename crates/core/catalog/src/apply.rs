@@ -110,6 +110,18 @@ impl<T: WriteTables> Transaction<'_, T> {
             Command::AffirmTitle { owner, title, root } => {
                 return self.affirm_title(owner, title, root);
             }
+            Command::VoidDeletions { requester, title } => {
+                self.authorize_change(requester, title)?;
+                self.void_pending_deletions(title)?;
+            }
+            Command::RegisterLink { requester, title, credential } => {
+                self.authorize_change(requester, title)?;
+                self.register_credential(credential)?;
+                self.void_pending_deletions(title)?;
+            }
+            Command::RecordRepair { owner, title, fingerprint } => {
+                self.record_repair(owner, title, fingerprint)?;
+            }
             Command::IfTitleVersion { version, ref command } => {
                 self.check_title_version(command, version)?;
                 return self.dispatch(command);

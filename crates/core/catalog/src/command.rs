@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use blindcast_format::{
-    MerkleRoot, PackId, PackRef, PackSerial, PublicKey, RentalId, Revision, SignedHeader, TicketId,
-    TitleId,
+    Fingerprint, MerkleRoot, PackId, PackRef, PackSerial, PublicKey, RentalId, Revision,
+    SignedHeader, TicketId, TitleId,
 };
 use blindcast_protocol::{RouterId, WallTime, invitation::Invitation, session::CredentialId};
 use serde::{Deserialize, Serialize};
@@ -308,6 +308,23 @@ pub enum Command {
     IfTitleVersion {
         version: u64,
         command: Box<Command>,
+    },
+    /// Voids every deletion of the live `title` that was issued earlier and has yet to arrive.
+    VoidDeletions {
+        requester: PublicKey,
+        title: TitleId,
+    },
+    /// `RegisterCredential` and `VoidDeletions`, for a link to `title` that `requester` gives out.
+    RegisterLink {
+        requester: PublicKey,
+        title: TitleId,
+        credential: CredentialId,
+    },
+    /// Records that the source with `fingerprint` repairs a superseded revision of `title`.
+    RecordRepair {
+        owner: PublicKey,
+        title: TitleId,
+        fingerprint: Fingerprint,
     },
 }
 

@@ -2,7 +2,9 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use blindcast_format::{MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, TitleId};
+use blindcast_format::{
+    Fingerprint, MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, TitleId,
+};
 use blindcast_protocol::{RouterId, WallTime, session::AccessDenial};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -200,4 +202,6 @@ define_tables! {
     ReleasedLeases, released_leases: PublicKey => Vec<LeaseId>;
     /// The time of the entry that registered a credential, if the log's head was dated later.
     CredentialEntryTimes, credential_entry_times: (PublicKey, [u8; 32]) => WallTime;
+    /// The sources that have repaired a superseded revision of a title, oldest first.
+    RepairSources, repair_sources: TitleId => Vec<Fingerprint>;
 }

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use blindcast_format::{PackRef, PublicKey, Revision, TitleId};
+use blindcast_format::{Fingerprint, PackRef, PublicKey, Revision, TitleId};
 use blindcast_protocol::{WallTime, owner::MAX_REVISION_COUNT, session::AccessDenial};
 
 use crate::{
     Applied, Change, Outcome, Rejection, RevocationTarget, Title, TitleHead,
     schema::{
-        Clusters, DenialCount, Denials, OwnerTitles, PackRow, Packs, Reservations, RevisionNumber,
-        RevisionNumbers, Revisions, Revocations, Titles, Tombstones,
+        Clusters, DenialCount, Denials, OwnerTitles, PackRow, Packs, RepairSources, Reservations,
+        RevisionNumber, RevisionNumbers, Revisions, Revocations, Titles, Tombstones,
     },
     table::{ReadTables, StorageResult, WriteTables},
     transaction::{ApplyResult, Transaction, check_limit},
@@ -105,11 +105,33 @@ impl<T: WriteTables> Transaction<'_, T> {
         let is_new = self.tables.get::<RevisionNumbers>(&root)?.is_none();
         if is_new {
             check_condition(self)?;
-            check_limit("revision count", self.count_revisions(title)? + 1, MAX_REVISION_COUNT)?;
+            let previous_count = self.count_revisions(title)?;
+            check_limit("revision count", previous_count + 1, MAX_REVISION_COUNT)?;
             let added_bytes = self.save_packs(owner, self.list_unsaved_packs(revision)?)?;
+            if let Some(mut sources) = self.tables.get::<RepairSources>(&title)? {
+                // They outlive a deletion for the sake of an undeletion alone.
+                let fingerprint = revision.get_header().get_description().source_fingerprint;
+                sources.retain(|other| previous_count > 0 && *other != fingerprint);
+                self.tables.insert::<RepairSources>(title, sources)?;
+            }
             self.insert_revision(revision, added_bytes)?;
         }
         Ok(Outcome::Committed { root, is_new })
+    }
+
+    /// Keeps as many sources as a title can have revisions.
+    pub(crate) fn record_repair(
+        &mut self,
+        owner: PublicKey,
+        title: TitleId,
+        fingerprint: Fingerprint,
+    ) -> ApplyResult {
+        self.authorize_change(owner, title)?;
+        let mut sources = self.tables.get::<RepairSources>(&title)?.unwrap_or_default();
+        sources.retain(|other| *other != fingerprint);
+        sources.push(fingerprint);
+        sources.drain(..sources.len().saturating_sub(MAX_REVISION_COUNT));
+        Ok(self.tables.insert::<RepairSources>(title, sources)?)
     }
 
     /// Assigns reserved packs to the next revision number, and returns their total length.

@@ -32,7 +32,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         self.tables.insert::<Titles>(title, record)
     }
 
-    /// For a takedown or its end, after which the operator expects the title to exist.
+    /// For a command after which its sender expects the title to exist.
     pub(crate) fn void_pending_deletions(&mut self, title: TitleId) -> StorageResult<()> {
         if has_version(self.tables, 6)? { self.increment_update_time(title) } else { Ok(()) }
     }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use blindcast_format::{
-    MerkleRoot, PackSerial, PublicKey, RentalId, Revision, Stripe, Ticket, TicketError, TicketId,
-    TitleId, VerifiedTicket,
+    Fingerprint, MerkleRoot, PackSerial, PublicKey, RentalId, Revision, Stripe, Ticket,
+    TicketError, TicketId, TitleId, VerifiedTicket,
 };
 use blindcast_protocol::{
     WallTime,
@@ -24,9 +24,9 @@ use crate::{
     schema::{
         Archives, Bookings, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials,
         FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
-        RedundantArchives, Reservations, RetainedPacks, RetentionHolds, RevisionNumber,
-        RevisionNumbers, Revisions, Revocations, RevokedTokens, Routers, Takedowns, TicketNotes,
-        TitleVersions, Titles, Tombstones, UncomparedArchives,
+        RedundantArchives, RepairSources, Reservations, RetainedPacks, RetentionHolds,
+        RevisionNumber, RevisionNumbers, Revisions, Revocations, RevokedTokens, Routers, Takedowns,
+        TicketNotes, TitleVersions, Titles, Tombstones, UncomparedArchives,
     },
     serials::find_removal,
     table::{ReadTables, StorageResult, TableKey},
@@ -92,6 +92,8 @@ pub trait CatalogView: Send + Sync {
     fn has_ticket_note(&self, title: TitleId, ticket: TicketId) -> bool;
     /// Returns the condition of `Command::IfTitleVersion`.
     fn get_title_version(&self, owner: PublicKey, title: TitleId) -> u64;
+    /// Returns the fingerprints of `Command::RecordRepair`.
+    fn list_repair_sources(&self, title: TitleId) -> Result<Vec<Fingerprint>, AccessError>;
     /// Returns true also after a storage failure.
     fn is_token_revoked(&self, digest: [u8; 32]) -> bool;
     fn list_revision_roots(&self) -> Vec<MerkleRoot>;
@@ -288,6 +290,11 @@ impl<S: TableSource> CatalogView for S {
 
     fn get_title_version(&self, owner: PublicKey, title: TitleId) -> u64 {
         self.read(|tables| tables.get::<TitleVersions>(&(owner, title))).flatten().unwrap_or(0)
+    }
+
+    fn list_repair_sources(&self, title: TitleId) -> Result<Vec<Fingerprint>, AccessError> {
+        let sources = self.read(|tables| tables.get::<RepairSources>(&title));
+        Ok(sources.ok_or(AccessError::Unavailable)?.unwrap_or_default())
     }
 
     fn is_token_revoked(&self, digest: [u8; 32]) -> bool {

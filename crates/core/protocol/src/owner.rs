@@ -6,9 +6,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use blindcast_format::{
-    ClusterId, Delegation, Epoch, MerkleRoot, PackId, PackRef, PeerId, PublicKey, RentalId,
-    Revision, SegmentRange, Signable, Signed, SignedHeader, StripeGeometry, Ticket, TicketId,
-    TitleId, deserialize_until_invalid,
+    ClusterId, Delegation, Epoch, Fingerprint, MerkleRoot, PackId, PackRef, PeerId, PublicKey,
+    RentalId, Revision, SegmentRange, Signable, Signed, SignedHeader, StripeGeometry, Ticket,
+    TicketId, TitleId, deserialize_until_invalid,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
@@ -125,6 +125,7 @@ pub enum Request {
         ticket: Box<Ticket>,
     },
     /// Keeps the link with `ticket` working if its owner is removed before anyone has opened it.
+    /// Includes `VoidDeletions`.
     RegisterTicket {
         ticket: Box<Ticket>,
     },
@@ -208,6 +209,15 @@ pub enum Request {
     AffirmTitle {
         title: TitleId,
         root: MerkleRoot,
+    },
+    /// Voids the title's earlier deletions that have yet to arrive, before it is published.
+    VoidDeletions {
+        title: TitleId,
+    },
+    /// Adds to [`UploadContext::repair_sources`], before the source restores its first pack.
+    RecordRepair {
+        title: TitleId,
+        fingerprint: Fingerprint,
     },
 }
 
@@ -313,6 +323,8 @@ pub struct UploadContext {
     pub next_epoch: Epoch,
     /// The headers of the title's retained deletions, if an undeletion has restored an earlier epoch.
     pub deleted_headers: Vec<SignedHeader>,
+    /// The sources that have repaired a superseded revision. A repeat does not make it the latest.
+    pub repair_sources: Vec<Fingerprint>,
     /// The enrolled archives.
     pub archives: Vec<PublicKey>,
     /// One of `archives` that is offline, and so may have the packs that no online node has.

@@ -30,7 +30,7 @@ pub use crate::{
     deletion::RentalCounter,
     keygen::generate_root_secret,
     passphrase::LockedSecret,
-    request::fetch_title,
+    request::{fetch_title, void_deletions},
     request_session::SharedSession,
     runner::{RunnerConfig, run_upload},
     spool::FileSpool,

@@ -67,6 +67,11 @@ pub(crate) fn register_link(
     execute_request_with_timeout(config, request, timeout.into()).map(drop)
 }
 
+/// Keeps an earlier `delete` of `title` that has failed from taking effect later. Blocks.
+pub fn void_deletions(config: &ClientConfig, title: TitleId) -> anyhow::Result<()> {
+    execute_request(config, Request::VoidDeletions { title }).map(drop)
+}
+
 /// How far a command that is in effect has spread.
 pub(crate) struct Receipt {
     is_archived: bool,

@@ -34,7 +34,7 @@ impl From<Duration> for Timeouts {
 }
 
 enum Progress {
-    Completed(RequestResult),
+    Completed(Box<RequestResult>),
     Receiving,
     Retrying,
 }
@@ -79,7 +79,7 @@ impl RequestSession {
         let mut deadline = start + timeouts.unanswered;
         loop {
             match tokio::time::timeout_at(deadline, receiver.recv()).await {
-                Ok(Some(Progress::Completed(result))) => return Ok(result?),
+                Ok(Some(Progress::Completed(result))) => return Ok((*result)?),
                 Ok(Some(Progress::Receiving)) => deadline = Instant::now() + timeouts.answered,
                 Ok(Some(Progress::Retrying)) => deadline = deadline.max(start + timeouts.answered),
                 Ok(None) => return Err(anyhow!("the network driver stopped")),
@@ -109,7 +109,7 @@ fn dispatch_event(pending: &mut PendingRequests, event: ClientEvent) {
     match event {
         ClientEvent::Response { id, result } => {
             if let Some(sender) = pending.remove(&id) {
-                sender.send(Progress::Completed(result)).ok();
+                sender.send(Progress::Completed(result.into())).ok();
             }
         }
         ClientEvent::Receiving => pending.retain(|_, to| to.send(Progress::Receiving).is_ok()),

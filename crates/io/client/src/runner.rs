@@ -31,13 +31,11 @@ pub struct RunnerConfig {
 /// Saves a title. `create_source` may block, and is not called to repair a healthy title.
 /// An error says whether the upload is in effect.
 /// `report_state` is called periodically and at the end.
-///
-/// The last argument of `report_state` is [`Uploader::is_repairing_superseded_revision`].
 pub async fn run_upload(
     config: UploadConfig,
     runner: RunnerConfig,
     create_source: impl Fn(SourceRequest) -> anyhow::Result<Source> + Send + Sync + 'static,
-    mut report_state: impl FnMut(UploadProgress, KnownEpochs, bool),
+    mut report_state: impl FnMut(UploadProgress, KnownEpochs),
 ) -> anyhow::Result<SavedUpload> {
     let (client_config, owner) = (config.client.clone(), config.owner.clone());
     let (driver, uploader) = Driver::new(Uploader::new(config, get_time()), runner.driver.clone())?;
@@ -66,11 +64,9 @@ pub async fn run_upload(
     let mut jobs: JoinSet<anyhow::Result<()>> = JoinSet::new();
     let mut progress_timer = tokio::time::interval(PROGRESS_INTERVAL);
     let mut report_current_state = || {
-        let (progress, epochs, is_repair) = uploader.call(|uploader, _| {
-            let is_repair = uploader.is_repairing_superseded_revision();
-            (uploader.get_progress(), uploader.get_known_epochs(), is_repair)
-        });
-        report_state(progress, epochs, is_repair);
+        let (progress, epochs) =
+            uploader.call(|uploader, _| (uploader.get_progress(), uploader.get_known_epochs()));
+        report_state(progress, epochs);
     };
     let result = loop {
         let event = tokio::select! {
@@ -87,7 +83,6 @@ pub async fn run_upload(
         let uploader = uploader.clone();
         match event {
             UploadEvent::SourceRequired => {
-                report_current_state();
                 let create_source = create_source.clone();
                 jobs.spawn_blocking(move || {
                     let request = uploader.call(|uploader, _| uploader.get_source_request());

@@ -44,7 +44,7 @@ pub(crate) fn create_upload_config(
 /// Blocks until the upload ends. `input_length` is in bytes, and sets the number of threads.
 pub(crate) fn save_revision(
     config: &ClientConfig,
-    mut upload: UploadConfig,
+    upload: UploadConfig,
     input_length: u64,
     display: &ProgressDisplay,
     create_source: impl Fn(SourceRequest) -> anyhow::Result<Source> + Send + Sync + 'static,
@@ -60,18 +60,9 @@ pub(crate) fn save_revision(
         .build()?;
     runtime.spawn(memory::release_free_memory_periodically(MEMORY_RELEASE_INTERVAL));
     let mut state = config.state.open_title(upload.title_id)?;
-    let fingerprint = upload.source_fingerprint;
-    let has_repaired = state.value.repair_fingerprints.contains(&fingerprint);
-    upload.is_repeated_repair = has_repaired && !upload.is_rotating_keys;
-    let report_state = |progress, epochs, is_repair: bool| {
+    let report_state = |progress, epochs| {
         display.show_upload(progress);
-        state.update_value(|state| {
-            state.epochs = epochs;
-            if !has_repaired {
-                state.repair_fingerprints.retain(|other| *other != fingerprint);
-                state.repair_fingerprints.extend(is_repair.then_some(fingerprint));
-            }
-        });
+        state.update_value(|state| state.epochs = epochs);
     };
     let result = runtime.block_on(run_upload(upload, runner, create_source, report_state));
     runtime.shutdown_background();

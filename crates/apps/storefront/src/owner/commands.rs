@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use blindcast_client::{ClientConfig, fetch_title};
+use blindcast_client::{ClientConfig, fetch_title, void_deletions};
 use blindcast_format::{MerkleRoot, TitleId};
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{
@@ -165,6 +165,9 @@ fn attempt_publication(options: PublishOptions, config: &ClientConfig) -> anyhow
             "the latest revision of title {title_id} is not from this import, so it stays private: \
              put it on sale with `publish {title_id} --latest` first"
         );
+    }
+    if issuer.is_some() {
+        void_deletions(config, title_id)?;
     }
     let owner = config.get_owner()?;
     let delegated = issuer

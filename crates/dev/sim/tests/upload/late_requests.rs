@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use blindcast_catalog::{CatalogView, Command, schema::SCHEMA_VERSION};
-use blindcast_format::{Manifest, PackId, Revision};
+use blindcast_format::{Manifest, PackId, Revision, SigningKey, TicketId};
+use blindcast_keys::LinkIssuer;
 use blindcast_protocol::owner::{BOOKING_DURATION, NewPack, Request, RequestError, RequestResult};
 use blindcast_sim::Control;
 
@@ -47,6 +48,24 @@ fn repeated_upload_voids_an_earlier_deletion_and_commit() {
     assert_eq!(cluster.send_as_owner(create_commit(0)).err(), Some(RequestError::RevisionConflict));
     assert_eq!(cluster.list_roots(), [saved.get_root()]);
     cluster.send_as_owner(create_commit(1)).unwrap();
+}
+
+#[test]
+fn new_link_and_publication_void_an_earlier_deletion() {
+    let mut cluster = Cluster::start_with_current_schema();
+    let header = cluster.upload_film(&Film::default()).revision.get_header().clone();
+    let link = LinkIssuer::for_owner(&cluster.owner, header).issue_link(&[], TicketId(1), None);
+    let registration = Request::RegisterTicket { ticket: link.unwrap().ticket.into() };
+    for request in [registration, Request::VoidDeletions { title: TITLE }] {
+        let updated = cluster.world.get_catalog().get_title(TITLE).unwrap().updated;
+        cluster.send_request(&SigningKey::from_seed(&[5; 32]), request.clone()).unwrap_err();
+        assert_eq!(cluster.world.get_catalog().get_title(TITLE).unwrap().updated, updated);
+        cluster.send_as_owner(request).unwrap();
+        cluster.send_as_owner(Request::DeleteTitleVersion { title: TITLE, updated }).unwrap_err();
+    }
+    cluster.delete_title();
+    let result = cluster.send_as_owner(Request::VoidDeletions { title: TITLE });
+    assert_eq!(result.err(), Some(RequestError::TitleNotFound(TITLE)));
 }
 
 #[test]

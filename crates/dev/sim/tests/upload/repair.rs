@@ -102,46 +102,48 @@ fn source_restores_its_revisions_in_every_epoch() {
 }
 
 #[test]
-fn repair_of_an_earlier_cut_is_reported_before_it_restores_a_pack() {
+fn repair_of_an_earlier_cut_is_recorded_before_it_restores_a_pack() {
     let mut cluster = Cluster::start(6);
     let cuts =
         [10, 12, 14].map(|first_chapter_length| Film { first_chapter_length, ..Film::default() });
     cluster.save_revisions(cuts.each_ref());
-    // The second run finds the revision intact, and returns to it.
-    for expected in [true, false] {
-        let mut config = cluster.create_upload_config(&cuts[1]);
-        config.is_revision = true;
-        let uploader = cluster.start_configured_upload(&cuts[1], config);
-        let is_repair = cluster.world.run_until(crate::TIMEOUT, |world| {
-            let mut events = world.take_events(uploader).into_iter();
-            events.find(|(_, event)| matches!(event, crate::UploadEvent::SourceRequired))?;
-            Some(world.call(uploader, |uploader, _| uploader.is_repairing_superseded_revision()))
-        });
-        assert_eq!(is_repair, Some(expected));
-        assert_eq!(cluster.finish_upload(uploader).result.is_err(), expected);
-    }
+    let mut config = cluster.create_upload_config(&cuts[1]);
+    config.is_revision = true;
+    let fingerprint = config.source_fingerprint;
+    let uploader = cluster.start_configured_upload(&cuts[1], config);
+    let request = cluster.world.run_until(crate::TIMEOUT, |world| {
+        let mut events = world.take_events(uploader).into_iter();
+        events.find(|(_, event)| matches!(event, crate::UploadEvent::SourceRequired))
+    });
+    assert!(request.is_some());
+    let sources = cluster.world.get_catalog().list_repair_sources(crate::TITLE);
+    assert_eq!(sources, Ok(vec![fingerprint]));
 }
 
 #[test]
-fn repair_of_an_earlier_cut_and_its_repeat_keep_the_latest() {
+fn repair_of_an_earlier_cut_and_its_repeat_on_any_device_keep_the_latest() {
     let mut cluster = Cluster::start(6);
     let cuts =
         [10, 12, 14].map(|first_chapter_length| Film { first_chapter_length, ..Film::default() });
     let uploads = cluster.save_revisions(cuts.each_ref());
     let roots = cluster.list_roots();
-    let result = cluster.upload_revision(&cuts[1]).result;
-    assert!(matches!(result, Err(UploadError::OnlyRepaired { .. })), "{result:?}");
-    assert_eq!(cluster.list_roots(), roots);
-    cluster.assert_readable(&uploads[1].revision, &cuts[1]);
-    let repeat = |config: &mut UploadConfig| {
-        (config.is_revision, config.is_repeated_repair) = (true, true);
-    };
-    let result = cluster.upload_with(&cuts[1], repeat).result;
-    assert!(matches!(result, Err(UploadError::OnlyRepaired { .. })), "{result:?}");
-    assert_eq!(cluster.list_roots(), roots);
+    // The second run has no state of the first.
+    for _ in 0..2 {
+        let result = cluster.upload_revision(&cuts[1]).result;
+        assert!(matches!(result, Err(UploadError::OnlyRepaired { .. })), "{result:?}");
+        assert_eq!(cluster.list_roots(), roots);
+        cluster.assert_readable(&uploads[1].revision, &cuts[1]);
+    }
+    let rotate_keys =
+        |config: &mut UploadConfig| (config.is_revision, config.is_rotating_keys) = (true, true);
+    let saved = cluster.upload_with(&cuts[1], rotate_keys).result.unwrap();
+    assert_eq!(cluster.list_roots()[roots.len()..], [saved.revision.get_root()]);
 
+    // A title that is uploaded again after its deletion can return to that cut.
+    cluster.delete_title();
+    cuts.iter().for_each(|cut| _ = cluster.upload_film(cut));
     let saved = cluster.upload_revision(&cuts[1]).result.unwrap();
-    assert_eq!(cluster.list_roots().last(), Some(&saved.revision.get_root()));
+    assert_eq!(cluster.list_roots()[roots.len()..], [saved.revision.get_root()]);
 }
 
 #[test]

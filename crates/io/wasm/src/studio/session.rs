@@ -265,7 +265,7 @@ impl Studio {
         }
     }
 
-    async fn send_request(&self, request: Request) -> anyhow::Result<Response> {
+    pub(super) async fn send_request(&self, request: Request) -> anyhow::Result<Response> {
         let (known_cluster, (sender, mut receiver)) = (self.get_cluster_id(), oneshot::channel());
         let id = self.driver.call(|client, now| {
             let id = client.send_request(now, request);

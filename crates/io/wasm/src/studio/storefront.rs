@@ -11,6 +11,7 @@ use blindcast_listing::{
     PassTerms, Publication, Scope, ShowingChange, Window, WindowChange, detect_poster_type,
     encode_request, format_audience_csv, prove_membership,
 };
+use blindcast_protocol::owner::{Request, RequestError};
 use serde::Deserialize;
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -269,6 +270,12 @@ impl Studio {
                 );
             }
             delegated = Some(DelegatedTitle::create(&self.owner, &header, storefront, None));
+        }
+        // Routers refuse it from a co-producer, whose right only the storefront knows.
+        if let Err(error) = self.send_request(Request::VoidDeletions { title: title_id }).await
+            && !matches!(error.downcast_ref(), Some(RequestError::Refused(_)))
+        {
+            return Err(error.into());
         }
         let (base_version, poster) = (form.base_version, form.poster.map(Vec::from));
         Ok(Publication { base_version, delegated, changes, showing, poster })

@@ -46,9 +46,6 @@ pub struct UploadConfig {
     /// Takes the title's first revision for one of this source, whatever its fingerprint, and so
     /// adds no revision to an existing title.
     pub is_repair: bool,
-    /// An earlier run has repaired this source's superseded revision, which therefore does not
-    /// become the latest although it is intact.
-    pub is_repeated_repair: bool,
     /// An undeleted revision, which is the result. The source inherits all of its tracks.
     pub restored_root: Option<MerkleRoot>,
     /// Starts a new epoch, so that no existing grant opens the revision.
@@ -85,7 +82,6 @@ impl UploadConfig {
             known_epochs: KnownEpochs::default(),
             is_revision: false,
             is_repair: false,
-            is_repeated_repair: false,
             restored_root: None,
             is_rotating_keys: false,
             lease_duration: Duration::from_secs(3600),

@@ -100,8 +100,8 @@ pub struct Uploader {
     repair: Repair,
     /// Whether packs were restored for a saved revision of the source.
     has_repaired: bool,
-    /// Whether this run has requested the source of a revision with lost packs.
-    has_begun_repair: bool,
+    /// Whether the catalog records that a run of this source has repaired a superseded revision.
+    is_repair_recorded: bool,
     /// What a finished repair could not restore. `Some` once a new revision may follow it.
     lost_tracks: Option<Vec<LostTracks>>,
     /// The start of the latest round of the tabs' receipts.
@@ -152,7 +152,7 @@ impl Uploader {
             new_chunk_count: 0,
             repair: Repair::default(),
             has_repaired: false,
-            has_begun_repair: false,
+            is_repair_recorded: false,
             has_optional_parity: false,
             is_space_scarce: false,
             lost_tracks: None,
@@ -247,16 +247,6 @@ impl Uploader {
     /// Returns the next value of [`UploadConfig::known_epochs`], which the driver stores.
     pub fn get_known_epochs(&self) -> KnownEpochs {
         self.known_epochs
-    }
-
-    /// Returns whether a later run of this source needs [`UploadConfig::is_repeated_repair`]. The
-    /// driver stores that before it provides a source, because the run may end at any later step.
-    pub fn is_repairing_superseded_revision(&self) -> bool {
-        let repair = &self.repair;
-        self.has_begun_repair
-            && !repair.is_empty()
-            && repair.result.is_none()
-            && !repair.has_latest_revision()
     }
 
     fn find_offered_pack(

@@ -303,6 +303,7 @@ mod tests {
         let context = UploadContext {
             title_version: 0,
             deleted_headers: Vec::new(),
+            repair_sources: Vec::new(),
             revisions: Vec::new(),
             parent: None,
             next_epoch: Epoch(0),

@@ -20,6 +20,7 @@ use super::{
 /// What a pending request is for.
 pub(super) enum Purpose {
     Preparation,
+    RepairRecord,
     Reservation,
     Renewal,
     Placement {
@@ -109,6 +110,10 @@ impl Uploader {
             (Purpose::Renewal, Ok(_), _) => {}
             (Purpose::Preparation, Ok(Response::UploadContext(context)), _) => {
                 self.handle_context(now, context)?;
+            }
+            (Purpose::RepairRecord, Ok(Response::Done), _) => self.handle_repair_record(),
+            (Purpose::RepairRecord, Err(error @ RequestError::TitleNotFound(_)), _) => {
+                self.restart_attempt(now, &error.to_string())?;
             }
             (
                 Purpose::Reservation,

@@ -12,6 +12,8 @@ use crate::owner::job::TaskOutput;
 
 pub(super) enum Stage {
     Preparing,
+    /// Precedes the repair of a superseded revision, because the run may end at any later step.
+    RecordingRepair(Target),
     AwaitingSource(Target),
     Hashing {
         target: Target,
@@ -61,7 +63,9 @@ impl Stage {
 
     pub(super) fn get_progress(&self) -> UploadProgress {
         let (stage, completed_bytes, total_bytes) = match self {
-            Self::Preparing | Self::AwaitingSource(_) => (UploadStage::Preparing, 0, 0),
+            Self::Preparing | Self::RecordingRepair(_) | Self::AwaitingSource(_) => {
+                (UploadStage::Preparing, 0, 0)
+            }
             Self::Hashing { pass, .. } => {
                 (UploadStage::Hashing, pass.hashed_bytes, pass.total_bytes)
             }

@@ -46,6 +46,8 @@ impl Uploader {
             self.known_epochs.record_latest(latest.get_header(), is_restored);
         }
         self.latest_root = revisions.last().map(|latest| latest.get_root());
+        self.is_repair_recorded =
+            history.0.repair_sources.contains(&self.config.source_fingerprint);
         self.archives.clone_from(&history.0.archives);
         self.offline_archive = history.0.offline_archive;
         let result_index =
@@ -111,7 +113,25 @@ impl Uploader {
     fn continue_repair(&mut self, now: Timestamp, history: History) {
         match self.repair.poll_healed_revision(&self.losses) {
             None => self.confirm_saved_revisions(now),
+            healed
+                if !self.is_repair_recorded
+                    && self.repair.result.is_none()
+                    && !self.repair.has_latest_revision() =>
+            {
+                let (title, fingerprint) = (self.config.title_id, self.config.source_fingerprint);
+                let request = Request::RecordRepair { title, fingerprint };
+                self.send_request(now, Purpose::RepairRecord, request);
+                self.stage = Stage::RecordingRepair(Target { history, healed });
+            }
             healed => self.request_source(Target { history, healed }),
+        }
+    }
+
+    pub(super) fn handle_repair_record(&mut self) {
+        self.is_repair_recorded = true;
+        match mem::replace(&mut self.stage, Stage::Preparing) {
+            Stage::RecordingRepair(target) => self.request_source(target),
+            stage => self.stage = stage,
         }
     }
 
@@ -137,11 +157,11 @@ impl Uploader {
             self.stage = Stage::Affirming(result);
             return Ok(());
         }
+        let is_repeated_repair =
+            self.is_repair_recorded && !self.config.is_rotating_keys && lost_tracks.is_empty();
         if self.has_repaired && self.repair.latest_source_root.is_some() {
             self.result_root = self.repair.latest_source_root;
-        } else if !self.repair.has_latest_revision()
-            && (self.has_repaired || (self.config.is_repeated_repair && lost_tracks.is_empty()))
-        {
+        } else if !self.repair.has_latest_revision() && (self.has_repaired || is_repeated_repair) {
             let healed_pack_count = self.healed_pack_count;
             return Err(UploadError::OnlyRepaired { healed_pack_count, is_superseded: true });
         }
@@ -160,7 +180,6 @@ impl Uploader {
     }
 
     fn request_source(&mut self, target: Target) {
-        self.has_begun_repair |= target.healed.is_some();
         self.events
             .extend(self.find_source(&target).is_none().then_some(UploadEvent::SourceRequired));
         self.stage = Stage::AwaitingSource(target);

@@ -161,8 +161,17 @@ pub(super) fn plan_action(
             // A link with a short lifetime may have expired already.
             let (revision, ticket) = (context.catalog.check_ticket(WallTime(0), ticket))
                 .map_err(convert_access_error)?;
-            authorize_title(context, key, revision.get_header().get_title_id())?;
-            Command::RegisterCredential((&ticket).into())
+            let title = revision.get_header().get_title_id();
+            authorize_title(context, key, title)?;
+            Command::RegisterLink { requester: key, title, credential: (&ticket).into() }
+        }
+        Request::VoidDeletions { title } => {
+            authorize_title(context, key, title)?;
+            Command::VoidDeletions { requester: key, title }
+        }
+        Request::RecordRepair { title, fingerprint } => {
+            authorize_title(context, key, title)?;
+            Command::RecordRepair { owner: key, title, fingerprint }
         }
         Request::RevokeTicket { title, ticket } => {
             authorize_title(context, key, title)?;

@@ -146,6 +146,8 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
             title_version: catalog.get_title_version(key, title),
             next_epoch,
             deleted_headers,
+            repair_sources: (catalog.list_repair_sources(title))
+                .map_err(|error| RequestError::Unavailable(error.to_string()))?,
             geometry: StripeGeometry::recommend(!archives.is_empty()),
             archives,
             offline_archive,
