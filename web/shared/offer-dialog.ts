@@ -174,7 +174,13 @@ export class OfferDialog {
       return "";
     }
     const onclick = () => setTimeout(() => void this.#refresh(), CHECKOUT_DELAY_MS);
-    const properties = { className: "button primary", target: "_blank", rel: "noopener", onclick };
+    const properties = {
+      className: "button primary",
+      target: "_blank",
+      rel: "noopener",
+      referrerPolicy: "same-origin",
+      onclick,
+    };
     return createElement(
       "a",
       { ...properties, href: `${checkoutUrl}?terms=${terms}` },

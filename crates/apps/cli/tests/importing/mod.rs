@@ -172,10 +172,8 @@ fn import_after_a_lossy_restore_releases_only_its_own_revision() {
     let errors = String::from_utf8_lossy(&output.stderr);
     let is_failed = |number| errors.contains(&format!("row {number}: its revision on sale"));
     assert_eq!([2, 3, 4, 5].map(is_failed), [true, true, false, false], "{errors}");
-    assert_eq!(
-        [1, 2, 3].map(|index| fetch_price(&cluster, &ids[index]).is_some()),
-        [false, false, true]
-    );
+    wait_until("the last film is on sale", || fetch_price(&cluster, &ids[3]).is_some());
+    assert_eq!([1, 2].map(|index| fetch_price(&cluster, &ids[index])), [None, None]);
     assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 3);
     for id in &ids[..2] {
         cluster.run_command(&["publish", id, "--latest"]);
