@@ -45,7 +45,8 @@ pub struct RouterConfig {
     /// See `RouterConfig::relies_on_returns`.
     #[serde(default)]
     pub relies_on_returns: bool,
-    /// Refuses uploads while no archive node is enrolled. `router --require-archive` sets the default.
+    /// Refuses uploads while no archive node is enrolled. The default is true with TLS, and
+    /// with `router --require-archive`.
     pub requires_archive: Option<bool>,
     pub tls: Option<TlsConfig>,
     /// Serves hot ciphertext over HTTPS, from the worker threads.
@@ -196,6 +197,12 @@ impl RouterConfig {
         Ok(config)
     }
 
+    /// Browsers need TLS everywhere but on their own machine, so only a trial cluster runs without it.
+    pub(crate) fn is_archive_required(&self) -> bool {
+        let has_tls_url = self.public_url.as_ref().is_some_and(|url| url.starts_with("wss://"));
+        self.requires_archive.unwrap_or(self.tls.is_some() || has_tls_url)
+    }
+
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
         if let Some(rate) = self.uplink_mbit_s {
             ensure!(
@@ -300,6 +307,26 @@ mod tests {
         validate_uplink(1.0).unwrap();
         let error = validate_uplink(0.3).unwrap_err().to_string();
         assert_eq!(error, "uplink_mbit_s is 0.3: expected at least 1");
+    }
+
+    #[test]
+    fn router_with_tls_requires_an_archive_unless_its_file_says_otherwise() {
+        let tls = "[tls]\ncertificate_file = 'a.pem'\nprivate_key_file = 'b.pem'";
+        for (keys, expected) in [
+            (String::new(), false),
+            (tls.to_owned(), true),
+            ("public_url = 'wss://router.example.org'".to_owned(), true),
+            (format!("requires_archive = false\n{tls}"), false),
+            ("requires_archive = true".to_owned(), true),
+        ] {
+            let text = format!(
+                "id = 0\nlisten_address = '127.0.0.1:1'\ncluster_secret = '{}'\n\
+                 data_directory = 'data'\n{keys}",
+                "01".repeat(32)
+            );
+            let config: RouterConfig = toml::from_str(&text).unwrap();
+            assert_eq!(config.is_archive_required(), expected, "{keys}");
+        }
     }
 
     #[test]

@@ -122,7 +122,7 @@ fn create_core(
     core_config.range_url = config.get_range_url()?;
     core_config.replication = config.replication;
     core_config.relies_on_returns = config.relies_on_returns;
-    core_config.requires_archive = config.requires_archive.unwrap_or(false);
+    core_config.requires_archive = config.is_archive_required();
     core_config.has_address_limits = config.limits.has_address_limits;
     let mut listener = listener.lock().expect("no listener panicked");
     let router = Router::new(core_config, store.catalog.clone(), get_time());

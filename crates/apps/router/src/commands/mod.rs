@@ -48,7 +48,7 @@ pub enum Command {
     Router {
         #[command(flatten)]
         options: RouterOptions,
-        /// Refuse uploads while no archive node is enrolled, unless the file sets requires_archive
+        /// Make requires_archive true by default, as it is with TLS
         #[arg(long)]
         require_archive: bool,
     },
@@ -161,7 +161,7 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
 
 async fn run_router(config_path: &Path, requires_archive: bool) -> anyhow::Result<Report> {
     let mut config = RouterConfig::load(config_path)?;
-    config.requires_archive.get_or_insert(requires_archive);
+    config.requires_archive = config.requires_archive.or(requires_archive.then_some(true));
     let id = config.id.0;
     let report = Report { text: format!("Router {id} has stopped."), json: json!({ "id": id }) };
     let mut termination = std::pin::pin!(listen_for_termination()?);
