@@ -315,6 +315,8 @@ pub struct UploadContext {
     pub deleted_headers: Vec<SignedHeader>,
     /// The enrolled archives.
     pub archives: Vec<PublicKey>,
+    /// The refusal of an upload, if the cluster requires an archive and has none.
+    pub archive_refusal: Option<RequestError>,
     /// One of `archives` that is offline, and so may have the packs that no online node has.
     pub offline_archive: Option<PublicKey>,
     pub target_pack_length: u32,

@@ -11,7 +11,7 @@ use blindcast_protocol::{
     owner::{CatalogRecord, Request, RequestError, Response},
     session::CredentialId,
 };
-use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification, WorldConfig};
+use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification, World, WorldConfig};
 use blindcast_testkit::{plan::Behavior, workload::derive_identity};
 
 use crate::{Cluster, Film, TIMEOUT, TITLE};
@@ -80,6 +80,31 @@ fn cluster_that_lacks_its_required_archive_accepts_a_repair_with_new_packs() {
     cluster.may_relocate = true;
     cluster.upload_with(&corrected, |config| config.is_revision = true).result.unwrap();
     cluster.assert_readable(&saved.revision, &corrected);
+}
+
+#[test]
+fn upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive() {
+    for is_committed in [true, false] {
+        let config = WorldConfig { requires_archive: true, ..WorldConfig::new(1, 3) };
+        let (mut cluster, film) = (Cluster::start_in_world(config, 6, 64 << 20), Film::default());
+        enroll_archive(&mut cluster);
+        let uploader = cluster.start_upload(&film);
+        let is_due = |world: &mut World| match is_committed {
+            true => world.get_catalog().list_titles(None).pop().map(drop),
+            false => (world.get_catalog().get_totals().pack_count > 0).then_some(()),
+        };
+        cluster.world.run_until(Duration::from_secs(60), is_due).unwrap();
+        cluster.world.commit(Command::RetireArchive { key: get_archive_key() }).unwrap();
+        for outcome in [cluster.finish_upload(uploader), cluster.upload_with(&film, |_| {})] {
+            let error = outcome.result.unwrap_err().to_string();
+            assert!(error.contains("no archive node"), "{error}");
+        }
+        assert_eq!(cluster.list_roots().len(), usize::from(is_committed));
+
+        let archive = enroll_archive_with(&mut cluster, [10; 32], 100.0);
+        cluster.world.control(archive, Control::Start);
+        assert!(cluster.upload_film(&film).is_archived);
+    }
 }
 
 #[test]

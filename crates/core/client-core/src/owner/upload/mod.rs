@@ -112,6 +112,8 @@ pub struct Uploader {
     known_epochs: KnownEpochs,
     /// The enrolled archives at the latest lookup.
     archives: Vec<PublicKey>,
+    /// See `UploadContext::archive_refusal`.
+    archive_refusal: Option<RequestError>,
     offline_archive: Option<PublicKey>,
     losses: Losses,
     healed_pack_count: usize,
@@ -131,6 +133,7 @@ impl Uploader {
             client: OwnerClient::new(&client_config, config.owner.derive_signing_key(), now),
             known_epochs: config.known_epochs,
             archives: Vec::new(),
+            archive_refusal: None,
             offline_archive: None,
             result_root: config.restored_root,
             config,

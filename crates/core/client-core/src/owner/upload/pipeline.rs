@@ -307,6 +307,7 @@ mod tests {
             parent: None,
             next_epoch: Epoch(0),
             archives: Vec::new(),
+            archive_refusal: None,
             offline_archive: None,
             target_pack_length: 1,
             reserved_lengths: Default::default(),

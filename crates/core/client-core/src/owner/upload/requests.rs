@@ -177,6 +177,13 @@ impl Uploader {
                 Ok(Response::Committed { has_archive, .. }),
                 Stage::Affirming(revision),
             ) => {
+                // Routers cannot tell whether the run that committed the revision was confirmed.
+                let is_restoration = self.has_repaired || self.config.restored_root.is_some();
+                if let Some(refusal) = self.archive_refusal.take()
+                    && !(has_archive || is_restoration)
+                {
+                    return Err(refusal.into());
+                }
                 let revision = revision.clone();
                 self.start_archiving(now, revision, has_archive)?;
             }

@@ -47,6 +47,7 @@ impl Uploader {
         }
         self.latest_root = revisions.last().map(|latest| latest.get_root());
         self.archives.clone_from(&history.0.archives);
+        self.archive_refusal.clone_from(&history.0.archive_refusal);
         self.offline_archive = history.0.offline_archive;
         let result_index =
             revisions.iter().position(|saved| Some(saved.get_root()) == self.result_root);

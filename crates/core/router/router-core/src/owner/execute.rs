@@ -122,6 +122,12 @@ pub(super) fn plan_action(
         }
         Request::CommitRevision { lease, ref revision, is_parent_live, title_version } => {
             authorize_member(context, key)?;
+            let is_unsaved = |pack: &PackRef| matches!(context.catalog.get_pack(pack.serial), PackStatus::Live(live) if !live.is_saved);
+            if let Err(refusal) = query::check_required_archive(context)
+                && revision.list_all_packs().any(is_unsaved)
+            {
+                return Err(refusal);
+            }
             let (lease, revision) = (LeaseId(lease), revision.clone());
             let command = Command::CommitRevision { owner: key, lease, revision, is_parent_live };
             Command::IfTitleVersion { version: title_version, command: command.into() }

@@ -118,6 +118,7 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         return Err(RequestError::NoSpace);
     }
     let target_pack_length = capacity.recommended_pack_length;
+    let archive_refusal = check_required_archive(context).err();
     let offline_archive = context.storage.find_offline_archive(context.catalog);
     let free_quota_bytes = member.quota_bytes.saturating_sub(sum_saved_bytes(context, key));
     plan_query(move |catalog| {
@@ -148,6 +149,7 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
             deleted_headers,
             geometry: StripeGeometry::recommend(!archives.is_empty()),
             archives,
+            archive_refusal,
             offline_archive,
             target_pack_length,
             reserved_lengths: (catalog.list_reserved_lengths(key, title, RESERVED_SAMPLE_COUNT))
