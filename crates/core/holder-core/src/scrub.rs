@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackSerial};
 use blindcast_protocol::Timestamp;
 
-use crate::{TabEvent, event::ReadPurpose, inventory::Inventory};
+use crate::{TabEvent, event::ReadPurpose, inventory::Inventory, survey::hash_words};
 
 /// Time between batches of reads. A tab wakes about as often for its gateway's pings.
 const BATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -119,7 +119,9 @@ impl Scrub {
         };
         (self.serial, self.next_block, self.is_reading) = (pack.serial, blocks.end, true);
         if self.sample_interval.is_some() {
-            let start = self.sample_index % pack.get_all_blocks().end;
+            // Damage at one position of all packs must not escape a whole pass.
+            let offset = hash_words([pack.serial.0, 0]) as u32;
+            let start = self.sample_index.wrapping_add(offset) % pack.get_all_blocks().end;
             (blocks, self.next_block) = (BlockRange { start, end: start + 1 }, u32::MAX);
         }
         self.remaining_read_count = remaining_read_count;
@@ -189,6 +191,14 @@ mod tests {
         assert!(reads.windows(2).all(|pair| pair[1].0 - pair[0].0 >= 100), "{reads:?}");
         let blocks: BTreeSet<_> = reads.iter().map(|&(_, serial, block)| (serial, block)).collect();
         assert_eq!(blocks.len(), 11);
+    }
+
+    #[test]
+    fn one_pass_samples_every_position_of_a_pack() {
+        let inventory = create_inventory(&[4 * BLOCK_LENGTH; 40]);
+        let scrub = Scrub::new(Timestamp(0), &inventory, 1, Some(Duration::from_secs(1)));
+        let reads = run_scrub(scrub, &inventory, PASS_DELAY.as_secs() + 40);
+        assert_eq!(BTreeSet::from_iter(reads.iter().map(|&(.., block)| block)).len(), 4);
     }
 
     #[test]

@@ -127,6 +127,7 @@ impl Tab {
             last_replicas_counted_at: None,
             events: VecDeque::new(),
         };
+        tab.start_survey(now, false);
         faults.for_each(|(pack, error)| tab.report_fault(now, pack.serial, error));
         config.uplink_kbit_s.into_iter().for_each(|kbit_s| tab.start_pacing(kbit_s));
         if tab.archive.is_some() {
@@ -217,7 +218,8 @@ impl Tab {
                 self.continue_verification(now, blocks.end, slice.is_some());
             }
             ReadPurpose::Survey => {
-                self.complete_survey_read(now, slice.is_some(), error.is_some());
+                let has_passed = (slice.is_some() || error.is_some()).then_some(slice.is_some());
+                self.complete_survey_read(now, serial, blocks, has_passed);
             }
             ReadPurpose::Scrub => {
                 self.events.extend(self.scrub.complete_read(now, &self.inventory, slice.is_some()));
@@ -273,12 +275,20 @@ impl Tab {
         }
     }
 
-    /// Records a read for repair. Returns false if it exceeds the archive's daily budget.
-    fn admit_repair_read(&mut self, now: Timestamp, pack: PackRef, byte_count: u64) -> bool {
+    /// Records a read for repair. Returns false if it exceeds the archive's daily budget, which
+    /// does not limit the urgent reads that restore a lost pack.
+    fn admit_repair_read(
+        &mut self,
+        now: Timestamp,
+        pack: PackRef,
+        byte_count: u64,
+        priority: Priority,
+    ) -> bool {
         let (uplink, is_saturated) =
             (self.get_usable_uplink(), self.endpoint.is_uplink_saturated());
         let previous_count = self.send_limit.get_count(uplink);
-        let is_admitted = self.send_limit.try_charge_read(now, pack, byte_count);
+        let is_admitted = self.send_limit.try_charge_read(now, pack, byte_count)
+            || priority == Priority::UrgentRepair;
         if is_admitted {
             self.send_limit.record_read(now, pack.serial, byte_count, uplink, is_saturated);
         }
@@ -329,7 +339,7 @@ impl Tab {
                 {
                     let byte_count = blocks.to_byte_range(pack.length).len() as u64;
                     if token.get_priority().is_repair()
-                        && !self.admit_repair_read(now, pack, byte_count)
+                        && !self.admit_repair_read(now, pack, byte_count, token.get_priority())
                     {
                         self.endpoint.complete_read(token, None);
                         continue;

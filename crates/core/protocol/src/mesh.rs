@@ -221,6 +221,11 @@ impl TabRecord {
         self.is_responsive && self.is_trusted
     }
 
+    /// Returns whether the node is an archive that now serves repair only at `Priority::UrgentRepair`.
+    pub fn is_refill_spent(&self) -> bool {
+        self.is_archive && self.send_limit == 0
+    }
+
     /// Orders the registrations of one tab.
     pub fn get_version(&self) -> (u64, RouterId) {
         (self.counter, self.address.gateway)

@@ -234,6 +234,11 @@ impl World {
         self.inspect(host, |tab: &mut TabApplication| tab.scrub_sample_interval = Some(interval));
     }
 
+    /// Sets `ArchiveConfig::daily_refill_bytes` for the archive node's next start.
+    pub fn limit_refills(&mut self, host: ActorId, byte_count: u64) {
+        self.inspect(host, |tab: &mut TabApplication| tab.daily_refill_bytes = Some(byte_count));
+    }
+
     /// Starts `count` empty honest tabs, numbered in the history by their hosts.
     pub fn start_tabs(
         &mut self,

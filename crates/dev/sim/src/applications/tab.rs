@@ -131,6 +131,8 @@ pub(crate) struct TabApplication {
     pub(crate) download_bytes_per_s: Option<u64>,
     /// See `TabConfig::scrub_sample_interval`.
     pub(crate) scrub_sample_interval: Option<Duration>,
+    /// See `ArchiveConfig::daily_refill_bytes`.
+    pub(crate) daily_refill_bytes: Option<u64>,
     /// Entries of the catalog log that an archive node has.
     stored_entry_count: usize,
     archive_token: [u8; 32],
@@ -166,6 +168,7 @@ impl TabApplication {
             has_large_units: false,
             download_bytes_per_s: None,
             scrub_sample_interval: None,
+            daily_refill_bytes: None,
             archive_token,
             pool,
             cluster: None,
@@ -321,7 +324,10 @@ impl Application for TabApplication {
         self.poll_log(environment);
         self.last_sample = TabStatistics::default();
         self.last_egress_sample = (environment.context.now, 0, 0);
-        let archive = ArchiveConfig { token: self.archive_token, ..Default::default() };
+        let archive = ArchiveConfig {
+            token: self.archive_token,
+            daily_refill_bytes: self.daily_refill_bytes,
+        };
         let seed = seed ^ environment.context.now.0;
         let mut config = TabConfig {
             is_browser: environment.get_access_link().is_browser,

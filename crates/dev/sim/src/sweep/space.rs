@@ -225,6 +225,7 @@ impl SpaceRun {
             return;
         }
         self.upload_count += 1;
+        let initial_counts = self.describe_stores();
         let client = OwnerClientConfig {
             router_urls: self.world.get_router_urls(),
             seed: [self.upload_count; 32],
@@ -247,12 +248,25 @@ impl SpaceRun {
             Ok(saved) => {
                 self.saved_serials.extend(saved.revision.list_all_packs().map(|pack| pack.serial));
             }
-            Err(error) => self.outcome.problems.push(format!(
-                "upload {} of {pack_count} packs failed within headroom_bytes={headroom_bytes}: {error}",
-                self.upload_count
-            )),
+            Err(error) => {
+                let (counts, archive_count) = (self.describe_stores(), self.archives.len());
+                self.outcome.problems.push(format!(
+                    "upload {} of {pack_count} packs failed within headroom_bytes={headroom_bytes}: \
+                     {error}; beside {archive_count} archives, tabs went from {initial_counts} to {counts}",
+                    self.upload_count
+                ));
+            }
         }
         self.world.run_for(SETTLING_DURATION / 3);
+    }
+
+    /// Returns each tab's number of packs, and the number that its quota holds.
+    fn describe_stores(&mut self) -> String {
+        let describe_store = |tab: &Volunteer| {
+            let pack_count = self.world.list_stored_packs(tab.host).len();
+            format!("{pack_count}/{}", tab.quota_bytes / PACK_LENGTH)
+        };
+        Vec::from_iter(self.tabs.iter().map(describe_store)).join(" ")
     }
 
     /// Closes `tab`, and checks the repair that follows.

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use blindcast_catalog::Command;
+use blindcast_holder_core::ReadError;
 use blindcast_router_core::ReplicationMode;
-use blindcast_sim::{Control, WorldConfig};
+use blindcast_sim::{ActorId, Control, WorldConfig};
 
 use crate::{
-    fixture::{Cluster, LARGE_QUOTA_BYTES, derive_archive_key, seconds},
+    fixture::{Cluster, LARGE_QUOTA_BYTES, derive_archive_key, get_link, seconds},
     night::start_full_cluster,
 };
 
@@ -43,12 +44,7 @@ fn last_replica_stays_while_an_enrolled_archive_lacks_its_pack() {
 
 #[test]
 fn archive_whose_samples_fail_backs_no_pack_until_it_has_been_checked() {
-    let config = WorldConfig { replication: ReplicationMode::Adaptive, ..WorldConfig::new(1, 1) };
-    let mut cluster = Cluster::preload_world(config, 2, 100, 128 << 10);
-    cluster.start_enrolled_archive(200);
-    let bucket = cluster.start_sampled_archive(201, Duration::from_millis(8640));
-    cluster.add_tabs(4, LARGE_QUOTA_BYTES * 10);
-    cluster.wait_until(seconds(300), |counts| counts.iter().all(|count| *count >= 2));
+    let (mut cluster, bucket) = start_cluster_with_bucket(100, 128 << 10);
     let packs = cluster.preloaded_packs.clone();
     for pack in packs.iter().skip(1).step_by(2) {
         let blocks = Vec::from_iter(pack.get_all_blocks().iter());
@@ -67,6 +63,71 @@ fn archive_whose_samples_fail_backs_no_pack_until_it_has_been_checked() {
     assert!((0..packs.len()).all(|index| is_backed(&mut cluster, index)));
 }
 
+/// Returns a cluster whose packs are on two tabs, one directory and the returned bucket.
+fn start_cluster_with_bucket(title_mb: u32, pack_length: u32) -> (Cluster, ActorId) {
+    let config = WorldConfig { replication: ReplicationMode::Adaptive, ..WorldConfig::new(1, 1) };
+    let mut cluster = Cluster::preload_world(config, 2, title_mb, pack_length);
+    cluster.start_enrolled_archive(200);
+    let bucket = cluster.start_sampled_archive(201, Duration::from_millis(8640));
+    cluster.add_tabs(4, LARGE_QUOTA_BYTES * 10);
+    cluster.wait_until(seconds(300), |counts| counts.iter().all(|count| *count >= 2));
+    (cluster, bucket)
+}
+
+/// Returns the number of packs that count as backed although their copy on `archive` is damaged.
+fn count_falsely_backed_packs(cluster: &mut Cluster, archive: ActorId) -> usize {
+    let damaged = cluster.world.list_damaged_packs(archive);
+    damaged.iter().filter(|pack| cluster.get_pack_health(pack.serial).is_backed).count()
+}
+
+#[test]
+fn archive_with_partly_damaged_packs_backs_none_of_them_after_its_first_fault() {
+    // The packs have 128 blocks. One in each is found only by reading them whole.
+    for (damaged_block_count, is_io_error) in [(32, false), (1, false), (32, true)] {
+        let (mut cluster, bucket) = start_cluster_with_bucket(100, 2 << 20);
+        if is_io_error {
+            cluster.world.report_damage_as_io_error(bucket);
+        }
+        let packs = cluster.preloaded_packs.clone();
+        for (index, pack) in (0..).zip(&packs) {
+            let end = pack.get_all_blocks().end;
+            let blocks = (0..damaged_block_count).map(|offset| (37 * index + offset) % end);
+            cluster.world.damage_blocks(bucket, pack.serial, &Vec::from_iter(blocks));
+        }
+        let error = if is_io_error { ReadError::Unavailable } else { ReadError::Corrupt };
+        cluster.world.call_tab(bucket, |tab, now| tab.report_fault(now, packs[0].serial, error));
+        cluster.world.run_for(seconds(2));
+        for _ in 0..60 {
+            let count = count_falsely_backed_packs(&mut cluster, bucket);
+            assert_eq!(count, 0, "{damaged_block_count} blocks, {error:?}");
+            cluster.world.run_for(seconds(2));
+        }
+        assert_eq!(cluster.world.list_damaged_packs(bucket), []);
+        assert!(packs.iter().all(|pack| cluster.get_pack_health(pack.serial).is_backed));
+    }
+}
+
+#[test]
+fn archive_with_unreadable_packs_takes_an_upload_during_its_survey() {
+    let mut cluster = Cluster::preload(1, 10, 1000, 128 << 10);
+    let bucket = cluster.start_sampled_archive(201, Duration::from_millis(8640));
+    for _ in 0..3 {
+        cluster.start_holder(get_link(), 10 * LARGE_QUOTA_BYTES, |_| true);
+    }
+    cluster.world.run_for(seconds(10));
+    cluster.world.report_damage_as_io_error(bucket);
+    for pack in cluster.preloaded_packs.clone() {
+        let blocks = Vec::from_iter(pack.get_all_blocks().iter());
+        cluster.world.damage_blocks(bucket, pack.serial, &blocks);
+    }
+    // The gateway challenges an archive about once a minute.
+    cluster.world.run_for(seconds(90));
+    let start = cluster.world.get_time();
+    cluster.save_title(1, 4);
+    assert!(cluster.world.get_time() - start < seconds(15));
+    assert_eq!(cluster.world.call_tab(bucket, |tab, _| tab.is_store_failing()), Some(true));
+}
+
 #[test]
 fn tabs_keep_a_deleted_titles_packs_while_a_router_may_have_further_commands() {
     for has_archive in [false, true] {
@@ -81,5 +142,26 @@ fn tabs_keep_a_deleted_titles_packs_while_a_router_may_have_further_commands() {
         assert_eq!(cluster.list_replica_counts(), [3; 22]);
         cluster.world.commit(Command::SetAwaitedRouters { urls: Vec::new() }).unwrap();
         cluster.wait_until(seconds(30), <[usize]>::is_empty);
+    }
+}
+
+#[test]
+fn damaged_pack_of_an_archive_is_restored_although_its_daily_refill_limit_is_spent() {
+    for router_count in [1, 3] {
+        let mut cluster = Cluster::preload(router_count, 1, 10, 512 << 10);
+        let archive = cluster.start_enrolled_archive(200);
+        cluster.world.limit_refills(archive, 1);
+        cluster.add_tabs(3, LARGE_QUOTA_BYTES);
+        cluster.world.run_for(seconds(30));
+        let list_absent_serials = |cluster: &mut Cluster| {
+            let absent = cluster.list_holders().into_iter().filter(|(_, tabs)| tabs.is_empty());
+            Vec::from_iter(absent.map(|(serial, _)| serial))
+        };
+        let serials = list_absent_serials(&mut cluster);
+        assert_eq!(serials.len(), cluster.preloaded_packs.len() - 1);
+        cluster.world.damage_blocks(archive, serials[0], &[3]);
+        cluster.world.run_for(seconds(90));
+        assert_eq!(cluster.world.list_damaged_packs(archive), []);
+        assert_eq!(list_absent_serials(&mut cluster), serials[1..], "the limit still applies");
     }
 }

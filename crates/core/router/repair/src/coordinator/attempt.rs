@@ -173,7 +173,14 @@ impl Coordinator {
                     is_expedited,
                     is_for_archive: !task.rank.is_for_tab,
                 };
+                // Parity is tried only after one copy has failed, which must not wait for the next day.
+                let is_exempt = task.get_risk() == LOST_RISK
+                    && !task.has_source_failure()
+                    && !scope.directory.transfers.is_sending_expedited(key.node)
+                    && (scope.directory.get_tab(key.node))
+                        .is_some_and(|node| node.record.is_refill_spent());
                 let is_selected = current.clone().any(|used| used.node == key.node)
+                    || is_exempt
                     || self.sources.is_transfer_free(scope, key);
                 if is_selected { &mut transfers } else { &mut busy }.push(key);
                 // Replicas that do not count may each lack other blocks, so a copy needs all of them.

@@ -333,8 +333,9 @@ impl Reconstruction {
         };
         // Rows first yield to the last replicas of the same departure. They go on yielding in a
         // cluster so small that every source has many rows to send.
-        let is_urgent = scope.now - self.started >= RENEWAL_INTERVAL
-            && directory.get_tab_count() >= self.stripe.data.len();
+        let is_urgent = (scope.now - self.started >= RENEWAL_INTERVAL
+            && directory.get_tab_count() >= self.stripe.data.len())
+            || directory.list_archives().any(TabRecord::is_refill_spent);
         let priority = if is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
         let order = DecodingOrder {
             request: share.request,

@@ -610,12 +610,13 @@ impl LocalTab {
         let pack @ PackRef { serial, .. } = challenge.pack;
         // A paused or silent tab is already uncounted, and a pack may be deleted during a challenge.
         // A tab that declares each challenged pack unavailable must not keep its other packs counted.
+        // An archive's survey sees to that instead, because probation would stop all uploads.
         let is_judged = self.record.is_responsive
             && (challenge.purposes.contains(&Purpose::NewReplica)
                 || challenge.purposes.contains(&Purpose::Claim)
                 || (scope.directory.get_tab(self.session.peer))
                     .is_some_and(|tab| tab.is_serving(serial))
-                || self.inventory.is_unavailable(scope, serial));
+                || (!self.record.is_archive && self.inventory.is_unavailable(scope, serial)));
         let mut needs_follow_up =
             is_judged && self.auditor.record_verdict(scope, &challenge, verdict);
         if is_judged && let Verdict::Invalid(reason) = verdict {
