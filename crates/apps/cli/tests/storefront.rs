@@ -982,41 +982,71 @@ fn no_request_gets_a_key_before_the_showing_and_a_move_replaces_it() {
 fn only_the_database_at_the_public_url_acts() {
     let cluster = Cluster::start(1, 3);
     let title_id = publish_short_film(&cluster, 0);
-    let (directory, backup) = (&cluster.storefront.data_dir, cluster.get_path("backup.sqlite"));
-    let [data_dir, output] = [directory, &backup].map(|path| path.to_str().unwrap());
-    cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output", output]);
     let viewer = Viewer::new(&cluster, &title_id);
     let public_url = format!("--public-url={}", viewer.base_url);
     let original = restart_storefront(&cluster, &viewer, &[&public_url]);
-    let start_copy = |name: &str, port: u16| {
+    // A sale follows the first probe, which stores the URL.
+    assert_eq!(viewer.claim_offer("film", None), 200);
+    let (directory, backup) = (&cluster.storefront.data_dir, cluster.get_path("backup.sqlite"));
+    let [data_dir, output] = [directory, &backup].map(|path| path.to_str().unwrap());
+    cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output", output]);
+    let start_copy = |name: &str, port: u16, url_option: Option<&str>| {
         let directory = cluster.get_path(name);
         if std::fs::create_dir(&directory).is_ok() {
             std::fs::copy(&backup, directory.join("storefront.sqlite")).unwrap();
         }
         let options = [format!("--data-dir={name}"), format!("--listen=127.0.0.1:{port}")];
-        let mut command = cluster.create_command(&["storefront", &public_url]);
-        let child = command.env_remove("BLINDCAST_DATABASE_URL").args(options).spawn().unwrap();
+        let mut command = cluster.create_command(&["storefront"]);
+        command.env_remove("BLINDCAST_DATABASE_URL").env_remove("BLINDCAST_STOREFRONT");
+        let child = ChildGuard(command.args(options).args(url_option).spawn().unwrap());
         let base_url = format!("http://127.0.0.1:{port}/").parse().unwrap();
         let viewer = Viewer { base_url, ..viewer.clone() };
-        let child = ChildGuard(child);
         wait_until("the copy has started", || {
             viewer.client.get(viewer.base_url.clone()).send().is_ok()
         });
         (child, viewer)
     };
     let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-    let (copy, rehearsal) = start_copy("copy", port);
-    wait_until("the copy is read-only", || {
-        rehearsal.fetch_path("healthz").text().unwrap().contains("read-only")
-    });
-    assert_eq!([&rehearsal, &viewer].map(|viewer| viewer.claim_offer("film", None)), [503, 200]);
-    assert_eq!(rehearsal.count_titles(""), 1);
+    let own_url = format!("--public-url=http://127.0.0.1:{port}");
+    for (name, url_option) in [
+        ("own", Some(&*own_url)),
+        ("none", None),
+        ("nat", Some(&public_url)),
+        ("copy", Some(&public_url)),
+    ] {
+        let (_copy, rehearsal) = start_copy(name, port, url_option);
+        wait_until(&format!("the copy {name:?} is read-only"), || {
+            rehearsal.fetch_path("healthz").text().unwrap().contains("read-only")
+        });
+        assert_eq!(
+            [&rehearsal, &viewer].map(|viewer| viewer.claim_offer("film", None)),
+            [503, 200]
+        );
+        assert_eq!(rehearsal.count_titles(""), 1);
+    }
 
-    // The copy stays read-only without any answer, and acts once the public URL leads to it.
-    drop((original, copy));
-    let (copy, rehearsal) = start_copy("copy", port);
-    assert_eq!(rehearsal.claim_offer("film", None), 503);
-    drop(copy);
-    let _copy = start_copy("copy", viewer.base_url.port().unwrap());
+    // A copy stays read-only without any answer.
+    drop(original);
+    for (name, url_option) in [("own", &own_url), ("copy", &public_url)] {
+        let (_copy, rehearsal) = start_copy(name, port, Some(url_option));
+        assert_eq!(rehearsal.claim_offer("film", None), 503);
+    }
+
+    // One that cannot reach the public URL acts once a viewer's request for that arrives.
+    let claim_at_public_url = |viewer_of_copy: &Viewer| {
+        assert_eq!(viewer_of_copy.claim_offer("film", None), 503);
+        let request = viewer.client.get(viewer_of_copy.base_url.join("api/rentals").unwrap());
+        request.header(header::HOST, viewer.base_url.authority()).send().unwrap();
+        viewer_of_copy.claim_offer("film", None)
+    };
+    assert_eq!(claim_at_public_url(&start_copy("nat", port, Some(&public_url)).1), 200);
+
+    // Any other acts once its probe leads to it. Such a request then revives no former database.
+    let copy = start_copy("copy", viewer.base_url.port().unwrap(), Some(&public_url));
     wait_until("the copy sells", || viewer.claim_offer("film", None) == 200);
+    let (_former, former_viewer) = start_copy("nat", port, Some(&public_url));
+    wait_until("the former one is read-only", || former_viewer.claim_offer("film", None) == 503);
+    drop(copy);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(claim_at_public_url(&former_viewer), 503);
 }

@@ -13,8 +13,6 @@ pub(crate) enum PaymentSource {
     Stripe {
         payment_intent: String,
         paid_at: Option<u64>,
-        /// The database has lacked the order.
-        is_recreated: bool,
     },
     /// The event of another provider, with that provider's ID of the payment.
     Event(Option<String>),
@@ -96,9 +94,9 @@ impl Storefront {
             self.check_title(title_id, Duration::ZERO).await?;
         }
         let settle_order = self.database.transact(move |store| match &source {
-            PaymentSource::Stripe { payment_intent, paid_at, is_recreated } => {
+            PaymentSource::Stripe { payment_intent, paid_at } => {
                 store.set_provider_ids(&payment.order_id, None, Some(payment_intent))?;
-                store.mark_replayed_payment(&payment.order_id, *paid_at, *is_recreated)?;
+                store.date_replayed_payment(&payment.order_id, paid_at.unwrap_or(store.now_s))?;
                 let is_first = store.get_order(&payment.order_id)?.paid_at.is_none();
                 let marker = store.settle_payment(&payment, recovery_id)?;
                 paid_at.iter().try_for_each(|time_s| {

@@ -76,7 +76,9 @@ impl Storefront {
 
     /// Records the session of an order, which it recreates if a restore has lost it.
     async fn find_session_order(&self, checkout: &Checkout) -> ApiResult<Lookup> {
-        let Checkout { session_id, payment, state, is_test, origin, .. } = checkout.clone();
+        let Checkout {
+            session_id, payment, state, is_test, origin, created_at, changed_at, ..
+        } = checkout.clone();
         let find_order = self.database.transact(move |store| {
             let order_id = &payment.order_id;
             if state == SessionState::Abandoned {
@@ -93,11 +95,16 @@ impl Storefront {
                     if !store.recreate_order(terms, &payment)? {
                         return Ok(Lookup::Lost);
                     }
+                    store.mark_recreated_order(order_id, created_at.unwrap_or(store.now_s))?;
                     tracing::warn!(order_id, "recreated an order from Stripe's record");
                     Lookup::Recreated(store.release_held_payment(order_id)?)
                 }
                 (None, _) => return Ok(Lookup::Foreign),
             };
+            // An event may repeat an earlier state.
+            if changed_at.is_none() && !matches!(state, SessionState::Paid { .. }) {
+                store.unmark_unpaid_order(order_id)?;
+            }
             record_session(store, order_id, &session_id, is_test).map(|()| lookup)
         });
         find_order.await
@@ -195,11 +202,8 @@ impl Storefront {
             None => self.estimate_payment_time(stripe, &checkout.session_id).await?,
             time_s => time_s,
         };
-        let source = PaymentSource::Stripe {
-            payment_intent: payment_intent.clone(),
-            paid_at: changed_at,
-            is_recreated,
-        };
+        let source =
+            PaymentSource::Stripe { payment_intent: payment_intent.clone(), paid_at: changed_at };
         self.settle_payment(payment, source, recovery_id).await
     }
 
@@ -323,7 +327,8 @@ impl Storefront {
             }
             return database.transact(move |store| store.end_seat_recoveries(&recoveries)).await;
         };
-        let end_s = database.transact(|store| Ok(store.now_s)).await?;
+        let (end_s, interval_id) =
+            database.transact(|store| Ok((store.now_s, store.get_latest_interval_id()?))).await?;
         let (mut result, mut checkouts, mut failed_ids) = (Ok(()), Vec::new(), BTreeSet::new());
         for order in database.transact(|store| store.list_stripe_orders()).await? {
             let title_id = order.offer.title_id;
@@ -366,6 +371,10 @@ impl Storefront {
         if stripe.is_test {
             return Ok(());
         }
-        database.transact(move |store| store.set_reconciliation_time(Some(end_s))).await
+        let record_end = database.transact(move |store| {
+            store.mark_reconciled_intervals(interval_id)?;
+            store.set_reconciliation_time(Some(end_s))
+        });
+        record_end.await
     }
 }

@@ -148,7 +148,7 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         countries: options.country_database.as_deref().map(CountryDatabase::open).transpose()?,
         site: options.site,
         status: Default::default(),
-        verdict: Default::default(),
+        authority: Default::default(),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(

@@ -12,7 +12,7 @@ use blindcast_format::TitleId;
 use reqwest::Url;
 
 use crate::{
-    authority::Verdict,
+    authority::Authority,
     clock::ClockMonitor,
     failed_reads::FailedReads,
     http::{OwnerRequestLimits, ScreenerOpenings},
@@ -48,7 +48,7 @@ pub(crate) struct Storefront {
     pub(crate) countries: Option<CountryDatabase>,
     pub(crate) site: SiteOptions,
     pub(crate) status: Mutex<Status>,
-    pub(crate) verdict: Verdict,
+    pub(crate) authority: Authority,
 }
 
 /// The questions to the routers about one title.

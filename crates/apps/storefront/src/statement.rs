@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindcast_format::PublicKey;
+use blindcast_format::{PublicKey, TitleId};
 use blindcast_listing::{create_csv_writer, escape_formula, finish_csv};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::{
     error::ApiResult,
     owner::commands::{Report, format_unsettled_items},
-    store::{Database, DatabaseOptions, HeldPayment, Order, Payment, Store, Totals},
+    store::{Database, DatabaseOptions, Order, Payment, Store, Totals},
 };
 
 const COLUMNS: [&str; 10] = [
@@ -112,29 +112,36 @@ pub(crate) fn format_csv(rows: Vec<StatementRow>) -> anyhow::Result<String> {
     Ok(finish_csv(writer)?)
 }
 
-pub(crate) fn describe_due_refund(order: Order) -> Value {
+fn describe_due_refund(order: Order) -> Value {
     let Payment { order_id, amount, currency } = order.payment;
     let order_id = order.intended_order_id.unwrap_or(order_id);
     json!({ "order": order_id, "price": amount.format_price(&currency), "reason": order.refund_reason })
 }
 
-pub(crate) fn describe_held_payment(HeldPayment { payment, title_id, .. }: HeldPayment) -> Value {
-    let price = payment.amount.format_price(&payment.currency);
-    json!({ "order": payment.order_id, "price": price, "title_id": title_id })
+/// Returns what waits for the operator or an owner, of one title or of all.
+pub(crate) fn describe_unsettled_items(
+    store: &Store,
+    title_id: Option<TitleId>,
+) -> ApiResult<Value> {
+    let describe_payment = |payment: Payment, title_id: TitleId| {
+        let price = payment.amount.format_price(&payment.currency);
+        json!({ "order": payment.order_id, "price": price, "title_id": title_id })
+    };
+    let refunds = store.list_due_refunds(title_id)?.into_iter().map(describe_due_refund);
+    let held = store.list_held_payments(title_id)?.into_iter();
+    let undecided = store.list_undecided_payments(title_id)?.into_iter();
+    Ok(json!({
+        "due_refunds": Vec::from_iter(refunds),
+        "held_payments": Vec::from_iter(held.map(|held| describe_payment(held.payment, held.title_id))),
+        "undecided_payments": Vec::from_iter(undecided.map(|order| describe_payment(order.payment, order.offer.title_id))),
+        "lost_intervals": store.list_lost_intervals()?,
+    }))
 }
 
 pub(crate) fn create_statement(options: StatementOptions) -> anyhow::Result<Report> {
     let (rows, mut json) = Database::read_snapshot(&options.database, |store| {
         // Nobody can run `rentals` for the titles of a removed member.
-        let refunds =
-            Vec::from_iter(store.list_due_refunds(None)?.into_iter().map(describe_due_refund));
-        let held =
-            Vec::from_iter(store.list_held_payments(None)?.into_iter().map(describe_held_payment));
-        let json = json!({
-            "due_refunds": refunds,
-            "held_payments": held,
-            "lost_intervals": store.list_lost_intervals()?,
-        });
+        let json = describe_unsettled_items(store, None)?;
         Ok((list_rows(store, &options.month, options.member)?, json))
     })?;
     // Standard output is the CSV alone.

@@ -94,6 +94,7 @@ pub(crate) struct Checkout {
     pub(crate) is_test: bool,
     /// The storefront's public key and the order's terms, which sessions of 0.2.0 lack.
     pub(crate) origin: Option<(String, OrderTerms)>,
+    pub(crate) created_at: Option<u64>,
     /// The Unix time at which the session reached `state`, which only an event tells.
     pub(crate) changed_at: Option<u64>,
     /// The time of the payment, if an earlier event has told it.
@@ -265,6 +266,7 @@ fn parse_session(session: &Value) -> Option<Checkout> {
         state,
         is_test: session["livemode"] == false,
         origin: parse_origin(&session["metadata"]),
+        created_at: session["created"].as_u64(),
         changed_at: None,
         paid_at: None,
     })

@@ -3,7 +3,7 @@
 use axum::{
     Json,
     extract::{Path, Request, State},
-    http::Method,
+    http::{Method, header::HOST},
     middleware::Next,
     response::Response,
 };
@@ -28,8 +28,16 @@ pub(super) async fn require_authority(
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
+    let (path, host) = (request.uri().path(), request.headers().get(HOST));
+    // Neither a probe nor a load balancer's health check is a viewer's request.
+    if let Some(host) = host.and_then(|host| host.to_str().ok())
+        && path.starts_with("/api/")
+        && !path.starts_with("/api/database/")
+    {
+        storefront.record_request_host(host).await;
+    }
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD | Method::OPTIONS);
-    if !is_read || request.uri().path().ends_with("/checkout") {
+    if !is_read || path.ends_with("/checkout") {
         storefront.check_authority().await?;
     }
     Ok(next.run(request).await)

@@ -26,7 +26,7 @@ use crate::{
     revision::Revision,
     revocation_queue::Gaps,
     state::Storefront,
-    statement::describe_due_refund,
+    statement::describe_unsettled_items,
     store::{Earnings, Store, StoredTitle},
 };
 
@@ -276,18 +276,13 @@ fn apply_action(
             })
         }
         Action::ListRentals => {
-            let refunds =
-                store.list_due_refunds(Some(title_id))?.into_iter().map(describe_due_refund);
             let earnings = store.list_earnings(Some(title_id), None)?.into_iter();
             let earnings = earnings.map(|earnings| describe_earnings(store, earnings, signer));
-            json!({
-                "rentals": store.list_title_rentals(title_id)?,
-                "due_refunds": refunds.collect::<Vec<_>>(),
-                "held_payments": Vec::from_iter(store.list_held_payments(Some(title_id))?.into_iter().map(crate::statement::describe_held_payment)),
-                "returned_voucher_count": store.count_returned_vouchers(title_id)?,
-                "lost_intervals": store.list_lost_intervals()?,
-                "earnings": earnings.collect::<ApiResult<Vec<_>>>()?,
-            })
+            let mut reply = describe_unsettled_items(store, Some(title_id))?;
+            reply["rentals"] = json!(store.list_title_rentals(title_id)?);
+            reply["returned_voucher_count"] = json!(store.count_returned_vouchers(title_id)?);
+            reply["earnings"] = json!(earnings.collect::<ApiResult<Vec<_>>>()?);
+            reply
         }
         Action::ListAudiences => json!({
             "audiences": store.list_audiences(title_id)?,

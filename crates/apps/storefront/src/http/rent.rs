@@ -123,7 +123,7 @@ fn describe_start(store: &Store, rental: &Rental, mut entry: Value) -> Value {
     entry["starts_by"] = json!(start_s.filter(|_| rental.is_waiting));
     entry["starts_at"] =
         json!(start_s.filter(|_| rental.showing_id.is_some() && !rental.is_waiting));
-    if rental.has_owed_time {
+    if rental.has_owed_time(store.now_s) {
         entry["owed_s"] = json!(rental.expires_at - rental.starts_at);
     }
     entry

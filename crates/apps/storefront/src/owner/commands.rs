@@ -278,7 +278,7 @@ pub(crate) fn manage_rentals(
     Ok(Report { text: rows.join("\n"), json })
 }
 
-/// Returns a line for each of the `due_refunds` and `lost_intervals` of `reply`.
+/// Returns a line for each item of `describe_unsettled_items` in `reply`.
 pub(crate) fn format_unsettled_items(reply: &Value) -> Vec<String> {
     let mut rows = Vec::new();
     for refund in list_items(reply, "due_refunds") {
@@ -291,6 +291,14 @@ pub(crate) fn format_unsettled_items(reply: &Value) -> Vec<String> {
             ["order", "price", "title_id"].map(|key| payment[key].as_str().unwrap_or_default());
         rows.push(format!(
             "A restore has lost what order {order} ({price}) is for: publish {title} again, or it is refunded after 7 days"
+        ));
+    }
+    for payment in list_items(reply, "undecided_payments") {
+        let [order, price, title] =
+            ["order", "price", "title_id"].map(|key| payment[key].as_str().unwrap_or_default());
+        rows.push(format!(
+            "A restore has lost whether the rental of order {order} ({price}) had ended when {title} stopped playing: \
+             refund it at the provider if its viewer could not watch"
         ));
     }
     for interval in list_items(reply, "lost_intervals") {

@@ -31,9 +31,12 @@ pub(super) const LOSS_START_SQL: &str = "SELECT min(denied_at) FROM (
 /// Seconds for which a rental that has ended during a loss keeps the lost time for its viewer.
 pub(super) const OWED_TIME_VALIDITY_S: u64 = 30 * 24 * 3600;
 
-/// Whether a row of `rentals` is only the owed time of a rental that has played. It then is no
-/// reason for a refund, and keeps the owner from nothing.
-pub(super) const OWED_TIME_SQL: &str = "(rentals.is_resumed AND rentals.is_waiting)";
+/// Returns the condition that a row of `rentals` is only owed time at the SQL expression `time`. It
+/// then is no reason for a refund, and keeps the owner from nothing. A rental that only a clock which
+/// was ahead has ended runs until its own expiry.
+pub(super) fn format_owed_time_sql(time: &str) -> String {
+    format!("(rentals.is_waiting AND coalesce(rentals.ended_at <= {time}, FALSE))")
+}
 
 /// Selects the rentals of the title `?1`, the revision `?2` and the scope `?3`. A scope of NULL
 /// selects all that have no loss of their own.
@@ -132,6 +135,8 @@ impl Store<'_> {
         }
         if denial.is_some() || scopes.is_some() {
             self.confirm_loss(id, revision_id, denial.is_some_and(|denial| denial.is_final))?;
+        } else {
+            self.mark_observed_revision(revision_id)?;
         }
         match denial {
             Some(denial) => {
@@ -290,9 +295,10 @@ impl Store<'_> {
             "UPDATE rentals SET expires_at = expires_at + lost_s + wait_s, starts_at = starts_at + {delay_s},
                 extension_s = extension_s + lost_s + wait_s, delay_s = delay_s + {delay_s},
                 is_waiting = is_waiting OR wait_s > 0, loss_sequence = ?7,
-                is_resumed = is_resumed OR wait_s > 0 AND (starts_at <= ?4 OR NOT ({HAS_COMPLETE_HISTORY_SQL}))
+                ended_at = CASE WHEN wait_s = 0 OR is_waiting AND ended_at IS NOT NULL THEN ended_at
+                    WHEN ended_at IS NOT NULL OR starts_at <= ?4 OR NOT ({HAS_COMPLETE_HISTORY_SQL}) THEN expiry_s END
             FROM (
-                SELECT first_id, start_s, max(0, ?5 - max(?4, start_s)) AS lost_s,
+                SELECT first_id, start_s, expiry_s, max(0, ?5 - max(?4, start_s)) AS lost_s,
                     iif(expiry_s <= ?5 AND pass_count = 0, ?6 + 0, 0) AS wait_s
                 FROM (
                     SELECT coalesce(first_rental_id, id) AS first_id, min(starts_at) AS start_s,
@@ -328,7 +334,8 @@ impl Store<'_> {
             "UPDATE rentals SET starts_at = ?3, delay_s = delay_s + ?3 - starts_at,
                 expires_at = expires_at + ?3 - starts_at, extension_s = extension_s + ?3 - starts_at,
                 loss_sequence = ?4
-            WHERE title_id = ?1 AND {OWED_TIME_SQL} AND expires_at > ?2 AND starts_at < ?3"
+            WHERE title_id = ?1 AND {} AND expires_at > ?2 AND starts_at < ?3",
+            format_owed_time_sql("?2")
         );
         let (start_s, sequence) = (end_s + OWED_TIME_VALIDITY_S, self.advance_loss_sequence()?);
         self.execute(&sql, (title_id.to_string(), self.now_s, start_s, sequence)).map(drop)

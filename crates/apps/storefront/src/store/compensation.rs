@@ -31,9 +31,11 @@ pub(super) struct RentalRecord {
     pub(super) total: Compensation,
     pub(super) is_interrupted: bool,
     pub(super) is_waiting: bool,
-    pub(super) is_resumed: bool,
+    pub(super) ended_at: Option<u64>,
     /// The start of the rental's loss, if that has not ended.
     pub(super) denied_at: Option<u64>,
+    /// When the routers' leader first confirmed that loss.
+    pub(super) confirmed_at: Option<u64>,
     pub(super) is_revoked: bool,
 }
 
@@ -104,7 +106,9 @@ impl Store<'_> {
         let sql = format!(
             "SELECT *, ({LOSS_START_SQL}) AS denied_at, coalesce(first_rental_id, id) AS first_id,
                 starts_at - delay_s + shortening_s AS original_start_s,
-                expires_at - extension_s + shortening_s AS original_expiry_s
+                expires_at - extension_s + shortening_s AS original_expiry_s,
+                (SELECT started_at FROM confirmed_losses
+                    WHERE (revision_id, scope) = (rentals.revision_id, rentals.scope)) AS confirmed_at
             FROM rentals WHERE loss_sequence > ?"
         );
         let mut rentals = self.query_rows(&sql, [loss_sequence], |row| {
@@ -119,7 +123,8 @@ impl Store<'_> {
                 total,
                 is_interrupted: row.get("is_interrupted")?,
                 is_waiting: row.get("is_waiting")?,
-                is_resumed: row.get("is_resumed")?,
+                ended_at: row.get("ended_at")?,
+                confirmed_at: row.get("confirmed_at")?,
                 denied_at: row.get::<Option<u64>>("denied_at")?.filter(|at| *at < expiry_s),
                 is_revoked: row.get("is_revoked")?,
             };
@@ -169,8 +174,10 @@ impl Store<'_> {
             // The files of earlier releases record no decision.
             rental.record.is_interrupted |= was_interrupted && rental.get_expiry_s() <= known_at;
             if let Some(denied_at) = rental.record.denied_at.filter(|_| rental.known_at >= end_s) {
-                let start_s = denials.entry(rental.scope.clone()).or_insert(denied_at);
+                let (start_s, confirmed_s) =
+                    denials.entry(rental.scope.clone()).or_insert((denied_at, None));
                 *start_s = denied_at.min(*start_s);
+                *confirmed_s = confirmed_s.or(rental.record.confirmed_at);
             }
         }
         let mut expiries_s = BTreeMap::new();
@@ -178,7 +185,7 @@ impl Store<'_> {
             let previous_expiry_s = expiries_s.entry(rental.first_rental_id).or_default();
             if rental.known_at < end_s {
                 // The end of its scope's denial compensates the time since the start of that.
-                let end_s = denials.get(&rental.scope).copied().unwrap_or(end_s);
+                let end_s = denials.get(&rental.scope).map_or(end_s, |(start_s, _)| *start_s);
                 rental.compensate_loss(end_s, *previous_expiry_s);
             }
             *previous_expiry_s = rental.get_expiry_s();
@@ -193,15 +200,16 @@ impl Store<'_> {
             "UPDATE rentals SET expires_at = expires_at + ?2 - extension_s + shortening_s - ?6,
                 extension_s = ?2, shortening_s = ?6,
                 starts_at = starts_at + ?3 - delay_s + shortening_s - ?6, delay_s = ?3,
-                is_waiting = ?4 OR is_waiting AND NOT ?5, is_resumed = ?5
+                is_waiting = ?4 OR is_waiting AND NOT ?7, ended_at = ?5
             WHERE id = ?1 RETURNING is_interrupted";
         let parameters = (
             rental_id,
             total.extension_s,
             total.delay_s,
             record.is_waiting,
-            record.is_resumed,
+            record.ended_at,
             total.shortening_s,
+            record.ended_at.is_some(),
         );
         match (self.query_value(sql, parameters)?, is_interrupted) {
             (true, false) => self.withdraw_refunds(&[rental_id]),
@@ -214,8 +222,12 @@ impl Store<'_> {
     }
 
     /// All that was lost before `end_s` is compensated, so the backup's denials count from then.
-    /// The exceptions are the scopes in `denials`, each with the start of its loss.
-    fn restart_losses(&self, end_s: u64, denials: &BTreeMap<RevisionScope, u64>) -> ApiResult<()> {
+    /// The exceptions are the scopes in `denials`, each with its `denied_at` and `confirmed_at`.
+    fn restart_losses(
+        &self,
+        end_s: u64,
+        denials: &BTreeMap<RevisionScope, (u64, Option<u64>)>,
+    ) -> ApiResult<()> {
         for sql in [
             "UPDATE revisions SET denied_at = iif(denial IS NULL, NULL, ?1), available_at = ?1,
                 has_read_outage = FALSE",
@@ -232,7 +244,7 @@ impl Store<'_> {
             })?);
         // The loss may be that of a revision which the backup lacks. Rentals move by scope, so it is
         // that of the rental's scope, and the next check ends it if the backup's revision plays.
-        for (key @ (revision_id, scope), start_s) in denials {
+        for (key @ (revision_id, scope), (start_s, confirmed_s)) in denials {
             self.execute(
                 "INSERT INTO scope_losses VALUES (?1, ?2, ?3)
                 ON CONFLICT (revision_id, scope) DO UPDATE SET denied_at = ?3",
@@ -240,7 +252,8 @@ impl Store<'_> {
             )?;
             // The rentals that have ended in a loss that continues keep their claim to a refund.
             let same_loss = confirmed.get(key).filter(|(started_at, _)| started_at >= start_s);
-            if let Some((started_at, duration_s)) = same_loss {
+            let later_loss = confirmed_s.map(|time_s| (time_s, 0));
+            if let Some((started_at, duration_s)) = same_loss.copied().or(later_loss) {
                 let sql = "INSERT INTO confirmed_losses VALUES (?, ?, ?, ?, ?)";
                 self.execute(sql, (revision_id, scope, started_at, end_s, duration_s))?;
             }

@@ -2,11 +2,16 @@
 //!
 //! A refund cannot be undone. A gap in the records, one machine's clock and a database that lacks
 //! something are no evidence, so they are repaid in time. See [`super::availability`].
+//!
+//! If a revision has stopped playing within such a gap, a rental that can have ended within it is
+//! *undecided*. It is listed for the operator.
 
 use blindcast_format::TitleId;
 
 use super::{
-    availability::{LOSS_START_SQL, OWED_TIME_SQL},
+    availability::{LOSS_START_SQL, format_owed_time_sql},
+    orders::Order,
+    replay::REPLAYED_EXPIRY_SQL,
     transaction::Store,
 };
 use crate::{error::ApiResult, revision::RevisionId};
@@ -16,8 +21,9 @@ pub(super) const MAX_UNAVAILABILITY_S: u64 = 30 * 24 * 3600;
 
 /// Whether no restore can have lost a link of a row of `rentals`.
 pub(super) const HAS_COMPLETE_HISTORY_SQL: &str =
-    "iif(is_waiting, rentals.created_at, rentals.starts_at)
-    > (SELECT coalesce(max(end_at), -1) FROM lost_intervals)
+    "NOT EXISTS (SELECT 1 FROM lost_intervals
+        WHERE rentals.id <= latest_rental_id AND (rentals.is_waiting OR rentals.starts_at <= end_at))
+    AND (SELECT superseded_at IS NULL FROM clock)
     AND NOT EXISTS (SELECT 1 FROM orders WHERE rental_id = rentals.id AND replayed_at IS NOT NULL)";
 
 /// Rentals in one statement.
@@ -140,14 +146,22 @@ impl Store<'_> {
         );
         self.execute(&sql, (&title_id, revision_id, self.now_s))?;
         let is_unplayed = format!(
-            "(NOT is_resumed AND starts_at > ({LOSS_START_SQL}) AND {HAS_COMPLETE_HISTORY_SQL})"
+            "(ended_at IS NULL AND starts_at > ({LOSS_START_SQL}) AND {HAS_COMPLETE_HISTORY_SQL})"
+        );
+        let is_owed = format_owed_time_sql("started_at");
+        let is_undecided = format!(
+            "(NOT ({HAS_COMPLETE_HISTORY_SQL}) AND EXISTS (
+                SELECT 1 FROM revisions LEFT JOIN orders ON rental_id = rentals.id WHERE revisions.id = ?2
+                AND started_at >= CASE
+                    WHEN replayed_at IS NOT NULL AND rentals.created_at >= unobserved_since THEN {REPLAYED_EXPIRY_SQL}
+                    WHEN is_waiting THEN unobserved_since + expires_at - starts_at END))"
         );
         let sql = format!(
             "SELECT id FROM confirmed_losses JOIN rentals USING (revision_id, scope)
             WHERE title_id = ?1 AND revision_id = ?2 AND (expires_at > started_at OR {is_unplayed})
-            AND NOT is_revoked AND NOT is_interrupted AND NOT {OWED_TIME_SQL}
+            AND NOT is_revoked AND NOT is_interrupted AND NOT {is_owed} AND NOT {is_undecided}
             AND (?3 OR duration_s - max(0, created_at - started_at) >= ?4
-                OR NOT is_resumed AND starts_at > started_at AND {HAS_COMPLETE_HISTORY_SQL}
+                OR ended_at IS NULL AND starts_at > started_at AND {HAS_COMPLETE_HISTORY_SQL}
                     AND duration_s >= expires_at - iif(is_waiting, starts_at, started_at))"
         );
         let parameters = (&title_id, revision_id, is_deleted, MAX_UNAVAILABILITY_S);
@@ -155,5 +169,41 @@ impl Store<'_> {
         let evidence =
             if is_deleted { RefundEvidence::Deletion } else { RefundEvidence::Unavailability };
         self.decide_refund(RefundSubject::Rentals(&ids), evidence)
+    }
+
+    /// Records that the database lacks what has happened since its last heartbeat, or else since `start_s`.
+    pub(super) fn mark_unobserved_revisions(&self, start_s: u64) -> ApiResult<()> {
+        let sql =
+            "UPDATE revisions SET unobserved_since = (SELECT coalesce(heartbeat_at, ?) FROM clock)
+            WHERE unobserved_since IS NULL AND NOT is_deleted AND NOT is_denial_final";
+        self.execute(sql, [start_s]).map(drop)
+    }
+
+    /// Must follow the leader's answer that the revision plays, so that its rentals' new time counts.
+    pub(super) fn mark_observed_revision(&self, id: RevisionId) -> ApiResult<()> {
+        let sql = "SELECT unobserved_since IS NOT NULL FROM revisions WHERE id = ?";
+        if self.query_value(sql, [id])? && !self.is_superseded()? {
+            self.execute("UPDATE revisions SET unobserved_since = NULL WHERE id = ?", [id])?;
+        }
+        Ok(())
+    }
+
+    /// Returns the payments, of one title or of all, that are due a refund unless their rental had
+    /// ended before a loss which a restore has left without a date.
+    pub(crate) fn list_undecided_payments(
+        &self,
+        title_id: Option<TitleId>,
+    ) -> ApiResult<Vec<Order>> {
+        let sql = "SELECT orders.* FROM revisions
+            JOIN rentals ON rentals.title_id = revisions.title_id AND rentals.revision_id = revisions.id
+            JOIN orders ON rental_id = rentals.id
+            WHERE (?1 IS NULL OR revisions.title_id = ?1)
+            AND iif(is_waiting, coalesce(ended_at, expires_at), expires_at) > unobserved_since
+            AND (is_deleted OR NOT is_revoked AND (is_denial_final OR EXISTS (SELECT 1 FROM confirmed_losses
+                WHERE (revision_id, scope) = (rentals.revision_id, rentals.scope) AND duration_s >= ?2)))
+            AND refund_reason IS NULL AND refunded_at IS NULL AND amount > 0 AND NOT is_test
+            ORDER BY paid_at, orders.id";
+        let parameters = (title_id.map(|id| id.to_string()), MAX_UNAVAILABILITY_S);
+        self.subtract_refunds(self.query_rows(sql, parameters, Order::from_row)?)
     }
 }

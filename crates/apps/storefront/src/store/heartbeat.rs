@@ -73,7 +73,8 @@ impl Heartbeat {
 
 impl RentalRecord {
     fn read_from(file: &File, index: u64) -> Option<Self> {
-        let [state, tag, extension_s, delay_s, denied_at, shortening_s] = read_record(file, index)?;
+        let [state, tag, extension_s, delay_s, denied_at, shortening_s, ended_at, confirmed_at] =
+            read_record(file, index)?;
         // Earlier releases have another value there, and set the bit 2 for a refund without evidence.
         let shortening_s = if state & 128 != 0 { shortening_s } else { 0 };
         Some(Self {
@@ -81,7 +82,8 @@ impl RentalRecord {
             total: Compensation { extension_s, delay_s, shortening_s },
             is_interrupted: state & 16 != 0,
             is_waiting: state & 32 != 0,
-            is_resumed: state & 64 != 0,
+            ended_at: (state & 64 != 0).then_some(ended_at),
+            confirmed_at: (state & 256 != 0).then_some(confirmed_at),
             denied_at: (state & 4 != 0).then_some(denied_at),
             is_revoked: state & 8 != 0,
         })
@@ -93,8 +95,9 @@ impl RentalRecord {
             | u64::from(self.is_revoked) << 3
             | u64::from(self.is_interrupted) << 4
             | u64::from(self.is_waiting) << 5
-            | u64::from(self.is_resumed) << 6
-            | u64::from(self.total.shortening_s > 0) << 7;
+            | u64::from(self.ended_at.is_some()) << 6
+            | u64::from(self.total.shortening_s > 0) << 7
+            | u64::from(self.confirmed_at.is_some()) << 8;
         let record = [
             state,
             self.tag,
@@ -102,6 +105,8 @@ impl RentalRecord {
             self.total.delay_s,
             self.denied_at.unwrap_or(0),
             self.total.shortening_s,
+            self.ended_at.unwrap_or(0),
+            self.confirmed_at.unwrap_or(0),
         ];
         write_record(file, index, record)
     }
@@ -215,7 +220,13 @@ impl Store<'_> {
     /// Records that the storefront ran and the routers answered at `time_s`.
     pub(crate) fn record_heartbeat(&self, time_s: u64) -> ApiResult<()> {
         self.advance_loss_sequence()?;
-        self.set_heartbeat(time_s)
+        self.set_heartbeat(self.get_service_time(time_s)?)
+    }
+
+    /// A superseded database serves nobody, and does not know whether the other one does.
+    fn get_service_time(&self, time_s: u64) -> ApiResult<u64> {
+        let sql = "SELECT iif(superseded_at IS NULL, ? + 0, coalesce(heartbeat_at, superseded_at)) FROM clock";
+        self.query_value(sql, [time_s])
     }
 
     /// Returns what `file` needs to record service at `time_s`, even if the database cannot.
@@ -224,7 +235,7 @@ impl Store<'_> {
         file: &HeartbeatFile,
         time_s: u64,
     ) -> ApiResult<HeartbeatUpdate> {
-        let stored = self.read_clock()?;
+        let (stored, time_s) = (self.read_clock()?, self.get_service_time(time_s)?);
         let previous = file
             .read_heartbeat()
             .filter(|previous| previous.restoration_id == stored.restoration_id);

@@ -58,7 +58,7 @@ pub(crate) struct Order {
     pub(super) was_pending: bool,
     pub(super) refunded_at: Option<u64>,
     /// See [`super::replay`].
-    replayed_at: Option<u64>,
+    pub(super) replayed_at: Option<u64>,
     pub(crate) refund_error_count: u64,
     pub(crate) refund_list_version: u64,
     /// Set in the order of a pass and in its shares. See [`super::shares`].
@@ -435,7 +435,11 @@ impl Store<'_> {
             format_due_refund_sql("?2")
         );
         let parameters = (title_id.map(|id| id.to_string()), self.now_s);
-        let mut orders = self.query_rows(&sql, parameters, Order::from_row)?;
+        self.subtract_refunds(self.query_rows(&sql, parameters, Order::from_row)?)
+    }
+
+    /// Returns `orders` with the amounts that have not been refunded.
+    pub(super) fn subtract_refunds(&self, mut orders: Vec<Order>) -> ApiResult<Vec<Order>> {
         for Order { payment, .. } in &mut orders {
             payment.amount.0 -= self.sum_refunds(&payment.order_id)?.0;
         }

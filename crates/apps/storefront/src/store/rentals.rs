@@ -6,7 +6,7 @@ use blindcast_listing::{OfferId, Scope};
 use serde::Serialize;
 
 use super::{
-    availability::OWED_TIME_SQL, transaction::Store, values::parse_column, viewers::ViewerId,
+    availability::format_owed_time_sql, transaction::Store, values::parse_column, viewers::ViewerId,
 };
 use crate::{error::ApiResult, revision::RevisionId};
 
@@ -26,9 +26,9 @@ pub(crate) struct Rental {
     pub(crate) expires_at: u64,
     /// Until `starts_at`, its first link starts it.
     pub(crate) is_waiting: bool,
-    /// See [`OWED_TIME_SQL`].
+    /// See [`format_owed_time_sql`].
     #[serde(skip)]
-    pub(crate) has_owed_time: bool,
+    pub(super) ended_at: Option<u64>,
     #[serde(skip)]
     pub(crate) showing_id: Option<u64>,
     /// The pass that includes it. It then plays only from `starts_at`.
@@ -72,7 +72,7 @@ impl Rental {
             starts_at: row.get("starts_at")?,
             expires_at: row.get("expires_at")?,
             is_waiting: row.get("is_waiting")?,
-            has_owed_time: row.get("is_resumed")? && row.get("is_waiting")?,
+            ended_at: row.get("ended_at")?,
             showing_id: row.get("showing_id")?,
             pass_id: row.get("pass_id")?,
             has_receipt: row.get("has_receipt")?,
@@ -86,6 +86,10 @@ impl Rental {
 
     pub(crate) fn is_active(&self, now_s: u64) -> bool {
         !self.is_revoked && now_s < self.expires_at
+    }
+
+    pub(crate) fn has_owed_time(&self, now_s: u64) -> bool {
+        self.is_waiting && self.ended_at.is_some_and(|time_s| time_s <= now_s)
     }
 
     pub(crate) fn has_opened(&self, now_s: u64) -> bool {
@@ -119,10 +123,11 @@ impl Store<'_> {
         let parameters = (viewer.0, title_id.map(|id| id.to_string()), MAX_LISTED_RENTAL_COUNT);
         let mut rentals = self.query_rows(sql, parameters, Rental::from_row)?;
         rentals.retain(|rental| title_id.is_none() || rental.has_opened(self.now_s));
-        if let Some(id) = title_id.filter(|_| rentals.iter().any(|rental| rental.has_owed_time))
+        let has_owed_time = |rental: &Rental| rental.has_owed_time(self.now_s);
+        if let Some(id) = title_id.filter(|_| rentals.iter().any(has_owed_time))
             && self.find_showing(id)?.is_some()
         {
-            rentals.retain(|rental| !rental.has_owed_time);
+            rentals.retain(|rental| !has_owed_time(rental));
         }
         Ok(rentals)
     }
@@ -135,8 +140,9 @@ impl Store<'_> {
     /// Counts the active rentals that a payment or a voucher started.
     pub(crate) fn count_paid_rentals(&self, title_id: TitleId) -> ApiResult<u64> {
         let sql = &format!(
-            "SELECT count(*) FROM rentals WHERE title_id = ? AND source != 'free'
-            AND NOT is_revoked AND expires_at > ? AND NOT {OWED_TIME_SQL}"
+            "SELECT count(*) FROM rentals WHERE title_id = ?1 AND source != 'free'
+            AND NOT is_revoked AND expires_at > ?2 AND NOT {}",
+            format_owed_time_sql("?2")
         );
         self.query_value(sql, (title_id.to_string(), self.now_s))
     }

@@ -3,6 +3,9 @@
 //! A restore replays, and does not judge again: each refusal leaves a marker at the routers, so a
 //! payment without one was admitted. What the database lacks is rebuilt from Stripe's record, or
 //! else its payment is held. See [`super::held_payments`].
+//!
+//! Only an order that was pending at the restore, or that the database lacked, has a `replayed_at`.
+//! The clock at the restore decides nothing.
 
 use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
@@ -11,11 +14,18 @@ use blindcast_listing::Scope;
 use super::{
     orders::{Order, OrderTerms, PENDING_DURATION_S, Payment},
     refunds::{ListedRefund, RefundState},
+    rentals::Rental,
     revocations::get_refund_marker,
     seats::Seat,
     transaction::Store,
 };
 use crate::error::{ApiError, ApiResult, Conflict};
+
+/// The earliest expiry that the lost rental of a replayed row of `orders` can have had. `rentals` is its new one.
+pub(super) const REPLAYED_EXPIRY_SQL: &str = "iif(orders.pass_id IS NULL,
+    max(orders.replayed_at, coalesce((SELECT starts_at FROM showings WHERE id = orders.showing_id), 0))
+        + orders.rental_period_s,
+    rentals.expires_at - rentals.extension_s)";
 
 /// A change of a refund's state, which only its event dates.
 pub(crate) struct RefundChange {
@@ -66,40 +76,75 @@ impl Store<'_> {
         Ok((has_lost_success.then_some(earlier_list), failed_at))
     }
 
-    /// Must precede the settlement of a payment from `paid_at`. Does nothing if no restore has followed
-    /// that, unless the database has lacked the order.
-    pub(crate) fn mark_replayed_payment(
-        &self,
-        order_id: &str,
-        paid_at: Option<u64>,
-        is_recreated: bool,
-    ) -> ApiResult<()> {
-        let lost_end_s: Option<u64> =
-            self.query_value("SELECT max(end_at) FROM lost_intervals", ())?;
-        if !is_recreated && lost_end_s.is_none_or(|end_s| paid_at > Some(end_s)) {
-            return Ok(());
-        }
-        let sql = "UPDATE orders SET replayed_at = ?2 WHERE (id = ?1 OR parent_id = ?1) AND paid_at IS NULL";
-        self.execute(sql, (order_id, paid_at.unwrap_or(self.now_s))).map(drop)
-    }
-
-    /// Marks the orders that were pending in a backup from `backup_s`, and whose provider tells no times.
+    /// Marks the orders that were pending in a database which has all changes up to `backup_s`.
     pub(super) fn mark_pending_orders(&self, backup_s: u64) -> ApiResult<()> {
-        let sql = "UPDATE orders SET replayed_at = created_at WHERE paid_at IS NULL
+        let sql = "UPDATE orders SET replayed_at = ?2 WHERE paid_at IS NULL AND replayed_at IS NULL
             AND coalesce(parent_id, id) IN (SELECT id FROM orders
-                WHERE paid_at IS NULL AND parent_id IS NULL AND session_id IS NULL AND is_canceled = 0
-                AND created_at + ? > ?)";
+                WHERE paid_at IS NULL AND parent_id IS NULL AND is_canceled != 1
+                AND (session_id IS NOT NULL OR created_at + ?1 > ?2))";
         self.execute(sql, (PENDING_DURATION_S, backup_s)).map(drop)
     }
 
+    /// Must follow the recreation of an order whose checkout began at `created_at`.
+    pub(crate) fn mark_recreated_order(&self, order_id: &str, created_at: u64) -> ApiResult<()> {
+        let sql =
+            "UPDATE orders SET created_at = ?2, replayed_at = ?2 WHERE id = ?1 OR parent_id = ?1";
+        self.execute(sql, (order_id, created_at)).map(drop)
+    }
+
+    /// Must follow Stripe's present answer that the order is unpaid, so that no settlement is lost.
+    pub(crate) fn unmark_unpaid_order(&self, order_id: &str) -> ApiResult<()> {
+        self.update_replay_time(order_id, None)
+    }
+
+    /// Must precede the settlement of a payment from `paid_at`, which no lost one can have preceded.
+    pub(crate) fn date_replayed_payment(&self, order_id: &str, paid_at: u64) -> ApiResult<()> {
+        self.update_replay_time(order_id, Some(paid_at))
+    }
+
+    fn update_replay_time(&self, order_id: &str, time_s: Option<u64>) -> ApiResult<()> {
+        if self.get_order(order_id)?.replayed_at.is_none() {
+            return Ok(());
+        }
+        let sql = "UPDATE orders SET replayed_at = max(replayed_at, ?2)
+            WHERE (id = ?1 OR parent_id = ?1) AND paid_at IS NULL";
+        self.execute(sql, (order_id, time_s)).map(drop)
+    }
+
+    /// Returns whether the viewer has rented the same between the order's checkout and its payment,
+    /// for a period that cannot have ended. Any first settlement has then found a duplicate.
+    fn is_replayed_duplicate(&self, order: &Order) -> ApiResult<bool> {
+        let sql = format!(
+            "SELECT rentals.* FROM orders AS own
+            JOIN rentals ON rentals.viewer = own.viewer AND rentals.title_id || '' = own.title_id
+            LEFT JOIN orders ON orders.rental_id = rentals.id
+            WHERE own.id = ?1 AND NOT is_revoked AND NOT is_interrupted
+            AND coalesce(orders.replayed_at, rentals.created_at) >= own.created_at
+            AND coalesce(orders.replayed_at + 1, rentals.created_at) <= own.replayed_at
+            AND coalesce({REPLAYED_EXPIRY_SQL}, expires_at - extension_s) > max(own.replayed_at, ?2)"
+        );
+        let rentals =
+            self.query_rows(&sql, (&order.payment.order_id, self.now_s), Rental::from_row)?;
+        if order.pass_id.is_some() || rentals.is_empty() {
+            return Ok(rentals.iter().any(|rental| rental.pass_id == order.pass_id));
+        }
+        let covering = self.list_covering_rentals(order.viewer, &order.offer, order.revision_id)?;
+        let has_opened = |rental: &Rental| rental.has_opened(order.replayed_at.unwrap_or(0));
+        Ok(rentals.iter().any(|rental| has_opened(rental) && covering.contains(rental)))
+    }
+
     /// Like `admit_payment`, for one that has been admitted. It refuses only on a record that says so.
-    /// A title that is unavailable now keeps the rental waiting, like those that the backup has.
+    /// A title that is unavailable now keeps the rental waiting, like those that the backup has. So does
+    /// one whose deletion a restore has left without a date, for which [`super::evidence`] decides.
     pub(super) fn readmit_payment(&self, order: &Order) -> ApiResult<Result<Seat, &'static str>> {
         let (title, order_id) = (self.get_title(order.offer.title_id)?, &order.payment.order_id);
         let marker = get_refund_marker(self.find_order_rental_id(title.id, order_id)?);
-        let sql = "SELECT is_deleted OR is_denial_final
+        let sql = "SELECT (is_deleted OR is_denial_final) AND unobserved_since IS NULL
             OR EXISTS (SELECT 1 FROM showings WHERE id = ? AND is_canceled)
             FROM revisions WHERE id = ?";
+        if order.rental_id.is_none() && self.is_replayed_duplicate(order)? {
+            return Ok(Err("duplicate"));
+        }
         if self.is_id_revoked(title.id, marker)?
             || self.query_value(sql, (order.showing_id, order.revision_id))?
             || !self.is_credit_covered(order)?

@@ -63,9 +63,11 @@ impl Store<'_> {
 
     /// Prepares a database that may lack changes since `start_s` for their recovery.
     pub(super) fn record_lost_interval(&self, file: &HeartbeatFile, start_s: u64) -> ApiResult<()> {
-        self.mark_pending_orders(start_s)?;
-        self.mark_unconfirmed_showings(self.get_latest_change_time()?)?;
+        let change_s = self.get_latest_change_time()?;
+        self.mark_pending_orders(start_s.min(change_s))?;
+        self.mark_unconfirmed_showings(change_s)?;
         self.restore_compensations(file, start_s)?;
+        self.mark_unobserved_revisions(start_s)?;
         self.recover_moves()?;
         self.start_seat_recovery()?;
         self.execute("UPDATE revisions SET is_unconfirmed = TRUE", ())?;
@@ -74,10 +76,13 @@ impl Store<'_> {
             end = crate::clock::format_time(self.now_s),
             "the database is a restored backup: reconcile the payments and refunds of this interval"
         );
-        let sql =
-            "INSERT INTO lost_intervals SELECT coalesce(max(id), 0) + 1, ?, ? FROM lost_intervals";
-        self.execute(sql, (start_s, self.now_s))?;
-        self.execute("UPDATE clock SET backup_at = NULL, superseded_at = NULL", ())?;
+        let (id, rental_id) = (self.get_latest_interval_id()? + 1, self.get_latest_rental_id()?);
+        let sql = "INSERT INTO lost_intervals VALUES (?, ?, ?, ?, FALSE)";
+        self.execute(sql, (id, start_s, self.now_s, rental_id))?;
+        self.execute(
+            "UPDATE clock SET backup_at = NULL, superseded_at = NULL, is_standby = TRUE",
+            (),
+        )?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.
         self.connection.skip_rental_ids(get_unix_milliseconds())
@@ -88,7 +93,26 @@ impl Store<'_> {
         self.query_value("SELECT superseded_at IS NOT NULL FROM clock", ())
     }
 
-    /// A database that serves again lacks what the other one has stored meanwhile.
+    /// Returns whether the database is a restored copy to which the public URL has not led yet.
+    pub(crate) fn is_standby(&self) -> ApiResult<bool> {
+        self.query_value("SELECT is_standby FROM clock", ())
+    }
+
+    pub(crate) fn end_standby(&self) -> ApiResult<()> {
+        self.execute("UPDATE clock SET is_standby = FALSE", ()).map(drop)
+    }
+
+    /// Returns the public URL with which the database has last acted.
+    pub(crate) fn find_public_url(&self) -> ApiResult<Option<String>> {
+        self.query_value("SELECT public_url FROM clock", ())
+    }
+
+    pub(crate) fn set_public_url(&self, url: Option<&str>) -> ApiResult<()> {
+        self.execute("UPDATE clock SET public_url = ?", [url]).map(drop)
+    }
+
+    /// A database that serves again lacks what the other one has stored meanwhile, and when that has
+    /// served. All of that time is therefore an outage.
     pub(crate) fn set_superseded(
         &self,
         file: &HeartbeatFile,
@@ -96,9 +120,13 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         match (self.query_value("SELECT superseded_at FROM clock", ())?, is_superseded) {
             (None, true) => {
+                self.mark_unobserved_revisions(self.now_s)?;
                 self.execute("UPDATE clock SET superseded_at = ?", [self.now_s]).map(drop)
             }
-            (Some(start_s), false) => self.record_lost_interval(file, start_s),
+            (Some(start_s), false) => {
+                self.record_lost_interval(file, start_s)?;
+                self.record_downtime(file, 0)
+            }
             _ => Ok(()),
         }
     }
@@ -109,10 +137,22 @@ impl Store<'_> {
         })
     }
 
+    /// Returns 0 if the database has never been restored.
+    pub(crate) fn get_latest_interval_id(&self) -> ApiResult<u64> {
+        self.query_value("SELECT coalesce(max(id), 0) FROM lost_intervals", ())
+    }
+
+    /// Must follow a complete reconciliation that has started after the lost interval `id`.
+    pub(crate) fn mark_reconciled_intervals(&self, id: u64) -> ApiResult<()> {
+        let sql =
+            "UPDATE lost_intervals SET is_reconciled = TRUE WHERE id <= ? AND NOT is_reconciled";
+        self.execute(sql, [id]).map(drop)
+    }
+
     /// Returns whether Stripe may have payments that a restore has lost.
     pub(crate) fn is_recovering_payments(&self) -> ApiResult<bool> {
         let sql =
-            "SELECT coalesce(reconciled_at <= (SELECT max(end_at) FROM lost_intervals), FALSE)
+            "SELECT reconciled_at IS NOT NULL AND EXISTS (SELECT 1 FROM lost_intervals WHERE NOT is_reconciled)
             OR EXISTS (SELECT 1 FROM showings WHERE recovery_id IS NOT NULL) FROM clock";
         self.query_value(sql, ())
     }

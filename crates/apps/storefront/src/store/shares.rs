@@ -62,24 +62,25 @@ pub(super) fn divide_amount(amount: Amount, currency: &str, weights: &[u64]) -> 
     parts.collect()
 }
 
-/// Returns the part of `amount` for each of `remainders`. The one at `named_index` takes all it can.
+/// Returns the part of `amount` for each of `remainders`. The preferred ones take all they can.
 fn divide_refund(
     amount: Amount,
     currency: &str,
     remainders: &[u64],
-    named_index: Option<usize>,
+    is_preferred: impl Fn(usize) -> bool,
 ) -> Vec<u64> {
-    let mut parts = vec![0; remainders.len()];
-    if let Some(index) = named_index {
-        parts[index] = amount.0.min(remainders[index]);
-    }
-    let rest = Vec::from_iter(remainders.iter().zip(&parts).map(|(limit, part)| limit - part));
-    let mut unassigned = (amount.0 - parts.iter().sum::<u64>()).min(rest.iter().sum());
-    for (index, part) in divide_amount(Amount(unassigned), currency, &rest).into_iter().enumerate()
-    {
-        let part = part.0.min(rest[index]);
-        parts[index] += part;
-        unassigned -= part;
+    let (mut parts, mut unassigned) = (vec![0; remainders.len()], amount.0);
+    for is_first_pass in [true, false] {
+        let limits =
+            Vec::from_iter((0..parts.len()).map(|index| {
+                if is_preferred(index) == is_first_pass { remainders[index] } else { 0 }
+            }));
+        let sum = Amount(unassigned.min(limits.iter().sum()));
+        for (index, part) in divide_amount(sum, currency, &limits).into_iter().enumerate() {
+            let part = part.0.min(limits[index]);
+            parts[index] += part;
+            unassigned -= part;
+        }
     }
     // Only an earlier refund of a fraction of a unit leaves any.
     for (part, limit) in parts.iter_mut().zip(remainders) {
@@ -195,10 +196,14 @@ impl Store<'_> {
     }
 
     /// Records the division of `refunds`, which are all that the payment has.
+    ///
+    /// With `are_events`, a refund that names no share spares those that are due. Their listed amounts
+    /// may have been returned already, by events that arrive later and need not name an amount.
     fn divide_refunds(
         &self,
         order_id: &str,
         mut refunds: Vec<PassRefund>,
+        are_events: bool,
     ) -> ApiResult<Vec<ShareRefunds>> {
         let mut known_keys =
             BTreeMap::from_iter(refunds.iter().map(|each| (each.key.clone(), false)));
@@ -243,7 +248,10 @@ impl Store<'_> {
                 remainder.map_or(refund.amount, Amount),
                 &shares[0].0.payment.currency,
                 &remainders,
-                named_index,
+                |index| match named_index {
+                    Some(named_index) => index == named_index,
+                    None => !are_events || shares[index].0.refund_reason.is_none(),
+                },
             );
             for ((share, parts, _), amount) in
                 shares.iter_mut().zip(amounts).filter(|(_, amount)| *amount > 0)
@@ -283,7 +291,7 @@ impl Store<'_> {
         if !has_events {
             return Ok(());
         }
-        let mut shares = self.divide_refunds(order_id, refunds)?.into_iter();
+        let mut shares = self.divide_refunds(order_id, refunds, true)?.into_iter();
         shares.try_for_each(|(share, parts, _)| self.set_event_refunds(&share, parts))
     }
 
@@ -296,7 +304,7 @@ impl Store<'_> {
         has_unsettled_refunds: bool,
         is_reinstated: bool,
     ) -> ApiResult<()> {
-        for (share, parts, failed) in self.divide_refunds(order_id, refunds)? {
+        for (share, parts, failed) in self.divide_refunds(order_id, refunds, false)? {
             let share_id = &share.payment.order_id;
             failed
                 .into_iter()

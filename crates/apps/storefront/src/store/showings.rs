@@ -7,7 +7,7 @@ use blindcast_keys::ReleaseKey;
 use blindcast_listing::{Offer, Scope, ShowingChange};
 
 use super::{
-    availability::OWED_TIME_SQL,
+    availability::format_owed_time_sql,
     evidence::{RefundEvidence, RefundSubject},
     titles::StoredTitle,
     transaction::Store,
@@ -194,7 +194,8 @@ impl Store<'_> {
     fn add_showing(&self, title: &StoredTitle, start_s: u64, time_zone: &str) -> ApiResult<()> {
         let sql = &format!(
             "SELECT count(*), max(expires_at) FROM rentals
-            WHERE title_id = ? AND NOT is_revoked AND expires_at > ? AND NOT {OWED_TIME_SQL}"
+            WHERE title_id = ?1 AND NOT is_revoked AND expires_at > ?2 AND NOT {}",
+            format_owed_time_sql("?2")
         );
         let read_row = |row: &Row| Ok((row.get::<u64>(0)?, row.get(1)?));
         if let (count, Some(end_s)) =
@@ -266,7 +267,7 @@ impl Store<'_> {
         let sql = "SELECT showings.*, (
                 SELECT min(starts_at) FROM rentals WHERE title_id = showings.title_id
                 AND showing_id = showings.id AND NOT is_revoked AND starts_at - delay_s < showings.starts_at
-                AND NOT is_waiting AND NOT is_resumed
+                AND NOT is_waiting AND ended_at IS NULL
             ) AS ticket_start FROM showings WHERE NOT is_canceled";
         let rows = self.query_rows(sql, (), |row| {
             Ok((Showing::from_row(row)?, row.get::<Option<u64>>("ticket_start")?))

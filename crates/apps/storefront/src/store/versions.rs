@@ -159,7 +159,7 @@ impl Store<'_> {
                 starts_at: self.now_s,
                 expires_at: self.now_s,
                 is_waiting: false,
-                has_owed_time: false,
+                ended_at: None,
                 showing_id: None,
                 pass_id: None,
                 has_receipt: false,

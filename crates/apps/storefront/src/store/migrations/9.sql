@@ -1,8 +1,9 @@
 -- What has made the refund due. See `evidence.rs`.
 ALTER TABLE orders ADD refund_evidence TEXT;
 
--- The rental has ended during a loss. While it `is_waiting`, its period is the time that it has lost.
-ALTER TABLE rentals ADD is_resumed INTEGER NOT NULL DEFAULT FALSE;
+-- The expiry that has fallen into a loss, if the rental may have played before. While it `is_waiting`,
+-- its period is the time that it has lost.
+ALTER TABLE rentals ADD ended_at INTEGER;
 
 -- The rented scopes that the routers' leader has confirmed not to play, with the times of its first
 -- and latest answer, and the seconds between them in which the storefront ran.
@@ -32,7 +33,7 @@ ALTER TABLE rentals DROP restored_at;
 ALTER TABLE rentals DROP restored_extension_s;
 ALTER TABLE rentals DROP restored_delay_s;
 
--- The time of a payment whose first settlement a restore may have lost. See `replay.rs`.
+-- The earliest time of a first settlement that a restore may have lost. See `replay.rs`.
 ALTER TABLE orders ADD replayed_at INTEGER;
 
 -- Stripe's payments for a title, a revision, a showing or a pass that a restore has lost.
@@ -92,3 +93,18 @@ ALTER TABLE delayed_refunds ADD failed_at INTEGER;
 ALTER TABLE delayed_refunds ADD has_succeeded INTEGER NOT NULL DEFAULT FALSE;
 -- Its failure has been booked.
 ALTER TABLE delayed_refunds ADD is_reversed INTEGER NOT NULL DEFAULT FALSE;
+
+-- The newest rental at the restore, and whether a complete reconciliation with Stripe has followed.
+-- Unlike `end_at`, neither depends on the clock.
+ALTER TABLE lost_intervals ADD latest_rental_id INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE lost_intervals ADD is_reconciled INTEGER NOT NULL DEFAULT FALSE;
+UPDATE lost_intervals SET is_reconciled = coalesce((SELECT reconciled_at FROM clock) > end_at, TRUE),
+    latest_rental_id = (SELECT coalesce(max(id), 0) FROM rentals WHERE created_at <= end_at);
+
+-- The start of a gap in the records, if the revision has not been seen to play since. See `evidence.rs`.
+ALTER TABLE revisions ADD unobserved_since INTEGER;
+
+-- The public URL with which the database has last acted, and whether it is a restored copy to which
+-- that has not led yet. See `authority.rs`.
+ALTER TABLE clock ADD public_url TEXT;
+ALTER TABLE clock ADD is_standby INTEGER NOT NULL DEFAULT FALSE;

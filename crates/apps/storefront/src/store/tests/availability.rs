@@ -368,7 +368,7 @@ fn restore_after_many_outages_keeps_the_owed_time_of_the_first() {
     let fixture = fixture.restore_backup();
     fixture.resume_service(4011);
     assert_eq!(fixture.list_owed_times(), [PERIOD_S - 19]);
-    assert!(fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].has_owed_time);
+    assert!(fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].has_owed_time(4011));
     fixture.assert_no_refund();
 }
 

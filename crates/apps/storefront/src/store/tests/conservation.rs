@@ -231,7 +231,7 @@ impl History {
                 None => false,
             };
             let revision = store.get_revision(rental.revision_id)?;
-            let is_running = self.now_s < rental.expires_at && !rental.has_owed_time;
+            let is_running = self.now_s < rental.expires_at && !rental.has_owed_time(self.now_s);
             let refused_at = match self.routers.is_down {
                 true => entry.refused_at,
                 false if self.routers.delivers_scope(&revision, &rental.scope) => None,
@@ -320,6 +320,9 @@ impl History {
                     return store.hold_payment(&create_held_payment(payment), false);
                 }
             }
+            if is_lost {
+                store.mark_recreated_order(order_id, *paid_at)?;
+            }
             store.release_held_payment(order_id)?;
             if is_lost || is_refund {
                 store.set_provider_ids(order_id, None, Some(order_id))?;
@@ -350,7 +353,7 @@ impl History {
             }
             if is_lost || !is_refund {
                 store.set_provider_ids(order_id, None, Some(order_id))?;
-                store.mark_replayed_payment(order_id, Some(*paid_at), is_lost)?;
+                store.date_replayed_payment(order_id, *paid_at)?;
                 store.settle_order(payment)?;
                 store.set_payment_time(order_id, *paid_at, false)?;
             }
@@ -470,7 +473,7 @@ impl History {
             for film in self.list_crediting_entries(chapter) {
                 let rental = film.find_rental(store)?.filter(|rental| rental.is_active(self.now_s));
                 // A chapter's refund after the end of the film's rental takes no owed time.
-                let sql = "SELECT count(*) > 0 FROM rentals WHERE id = ? AND NOT is_resumed";
+                let sql = "SELECT count(*) > 0 FROM rentals WHERE id = ? AND ended_at IS NULL";
                 if store.query_value(sql, [rental.map(|rental| rental.id)])? {
                     let key = (&film.payment.order_id, film.terms.credit.amount);
                     *remainders.entry(key).or_default() += chapter.get_remainder();
@@ -815,7 +818,6 @@ impl History {
         self.restored_at = self.now_s;
         let sql = "UPDATE lost_intervals SET end_at = ?";
         self.transact(|store| store.execute(sql, [self.restored_at])).unwrap();
-        self.transact(|store| store.mark_pending_orders(0)).unwrap();
         self.stop_storefront();
         self.transact(|store| store.add_revocations(TITLE_ID, &self.share_markers)).unwrap();
         assert_eq!(self.transact(|store| store.list_lost_intervals()).unwrap().len(), 1);

@@ -21,6 +21,7 @@ mod receipts;
 mod refunds;
 mod rentals;
 mod replay;
+mod restored_payments;
 mod revocations;
 mod settlement;
 mod showings;

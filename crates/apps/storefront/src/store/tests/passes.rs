@@ -470,3 +470,23 @@ fn every_share_is_served_or_refunded_and_the_statement_equals_the_ledger() {
     }
     assert!(refund_count > seed_count, "the histories have only {refund_count} refunds of shares");
 }
+
+#[test]
+fn refund_of_a_due_share_counts_in_full_before_and_after_a_later_partial_refund() {
+    for is_reordered in [false, true] {
+        let (fixture, id) = create_pass();
+        fixture.set_consent(&id, true);
+        let (payment, _) = fixture.transact(|store| store.start_pass_order(VIEWER, &id));
+        fixture.transact(|store| store.settle_order(&payment));
+        fixture.record_check(0, Some(true));
+        let due = fixture.transact(|store| store.list_due_refunds(None)).remove(0).payment;
+        let mut events = [(due.order_id, None), (payment.order_id, Some(Amount(2000)))];
+        events.rotate_left(is_reordered.into());
+        for ((order_id, amount), now_s) in events.iter().zip(1..) {
+            let refund = |store: &Store| store.refund_payment(order_id, *amount, None);
+            fixture.database.transact_at(now_s, refund).unwrap();
+        }
+        let earnings = fixture.transact(|store| sum_earnings(store, None));
+        assert_eq!(earnings.map(|[_, refunded]| refunded), ["3.33", "0.99", "1.01"]);
+    }
+}

@@ -206,7 +206,7 @@ pub(super) fn create_storefront(database: Database, url: reqwest::Url) -> crate:
         countries: None,
         site: Default::default(),
         status: Default::default(),
-        verdict: Default::default(),
+        authority: crate::authority::Authority::create_acting(),
     }
 }
 

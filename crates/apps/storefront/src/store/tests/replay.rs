@@ -41,7 +41,7 @@ impl Fixture {
             if !store.recreate_order(terms, payment)? {
                 return Ok(false);
             }
-            store.mark_replayed_payment(&payment.order_id, Some(0), true)?;
+            store.mark_recreated_order(&payment.order_id, 0)?;
             store.settle_order(payment).map(|()| true)
         };
         self.database.transact_at(now_s, replay).unwrap()

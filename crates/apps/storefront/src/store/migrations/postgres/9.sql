@@ -1,7 +1,7 @@
 -- See `../9.sql`.
 ALTER TABLE orders ADD refund_evidence TEXT;
 
-ALTER TABLE rentals ADD is_resumed BOOLEAN NOT NULL DEFAULT FALSE;
+ALTER TABLE rentals ADD ended_at BIGINT;
 
 CREATE TABLE confirmed_losses (
     revision_id BIGINT NOT NULL,
@@ -79,3 +79,13 @@ ALTER TABLE rentals ADD shortening_s BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE delayed_refunds ADD failed_at BIGINT;
 ALTER TABLE delayed_refunds ADD has_succeeded BOOLEAN NOT NULL DEFAULT FALSE;
 ALTER TABLE delayed_refunds ADD is_reversed BOOLEAN NOT NULL DEFAULT FALSE;
+
+ALTER TABLE lost_intervals ADD latest_rental_id BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE lost_intervals ADD is_reconciled BOOLEAN NOT NULL DEFAULT FALSE;
+UPDATE lost_intervals SET is_reconciled = coalesce((SELECT reconciled_at FROM clock) > end_at, TRUE),
+    latest_rental_id = (SELECT coalesce(max(id), 0) FROM rentals WHERE created_at <= end_at);
+
+ALTER TABLE revisions ADD unobserved_since BIGINT;
+
+ALTER TABLE clock ADD public_url TEXT;
+ALTER TABLE clock ADD is_standby BOOLEAN NOT NULL DEFAULT FALSE;
