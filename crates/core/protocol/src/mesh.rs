@@ -360,6 +360,12 @@ pub enum GatewayRequest {
         tab: PeerId,
         serial: PackSerial,
     },
+    /// Has repair move the tab's replica elsewhere, if `waiting_pack` needs its space.
+    Move {
+        tab: PeerId,
+        serial: PackSerial,
+        waiting_pack: PackRef,
+    },
     /// Decodes the lost packs of this pack's stripe. Offers follow if the gateway can.
     Reconstruct {
         serial: PackSerial,

@@ -1,12 +1,16 @@
 //! Compares one tab's packs with the catalog and with its quota, and publishes the consequences.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial};
 use blindcast_protocol::{
+    Timestamp,
     mesh::{DirectoryUpdate, Exclusion},
-    storage::{GatewayMessage, MAX_INVENTORY_LENGTH},
+    storage::{GatewayMessage, MAX_INVENTORY_LENGTH, REPLICA_COUNT},
 };
 use blindcast_router_directory::{PackState, Scope, TabSession};
 
@@ -18,6 +22,9 @@ const UNKNOWN_SERIALS_PER_SCAN: usize = 256;
 /// Replicas that move off a tab above its quota at a time.
 const MAX_MOVE_COUNT: usize = 16;
 
+/// Time after which a replica that has not moved on request counts again. It allows for a slow copy.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
+
 pub struct Inventory {
     session: TabSession,
     is_archive: bool,
@@ -28,8 +35,10 @@ pub struct Inventory {
     /// What further statements of the tab may take, and what the earlier ones do.
     pub budget_bytes: usize,
     pub charged_bytes: usize,
-    /// The previous scan found the tab above its quota.
+    /// The previous scan found the tab above its quota, or with `requested_moves`.
     has_moving_replicas: bool,
+    /// Replicas that move although the tab is within its quota, each with its deadline.
+    requested_moves: BTreeMap<PackSerial, Timestamp>,
     /// Moving replicas that were extra or unproved, and so become unordered if they stay.
     unproved_moves: BTreeSet<PackSerial>,
     /// The tab has asked for the number of its last replicas.
@@ -46,6 +55,7 @@ impl Inventory {
             budget_bytes: 0,
             charged_bytes: 0,
             has_moving_replicas: false,
+            requested_moves: BTreeMap::new(),
             unproved_moves: BTreeSet::new(),
             is_count_requested: false,
         }
@@ -214,12 +224,30 @@ impl Inventory {
         is_permitted
     }
 
+    /// Treats a counted replica as an excess, unless its pack lacks one already.
+    pub fn start_move(&mut self, scope: &mut Scope, serial: PackSerial) {
+        let (tab, reason) = (self.session.peer, Exclusion::OverQuota);
+        let holders = Vec::from_iter(scope.directory.list_counted(serial));
+        if holders.len() >= REPLICA_COUNT
+            && holders.iter().any(|holder| holder.address.id == tab)
+            && self.requested_moves.len() < MAX_MOVE_COUNT
+        {
+            self.requested_moves.insert(serial, scope.now + MOVE_TIMEOUT);
+            self.has_moving_replicas = true;
+            scope.publish_update(DirectoryUpdate::Exclude { tab, serial, reason });
+        }
+    }
+
     /// Stops counting some replicas of a tab above its quota, so that repair replaces and then deletes
     /// them. Such a replica counts again if its pack needs it, or if the quota suffices again.
     pub fn move_excess_replicas(&mut self, scope: &mut Scope, mut excess_bytes: u64) {
         let (tab, reason) = (self.session.peer, Exclusion::OverQuota);
-        let was_above_quota = std::mem::replace(&mut self.has_moving_replicas, excess_bytes > 0);
-        let Some(entry) = scope.directory.get_tab(tab).filter(|_| was_above_quota) else { return };
+        self.requested_moves.retain(|serial, deadline| {
+            *deadline > scope.now && scope.directory.get_exclusion(tab, *serial) == Some(reason)
+        });
+        let is_moving = excess_bytes > 0 || !self.requested_moves.is_empty();
+        let was_moving = std::mem::replace(&mut self.has_moving_replicas, is_moving);
+        let Some(entry) = scope.directory.get_tab(tab).filter(|_| was_moving) else { return };
         let has_copies = |serial, missing_count| {
             let entry = scope.directory.get_pack(serial);
             entry.get_replica_count() + missing_count >= entry.health.get_required_count().into()
@@ -244,7 +272,8 @@ impl Inventory {
             });
         let mut updates = Vec::new();
         for (PackRef { serial, length, .. }, is_moving) in candidates.take(MAX_MOVE_COUNT) {
-            if excess_bytes > 0 && has_copies(serial, 1) {
+            let is_requested = self.requested_moves.contains_key(&serial);
+            if (excess_bytes > 0 || is_requested) && has_copies(serial, 1) {
                 excess_bytes = excess_bytes.saturating_sub(length.into());
                 if !(is_moving || (entry.record.is_trusted && entry.packs.contains(&serial))) {
                     self.unproved_moves.insert(serial);

@@ -314,7 +314,7 @@ impl Confirmation {
 }
 
 /// Returns whether a further tab has space for `pack`, or replicas that give way to it.
-fn has_upload_space(scope: &Scope, pack: PackRef) -> bool {
+pub(crate) fn has_upload_space(scope: &Scope, pack: PackRef) -> bool {
     scope.list_loads().flat_map(GatewayLoad::list_largest_spaces).any(|space| {
         space.free_bytes + space.evictable_bytes >= pack.length.into()
             && !scope.directory.is_holder(space.tab, pack.serial)

@@ -22,6 +22,7 @@ use crate::{
     capacity::Capacity,
     coordinator::{Coordinator, SpaceRequest, WaitingCopy},
     evictable::{Position, SpaceModel, is_outvalued},
+    moves::Moves,
     sources::{count_corrupt_replicas, is_lost},
 };
 
@@ -54,6 +55,7 @@ struct Candidate {
 pub(crate) struct Evictor {
     /// When an endangered pack first found no space, after the previous eviction for one.
     shortage_start: Option<Timestamp>,
+    moves: Moves,
 }
 
 impl Evictor {
@@ -67,6 +69,8 @@ impl Evictor {
         deletion_count: usize,
     ) {
         let mut requests = self.list_requests(scope, coordinator, capacity, deletion_count);
+        let waiting_packs = requests.iter().filter_map(|(_, copy)| Some(copy.as_ref()?.pack));
+        self.moves.start_moves(scope, waiting_packs.collect());
         requests.retain(|(risk, _)| capacity.has_evictable_replica || *risk > UPLOAD_RISK);
         if requests.is_empty() {
             return;

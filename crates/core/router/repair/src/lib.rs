@@ -14,6 +14,7 @@ mod eviction;
 mod gateway;
 mod lost_packs;
 mod method;
+mod moves;
 mod placement;
 mod pool;
 mod preload;

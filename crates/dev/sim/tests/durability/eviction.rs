@@ -507,7 +507,6 @@ fn upload_names_the_single_archive_when_a_tab_that_it_needs_has_only_last_replic
 
 #[test]
 fn admitted_upload_that_does_not_fit_waits_for_evictions_only_once() {
-    let mut max_duration = Duration::ZERO;
     for (quota_count, pack_count) in (12..16).flat_map(|count| [(count, 2), (count, 3)]) {
         let mut cluster = Cluster::start(1, 4, quota_count * PACK_LENGTH);
         cluster.start_enrolled_archive(200);
@@ -518,10 +517,24 @@ fn admitted_upload_that_does_not_fit_waits_for_evictions_only_once() {
         });
         let (error, duration) = refusal.unwrap();
         assert!(error.to_string().contains("no space"), "{error}");
-        max_duration = max_duration.max(duration);
+        assert!(duration < seconds(42), "refused after {duration:?}");
     }
-    // A shorter duration means that no refused upload was admitted, so that nothing was tested.
-    assert!((seconds(20)..seconds(42)).contains(&max_duration), "refused after {max_duration:?}");
+    // An upload within the headroom fits, unless the tabs lose space after its admission.
+    let mut cluster = Cluster::start(1, 3, 44 * PACK_LENGTH);
+    cluster.start_enrolled_archive(200);
+    cluster.save_title(1, 10);
+    cluster.world.run_for(seconds(10));
+    let (start, uploader) = (cluster.world.get_time(), cluster.start_upload(2, 30));
+    let is_admitted =
+        |world: &mut World| (world.get_catalog().get_totals().pack_count > 12).then_some(());
+    cluster.world.run_until(seconds(10), is_admitted).unwrap();
+    let limits = TabLimits { quota_bytes: 28 * PACK_LENGTH, ..Default::default() };
+    cluster.world.call_tab(cluster.tabs[0], |tab, now| tab.set_limits(now, limits));
+    let error = cluster.finish_upload(uploader).unwrap_err();
+    assert!(error.to_string().contains("no space"), "{error}");
+    let duration = cluster.world.get_time() - start;
+    // A shorter duration means that the upload did not wait, so that nothing was tested.
+    assert!((seconds(10)..seconds(20)).contains(&duration), "refused after {duration:?}");
 }
 
 #[test]

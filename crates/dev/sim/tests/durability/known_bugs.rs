@@ -1,9 +1,12 @@
 //! Expected failures: each test asserts a promise about space that an open bug of `docs/known-issues.md` breaks.
 
 use blindcast_format::StripeGeometry;
-use blindcast_sim::{Options, generate_scenario, list_problems, run_sweep, simulate};
+use blindcast_sim::{Options, generate_scenario, list_problems, simulate};
 
-use crate::fixture::{Cluster, PACK_LENGTH, seconds};
+use crate::{
+    fixture::{Cluster, PACK_LENGTH, get_link, seconds},
+    night::start_full_cluster,
+};
 
 /// optional-parity-is-not-reclaimed
 #[test]
@@ -31,10 +34,37 @@ fn short_packs_use_the_gaps_of_full_tabs() {
     assert_eq!(list_problems(&simulate(&scenario, options).unwrap()), Vec::<String>::new());
 }
 
-/// space-refusal-is-late. The two smallest of four tabs fill first, so the last pack finds only two.
+/// lying-tabs-evict-honest-replica. The tab that has the only replica of the first pack, and either
+/// of the others, may be dishonest. `journal/space-model.md` shows that no rule protects both others.
 #[test]
-#[should_panic(expected = "failed within headroom_bytes")]
-fn upload_of_nearly_all_of_the_headroom_is_saved_on_few_tabs() {
-    let report = run_sweep([465, 915, 968, 1063].map(|offset| 4_280_000_000 + offset));
-    assert!(report.failures.is_empty(), "{report}");
+#[should_panic(expected = "rest on the two other tabs")]
+fn honest_tab_gives_up_at_most_a_third_of_the_packs_that_it_shares_with_two_others() {
+    let mut cluster = Cluster::preload(1, 2, 100, 128 << 10);
+    let is_shared = |pack| pack % 4 == 0;
+    cluster.start_holder(get_link(), 0, |_| true);
+    let tabs = [(); 2].map(|()| cluster.start_holder(get_link(), 0, is_shared));
+    let shared_packs = cluster.world.list_stored_packs(tabs[0]);
+    cluster.world.run_for(seconds(300));
+    let evicted_counts = tabs.map(|tab| {
+        let stored = cluster.world.list_stored_packs(tab);
+        shared_packs.iter().filter(|pack| !stored.contains(pack)).count()
+    });
+    // The order is random, so a third is exceeded by chance, but not by this much on both tabs.
+    assert!(
+        evicted_counts.iter().sum::<usize>() < shared_packs.len() * 5 / 6,
+        "of {} packs, {evicted_counts:?} rest on the two other tabs",
+        shared_packs.len()
+    );
+}
+
+/// archive-token-erases-films. The nodes have only the token, and the operator runs no archive.
+#[test]
+#[should_panic(expected = "only the token's nodes have")]
+fn nodes_that_the_token_enrolls_replace_no_last_replica() {
+    let mut cluster = start_full_cluster();
+    _ = [200, 201].map(|seed| cluster.start_enrolled_archive(seed));
+    cluster.world.run_for(seconds(20));
+    let uploader = cluster.start_upload(1, 100);
+    _ = cluster.finish_upload(uploader);
+    assert!(!cluster.list_replica_counts().contains(&0), "only the token's nodes have a pack");
 }

@@ -2,7 +2,7 @@
 
 use blindcast_holder_core::TabLimits;
 use blindcast_router_core::ReplicationMode;
-use blindcast_sim::{AccessLink, WorldConfig};
+use blindcast_sim::{AccessLink, WorldConfig, run_sweep};
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_link, seconds};
 
@@ -156,4 +156,18 @@ fn upload_that_fits_beside_two_large_tabs_is_saved() {
     cluster.add_tabs(1, 30 * PACK_LENGTH);
     cluster.world.run_for(seconds(60));
     cluster.save_title(2, 10);
+}
+
+/// In these seeds the smallest of four to seven tabs fill first, or one pauses at its daily limit.
+#[test]
+fn upload_of_nearly_all_of_the_headroom_is_saved_on_few_tabs() {
+    let report = run_sweep([465, 512, 915, 968, 1063, 1273].map(|offset| 4_280_000_000 + offset));
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+/// In this seed, one tab has the only gap and the only replica of eight packs. A ninth needs that gap.
+#[test]
+fn packs_that_cannot_use_a_gap_do_not_starve_one_that_can() {
+    let report = run_sweep([4_280_002_482]);
+    assert!(report.failures.is_empty(), "{report}");
 }

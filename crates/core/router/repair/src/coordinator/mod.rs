@@ -28,7 +28,7 @@ pub(crate) use self::space::{SpaceRequest, WaitingCopy};
 use self::{
     assessment::{assess_task, is_task_possible, update_task},
     destination::choose_spare_holder,
-    retry::{Obstacle, record_failure, record_rejection, record_slow_copy},
+    retry::{Obstacle, defer_task, record_failure, record_rejection, record_slow_copy},
     scan::PackScan,
     space::SpaceDemand,
 };
@@ -215,6 +215,8 @@ impl Coordinator {
             .then(|| task.shortage_start.unwrap_or(scope.now));
         if task.has_shortage(scope.now) {
             self.request_space(scope, id, &task, LOST_RISK);
+            // Its retries would otherwise spend the credits of the packs that can use the space.
+            defer_task(scope.now, &mut task);
         }
         self.queue.insert_task(id, Task { wait: Wait::Until(scope.now + delay), ..task });
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::mesh::TransferKey;
+use blindcast_protocol::{Timestamp, mesh::TransferKey};
 use blindcast_router_directory::{SCAN_INTERVAL, Scope};
 
 use crate::queue::{Rank, Task, Wait};
@@ -45,12 +45,17 @@ pub(super) fn postpone_task(scope: &Scope, task: &mut Task, obstacle: &Obstacle)
             Wait::Until(now + UNCONNECTABLE_DELAY)
         }
         Obstacle::Infeasible => {
-            // Tasks arise tab by tab. Equal times order them by serial, which spreads their sources.
-            let start_us = (now.0 - now.0 % SCAN_INTERVAL.as_micros() as u64) as i64;
-            task.rank = Rank { is_deferred: true, start_us, ..task.rank };
+            defer_task(now, task);
             Wait::Until(now + SCAN_INTERVAL)
         }
     }
+}
+
+/// Moves the task behind the others of its band.
+pub(super) fn defer_task(now: Timestamp, task: &mut Task) {
+    // Tasks arise tab by tab. Equal times order them by serial, which spreads their sources.
+    let start_us = (now.0 - now.0 % SCAN_INTERVAL.as_micros() as u64) as i64;
+    task.rank = Rank { is_deferred: true, start_us, ..task.rank };
 }
 
 /// Counts a failed copy, and returns the delay. `is_fallback` says that every source was damaged or

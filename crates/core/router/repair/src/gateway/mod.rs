@@ -184,6 +184,13 @@ impl Gateway {
             GatewayRequest::Promote { tab, serial } => {
                 self.update_tab(scope, tab, |tab, scope| tab.promote_replica(scope, serial));
             }
+            GatewayRequest::Move { tab, serial, waiting_pack } => {
+                self.update_tab(scope, tab, |tab, scope| {
+                    if tab.needs_space(scope, waiting_pack) {
+                        tab.inventory.start_move(scope, serial);
+                    }
+                });
+            }
             GatewayRequest::Reconstruct { serial, allows_sharing } => {
                 self.reconstructions.start_stripe(scope, &self.tabs, serial, allows_sharing);
             }
