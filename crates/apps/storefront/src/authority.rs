@@ -157,8 +157,8 @@ impl Storefront {
             let record = move |store: &Store| store.set_superseded(&file, is_superseded);
             self.database.transact_exclusively(record).await?;
         }
-        if is_reached == Some(true) && (is_standby || was_superseded) {
-            self.database.transact(|store| store.end_standby()).await?;
+        if is_reached == Some(true) {
+            self.database.transact(|store| store.mark_reached()).await?;
         }
         let awaits_request = is_standby && is_reached.is_none();
         Ok(Verdict { url: Some(url.clone()), is_superseded, awaits_request })

@@ -117,6 +117,13 @@ fn mark_backup(copy: &Connection, start_s: u64) -> anyhow::Result<()> {
     // The time tells a storefront that it was restored. Schema versions before 4 lack the column.
     if copy.column_exists(None::<&str>, "clock", "backup_at")? {
         copy.execute("UPDATE clock SET backup_at = coalesce(backup_at, ?)", [start_s])?;
+        // A read-only copy lacks what another one has stored since it took over.
+        if copy.column_exists(None::<&str>, "clock", "superseded_at")? {
+            copy.execute(
+                "UPDATE clock SET backup_at = superseded_at WHERE superseded_at < backup_at",
+                [],
+            )?;
+        }
     } else {
         copy.execute_batch(CREATE_BACKUP_TIME_SQL)?;
         copy.execute("INSERT INTO backup_time VALUES (?)", [start_s])?;

@@ -268,15 +268,7 @@ impl Storefront {
         // If the write fails, the heartbeat's age still shows the outage.
         self.lock_status().is_outage_ended = false;
         let instance = self.instance;
-        let record = self.database.transact(move |store| {
-            // Rentals lose nothing while another instance serves them.
-            let other_s = store.get_other_service_time(instance)?;
-            if other_s > start_s && store.now_s < other_s + MIN_OUTAGE_DURATION.as_secs() {
-                return Ok(());
-            }
-            store.start_outage(start_s.max(other_s))
-        });
-        record.await
+        self.database.transact(move |store| store.start_instance_outage(instance, start_s)).await
     }
 
     pub(crate) fn apply_unsaved_denial(&self, title: StoredTitle) -> StoredTitle {

@@ -363,7 +363,8 @@ impl Storefront {
         {
             result = result.and(self.apply_refunds(stripe, &intent, None).await);
         }
-        for event in stripe.list_dispute_events(start_s).await? {
+        let unlisted_s = database.read_rows(|store| store.find_unlisted_dispute_time()).await?;
+        for event in stripe.list_dispute_events(start_s.min(unlisted_s.unwrap_or(start_s))).await? {
             result = result.and(self.apply_stripe_event(stripe, event).await);
         }
         result?;
@@ -371,10 +372,6 @@ impl Storefront {
         if stripe.is_test {
             return Ok(());
         }
-        let record_end = database.transact(move |store| {
-            store.mark_reconciled_intervals(interval_id)?;
-            store.set_reconciliation_time(Some(end_s))
-        });
-        record_end.await
+        database.transact(move |store| store.record_reconciliation(end_s, interval_id)).await
     }
 }

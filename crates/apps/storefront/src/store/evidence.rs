@@ -153,7 +153,7 @@ impl Store<'_> {
             "(NOT ({HAS_COMPLETE_HISTORY_SQL}) AND EXISTS (
                 SELECT 1 FROM revisions LEFT JOIN orders ON rental_id = rentals.id WHERE revisions.id = ?2
                 AND started_at >= CASE
-                    WHEN replayed_at IS NOT NULL AND rentals.created_at >= unobserved_since THEN {REPLAYED_EXPIRY_SQL}
+                    WHEN replayed_at IS NOT NULL AND rentals.created_at >= coalesce(unobserved_since, started_at) THEN {REPLAYED_EXPIRY_SQL}
                     WHEN is_waiting THEN unobserved_since + expires_at - starts_at END))"
         );
         let sql = format!(
@@ -171,10 +171,23 @@ impl Store<'_> {
         self.decide_refund(RefundSubject::Rentals(&ids), evidence)
     }
 
-    /// Records that the database lacks what has happened since its last heartbeat, or else since `start_s`.
+    /// Must follow a replay's rental, because a revision that has been deleted may get no further check.
+    pub(super) fn apply_recorded_deletion(
+        &self,
+        title_id: TitleId,
+        id: RevisionId,
+    ) -> ApiResult<()> {
+        match self
+            .query_value("SELECT is_deleted OR is_denial_final FROM revisions WHERE id = ?", [id])?
+        {
+            true => self.confirm_loss(title_id, id, true),
+            false => Ok(()),
+        }
+    }
+
+    /// Records that the database lacks what has happened since `start_s`.
     pub(super) fn mark_unobserved_revisions(&self, start_s: u64) -> ApiResult<()> {
-        let sql =
-            "UPDATE revisions SET unobserved_since = (SELECT coalesce(heartbeat_at, ?) FROM clock)
+        let sql = "UPDATE revisions SET unobserved_since = ?
             WHERE unobserved_since IS NULL AND NOT is_deleted AND NOT is_denial_final";
         self.execute(sql, [start_s]).map(drop)
     }
@@ -194,13 +207,15 @@ impl Store<'_> {
         &self,
         title_id: Option<TitleId>,
     ) -> ApiResult<Vec<Order>> {
-        let sql = "SELECT orders.* FROM revisions
+        let sql = "SELECT orders.* FROM confirmed_losses AS losses
+            JOIN revisions ON revisions.id = losses.revision_id
             JOIN rentals ON rentals.title_id = revisions.title_id AND rentals.revision_id = revisions.id
+                AND rentals.scope = losses.scope
             JOIN orders ON rental_id = rentals.id
             WHERE (?1 IS NULL OR revisions.title_id = ?1)
-            AND iif(is_waiting, coalesce(ended_at, expires_at), expires_at) > unobserved_since
-            AND (is_deleted OR NOT is_revoked AND (is_denial_final OR EXISTS (SELECT 1 FROM confirmed_losses
-                WHERE (revision_id, scope) = (rentals.revision_id, rentals.scope) AND duration_s >= ?2)))
+            AND (iif(is_waiting, coalesce(ended_at, expires_at), expires_at) > unobserved_since
+                OR replayed_at IS NOT NULL AND rentals.created_at >= started_at)
+            AND (is_deleted OR NOT is_revoked AND (is_denial_final OR duration_s >= ?2))
             AND refund_reason IS NULL AND refunded_at IS NULL AND amount > 0 AND NOT is_test
             ORDER BY paid_at, orders.id";
         let parameters = (title_id.map(|id| id.to_string()), MAX_UNAVAILABILITY_S);

@@ -1,7 +1,7 @@
 //! What the instances of one database know about each other.
 
 use super::transaction::Store;
-use crate::error::ApiResult;
+use crate::{cluster::MIN_OUTAGE_DURATION, error::ApiResult};
 
 /// Random for each process.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,6 +26,20 @@ impl Store<'_> {
         let sql =
             "SELECT coalesce(max(served_at), 0) FROM instances WHERE id != ? AND served_at <= ?";
         self.query_value(sql, (instance.0, self.now_s))
+    }
+
+    /// Records that no router has answered `instance` since `start_s`. Rentals lose nothing while
+    /// another instance serves them.
+    pub(crate) fn start_instance_outage(
+        &self,
+        instance: InstanceId,
+        start_s: u64,
+    ) -> ApiResult<()> {
+        let other_s = self.get_other_service_time(instance)?;
+        if other_s > start_s && self.now_s < other_s + MIN_OUTAGE_DURATION.as_secs() {
+            return Ok(());
+        }
+        self.start_outage(start_s.max(other_s))
     }
 
     /// Returns the latest time at which another instance had an answer from the leader, or 0.

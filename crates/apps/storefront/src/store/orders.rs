@@ -395,6 +395,9 @@ impl Store<'_> {
             self.execute(sql, (order.subtitle_sequence, rental_id))?;
         }
         self.send_write("UPDATE orders SET rental_id = ? WHERE id = ?", (rental_id, order_id))?;
+        if order.replayed_at.is_some() || order.rental_id.is_some() {
+            self.apply_recorded_deletion(offer.title_id, order.revision_id)?;
+        }
         // A restore may have lost both the rental and its revocation.
         self.apply_revocation(offer.title_id, public_id)
     }

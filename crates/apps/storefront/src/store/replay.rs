@@ -134,19 +134,17 @@ impl Store<'_> {
     }
 
     /// Like `admit_payment`, for one that has been admitted. It refuses only on a record that says so.
-    /// A title that is unavailable now keeps the rental waiting, like those that the backup has. So does
-    /// one whose deletion a restore has left without a date, for which [`super::evidence`] decides.
+    /// A title that is unavailable now keeps the rental waiting, like those that the backup has. For a deleted
+    /// one, [`super::evidence`] decides like for any rental.
     pub(super) fn readmit_payment(&self, order: &Order) -> ApiResult<Result<Seat, &'static str>> {
         let (title, order_id) = (self.get_title(order.offer.title_id)?, &order.payment.order_id);
         let marker = get_refund_marker(self.find_order_rental_id(title.id, order_id)?);
-        let sql = "SELECT (is_deleted OR is_denial_final) AND unobserved_since IS NULL
-            OR EXISTS (SELECT 1 FROM showings WHERE id = ? AND is_canceled)
-            FROM revisions WHERE id = ?";
+        let sql = "SELECT count(*) > 0 FROM showings WHERE id = ? AND is_canceled";
         if order.rental_id.is_none() && self.is_replayed_duplicate(order)? {
             return Ok(Err("duplicate"));
         }
         if self.is_id_revoked(title.id, marker)?
-            || self.query_value(sql, (order.showing_id, order.revision_id))?
+            || self.query_value(sql, [order.showing_id])?
             || !self.is_credit_covered(order)?
         {
             return Ok(Err("unavailable"));

@@ -67,7 +67,8 @@ impl Store<'_> {
         self.mark_pending_orders(start_s.min(change_s))?;
         self.mark_unconfirmed_showings(change_s)?;
         self.restore_compensations(file, start_s)?;
-        self.mark_unobserved_revisions(start_s)?;
+        let sql = "SELECT coalesce(heartbeat_at, ?) FROM clock";
+        self.mark_unobserved_revisions(self.query_value(sql, [start_s])?)?;
         self.recover_moves()?;
         self.start_seat_recovery()?;
         self.execute("UPDATE revisions SET is_unconfirmed = TRUE", ())?;
@@ -98,8 +99,9 @@ impl Store<'_> {
         self.query_value("SELECT is_standby FROM clock", ())
     }
 
-    pub(crate) fn end_standby(&self) -> ApiResult<()> {
-        self.execute("UPDATE clock SET is_standby = FALSE", ()).map(drop)
+    /// Records that the public URL leads to this database.
+    pub(crate) fn mark_reached(&self) -> ApiResult<()> {
+        self.execute("UPDATE clock SET is_standby = FALSE, reached_at = ?", [self.now_s]).map(drop)
     }
 
     /// Returns the public URL with which the database has last acted.
@@ -120,8 +122,9 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         match (self.query_value("SELECT superseded_at FROM clock", ())?, is_superseded) {
             (None, true) => {
-                self.mark_unobserved_revisions(self.now_s)?;
-                self.execute("UPDATE clock SET superseded_at = ?", [self.now_s]).map(drop)
+                // The other one may have taken over long before this one has noticed.
+                let sql = "UPDATE clock SET superseded_at = reached_at RETURNING reached_at";
+                self.mark_unobserved_revisions(self.query_value(sql, ())?)
             }
             (Some(start_s), false) => {
                 self.record_lost_interval(file, start_s)?;
@@ -142,8 +145,14 @@ impl Store<'_> {
         self.query_value("SELECT coalesce(max(id), 0) FROM lost_intervals", ())
     }
 
-    /// Must follow a complete reconciliation that has started after the lost interval `id`.
-    pub(crate) fn mark_reconciled_intervals(&self, id: u64) -> ApiResult<()> {
+    /// Returns the time since which an earlier release has ignored disputes, until they have been listed.
+    pub(crate) fn find_unlisted_dispute_time(&self) -> ApiResult<Option<u64>> {
+        self.query_value("SELECT unlisted_disputes_at FROM clock", ())
+    }
+
+    /// Records a complete reconciliation that has started at `time_s`, after the lost interval `id`.
+    pub(crate) fn record_reconciliation(&self, time_s: u64, id: u64) -> ApiResult<()> {
+        self.execute("UPDATE clock SET reconciled_at = ?, unlisted_disputes_at = NULL", [time_s])?;
         let sql =
             "UPDATE lost_intervals SET is_reconciled = TRUE WHERE id <= ? AND NOT is_reconciled";
         self.execute(sql, [id]).map(drop)

@@ -115,9 +115,11 @@ impl Store<'_> {
         self.prefetch_settlement(&order)?;
         self.settle_order(payment)?;
         let mut refused = self.list_order_and_shares(&payment.order_id)?;
+        // A replay adds the rental of a deleted title, with its refund due.
+        let is_first = order.paid_at.is_none();
         refused.retain(|order| {
             order.refund_reason.is_some()
-                && order.rental_id.is_none()
+                && (order.rental_id.is_none() || is_first)
                 && order.refunded_at.is_none()
         });
         for order in &refused {

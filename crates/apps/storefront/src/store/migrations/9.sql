@@ -79,7 +79,7 @@ DROP INDEX wrong_payments;
 CREATE UNIQUE INDEX wrong_payments ON orders (intended_order_id, amount, currency, payment_id)
     WHERE intended_order_id IS NOT NULL;
 
--- When another database was first seen to answer at the public URL. See `authority.rs`.
+-- Set while another database answers at the public URL, to the earliest time of its takeover. See `authority.rs`.
 ALTER TABLE clock ADD superseded_at INTEGER;
 
 -- The Unix time in milliseconds of the latest change of `has_consent`, or 0. See `sale_markers.rs`.
@@ -104,7 +104,12 @@ UPDATE lost_intervals SET is_reconciled = coalesce((SELECT reconciled_at FROM cl
 -- The start of a gap in the records, if the revision has not been seen to play since. See `evidence.rs`.
 ALTER TABLE revisions ADD unobserved_since INTEGER;
 
--- The public URL with which the database has last acted, and whether it is a restored copy to which
--- that has not led yet. See `authority.rs`.
+-- Earlier releases have ignored disputes. The next reconciliation lists those of the open month.
+ALTER TABLE clock ADD unlisted_disputes_at INTEGER;
+UPDATE clock SET unlisted_disputes_at = unixepoch(reconciled_at, 'unixepoch', 'start of month');
+
+-- The public URL with which the database has last acted, when that has last led to it, and whether it is
+-- a restored copy to which that has not led yet. See `authority.rs`.
 ALTER TABLE clock ADD public_url TEXT;
+ALTER TABLE clock ADD reached_at INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE clock ADD is_standby INTEGER NOT NULL DEFAULT FALSE;

@@ -45,6 +45,8 @@ struct Entry {
     refused_at: Option<u64>,
     /// Its rental had ended when the routers first reported the deletion of its revision.
     has_ended_before_deletion: bool,
+    /// Its rental has played to its end, and no restore has given it time that the routers deliver.
+    has_expired: bool,
     /// Something has happened that justifies a refund.
     has_evidence: bool,
 }
@@ -132,6 +134,11 @@ struct History {
     share_changes: Vec<(u64, u8, u16)>,
     /// What the routers have recorded of those changes.
     share_markers: BTreeSet<RentalId>,
+    /// The first reaches the routers. The second reaches none from the time `cut_off_at`.
+    instances: [InstanceId; 2],
+    cut_off_at: Option<u64>,
+    /// A machine that has returned after a restore on another one, and is read-only.
+    former_fixture: Option<Fixture>,
 }
 
 impl History {
@@ -151,6 +158,9 @@ impl History {
             share_rng: StdRng::seed_from_u64(!seed),
             share_changes: Vec::new(),
             share_markers: BTreeSet::new(),
+            instances: [(); 2].map(|()| InstanceId::generate()),
+            cut_off_at: None,
+            former_fixture: None,
         }
     }
 
@@ -208,7 +218,7 @@ impl History {
             let is_refused = (rental.as_ref())
                 .is_some_and(|rental| rental.created_at == self.now_s && !is_available(rental));
             let entry = &mut self.ledger[index];
-            entry.has_ended_before_deletion |= is_refused;
+            let is_refused = is_refused && !entry.has_expired;
             entry.refused_at = entry.refused_at.or(is_refused.then_some(self.now_s));
             entry.has_evidence |= !entry.is_settled && rental.is_none();
             entry.is_settled = true;
@@ -231,7 +241,9 @@ impl History {
                 None => false,
             };
             let revision = store.get_revision(rental.revision_id)?;
-            let is_running = self.now_s < rental.expires_at && !rental.has_owed_time(self.now_s);
+            let is_running = self.now_s < rental.expires_at
+                && !rental.has_owed_time(self.now_s)
+                && !entry.has_expired;
             let refused_at = match self.routers.is_down {
                 true => entry.refused_at,
                 false if self.routers.delivers_scope(&revision, &rental.scope) => None,
@@ -243,9 +255,7 @@ impl History {
                 is_deleted || time_s < rental.starts_at && self.now_s >= time_s + PERIOD_S
             });
             let is_lost = is_lost || is_deleted && entry.checked_played_s == 0;
-            let has_ended = is_deleted
-                && !self.routers.is_down
-                && refused_at.is_none_or(|time_s| time_s <= self.restored_at);
+            let has_ended = is_deleted && !self.routers.is_down && refused_at.is_none();
             Ok((refused_at, has_ended, has_refunded_credit || is_canceled || is_lost))
         };
         let states: Vec<_> = self
@@ -266,11 +276,10 @@ impl History {
             });
             // Of a replay's records, the model lacks only the order in which payments have taken seats.
             let can_refuse_replay = |store: &Store| {
-                let sql = "SELECT is_deleted OR is_denial_final
-                    OR EXISTS (SELECT 1 FROM showings WHERE seat_count IS NOT NULL OR is_canceled)
-                    FROM revisions WHERE id = ?";
+                let sql =
+                    "SELECT count(*) > 0 FROM showings WHERE seat_count IS NOT NULL OR is_canceled";
                 Ok(order.rental_id.is_none()
-                    && (store.query_value(sql, [order.revision_id])?
+                    && (store.query_value(sql, ())?
                         || order.chapter_credit.0 > 0
                         || !self.has_stripe && !order.was_pending))
             };
@@ -397,6 +406,7 @@ impl History {
             is_settled: false,
             refused_at: None,
             has_ended_before_deletion: false,
+            has_expired: false,
             has_evidence: false,
         });
     }
@@ -537,7 +547,43 @@ impl History {
 
     /// Acts as `Storefront::refresh_title` and the heartbeat job.
     fn check_routers(&mut self) {
-        let file = self.fixture.database.get_heartbeat_file();
+        self.former_fixture
+            .iter()
+            .chain([&self.fixture])
+            .for_each(|fixture| self.check_routers_from(fixture));
+        self.is_outage_ended = !self.routers.is_down;
+        if let Some(start_s) = self.cut_off_at {
+            let record_outage = |store: &Store| {
+                store.start_instance_outage(self.instances[1], start_s)?;
+                store.has_outage()
+            };
+            let has_outage = self.transact(record_outage).unwrap();
+            assert!(
+                self.routers.is_down || !has_outage,
+                "a cut-off instance has started an outage"
+            );
+        }
+        self.record_expiries();
+        self.check_evidence();
+    }
+
+    fn record_expiries(&mut self) {
+        let read_state = |store: &Store, entry: &Entry| {
+            let Some(rental) = entry.find_rental(store)? else { return Ok(entry.has_expired) };
+            let revision = store.get_revision(rental.revision_id)?;
+            match !self.routers.is_down && self.routers.delivers_scope(&revision, &rental.scope) {
+                true => Ok(rental.expires_at <= self.now_s),
+                false => Ok(entry.has_expired),
+            }
+        };
+        let states: Vec<_> = self
+            .transact(|store| self.ledger.iter().map(|entry| read_state(store, entry)).collect())
+            .unwrap();
+        self.ledger.iter_mut().zip(states).for_each(|(entry, state)| entry.has_expired = state);
+    }
+
+    fn check_routers_from(&self, fixture: &Fixture) {
+        let file = fixture.database.get_heartbeat_file();
         let check = |store: &Store| {
             if self.routers.is_down {
                 return store.start_outage(store.now_s);
@@ -550,14 +596,13 @@ impl History {
                 store.count_confirmed_time(id, store.now_s)?;
                 store.record_check(TITLE_ID, id, denial.as_ref(), store.now_s)?;
             }
+            store.record_service(self.instances[0], store.now_s)?;
             store.end_outage()
         };
-        self.transact(check).unwrap();
+        fixture.database.transact_at(self.now_s, check).unwrap();
         if !self.routers.is_down {
-            self.fixture.record_heartbeat(self.now_s, Ok(()));
+            fixture.record_heartbeat(self.now_s, Ok(()));
         }
-        self.is_outage_ended = !self.routers.is_down;
-        self.check_evidence();
     }
 
     /// Returns the times of the entry's rental, if the viewer gets a link that plays it, now or when it starts.
@@ -812,6 +857,27 @@ impl History {
         self
     }
 
+    /// The machine dies, and a restored copy takes over. The machine returns read-only, and after
+    /// `step_count` steps the public URL leads to it again. An instance is cut off meanwhile.
+    fn fail_over_and_back(mut self, step_count: usize) -> Self {
+        self.transact(|store| store.mark_reached()).unwrap();
+        self.fixture.save_backup();
+        let (saved_count, directory) = (self.ledger.len(), tempfile::tempdir().unwrap());
+        std::fs::copy(self.fixture.get_path("backup"), directory.path().join(FILE_NAME)).unwrap();
+        let former = std::mem::replace(&mut self.fixture, Fixture::open_directory(directory));
+        self.resume_after_restore(saved_count);
+        (0..step_count / 2).for_each(|_| self.run_step());
+        let file = former.database.get_heartbeat_file();
+        former.database.transact_at(self.now_s, |store| store.set_superseded(&file, true)).unwrap();
+        (self.former_fixture, self.cut_off_at) = (Some(former), Some(self.now_s));
+        self.stop_storefront();
+        (0..step_count / 2).for_each(|_| self.run_step());
+        self.fixture = self.former_fixture.take().unwrap();
+        self.transact(|store| store.set_superseded(&file, false)).unwrap();
+        self.resume_after_restore(saved_count);
+        self
+    }
+
     /// `saved_count` is the length of `ledger` at the backup.
     fn resume_after_restore(&mut self, saved_count: usize) {
         // A restore reads the real clock.
@@ -829,15 +895,27 @@ impl History {
         }
     }
 
-    /// Returns the lost time of a rental that had ended when its revision was deleted.
+    /// Returns the time that is recorded as lost for a rental that had ended when its revision was
+    /// deleted. If a restore has left that unknown, the operator must be told.
     fn count_unusable_time(&self, store: &Store, entry: &Entry) -> ApiResult<u64> {
         let Some(rental) = entry.find_rental(store)? else { return Ok(0) };
+        let undecided = store.list_undecided_payments(None)?;
+        if undecided.iter().any(|order| order.rental_id == Some(rental.id)) {
+            assert!(entry.paid_at <= self.restored_at, "{rental:?} has no reason to be undecided");
+            return Ok(PERIOD_S);
+        }
         let is_deleted =
             self.routers.find_denial(&*store.get_revision(rental.revision_id)?).is_some();
-        // Only a restore leaves it unknown that a rental has never played.
         let may_have_played = entry.played_s > 0 || entry.paid_at <= self.restored_at;
-        let is_unusable = (is_deleted || rental.is_revoked) && entry.has_ended_before_deletion;
-        Ok(if is_unusable && may_have_played { PERIOD_S } else { 0 })
+        if !((is_deleted || rental.is_revoked)
+            && entry.has_ended_before_deletion
+            && may_have_played)
+        {
+            return Ok(0);
+        }
+        let loss_start_s =
+            store.get_loss_start(rental.revision_id, Some(&rental.scope.to_string()))?;
+        Ok(rental.expires_at.saturating_sub(rental.starts_at.max(loss_start_s.unwrap_or(0))))
     }
 
     fn check_payments(&self, store: &Store) -> ApiResult<()> {
@@ -949,6 +1027,25 @@ fn every_payment_plays_for_its_period_or_is_refunded_and_the_statement_equals_th
         (0..70).for_each(|_| history.run_step());
         history = history.restore_backup(20, History::run_step);
         (0..70).for_each(|_| history.run_step());
+        history.finish_and_check();
+    }
+}
+
+#[test]
+fn returning_machine_and_cut_off_instance_conserve_payments() {
+    let seed_count = std::env::var("SEED_COUNT").map_or(12, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut history = History::new(seed);
+        let start_within = Some(Duration::from_secs(seed / 2 % 2 * 3 * PERIOD_S));
+        history
+            .fixture
+            .change_listing(ListingChanges { start_within, ..Default::default() })
+            .unwrap();
+        history.check_routers();
+        (0..50).for_each(|_| history.run_step());
+        history = history.fail_over_and_back(50);
+        (0..50).for_each(|_| history.run_step());
         history.finish_and_check();
     }
 }

@@ -81,7 +81,9 @@ fn credit_returns_after_an_interruption_of_the_film_but_not_after_its_revocation
     // The chapter plays to its end, and the film that its credit has paid for does not.
     let fixture = create_fixture("chapter:1=3.50");
     fixture.record_check(PERIOD_S + 10, None);
-    fixture.record_check(PERIOD_S + 11, Some(true));
+    fixture.record_check(PERIOD_S + 11, Some(false));
+    assert_eq!(fixture.get_film_price(PERIOD_S + 11), Some(3500));
+    fixture.record_check(PERIOD_S + 12, Some(true));
     fixture.record_check(2 * PERIOD_S, None);
     assert_eq!((prices, fixture.get_film_price(2 * PERIOD_S)), ([Some(3500); 2], None));
 }
@@ -161,8 +163,11 @@ fn interrupted_chapter_is_due_a_refund_only_with_the_film_that_it_pays_for() {
         let (fixture, chapters) = create_paid_chapters("1");
         fixture.rent_film(50);
         fixture.record_check(PERIOD_S - 10, None);
-        fixture.record_check(PERIOD_S - 9, Some(true));
+        fixture.record_check(PERIOD_S - 9, Some(false));
         let is_sendable = |store: &Store| store.is_refund_sendable(&chapters[0].order_id);
+        fixture.record_check(PERIOD_S + 10, Some(false));
+        assert_eq!(fixture.database.transact_at(PERIOD_S + 10, is_sendable), Ok(false));
+        fixture.record_check(PERIOD_S + 11, Some(true));
         fixture.record_check(return_s, None);
         assert_eq!(fixture.list_due_amounts(3 * PERIOD_S), expected);
         let read_states =

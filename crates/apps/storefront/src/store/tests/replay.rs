@@ -223,6 +223,7 @@ fn clock_that_is_behind_dates_neither_a_payment_nor_a_change_of_shares_too_early
 fn database_that_serves_again_after_another_one_is_restored() {
     let fixture = Fixture::new();
     let file = fixture.database.get_heartbeat_file();
+    fixture.database.transact_at(3, |store| store.mark_reached()).unwrap();
     for (now_s, is_superseded) in [(5, false), (10, true), (15, true), (20, false)] {
         fixture
             .database
@@ -233,7 +234,7 @@ fn database_that_serves_again_after_another_one_is_restored() {
     let intervals = fixture.transact(|store| store.list_lost_intervals());
     assert_eq!(
         Vec::from_iter(intervals.iter().map(|lost| (lost.start_at, lost.end_at))),
-        [(10, 20)]
+        [(3, 20)]
     );
 }
 

@@ -220,3 +220,16 @@ fn database_that_takes_over_repays_the_time_in_which_it_was_read_only() {
     fixture.resume_service(50);
     assert_eq!(fixture.list_expiries(), [PERIOD_S + 1 + 41]);
 }
+
+#[test]
+fn backup_of_a_read_only_database_is_as_old_as_its_last_service() {
+    let fixture = Fixture::new();
+    let file = fixture.database.get_heartbeat_file();
+    fixture.database.transact_at(3, |store| store.mark_reached()).unwrap();
+    fixture.database.transact_at(10, |store| store.set_superseded(&file, true)).unwrap();
+    fixture.save_backup();
+    assert_eq!(
+        fixture.restore_backup().transact(|store| store.list_lost_intervals())[0].start_at,
+        3
+    );
+}

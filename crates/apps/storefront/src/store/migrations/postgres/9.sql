@@ -87,5 +87,9 @@ UPDATE lost_intervals SET is_reconciled = coalesce((SELECT reconciled_at FROM cl
 
 ALTER TABLE revisions ADD unobserved_since BIGINT;
 
+ALTER TABLE clock ADD unlisted_disputes_at BIGINT;
+UPDATE clock SET unlisted_disputes_at = extract(epoch FROM date_trunc('month', to_timestamp(reconciled_at), 'UTC'));
+
 ALTER TABLE clock ADD public_url TEXT;
+ALTER TABLE clock ADD reached_at BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE clock ADD is_standby BOOLEAN NOT NULL DEFAULT FALSE;
