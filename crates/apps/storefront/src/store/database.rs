@@ -12,6 +12,7 @@ use std::{
 
 use blindcast_format::PublicKey;
 use blindcast_process::files::{read_backup_time_s, write_file};
+use futures_util::future::OptionFuture;
 use tokio::{
     sync::{Semaphore, oneshot},
     time::timeout,
@@ -41,6 +42,9 @@ const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// connection, and on SQLite its writes still share commits.
 const SLOT_COUNT_PER_CLIENT: usize = 12;
 
+/// Connections that no write gets, because a commit keeps its own for as long as the standby is dead.
+const READ_CONNECTION_COUNT: usize = 2;
+
 /// Where a storefront keeps its state.
 #[derive(Clone, clap::Args)]
 pub(crate) struct DatabaseOptions {
@@ -60,7 +64,7 @@ impl DatabaseOptions {
     }
 }
 
-/// How a transaction relates to concurrent ones. All are serializable.
+/// How a transaction relates to concurrent ones. All writes are serializable.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Locking {
     /// It is repeated after a conflict.
@@ -71,6 +75,12 @@ pub(super) enum Locking {
     Scan,
     /// No other runs beside it, so the order of their clock readings is their serial order.
     Exclusive,
+}
+
+impl Locking {
+    fn is_write(self) -> bool {
+        matches!(self, Self::Optimistic | Self::Exclusive)
+    }
 }
 
 pub(super) enum Backend {
@@ -90,6 +100,8 @@ pub(super) struct Shared {
     client_queues: ClientQueues,
     /// Waiting transactions hold no thread, which the pages' files need.
     connection_slots: Arc<Semaphore>,
+    /// PostgreSQL's writers take one of these first.
+    write_slots: Arc<Semaphore>,
     /// SQLite's writers wait here instead.
     write_queue: WriteQueue,
 }
@@ -144,6 +156,7 @@ impl Database {
             queue_slots: Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT),
             client_queues: ClientQueues::new(SLOT_COUNT_PER_CLIENT),
             connection_slots: Arc::new(Semaphore::new(connection_count)),
+            write_slots: Arc::new(Semaphore::new(MAX_CONNECTION_COUNT - READ_CONNECTION_COUNT)),
             write_queue: WriteQueue::default(),
         })))
     }
@@ -227,8 +240,7 @@ impl Database {
         locking: Locking,
         operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let (start, is_write) =
-            (Instant::now(), matches!(locking, Locking::Optimistic | Locking::Exclusive));
+        let (start, is_write) = (Instant::now(), locking.is_write());
         let run = async {
             let _queue_slot = self.0.queue_slots.try_acquire().map_err(|_| ApiError::Busy)?;
             let _client_slot = self.0.client_queues.acquire_slot().await?;
@@ -255,7 +267,14 @@ impl Database {
         operation: impl FnMut(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         let remaining = CONNECTION_WAIT_TIMEOUT.saturating_sub(start.elapsed());
-        let slot = timeout(remaining, self.0.connection_slots.clone().acquire_owned()).await;
+        let acquire_slots = async {
+            let write_slot = locking.is_write().then(|| self.0.write_slots.clone().acquire_owned());
+            (
+                OptionFuture::from(write_slot).await,
+                self.0.connection_slots.clone().acquire_owned().await,
+            )
+        };
+        let slot = timeout(remaining, acquire_slots).await;
         if let Backend::Postgres(postgres) = &self.0.backend {
             postgres.check_failure_since(start)?;
         }

@@ -1,7 +1,8 @@
 //! A PostgreSQL database that any number of instances share.
 //!
 //! Transactions are serializable, and are repeated after a conflict. Each holds a shared lock, so
-//! one that keeps losing can take that lock exclusively, and then cannot lose again.
+//! a write that keeps losing can take that lock exclusively, and then cannot lose again. A read that
+//! keeps losing takes a plain snapshot instead, because the winner may be a commit that waits for a standby.
 
 mod rollback;
 mod schema;
@@ -19,6 +20,7 @@ use anyhow::Context;
 #[cfg(test)]
 pub(super) use schema::POSTGRES_MIGRATIONS;
 use schema::check_version;
+use servers::PROBE_INTERVAL;
 pub(super) use session::Session;
 pub(super) use url::DatabaseUrl;
 
@@ -49,6 +51,9 @@ const STANDBY_ERROR: &str =
 /// so a purchase with a few conflicts must not.
 const MAX_OPTIMISTIC_DURATION: Duration = Duration::from_secs(3);
 
+/// Conflicts after which a transaction counts as one that keeps losing.
+const MAX_CONFLICT_COUNT: u32 = 2;
+
 /// The upper bound of the random delay before a repetition, for each conflict so far.
 const RETRY_DELAY: Duration = Duration::from_millis(4);
 
@@ -61,6 +66,8 @@ pub(super) const INSTANCE_LOCK: &str =
 const INSTANCE_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s';
     SET lock_timeout = '10s'; SET tcp_user_timeout = '5s'; SET tcp_keepalives_idle = 10;
     SET tcp_keepalives_interval = 2; SET tcp_keepalives_count = 5";
+
+const SERIALIZABLE: &str = "SERIALIZABLE";
 
 /// Takes the transaction's snapshot.
 const START_SQL: &str =
@@ -99,22 +106,27 @@ impl Session {
     }
 
     /// The lock precedes the first query, which takes the snapshot.
-    fn begin_transaction(&self, locking: Locking) -> ApiResult<Start> {
-        self.read_start_after(match locking {
-            Locking::Optimistic => {
-                "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN ROW SHARE MODE"
-            }
-            Locking::ReadOnly => {
-                "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; LOCK identity IN ROW SHARE MODE"
-            }
-            Locking::Scan => {
-                "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '10min'"
-            }
+    fn begin_transaction(&self, locking: Locking, isolation: &str) -> ApiResult<Start> {
+        let rest = match locking {
+            Locking::Optimistic => "; LOCK identity IN ROW SHARE MODE",
+            Locking::ReadOnly => " READ ONLY; LOCK identity IN ROW SHARE MODE",
+            Locking::Scan => " READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '10min'",
             Locking::Exclusive => {
-                "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL lock_timeout = '1s';
-                LOCK identity IN EXCLUSIVE MODE; SET LOCAL lock_timeout = '10s'"
+                "; SET LOCAL lock_timeout = '1s'; LOCK identity IN EXCLUSIVE MODE;
+                SET LOCAL lock_timeout = '10s'"
             }
-        })
+        };
+        self.read_start_after(&format!("BEGIN ISOLATION LEVEL {isolation}{rest}"))
+    }
+
+    /// Returns whether a commit of any instance waits for a standby. It keeps its shared lock meanwhile.
+    fn has_held_commit(&self) -> ApiResult<bool> {
+        let sql = format!(
+            "SELECT 1 FROM pg_stat_activity WHERE application_name = current_setting('application_name')
+            AND wait_event = 'SyncRep' AND query_start < now() - interval '{} s'",
+            PROBE_INTERVAL.as_secs()
+        );
+        Ok(self.run_batch(&sql)?.is_some())
     }
 }
 
@@ -183,7 +195,7 @@ impl Postgres {
             || Store::new(&session, &identity, &cache, 0).is_behind_file(&self.heartbeat_file)?
         {
             session.run_batch("SET idle_in_transaction_session_timeout = '10min'")?;
-            let now_ms = session.begin_transaction(Locking::Exclusive)?.now_ms;
+            let now_ms = session.begin_transaction(Locking::Exclusive, SERIALIZABLE)?.now_ms;
             let store = Store::new(&session, &identity, &cache, now_ms);
             session.complete_rollback(&store, &self.heartbeat_file)?;
             session.run_batch(&format!("COMMIT; {INSTANCE_SETTINGS}"))?;
@@ -204,13 +216,23 @@ impl Postgres {
     }
 
     /// Returns a connection with a new transaction.
-    fn begin_transaction(&self, locking: Locking) -> ApiResult<(Instance, Start)> {
+    fn begin_transaction(&self, locking: Locking, isolation: &str) -> ApiResult<(Instance, Start)> {
         let first_attempt = Instant::now();
         loop {
             let idle = self.lock_idle_connections().pop();
             let is_new = idle.is_none();
             let connection = idle.map_or_else(|| self.connect(), Ok)?;
-            match connection.session.begin_transaction(locking) {
+            // Asking for a lock that cannot be granted would only stall the reads of all instances.
+            let is_held = if locking == Locking::Exclusive {
+                connection.session.has_held_commit()
+            } else {
+                Ok(false)
+            };
+            if is_held == Ok(true) {
+                self.lock_idle_connections().push(connection);
+                return Err(ApiError::Storage(STANDBY_ERROR.into()));
+            }
+            match is_held.and_then(|_| connection.session.begin_transaction(locking, isolation)) {
                 Ok(start) if start.table_id == connection.table_id => {
                     return Ok((connection, start));
                 }
@@ -242,10 +264,14 @@ impl Postgres {
     ) -> ApiResult<T> {
         let (start, mut conflict_count) = (Instant::now(), 0);
         loop {
-            let is_starved = conflict_count > 1 && start.elapsed() >= MAX_OPTIMISTIC_DURATION;
-            let locking = if is_starved { Locking::Exclusive } else { locking };
+            let (locking, isolation) = match locking {
+                _ if conflict_count < MAX_CONFLICT_COUNT => (locking, SERIALIZABLE),
+                Locking::ReadOnly | Locking::Scan => (locking, "REPEATABLE READ"),
+                _ if start.elapsed() < MAX_OPTIMISTIC_DURATION => (locking, SERIALIZABLE),
+                _ => (Locking::Exclusive, SERIALIZABLE),
+            };
             let (connection, Start { now_ms: clock_ms, catalog_tag, .. }) =
-                self.begin_transaction(locking)?;
+                self.begin_transaction(locking, isolation)?;
             let Instance { session, identity, .. } = &connection;
             let store = Store::new(session, identity, cache, now_ms.unwrap_or(clock_ms));
             store.catalog.replace(Some((&self.catalog_cache, catalog_tag)));

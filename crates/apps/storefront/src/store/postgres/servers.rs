@@ -3,14 +3,16 @@
 
 use std::{
     collections::BTreeMap,
+    future::poll_fn,
     net::IpAddr,
     sync::{
-        Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicUsize, Ordering},
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
 
+use futures_util::FutureExt;
 use tokio::{sync::watch, time::timeout};
 use tokio_postgres::{Client, Config, SimpleQueryMessage, config::Host};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -24,18 +26,48 @@ pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a statement runs before its server is probed, and the time between further probes.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
-const WAIT_EVENTS_SQL: &str = "SELECT pid, coalesce(wait_event, '') FROM pg_stat_activity
-    WHERE application_name = current_setting('application_name')";
+/// Gives each backend's process ID, whether it waits for a standby, and whether it has been idle for
+/// over a second, which is not so between the statements of one round trip.
+const BACKENDS_SQL: &str = "SELECT pid, wait_event = 'SyncRep',
+        state LIKE 'idle%' AND state_change < now() - interval '1 s'
+    FROM pg_stat_activity WHERE application_name = current_setting('application_name')";
 
 /// One address of one host.
 #[derive(Clone)]
-pub(super) struct Endpoint {
+struct Endpoint {
     config: Config,
     host_index: usize,
 }
 
-/// The wait event of each of the storefront's backends, by process ID.
-type WaitEvents = BTreeMap<String, String>;
+/// The server's end of a connection.
+pub(super) struct Backend {
+    endpoint: Endpoint,
+    process_id: String,
+    /// Set whenever the connection sends or receives.
+    has_traffic: Arc<AtomicBool>,
+}
+
+impl Backend {
+    /// Returns whether the connection has sent or received anything since the previous call.
+    pub(super) fn take_traffic(&self) -> bool {
+        self.has_traffic.swap(false, Ordering::Relaxed)
+    }
+}
+
+/// What a probe shows of a statement's backend.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BackendState {
+    /// It works on the statement, or the server does not tell.
+    Running,
+    /// Its commit waits for a synchronous standby.
+    Held,
+    /// It waits for a statement, or is gone.
+    Idle,
+}
+
+/// The storefront's backends by process ID, or `None` if the server refuses the connection itself, as
+/// at its `max_connections`.
+type Backends = Option<BTreeMap<String, BackendState>>;
 
 /// The hosts of one `--database-url`, and what its connections have found out about them.
 pub(super) struct Servers {
@@ -47,7 +79,7 @@ pub(super) struct Servers {
     /// Why no host could be reached, and when the last had been tried.
     latest_failure: Mutex<Option<(ApiError, Instant)>>,
     /// Locked during a probe, so that all slow statements share one connection.
-    latest_probe: tokio::sync::Mutex<Option<(Config, Instant, ApiResult<WaitEvents>)>>,
+    latest_probe: tokio::sync::Mutex<Option<(Config, Instant, ApiResult<Backends>)>>,
     /// The commits that have waited for a synchronous standby for `PROBE_INTERVAL` or longer.
     pub(super) held_commit_count: watch::Sender<usize>,
 }
@@ -113,20 +145,19 @@ impl Servers {
         }
     }
 
-    /// Opens a connection, which the current runtime drives, and runs `settings` on it. Returns it
-    /// with the process ID of its backend.
-    pub(super) async fn connect(&self, settings: &str) -> ApiResult<(Client, String, Endpoint)> {
+    /// Opens a connection, which the current runtime drives, and runs `settings` on it.
+    pub(super) async fn connect(&self, settings: &str) -> ApiResult<(Client, Backend)> {
         let (first_index, count) = (self.host_index.load(Ordering::Relaxed), self.configs.len());
         let mut causes = Vec::new();
         for host_index in (first_index..count).chain(0..first_index) {
             let configs = resolve_addresses(&self.configs[host_index]).await;
             for config in configs.map_err(|error| causes.push(error)).unwrap_or_default() {
                 let endpoint = Endpoint { config, host_index };
-                match limit_duration(self.open_backend(&endpoint, settings)).await {
-                    Ok((client, process_id)) => {
+                match limit_duration(self.open_backend(endpoint, settings)).await {
+                    Ok(connection) => {
                         self.host_index.store(host_index, Ordering::Relaxed);
                         *self.lock_failure() = None;
-                        return Ok((client, process_id, endpoint));
+                        return Ok(connection);
                     }
                     Err(error) => causes.push(error),
                 }
@@ -142,35 +173,51 @@ impl Servers {
         Err(error)
     }
 
-    async fn open_backend(&self, endpoint: &Endpoint, sql: &str) -> ApiResult<(Client, String)> {
-        let (client, connection) =
+    async fn open_backend(&self, endpoint: Endpoint, sql: &str) -> ApiResult<(Client, Backend)> {
+        let (client, mut connection) =
             endpoint.config.connect(self.tls.clone()).await.map_err(convert_error)?;
-        tokio::spawn(connection);
+        let has_traffic = Arc::new(AtomicBool::new(false));
+        let flag = has_traffic.clone();
+        // The task is woken only by its socket and by requests.
+        tokio::spawn(poll_fn(move |context| {
+            flag.store(true, Ordering::Relaxed);
+            connection.poll_unpin(context)
+        }));
         let messages = client.simple_query(&format!("{sql}; SELECT pg_backend_pid()")).await;
         let row = list_rows(&messages.map_err(convert_error)?).last();
-        Ok((client, row.unwrap_or_default().concat()))
+        Ok((
+            client,
+            Backend { endpoint, process_id: row.unwrap_or_default().concat(), has_traffic },
+        ))
     }
 
-    /// Returns no backends if the server refuses the connection itself, as at its `max_connections`.
-    async fn list_wait_events(&self, endpoint: &Endpoint) -> ApiResult<WaitEvents> {
+    async fn list_backends(&self, endpoint: &Endpoint) -> ApiResult<Backends> {
         let (client, connection) = match endpoint.config.connect(self.tls.clone()).await {
-            Err(error) if error.as_db_error().is_some() => return Ok(WaitEvents::new()),
+            Err(error) if error.as_db_error().is_some() => return Ok(None),
             result => result.map_err(convert_error)?,
         };
         let messages = tokio::select! {
-            messages = client.simple_query(WAIT_EVENTS_SQL) => messages.map_err(convert_error)?,
+            messages = client.simple_query(BACKENDS_SQL) => messages.map_err(convert_error)?,
             _ = connection => return Err(ApiError::Storage("connection closed".into())),
         };
-        Ok(list_rows(&messages).map(|row| (row[0].clone(), row[1].clone())).collect())
+        let get_state = |row: &[String]| match (&*row[1], &*row[2]) {
+            ("t", _) => BackendState::Held,
+            (_, "t") => BackendState::Idle,
+            _ => BackendState::Running,
+        };
+        Ok(Some(list_rows(&messages).map(|row| (row[0].clone(), get_state(&row))).collect()))
     }
 
-    /// Fails if the server at `endpoint` does not answer a new connection. Returns a value if its
-    /// backend `process_id` waits for a synchronous standby.
+    pub(super) fn count_held_commit(&self) -> HeldCommit<'_> {
+        self.held_commit_count.send_modify(|count| *count += 1);
+        HeldCommit(self)
+    }
+
+    /// Fails if the server at `endpoint` does not answer a new connection.
     pub(super) async fn probe_backend(
         &self,
-        endpoint: &Endpoint,
-        process_id: &str,
-    ) -> ApiResult<Option<HeldCommit<'_>>> {
+        Backend { endpoint, process_id, .. }: &Backend,
+    ) -> ApiResult<BackendState> {
         let (start, mut latest) = (Instant::now(), self.latest_probe.lock().await);
         let recent = (latest.take()).filter(|(config, time, _)| {
             *config == endpoint.config && *time + PROBE_INTERVAL / 2 > start
@@ -178,11 +225,11 @@ impl Servers {
         let probe = match recent {
             Some(probe) => probe,
             None => {
-                let result = limit_duration(self.list_wait_events(endpoint)).await;
+                let result = limit_duration(self.list_backends(endpoint)).await;
                 (endpoint.config.clone(), Instant::now(), result)
             }
         };
-        let events = latest.insert(probe).2.as_ref().map_err(|error| {
+        let backends = latest.insert(probe).2.as_ref().map_err(|error| {
             // The next connection starts with another host.
             let (index, order) = (endpoint.host_index, Ordering::Relaxed);
             _ = self.host_index.compare_exchange(
@@ -193,9 +240,8 @@ impl Servers {
             );
             error.clone()
         })?;
-        Ok(events.get(process_id).filter(|event| *event == "SyncRep").map(|_| {
-            self.held_commit_count.send_modify(|count| *count += 1);
-            HeldCommit(self)
+        Ok(backends.as_ref().map_or(BackendState::Running, |backends| {
+            backends.get(process_id).copied().unwrap_or(BackendState::Idle)
         }))
     }
 }

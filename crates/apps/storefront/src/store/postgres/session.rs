@@ -19,7 +19,7 @@ use tokio_postgres::{
 
 use super::{
     DatabaseUrl,
-    servers::{Endpoint, PROBE_INTERVAL, Servers},
+    servers::{Backend, BackendState, PROBE_INTERVAL, Servers},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -135,9 +135,7 @@ type PreparedQuery = (Statement, Arc<[String]>);
 pub(in crate::store) struct Session {
     client: Client,
     servers: Arc<Servers>,
-    endpoint: Endpoint,
-    /// That of the server's backend.
-    process_id: String,
+    backend: Backend,
     pub(super) query_timeout: Cell<Duration>,
     /// Drives the connection during each call. `None` only in `drop`.
     runtime: Option<Runtime>,
@@ -157,12 +155,11 @@ impl Session {
     pub(in crate::store) fn connect(DatabaseUrl(servers): &DatabaseUrl) -> ApiResult<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| ApiError::Storage(error.to_string()))?;
-        let (client, process_id, endpoint) = runtime.block_on(servers.connect(SESSION_SETTINGS))?;
+        let (client, backend) = runtime.block_on(servers.connect(SESSION_SETTINGS))?;
         Ok(Self {
             client,
             servers: servers.clone(),
-            endpoint,
-            process_id,
+            backend,
             query_timeout: Cell::new(QUERY_TIMEOUT),
             runtime: Some(runtime),
             queries: RefCell::default(),
@@ -174,12 +171,19 @@ impl Session {
     /// is: its backend would keep its locks and its connection.
     async fn watch_statement(&self) -> ApiError {
         let (start, timeout, mut held_commit) = (Instant::now(), self.query_timeout.get(), None);
+        let mut was_idle = false;
         while held_commit.is_some() || start.elapsed() < timeout {
             sleep(PROBE_INTERVAL).await;
-            match self.servers.probe_backend(&self.endpoint, &self.process_id).await {
-                Ok(commit) => held_commit = commit,
+            let state = match self.servers.probe_backend(&self.backend).await {
+                Ok(state) => state,
                 Err(error) => return error,
+            };
+            held_commit = (state == BackendState::Held).then(|| self.servers.count_held_commit());
+            // A backend is also idle while a long statement or its result is in transit.
+            if !self.backend.take_traffic() && was_idle && state == BackendState::Idle {
+                return ApiError::Storage("its connection to PostgreSQL has gone silent".into());
             }
+            was_idle = state == BackendState::Idle;
         }
         ApiError::Storage(format!("PostgreSQL has not answered within {timeout:?}"))
     }

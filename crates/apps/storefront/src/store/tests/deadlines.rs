@@ -7,7 +7,7 @@ use std::{
     process::{Command, Stdio},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
         mpsc,
     },
     thread,
@@ -21,28 +21,48 @@ use super::{
     *,
 };
 
-fn create_runtime() -> tokio::runtime::Runtime {
+pub(super) fn create_runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
 }
 
-/// Returns a port that leads to the socket in `directory`. It forwards nothing once `is_silent` is set.
-fn start_proxy(directory: &str, is_silent: &Arc<AtomicBool>) -> u16 {
+/// Returns the origin at which `runtime` serves `storefront`.
+pub(super) fn serve_storefront(
+    runtime: &tokio::runtime::Runtime,
+    storefront: crate::state::Storefront,
+) -> String {
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let origin = format!("http://{}", listener.local_addr().unwrap());
+    let routes = crate::http::create_router(storefront.into(), None);
+    runtime.spawn(crate::http::serve_connections(listener, routes, std::future::pending()));
+    origin
+}
+
+/// Returns a port that leads to the server of `schema`. It forwards nothing on its first
+/// `silent_count` connections.
+fn start_proxy(schema: &TestSchema, silent_count: &Arc<AtomicUsize>) -> u16 {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (port, is_silent) = (listener.local_addr().unwrap().port(), is_silent.clone());
-    let path = format!("{directory}/.s.PGSQL.5432");
-    let forward = move |mut source: Box<dyn Read + Send>, mut target: Box<dyn Write + Send>| {
-        let (is_silent, mut buffer) = (is_silent.clone(), [0; 4096]);
-        thread::spawn(move || {
-            while let Ok(length @ 1..) = source.read(&mut buffer) {
-                _ = is_silent.load(Ordering::SeqCst) || target.write_all(&buffer[..length]).is_ok();
-            }
-        });
-    };
+    let (port, silent_count) = (listener.local_addr().unwrap().port(), silent_count.clone());
+    let directory = schema.url.split(['?', '&']).find_map(|pair| pair.strip_prefix("host="));
+    let path = format!("{}/.s.PGSQL.5432", directory.unwrap());
+    let forward =
+        move |index, mut source: Box<dyn Read + Send>, mut target: Box<dyn Write + Send>| {
+            let (silent_count, mut buffer) = (silent_count.clone(), [0; 4096]);
+            thread::spawn(move || {
+                while let Ok(length @ 1..) = source.read(&mut buffer) {
+                    _ = index < silent_count.load(Ordering::SeqCst)
+                        || target.write_all(&buffer[..length]).is_ok();
+                }
+            });
+        };
     thread::spawn(move || {
-        for client in listener.incoming().flatten() {
+        for (index, client) in listener.incoming().flatten().enumerate() {
             let server = UnixStream::connect(&path).unwrap();
-            forward(Box::new(client.try_clone().unwrap()), Box::new(server.try_clone().unwrap()));
-            forward(Box::new(server), Box::new(client));
+            forward(
+                index,
+                Box::new(client.try_clone().unwrap()),
+                Box::new(server.try_clone().unwrap()),
+            );
+            forward(index, Box::new(server), Box::new(client));
         }
     });
     port
@@ -50,15 +70,29 @@ fn start_proxy(directory: &str, is_silent: &Arc<AtomicBool>) -> u16 {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
+fn statement_fails_if_only_its_connection_is_silent_but_not_if_it_is_slow() {
+    let (schema, silent_count) = (TestSchema::require(), Arc::default());
+    let port = start_proxy(&schema, &silent_count);
+    let url = schema.url.replace('?', &format!("?host=127.0.0.1&port={port},5432&"));
+    let url = url.parse().unwrap();
+    let [silent, slow] = [(); 2].map(|()| Session::connect(&url).unwrap());
+    silent_count.store(1, Ordering::SeqCst);
+    let slow = thread::spawn(move || slow.run_batch("SELECT 1 FROM pg_sleep(7)"));
+    let error = silent.run_batch("SELECT 1").unwrap_err().to_string();
+    assert!(error.contains("has gone silent"), "{error}");
+    assert_eq!(slow.join().unwrap(), Ok(Some("1".into())));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
 fn instance_leaves_a_host_that_accepts_connections_but_does_not_answer() {
     let (schema, directory) = (TestSchema::require(), tempfile::tempdir().unwrap());
-    let socket_directory = schema.url.split(['?', '&']).find_map(|pair| pair.strip_prefix("host="));
-    let is_silent = Arc::new(AtomicBool::new(false));
-    let port = start_proxy(socket_directory.unwrap(), &is_silent);
+    let silent_count = Arc::default();
+    let port = start_proxy(&schema, &silent_count);
     let url = schema.url.replace('?', &format!("?host=127.0.0.1&port={port},5432&"));
     let options = DatabaseOptions { data_dir: directory.path().into(), database_url: Some(url) };
     let running = Database::open(&options).unwrap();
-    is_silent.store(true, Ordering::SeqCst);
+    silent_count.store(usize::MAX, Ordering::SeqCst);
     for database in [running, Database::open(&options).unwrap()] {
         assert_eq!(database.transact_at(0, |store| store.record_nonce(rand::random())), Ok(()));
     }
@@ -82,9 +116,13 @@ fn writes_fail_with_the_cause_while_no_synchronous_standby_answers() {
             .unwrap();
         session.run_batch("SELECT pg_reload_conf()").unwrap();
     };
+    let [held, local] = [(); 2].map(|()| Session::connect(&url.parse().unwrap()).unwrap());
     let options = DatabaseOptions { data_dir: directory.path().into(), database_url: Some(url) };
+    let other_instance = Database::open(&options).unwrap();
     let (database, runtime) = (Database::open(&options).unwrap(), create_runtime());
     let write = || runtime.block_on(database.transact(|store| store.record_nonce(rand::random())));
+    // After a panic the server must stop first, because the runtime waits for the held commits.
+    let server_input = server.stdin.take();
     set_standby("absent");
     let error = std::iter::repeat_with(write).find_map(Result::err).unwrap();
     assert!(error.to_string().contains("synchronous standby"), "{error}");
@@ -93,11 +131,35 @@ fn writes_fail_with_the_cause_while_no_synchronous_standby_answers() {
     assert_eq!(runtime.block_on(database.read_rows(|store| store.get_latest_rental_id())), Ok(0));
     let sql = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     assert_eq!(session.run_batch(sql), Ok(Some("1".into())));
+
+    // This commit precedes a visible one in the serial order, so no serializable read of its row succeeds.
+    let begin_sql = "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK identity IN ROW SHARE MODE";
+    held.run_batch(&format!("{begin_sql}; SELECT * FROM lost_intervals")).unwrap();
+    let insert_sql =
+        "SET LOCAL synchronous_commit = local; INSERT INTO lost_intervals VALUES (1, 0, 0)";
+    local.run_batch(&format!("{begin_sql}; {insert_sql}; COMMIT")).unwrap();
+    let commit =
+        thread::spawn(move || held.run_batch("UPDATE clock SET reconciled_at = 1; COMMIT"));
+    while session.run_batch(sql) != Ok(Some("2".into())) {
+        thread::sleep(Duration::from_millis(10));
+    }
+    let read =
+        || runtime.block_on(other_instance.read_rows(|store| store.find_reconciliation_time()));
+    assert_eq!(read(), Ok(None));
+    let exclusive = runtime.block_on(other_instance.transact_exclusively(|_| Ok(())));
+    assert!(exclusive.unwrap_err().to_string().contains("synchronous standby"));
+    // More commits are held than an instance has connections.
+    let writes =
+        (0..20).map(|_| other_instance.transact(|store| store.record_nonce(rand::random())));
+    assert!(runtime.block_on(join_all(writes)).iter().all(Result::is_err));
+    assert_eq!(read(), Ok(None));
+
     set_standby("");
+    commit.join().unwrap().unwrap();
     while write().is_err() {
         thread::sleep(Duration::from_millis(10));
     }
-    drop(server.stdin.take());
+    drop(server_input);
     server.wait().unwrap();
 }
 
@@ -180,11 +242,8 @@ fn one_address_leaves_stripes_rate_limit_to_the_others() {
     let mut storefront =
         create_storefront(fixture.database.clone(), start_stripe_mock(&runtime, routes));
     storefront.trusted_proxies = vec![[127, 0, 0, 1].into()];
+    let url = format!("{}/api/offers/{TITLE_ID}", serve_storefront(&runtime, storefront));
     runtime.block_on(async {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}/api/offers/{TITLE_ID}", listener.local_addr().unwrap());
-        let routes = crate::http::create_router(storefront.into(), None);
-        tokio::spawn(crate::http::serve_connections(listener, routes, std::future::pending()));
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         for (address, scope, expected) in
             [("192.0.2.1", "film", false), ("192.0.2.2", "subtitle:fr", true)]
