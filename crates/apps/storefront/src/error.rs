@@ -87,6 +87,9 @@ pub(crate) enum ApiError {
         "This is in effect at the storefront, which keeps sending it to the routers, but they have not confirmed it: {0}"
     )]
     Unconfirmed(String),
+    /// A proxy repeats a request whose instance has died.
+    #[error("This request has been applied, but its reply was lost.")]
+    AlreadyApplied,
     /// The provider's account has no such object, as after a change of the account.
     #[error("The payment provider failed: {0}")]
     ProviderObjectMissing(String),
@@ -132,6 +135,7 @@ impl IntoResponse for ApiError {
             | Self::ProviderServer(_)
             | Self::PaymentDisputed
             | Self::AmountTooSmall(_)
+            | Self::AlreadyApplied
             | Self::Unconfirmed(_) => StatusCode::BAD_GATEWAY,
             Self::Internal(cause) => {
                 tracing::error!(cause, "a storefront request failed");

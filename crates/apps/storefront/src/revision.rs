@@ -100,7 +100,7 @@ impl Revision {
     }
 
     /// Returns whether `scope` means the same part of the film here as in `rented`.
-    fn accepts_rental(&self, rented: &Self, scope: &Scope) -> bool {
+    pub(crate) fn accepts_rental(&self, rented: &Self, scope: &Scope) -> bool {
         match scope {
             Scope::Film => self.has_same_times(rented),
             Scope::Chapter(number) => {

@@ -57,31 +57,65 @@ fn list_tokens(headers: &HeaderMap, name: &str) -> Vec<Token> {
     tokens
 }
 
+/// Returns `token` with its last bytes replaced by a hash of the others and of `plain`, so that the
+/// browser's later requests show which plain cookie it had before this token.
+fn bind_token(mut token: Token, plain: Token) -> Token {
+    let (secret, tag) = token.split_at_mut(12);
+    let hash = blake3::derive_key("blindcast v1 viewer binding", &[secret, &plain[..]].concat());
+    tag.copy_from_slice(&hash[..tag.len()]);
+    token
+}
+
 /// Another host may have set a browser's plain cookie, so with HTTPS it counts only if it is the only
 /// one whose viewer has bought something before the storefront began to use the prefix.
-async fn find_cookie_token(
-    storefront: &Storefront,
-    headers: &HeaderMap,
-) -> ApiResult<Option<Token>> {
-    let (protected, mut plain) =
-        (list_tokens(headers, HOST_COOKIE_NAME), list_tokens(headers, PLAIN_COOKIE_NAME));
-    if !protected.is_empty()
-        || plain.is_empty()
-        || !storefront.is_https()
-        || !is_from_browser(headers)
-    {
-        return Ok(protected.into_iter().chain(plain).next());
-    }
-    plain.truncate(MAX_CANDIDATE_COUNT);
+///
+/// A restored database may regain that purchase later, so there a new token is bound to the cookie.
+async fn adopt_plain_token(storefront: &Storefront, plain: Vec<Token>) -> ApiResult<Option<Token>> {
     let select = storefront.database.read_rows(move |store| {
         let mut earlier = Vec::new();
         for token in &plain {
             earlier
                 .extend(store.has_purchase_before_renaming(hash_token(*token))?.then_some(*token));
         }
-        Ok(earlier.pop().filter(|_| earlier.is_empty()))
+        Ok(match (&earlier[..], &plain[..]) {
+            ([token], _) => Some(*token),
+            (_, [token]) if !store.list_lost_intervals()?.is_empty() => {
+                Some(bind_token(rand::random(), *token))
+            }
+            _ => None,
+        })
     });
     select.await
+}
+
+/// Gives `token` the rentals of `plain`, to which it is bound, if that would be adopted now.
+async fn join_plain_token(storefront: &Storefront, token: Token, plain: Token) -> ApiResult<()> {
+    let (viewer, earlier, database) = (hash_token(token), hash_token(plain), &storefront.database);
+    if database.read_rows(move |store| store.has_shadowed_rentals(viewer, earlier)).await? {
+        database.transact(move |store| store.merge_viewers(viewer, earlier)).await?;
+    }
+    Ok(())
+}
+
+async fn find_cookie_token(
+    storefront: &Storefront,
+    headers: &HeaderMap,
+) -> ApiResult<Option<Token>> {
+    let (protected, mut plain) =
+        (list_tokens(headers, HOST_COOKIE_NAME), list_tokens(headers, PLAIN_COOKIE_NAME));
+    if plain.is_empty() || !storefront.is_https() || !is_from_browser(headers) {
+        return Ok(protected.into_iter().chain(plain).next());
+    }
+    plain.truncate(MAX_CANDIDATE_COUNT);
+    let Some(&token) = protected.first() else {
+        return adopt_plain_token(storefront, plain).await;
+    };
+    if let Some(plain) = plain.into_iter().find(|plain| bind_token(token, *plain) == token)
+        && let Err(error) = join_plain_token(storefront, token, plain).await
+    {
+        tracing::debug!(%error, "a later request joins the viewer of the plain cookie");
+    }
+    Ok(Some(token))
 }
 
 /// Replaces the request's cookies by one with its viewer's token. A token in [`TOKEN_HEADER`] does

@@ -70,7 +70,10 @@ pub(super) async fn handle_request(
             Ok((current, true))
         }
     };
-    let (current, is_co_producer) = storefront.database.read_rows(authorize_request).await?;
+    // A request that has been applied must get no refusal, whatever has changed since.
+    let check_request =
+        move |store: &Store| store.check_nonce(nonce).and_then(|()| authorize_request(store));
+    let (current, is_co_producer) = storefront.database.read_rows(check_request).await?;
     let is_co_production_change =
         matches!(action, Action::CoProduction(_)) && !action.is_read_only();
     if let Some(current) = current.as_deref().filter(|_| is_co_producer || is_co_production_change)

@@ -101,6 +101,10 @@ async fn fetch_json(request: RequestBuilder) -> anyhow::Result<Value> {
     match body["error"].as_str() {
         // The storefront may have applied the request, and says so.
         Some(cause) if status == StatusCode::BAD_GATEWAY => bail!("{cause}"),
+        // A commit may have succeeded, also at an instance that the proxy has tried before.
+        Some(cause) if status.is_server_error() => {
+            bail!("the storefront did not confirm the request: {cause}")
+        }
         Some(cause) => Err(Refusal { status, cause: cause.into() }.into()),
         None if !status.is_success() || !body.is_object() => {
             bail!("the storefront's reply has status {status} and is not the expected JSON")

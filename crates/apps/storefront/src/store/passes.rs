@@ -1,7 +1,5 @@
 //! Passes: their terms, their owners' consent, their vouchers and their rentals (journal/passes.md).
 
-use std::{collections::BTreeSet, ops::Range};
-
 use blindcast_format::{PublicKey, RentalId, TitleId};
 use blindcast_listing::{Amount, OfferId, PassTerms, Scope};
 
@@ -216,12 +214,9 @@ impl Store<'_> {
     }
 
     /// A pass has a limited number of codes, so they are derived, and a lost reply wastes none.
-    fn derive_pass_codes(&self, pass_id: &str, indices: Range<u32>) -> Vec<String> {
-        Vec::from_iter(indices.map(|index| {
-            let message = [&index.to_le_bytes(), pass_id.as_bytes()].concat();
-            let mac = self.compute_mac("blindcast v1 pass voucher", &message);
-            format_voucher_code(mac.as_bytes().as_chunks().0[0])
-        }))
+    fn derive_pass_code(&self, salt: &[u8]) -> String {
+        let mac = self.compute_mac("blindcast v1 pass voucher", salt);
+        format_voucher_code(mac.as_bytes().as_chunks().0[0])
     }
 
     /// Returns the unused codes again, except the random ones of 0.4.0. Only the proposer may.
@@ -231,12 +226,9 @@ impl Store<'_> {
         pass_id: &str,
     ) -> ApiResult<Vec<String>> {
         self.check_proposer(title_id, pass_id)?;
-        let sql = "SELECT code_hash FROM pass_vouchers WHERE pass_id = ? AND NOT is_used";
-        let unused =
-            BTreeSet::<[u8; 32]>::from_iter(self.query_rows(sql, [pass_id], |row| row.get(0))?);
-        let mut codes = self.derive_pass_codes(pass_id, 0..self.count_pass_vouchers(pass_id)?);
-        codes.retain(|code| unused.contains(&hash_voucher_code(code)));
-        Ok(codes)
+        let sql = "SELECT salt FROM pass_vouchers
+            WHERE pass_id = ? AND NOT is_used AND salt IS NOT NULL ORDER BY salt";
+        self.query_rows(sql, [pass_id], |row| Ok(self.derive_pass_code(&row.get::<Vec<u8>>(0)?)))
     }
 
     /// Only the proposer may.
@@ -255,9 +247,16 @@ impl Store<'_> {
                 "the pass allows {limit} vouchers, of which {remaining_count} remain"
             )));
         }
-        let values = [Value::Text(pass_id.into()), Value::Integer(0)];
-        let codes = self.derive_pass_codes(pass_id, created_count..created_count + count);
-        self.insert_voucher_codes("pass_vouchers (code_hash, pass_id, is_used)", values, codes)
+        let vouchers = (created_count..created_count + count).map(|index| {
+            // The index orders the codes. A restore repeats indices, but not the random bytes.
+            let salt = [&index.to_be_bytes()[..], &rand::random::<[u8; 16]>()].concat();
+            let code = self.derive_pass_code(&salt);
+            (code, [Value::Text(pass_id.into()), Value::Integer(0), Value::Bytes(salt)])
+        });
+        self.insert_voucher_codes(
+            "pass_vouchers (code_hash, pass_id, is_used, salt)",
+            vouchers.collect(),
+        )
     }
 
     /// Repeating it has no further effect.

@@ -1,7 +1,9 @@
 //! The links in receipts (journal/receipt-links.md).
 //!
-//! A link's code is authenticated by the storefront's key, so it opens after a restore too. Its row
-//! only serves to revoke it.
+//! A link's code is authenticated by the storefront's key, so it opens after a restore too. It lasts
+//! until its sender gets another address.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64URL_NOPAD;
 
@@ -11,58 +13,76 @@ use super::{
 };
 use crate::error::{ApiError, ApiResult};
 
-/// Gives whoever has it the rentals of `sender`, the token that has given the address.
+/// Gives whoever has it the rentals of the token `sender`.
 #[derive(Clone, Copy)]
 pub(crate) struct ReceiptLink {
     pub(super) sender: ViewerId,
     pub(super) address_hash: AddressHash,
+    /// That of the sender's row when the link was mailed. Each address increases a row's version, to
+    /// at least the Unix time in milliseconds, which orders it after those that a restore has lost.
+    version: u64,
     mac: [u8; 16],
 }
 
 impl ReceiptLink {
+    fn encode_claims(self) -> Vec<u8> {
+        [&self.sender.0[..], &self.address_hash, &self.version.to_le_bytes()].concat()
+    }
+
     pub(crate) fn to_code(self) -> String {
-        BASE64URL_NOPAD.encode(&[&self.sender.0[..], &self.address_hash, &self.mac].concat())
+        BASE64URL_NOPAD.encode(&[self.encode_claims(), self.mac.into()].concat())
     }
 
     pub(crate) fn from_code(code: &str) -> Option<Self> {
         let bytes = BASE64URL_NOPAD.decode(code.as_bytes()).ok()?;
         let (sender, rest) = bytes.split_first_chunk()?;
-        let (address_hash, mac) = rest.split_first_chunk()?;
+        let (address_hash, rest) = rest.split_first_chunk()?;
+        let (version, mac) = rest.split_first_chunk()?;
         Some(Self {
             sender: ViewerId(*sender),
             address_hash: *address_hash,
+            version: u64::from_le_bytes(*version),
             mac: mac.try_into().ok()?,
         })
     }
 }
 
 impl Store<'_> {
-    pub(super) fn create_receipt_link(&self, sender: ViewerId, address: &str) -> ReceiptLink {
+    pub(super) fn hash_link_address(&self, address: &str) -> AddressHash {
         let mac = self
             .compute_mac("blindcast v1 receipt link address", address.to_lowercase().as_bytes());
-        self.sign_receipt_link(sender, mac.as_bytes().as_chunks().0[0])
+        mac.as_bytes().as_chunks().0[0]
     }
 
-    fn sign_receipt_link(&self, sender: ViewerId, address_hash: AddressHash) -> ReceiptLink {
-        let mac =
-            self.compute_mac("blindcast v1 receipt link", &[&sender.0[..], &address_hash].concat());
-        ReceiptLink { sender, address_hash, mac: mac.as_bytes().as_chunks().0[0] }
+    fn compute_link_mac(&self, link: ReceiptLink) -> [u8; 16] {
+        let mac = self.compute_mac("blindcast v1 receipt link", &link.encode_claims());
+        mac.as_bytes().as_chunks().0[0]
     }
 
-    pub(super) fn record_receipt_link(&self, link: ReceiptLink) -> ApiResult<()> {
-        let sql = "INSERT INTO receipt_links VALUES (?, ?, FALSE) ON CONFLICT DO NOTHING";
-        self.execute(sql, (link.sender.0, link.address_hash)).map(drop)
+    /// `given_at` is the Unix time at which the viewer gave the address.
+    pub(super) fn create_receipt_link(
+        &self,
+        sender: ViewerId,
+        address_hash: AddressHash,
+        given_at: u64,
+    ) -> ApiResult<ReceiptLink> {
+        let sql = "INSERT INTO receipt_senders VALUES (?, ?, ?, 0) ON CONFLICT DO NOTHING";
+        self.execute(sql, (sender.0, address_hash, given_at * 1000))?;
+        let sql = "SELECT version FROM receipt_senders WHERE sender = ?";
+        let version = self.query_value(sql, [sender.0])?;
+        let link = ReceiptLink { sender, address_hash, version, mac: [0; 16] };
+        Ok(ReceiptLink { mac: self.compute_link_mac(link), ..link })
     }
 
     pub(super) fn is_receipt_link_revoked(&self, link: ReceiptLink) -> ApiResult<bool> {
-        let sql = "SELECT count(*) > 0 FROM receipt_links WHERE sender = ? AND address_hash = ? AND is_revoked";
-        self.query_value(sql, (link.sender.0, link.address_hash))
+        let sql = "SELECT count(*) > 0 FROM receipt_senders
+            WHERE sender = ? AND address_hash != ? AND version > ?";
+        self.query_value(sql, (link.sender.0, link.address_hash, link.version))
     }
 
     pub(crate) fn open_receipt_link(&self, guest: ViewerId, link: ReceiptLink) -> ApiResult<()> {
-        let expected = self.sign_receipt_link(link.sender, link.address_hash);
         // Hashes are compared in constant time.
-        if blake3::hash(&expected.mac) != blake3::hash(&link.mac) {
+        if blake3::hash(&self.compute_link_mac(link)) != blake3::hash(&link.mac) {
             return Err(ApiError::invalid("No rental belongs to this link. Copy all of it again."));
         }
         if self.is_receipt_link_revoked(link)? {
@@ -70,31 +90,43 @@ impl Store<'_> {
                 "This link has ended, because its receipts now go to another address.",
             ));
         }
-        self.record_receipt_link(link)?;
         self.join_viewer(guest, link.sender, Some(link.address_hash))
     }
 
-    /// Ends the links that the sender of `kept` has had mailed to other addresses, with the access
-    /// that they have given. If any was valid, returns how many links its viewer has had.
-    pub(super) fn revoke_other_links(&self, kept: ReceiptLink) -> ApiResult<Option<usize>> {
-        let sql = format!("SELECT * FROM receipt_links WHERE sender IN ({GROUP_SQL})");
-        let mut links: Vec<(ViewerId, AddressHash, bool)> =
-            self.query_rows(&sql, [self.resolve_viewer(kept.sender)?.0], |row| {
-                Ok((ViewerId(row.get("sender")?), row.get("address_hash")?, row.get("is_revoked")?))
-            })?;
-        if links.is_empty() {
-            return Ok(None);
+    /// Ends the links of `senders`, which are tokens of `viewer`, except those for `kept_hash`.
+    /// Returns whether any of them had another address.
+    pub(super) fn revoke_other_links(
+        &self,
+        viewer: ViewerId,
+        senders: &BTreeSet<ViewerId>,
+        kept_hash: AddressHash,
+    ) -> ApiResult<bool> {
+        let sql = format!("SELECT * FROM receipt_senders WHERE sender IN ({GROUP_SQL})");
+        let hashes =
+            BTreeMap::<_, AddressHash>::from_iter(self.query_rows(&sql, [viewer.0], |row| {
+                Ok((ViewerId(row.get("sender")?), row.get("address_hash")?))
+            })?);
+        // Anyone can give an address, but only a purchase gets a link.
+        let sql = "SELECT EXISTS (SELECT 1 FROM rentals WHERE viewer = ? AND source != 'free')";
+        if hashes.is_empty() && !self.query_value::<bool>(sql, [viewer.0])? {
+            return Ok(false);
         }
-        let own_tokens = self.separate_recipients(kept.sender, kept.address_hash)?;
-        let link_count = links.len();
-        links.retain(|(sender, hash, is_revoked)| {
-            own_tokens.contains(sender) && *is_revoked == (*hash == kept.address_hash)
-        });
-        for (sender, hash, is_revoked) in &links {
-            let sql =
-                "UPDATE receipt_links SET is_revoked = ? WHERE sender = ? AND address_hash = ?";
-            self.execute(sql, (!is_revoked, sender.0, hash))?;
+        for sender in senders {
+            let sql = "INSERT INTO receipt_senders VALUES (?1, ?2, ?3, 0) ON CONFLICT (sender)
+                DO UPDATE SET address_hash = ?2, version = max(?3, receipt_senders.version + 1)";
+            self.send_write(sql, (sender.0, kept_hash, self.now_ms.max(1)))?;
         }
-        Ok(links.iter().any(|(.., was_revoked)| !was_revoked).then_some(link_count))
+        Ok(hashes.iter().any(|(sender, hash)| senders.contains(sender) && *hash != kept_hash))
+    }
+
+    /// Counts a change of address by `requester`, and returns the count of all tokens of its viewer.
+    pub(super) fn add_address_correction(&self, requester: ViewerId) -> ApiResult<u64> {
+        let sql =
+            "UPDATE receipt_senders SET correction_count = correction_count + 1 WHERE sender = ?";
+        self.execute(sql, [requester.0])?;
+        let sql = format!(
+            "SELECT CAST(coalesce(sum(correction_count), 0) AS BIGINT) FROM receipt_senders WHERE sender IN ({GROUP_SQL})"
+        );
+        self.query_value(&sql, [self.resolve_viewer(requester)?.0])
     }
 }

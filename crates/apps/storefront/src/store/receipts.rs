@@ -7,8 +7,11 @@ use blindcast_listing::Scope;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    receipt_links::ReceiptLink, rentals::Rental, shares::get_paid_order_id, transaction::Store,
-    viewers::ViewerId,
+    receipt_links::ReceiptLink,
+    rentals::Rental,
+    shares::get_paid_order_id,
+    transaction::Store,
+    viewers::{BUYER_SQL, ViewerId},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -23,7 +26,7 @@ pub(super) const MAX_ADDRESS_COUNT: u64 = 100_000;
 
 /// Beyond this many addresses, a viewer's further one gets only the receipts of later purchases. One
 /// purchase could otherwise send mail to any number of strangers.
-const MAX_CORRECTED_ADDRESS_COUNT: usize = 5;
+const MAX_CORRECTED_ADDRESS_COUNT: u64 = 5;
 
 /// Attempts for each address. Further purchases wait, and then share one receipt.
 pub(super) const MAX_DAILY_MAIL_COUNT: u64 = 10;
@@ -70,9 +73,18 @@ impl Store<'_> {
         language: &str,
     ) -> ApiResult<()> {
         self.refuse_television(viewer)?;
-        let link_count = self.revoke_other_links(self.create_receipt_link(viewer, address))?;
+        let (viewer_before, address_hash) =
+            (self.resolve_viewer(viewer)?, self.hash_link_address(address));
+        let sql = "SELECT address FROM receipt_addresses WHERE viewer = ?";
+        let stored = self.query_rows(sql, [viewer_before.0], |row| row.get::<String>(0))?.pop();
+        let stored_hash = stored.map_or(address_hash, |address| self.hash_link_address(&address));
+        self.label_migrated_joins(viewer_before, stored_hash)?;
+        let own_tokens = self.separate_recipients(viewer, address_hash)?;
         let holder = self.resolve_viewer(viewer)?;
-        let is_correction = link_count.is_some_and(|count| count <= MAX_CORRECTED_ADDRESS_COUNT);
+        let has_changed = self.revoke_other_links(holder, &own_tokens, address_hash)?
+            || stored_hash != address_hash;
+        let is_correction =
+            has_changed && self.add_address_correction(viewer)? <= MAX_CORRECTED_ADDRESS_COUNT;
         if is_correction {
             let sql = "UPDATE rentals SET has_receipt = FALSE WHERE viewer = ? AND has_receipt AND expires_at + 0 > ?";
             self.execute(sql, (holder.0, self.now_s))?;
@@ -123,24 +135,37 @@ impl Store<'_> {
 
     /// Returns the viewer's due receipt, unless another instance is sending it or its address has
     /// had too many.
+    ///
+    /// A browser that has opened a receipt can be separated from the viewer, with what it has bought.
+    /// Those purchases therefore get a receipt of their own, whose link leads to that browser.
     pub(crate) fn start_receipt(&self, viewer: ViewerId) -> ApiResult<Option<Receipt>> {
         let sql =
             "UPDATE receipt_addresses SET retry_at = ?2 + ?3 WHERE viewer = ?1 AND retry_at <= ?2
-            RETURNING address, language, sender";
-        let mut rows: Vec<(String, String, ViewerId)> =
+            RETURNING address, language, sender, given_at";
+        let mut rows: Vec<(String, String, ViewerId, u64)> =
             self.query_rows(sql, (viewer.0, self.now_s, RETRY_DELAY_S), |row| {
-                Ok((row.get(0)?, row.get(1)?, ViewerId(row.get(2)?)))
+                Ok((row.get(0)?, row.get(1)?, ViewerId(row.get(2)?), row.get(3)?))
             })?;
-        let Some((address, language, sender)) = rows.pop() else { return Ok(None) };
+        let Some((address, language, sender, given_at)) = rows.pop() else { return Ok(None) };
         let sql = "SELECT count(*) FROM sent_mails WHERE address_hash = ? AND sent_at + ? > ?";
         let mail_count: u64 =
             self.query_value(sql, (self.hash_address(&address), DAY_S, self.now_s))?;
-        let sql =
-            format!("SELECT * FROM rentals WHERE viewer = ? AND {UNMAILED_CONDITION} ORDER BY id");
-        let mut rentals = self.query_rows(&sql, [viewer.0], Rental::from_row)?;
-        if mail_count >= MAX_DAILY_MAIL_COUNT || rentals.is_empty() {
+        let address_hash = self.hash_link_address(&address);
+        self.label_migrated_joins(viewer, address_hash)?;
+        let recipients = self.list_recipients(sender, address_hash)?;
+        let sql = format!(
+            "SELECT *, coalesce({BUYER_SQL}, viewer) AS token FROM rentals
+            WHERE viewer = ? AND {UNMAILED_CONDITION} ORDER BY id"
+        );
+        let rows = self.query_rows(&sql, [viewer.0], |row| {
+            let buyer = recipients.get(&ViewerId(row.get("token")?));
+            Ok((*buyer.unwrap_or(&sender), Rental::from_row(row)?))
+        })?;
+        let Some(&(sender, _)) = rows.first().filter(|_| mail_count < MAX_DAILY_MAIL_COUNT) else {
             return Ok(None);
-        }
+        };
+        let mut rentals =
+            Vec::from_iter(rows.into_iter().filter(|row| row.0 == sender).map(|row| row.1));
         let rental_ids = rentals.iter().map(|rental| rental.id).collect();
         let mut pass_ids = BTreeSet::new();
         rentals.retain(|rental| rental.pass_id.clone().is_none_or(|id| pass_ids.insert(id)));
@@ -148,8 +173,7 @@ impl Store<'_> {
             .iter()
             .map(|rental| self.describe_purchase(rental, Texts::from_tags([&*language])))
             .collect::<ApiResult<_>>()?;
-        let link = self.create_receipt_link(sender, &address);
-        self.record_receipt_link(link)?;
+        let link = self.create_receipt_link(sender, address_hash, given_at)?;
         let sql = "INSERT INTO sent_mails VALUES (?, ?, ?)";
         self.execute(sql, (rand::random::<[u8; 32]>(), self.hash_address(&address), self.now_s))?;
         Ok(Some(Receipt { viewer, address, language, link, purchases, rental_ids }))

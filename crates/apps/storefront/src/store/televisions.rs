@@ -55,9 +55,11 @@ impl Store<'_> {
 
     /// Deletes the expired codes, and the oldest beyond `MAX_PENDING_COUNT`.
     pub(crate) fn prune_television_codes(&self) -> ApiResult<()> {
-        let sql = "DELETE FROM televisions WHERE connected_at IS NULL AND expires_at <= max(?, coalesce(
-            (SELECT expires_at FROM televisions WHERE connected_at IS NULL ORDER BY expires_at DESC LIMIT 1 OFFSET ?), 0))";
-        self.execute(sql, (self.now_s, MAX_PENDING_COUNT)).map(drop)
+        let sql = "DELETE FROM televisions WHERE connected_at IS NULL AND expires_at <= ?";
+        self.execute(sql, [self.now_s])?;
+        let sql = "DELETE FROM televisions WHERE code IN (SELECT code FROM televisions
+            WHERE connected_at IS NULL ORDER BY expires_at DESC LIMIT ? OFFSET ?)";
+        self.execute(sql, (u32::MAX, MAX_PENDING_COUNT)).map(drop)
     }
 
     /// A TV only plays. If it could share its rentals, it would keep them after it is disconnected.

@@ -245,10 +245,18 @@ impl<'a> Store<'a> {
         blake3::keyed_hash(&blake3::derive_key(context, self.seed), message)
     }
 
+    /// Fails like `record_nonce`, and writes nothing.
+    pub(crate) fn check_nonce(&self, nonce: [u8; 16]) -> ApiResult<()> {
+        match self.query_value("SELECT EXISTS (SELECT 1 FROM nonces WHERE nonce = ?)", [nonce])? {
+            true => Err(ApiError::AlreadyApplied),
+            false => Ok(()),
+        }
+    }
+
     pub(crate) fn record_nonce(&self, nonce: [u8; 16]) -> ApiResult<()> {
         let sql = "INSERT INTO nonces VALUES (?, ?, NULL) ON CONFLICT DO NOTHING";
         match self.execute(sql, (nonce, self.now_s))? {
-            0 => Err(ApiError::Forbidden("the request has been sent before".into())),
+            0 => Err(ApiError::AlreadyApplied),
             _ => Ok(()),
         }
     }

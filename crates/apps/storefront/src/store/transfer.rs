@@ -56,7 +56,7 @@ pub(super) const TABLES: [(&str, &str); 43] = [
     ("revocations", "title_id, public_id"),
     ("viewer_aliases", "viewer"),
     ("viewer_joins", "guest, host"),
-    ("receipt_links", "sender, address_hash"),
+    ("receipt_senders", "sender"),
     ("televisions", "code"),
     ("nonces", "nonce"),
     ("leases", "name"),

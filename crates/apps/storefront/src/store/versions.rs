@@ -87,6 +87,16 @@ impl Store<'_> {
         rentals: &[Rental],
         revision_id: RevisionId,
     ) -> ApiResult<Vec<Rental>> {
+        self.filter_rentals(rentals, revision_id, Revision::covers_revision)
+    }
+
+    /// `covers_scope` gets the rented revision, that of `revision_id`, and the rental's scope.
+    fn filter_rentals(
+        &self,
+        rentals: &[Rental],
+        revision_id: RevisionId,
+        covers_scope: impl Fn(&Revision, &Revision, &Scope) -> bool,
+    ) -> ApiResult<Vec<Rental>> {
         let revision = self.get_revision(revision_id)?;
         let (mut results, mut covering) = (BTreeMap::new(), Vec::new());
         for rental in rentals {
@@ -96,10 +106,32 @@ impl Store<'_> {
                 Entry::Vacant(entry) => *entry.insert(
                     self.can_replace_revision(rented_id, revision_id)?
                         && !self.is_scope_lost(rented_id, scope)?
-                        && self.get_revision(rented_id)?.covers_revision(&revision, scope),
+                        && covers_scope(&*self.get_revision(rented_id)?, &revision, scope),
                 ),
             };
             covering.extend(is_covering.then(|| rental.clone()));
+        }
+        Ok(covering)
+    }
+
+    /// Returns those of `rentals` that a link of the revision `revision_id` unlocks. While subtitles
+    /// run that schema version 7 has sold for it, they keep the link that they were sold with.
+    fn filter_linked_rentals(
+        &self,
+        rentals: &[Rental],
+        revision_id: RevisionId,
+    ) -> ApiResult<Vec<Rental>> {
+        let covering = self.filter_covering_rentals(rentals, revision_id)?;
+        if covering.len() < rentals.len() {
+            let own = covering.iter().filter(|rental| rental.revision_id == revision_id);
+            for rental in own.filter(|rental| !rental.scope.is_playable()) {
+                let sql = "SELECT EXISTS (SELECT 1 FROM rentals WHERE id = ? AND opens_revision)";
+                if self.query_value(sql, [rental.id])? {
+                    return self.filter_rentals(rentals, revision_id, |rented, revision, scope| {
+                        revision.accepts_rental(rented, scope)
+                    });
+                }
+            }
         }
         Ok(covering)
     }
@@ -110,7 +142,7 @@ impl Store<'_> {
         for revision_id in rentals.iter().map(|rental| rental.revision_id).collect::<BTreeSet<_>>()
         {
             let (mut rentals, lost) = (
-                self.filter_covering_rentals(rentals, revision_id)?,
+                self.filter_linked_rentals(rentals, revision_id)?,
                 self.list_lost_scopes(revision_id)?,
             );
             rentals.retain(|rental| !lost.contains(&rental.scope));

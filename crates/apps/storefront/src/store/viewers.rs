@@ -22,6 +22,13 @@ pub(crate) struct ViewerId(pub(crate) [u8; 32]);
 /// A MAC of an email address.
 pub(super) type AddressHash = [u8; 16];
 
+/// Marks the joins that schema version 7 may have made through a receipt, whose address it did not record.
+const UNKNOWN_ADDRESS_HASH: AddressHash = [0; 16];
+
+/// Is the token that has bought a row of `rentals`, or NULL for the row's viewer.
+pub(super) const BUYER_SQL: &str =
+    "coalesce((SELECT buyer FROM orders WHERE rental_id = rentals.id LIMIT 1), buyer)";
+
 /// `guest` has opened a link of `host`.
 #[derive(Clone, Copy)]
 struct Join {
@@ -54,6 +61,14 @@ fn list_connected(
     tokens
 }
 
+/// Returns the tokens whose links `start` can end by giving another address than `kept_hash`. Whoever
+/// has joined through a receipt decides nothing for its sender.
+fn list_own_tokens(joins: &[Join], start: ViewerId, kept_hash: AddressHash) -> BTreeSet<ViewerId> {
+    list_connected(joins, start, |join, is_toward_guest| {
+        join.address_hash.is_none_or(|hash| is_toward_guest && hash == kept_hash)
+    })
+}
+
 impl Store<'_> {
     /// Returns the viewer that `viewer` has joined, or else `viewer`.
     pub(crate) fn resolve_viewer(&self, viewer: ViewerId) -> ApiResult<ViewerId> {
@@ -62,6 +77,10 @@ impl Store<'_> {
             .query_rows(sql, [viewer.0], |row| Ok(ViewerId(row.get(0)?)))?
             .pop()
             .unwrap_or(viewer))
+    }
+
+    fn has_rental(&self, holder: ViewerId) -> ApiResult<bool> {
+        self.query_value("SELECT EXISTS (SELECT 1 FROM rentals WHERE viewer = ?)", [holder.0])
     }
 
     /// Gives the rentals and orders of `guest` to `host`, whose private link it has opened. Both
@@ -80,8 +99,7 @@ impl Store<'_> {
         self.refuse_television(guest)?;
         self.refuse_television(host)?;
         let (source, target) = (self.resolve_viewer(guest)?, self.resolve_viewer(host)?);
-        let sql = "SELECT 1 FROM rentals WHERE viewer = ? LIMIT 1";
-        if self.query_rows(sql, [target.0], |_| Ok(()))?.is_empty() {
+        if !self.has_rental(target)? {
             return Err(ApiError::invalid("No rental belongs to this link. Copy all of it again."));
         }
         if source == target {
@@ -119,23 +137,47 @@ impl Store<'_> {
         self.execute(sql, (guest.0, host.0, address_hash)).map(drop)
     }
 
+    fn list_joins(&self, viewer: ViewerId) -> ApiResult<Vec<Join>> {
+        let sql = format!("SELECT * FROM viewer_joins WHERE guest IN ({GROUP_SQL})");
+        self.query_rows(&sql, [viewer.0], |row| {
+            let (guest, host) = (ViewerId(row.get("guest")?), ViewerId(row.get("host")?));
+            Ok(Join { guest, host, address_hash: row.get("address_hash")? })
+        })
+    }
+
+    /// Takes `address_hash` for that of the receipts which schema version 7 has mailed for `viewer`.
+    pub(super) fn label_migrated_joins(
+        &self,
+        viewer: ViewerId,
+        address_hash: AddressHash,
+    ) -> ApiResult<()> {
+        let sql = format!(
+            "UPDATE viewer_joins SET address_hash = ?2 WHERE guest IN ({GROUP_SQL}) AND address_hash = ?3"
+        );
+        self.send_write(&sql, (viewer.0, address_hash, UNKNOWN_ADDRESS_HASH))
+    }
+
+    /// Returns the tokens that have joined `sender` through its links for `address_hash`, also indirectly.
+    pub(super) fn list_recipients(
+        &self,
+        sender: ViewerId,
+        address_hash: AddressHash,
+    ) -> ApiResult<BTreeSet<ViewerId>> {
+        let joins = self.list_joins(self.resolve_viewer(sender)?)?;
+        let peers = list_connected(&joins, sender, |join, _| join.address_hash.is_none());
+        Ok(&list_own_tokens(&joins, sender, address_hash) - &peers)
+    }
+
     /// Separates the browsers that have joined `requester` through a link that was mailed to another
-    /// address than `kept_hash`. Returns the tokens for which `requester` decides that: whoever has
-    /// joined through a receipt decides nothing for its sender.
+    /// address than `kept_hash`. Returns the tokens for which `requester` decides that.
     pub(super) fn separate_recipients(
         &self,
         requester: ViewerId,
         kept_hash: AddressHash,
     ) -> ApiResult<BTreeSet<ViewerId>> {
-        let sql = format!("SELECT * FROM viewer_joins WHERE guest IN ({GROUP_SQL})");
         let viewer = self.resolve_viewer(requester)?;
-        let joins = self.query_rows(&sql, [viewer.0], |row| {
-            let (guest, host) = (ViewerId(row.get("guest")?), ViewerId(row.get("host")?));
-            Ok(Join { guest, host, address_hash: row.get("address_hash")? })
-        })?;
-        let own_tokens = list_connected(&joins, requester, |join, is_toward_guest| {
-            join.address_hash.is_none_or(|hash| is_toward_guest && hash == kept_hash)
-        });
+        let joins = self.list_joins(viewer)?;
+        let own_tokens = list_own_tokens(&joins, requester, kept_hash);
         let (ended, kept): (Vec<_>, Vec<_>) = joins
             .into_iter()
             .partition(|join| own_tokens.contains(&join.host) && !own_tokens.contains(&join.guest));
@@ -171,10 +213,8 @@ impl Store<'_> {
         let sql =
             format!("UPDATE orders SET viewer = ?1 WHERE viewer = ?2 AND buyer IN ({GROUP_SQL})");
         self.execute(&sql, (target.0, source.0))?;
-        // The rental of an order has that order's buyer.
         let sql = format!(
-            "UPDATE rentals SET viewer = ?1 WHERE viewer = ?2 AND coalesce(
-                (SELECT buyer FROM orders WHERE rental_id = rentals.id LIMIT 1), buyer) IN ({GROUP_SQL})"
+            "UPDATE rentals SET viewer = ?1 WHERE viewer = ?2 AND {BUYER_SQL} IN ({GROUP_SQL})"
         );
         self.execute(&sql, (target.0, source.0))?;
         let sql = format!(
@@ -187,6 +227,18 @@ impl Store<'_> {
     pub(crate) fn record_cookie_name(&self, has_host_prefix: bool) -> ApiResult<()> {
         let sql = "UPDATE clock SET cookie_renamed_at = ?1 WHERE (cookie_renamed_at IS NULL) != (?1 IS NULL)";
         self.execute(sql, [has_host_prefix.then_some(self.now_s)]).map(drop)
+    }
+
+    /// Returns whether `earlier` has a purchase from before the renaming, and rentals that `viewer` lacks.
+    pub(crate) fn has_shadowed_rentals(
+        &self,
+        viewer: ViewerId,
+        earlier: ViewerId,
+    ) -> ApiResult<bool> {
+        let holder = self.resolve_viewer(earlier)?;
+        Ok(self.has_purchase_before_renaming(holder)?
+            && self.has_rental(holder)?
+            && self.resolve_viewer(viewer)? != holder)
     }
 
     /// Returns whether `viewer` had a rental or an order while the cookie had its earlier name.

@@ -152,25 +152,27 @@ impl Store<'_> {
 
     pub(crate) fn create_vouchers(&self, offer: &OfferId, count: u32) -> ApiResult<Vec<String>> {
         let values = [offer.title_id.to_string(), offer.scope.to_string()].map(Value::Text);
-        let codes = Vec::from_iter((0..count).map(|_| format_voucher_code(rand::random())));
-        self.insert_voucher_codes("vouchers (code_hash, title_id, scope)", values, codes)
+        let vouchers = (0..count).map(|_| (format_voucher_code(rand::random()), values.clone()));
+        self.insert_voucher_codes("vouchers (code_hash, title_id, scope)", vouchers.collect())
     }
 
-    /// Gives each of `codes` a row of `table` with its hash and `values`, and returns them.
-    pub(super) fn insert_voucher_codes(
+    /// Gives each code of `vouchers` a row of `table` with its hash and its values, and returns the codes.
+    pub(super) fn insert_voucher_codes<const N: usize>(
         &self,
         table: &str,
-        values: [Value; 2],
-        codes: Vec<String>,
+        vouchers: Vec<(String, [Value; N])>,
     ) -> ApiResult<Vec<String>> {
-        for batch in codes.chunks(INSERT_ROW_COUNT) {
-            let sql =
-                format!("INSERT INTO {table} VALUES {}", vec!["(?, ?, ?)"; batch.len()].join(", "));
-            let rows = batch.iter().flat_map(|code| {
+        let placeholders = format!("(?{})", ", ?".repeat(N));
+        for batch in vouchers.chunks(INSERT_ROW_COUNT) {
+            let sql = format!(
+                "INSERT INTO {table} VALUES {}",
+                vec![&*placeholders; batch.len()].join(", ")
+            );
+            let rows = batch.iter().flat_map(|(code, values)| {
                 [Value::Bytes(hash_voucher_code(code).into())].into_iter().chain(values.clone())
             });
             self.execute(&sql, Arguments { values: rows.collect(), types: Vec::new() })?;
         }
-        Ok(codes)
+        Ok(vouchers.into_iter().map(|(code, _)| code).collect())
     }
 }

@@ -4,18 +4,31 @@ ALTER TABLE orders ADD COLUMN buyer BLOB;
 
 -- `guest` has opened a link of `host`, which was mailed to `address_hash` unless that is NULL.
 CREATE TABLE viewer_joins (guest BLOB NOT NULL, host BLOB NOT NULL, address_hash BLOB, PRIMARY KEY (guest, host));
-INSERT INTO viewer_joins SELECT viewer, target, NULL FROM viewer_aliases;
+-- Any alias of a viewer with a receipt may be its link, or a browser that has opened that. Zeros stand for its address.
+INSERT INTO viewer_joins SELECT viewer, target, CASE WHEN
+    NOT EXISTS (SELECT 1 FROM televisions WHERE televisions.viewer = viewer_aliases.viewer)
+    AND (EXISTS (SELECT 1 FROM rentals WHERE rentals.viewer = target AND has_receipt)
+        OR EXISTS (SELECT 1 FROM receipt_addresses WHERE receipt_addresses.viewer = target))
+    THEN zeroblob(16) END FROM viewer_aliases;
 
 -- The token that has given the address.
 ALTER TABLE receipt_addresses ADD COLUMN sender BLOB;
 UPDATE receipt_addresses SET sender = viewer;
 
-CREATE TABLE receipt_links (
-    sender BLOB NOT NULL,
+-- The latest address of each token that can have links. See `receipt_links.rs`.
+CREATE TABLE receipt_senders (
+    sender BLOB PRIMARY KEY,
     address_hash BLOB NOT NULL,
-    is_revoked INTEGER NOT NULL,
-    PRIMARY KEY (sender, address_hash)
+    version INTEGER NOT NULL,
+    correction_count INTEGER NOT NULL
 );
 
 -- Since when the viewers' cookie has the prefix `__Host-`.
 ALTER TABLE clock ADD COLUMN cookie_renamed_at INTEGER;
+
+-- Earlier releases sold subtitles for any revision with the times of the viewer's film, and gave it a link.
+ALTER TABLE rentals ADD COLUMN opens_revision INTEGER NOT NULL DEFAULT FALSE;
+UPDATE rentals SET opens_revision = TRUE WHERE scope LIKE 'subtitle:%' AND source != 'free';
+
+-- Gives the code with the storefront's key. Earlier codes have none.
+ALTER TABLE pass_vouchers ADD COLUMN salt BLOB;

@@ -109,3 +109,30 @@ fn migrates_an_open_order_and_the_tickets_of_version_1() {
     let extension = fixture.transact(|store| store.list_title_rentals(TITLE_ID)).remove(1);
     assert_eq!((extension.id, extension.expires_at), (2, 101));
 }
+
+#[test]
+fn request_that_a_proxy_repeats_is_reported_as_applied() {
+    use blindcast_listing::{Action, OwnerRequest, encode_request, prove_membership};
+
+    let (fixture, runtime) = (Fixture::new(), super::deadlines::create_runtime());
+    let (key, nonce) = (RootSecret::from_bytes([OWNER; 32]).derive_signing_key(), [5; 16]);
+    let storefront = fixture
+        .transact(|store| store.record_nonce(nonce).map(|()| store.signing_key.get_public_key()));
+    let request = key.sign(OwnerRequest {
+        storefront,
+        created_at: crate::clock::get_unix_seconds(),
+        nonce,
+        title_id: TITLE_ID,
+        action: Action::Unpublish,
+        membership: prove_membership(&key, storefront),
+    });
+    let stripe_url = "http://127.0.0.1:1".parse().unwrap();
+    let storefront = super::refunds::create_storefront(fixture.database.clone(), stripe_url);
+    let url = super::deadlines::serve_storefront(&runtime, storefront) + "/api/owner";
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let (status, text) = runtime.block_on(async {
+        let response = client.post(url).body(encode_request(&request)).send().await.unwrap();
+        (response.status(), response.text().await.unwrap())
+    });
+    assert!(status == 502 && text.contains("has been applied"), "{status} {text}");
+}

@@ -3,7 +3,7 @@
 use super::{
     super::{
         postgres::{POSTGRES_MIGRATIONS, Session},
-        sqlite::SCHEMA_VERSION,
+        sqlite::{MIGRATIONS, SCHEMA_VERSION},
     },
     *,
 };
@@ -80,4 +80,15 @@ fn backup_replaces_a_database_of_the_previous_release() {
         Vec::from_iter(rentals.unwrap().iter().map(|rental| rental.public_id))
     };
     assert_eq!(list_ids(&Database::open(&options).unwrap()), list_ids(&source.database));
+}
+
+impl Fixture {
+    /// Applies the statement of migration 8 that begins with `prefix` to the present rows.
+    pub(super) fn repeat_migration_statement(&self, prefix: &str) {
+        let migration = if self.schema.is_some() { POSTGRES_MIGRATIONS[1] } else { MIGRATIONS[7] };
+        let statement = migration.split_once(prefix).and_then(|(_, rest)| rest.split(';').next());
+        for rest in statement.iter() {
+            self.transact(|store| store.execute(&format!("{prefix}{rest}"), ()));
+        }
+    }
 }

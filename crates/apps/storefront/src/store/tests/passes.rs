@@ -101,6 +101,15 @@ fn proposer_gets_the_unused_codes_again_and_a_holder_sees_when_the_pass_opens() 
 }
 
 #[test]
+fn code_that_a_restore_has_lost_is_not_created_again() {
+    let (fixture, id) = create_pass();
+    let create_codes = |store: &Store| store.create_pass_vouchers(TITLE_ID, &id, 1);
+    fixture.save_backup();
+    let lost_codes = fixture.transact(create_codes);
+    assert_ne!(fixture.restore_backup().transact(create_codes), lost_codes);
+}
+
+#[test]
 fn payment_that_names_one_share_opens_nothing_and_is_due_a_refund() {
     let (fixture, id) = create_pass();
     fixture.set_consent(&id, true);

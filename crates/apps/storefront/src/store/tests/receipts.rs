@@ -173,6 +173,95 @@ fn link_opens_after_a_restore_that_lacks_it_and_only_if_it_is_authentic() {
 }
 
 #[test]
+fn receipt_for_a_second_device_opens_its_purchase_after_a_change_of_address() {
+    let (fixture, [phone, browser]) = (Fixture::new(), [8, 9].map(|byte| ViewerId([byte; 32])));
+    fixture.pay_offer("film");
+    let first = fixture.mail_link(VIEWER, "ana@work.example.org");
+    fixture.open_link(phone, first).unwrap();
+    fixture.transact(|store| {
+        store.settle_order(&store.create_order(phone, &parse_offer("subtitle:fr"))?)
+    });
+    let second = fixture.mail_link(VIEWER, "ana@work.example.org");
+    fixture.mail_link(VIEWER, "ana@home.example.org");
+    assert!(fixture.open_link(browser, first).is_err());
+    fixture.open_link(browser, second).unwrap();
+    assert_eq!(fixture.list_scopes(browser), "subtitle:fr");
+    fixture.mail_link(phone, "ana@home.example.org");
+    assert!(fixture.open_link(browser, second).is_err());
+    assert_eq!([VIEWER, browser].map(|viewer| fixture.list_scopes(viewer)), ["film", ""]);
+}
+
+#[test]
+fn restore_keeps_the_order_of_addresses_that_it_has_lost() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.mail_link(VIEWER, "first@example.org");
+    fixture.save_backup();
+    let lost = fixture.mail_link(VIEWER, "second@example.org");
+    let fixture = fixture.restore_backup();
+    let correct = |store: &Store| store.set_receipt_address(VIEWER, "third@example.org", "en");
+    let is_valid =
+        |store: &Store| store.is_receipt_link_revoked(lost).map(|is_revoked| !is_revoked);
+    assert!(fixture.transact(is_valid));
+    fixture.database.transact_at(1, correct).unwrap();
+    assert!(fixture.open_link(OTHER_VIEWER, lost).is_err());
+}
+
+#[test]
+fn corrected_address_ends_a_link_whatever_the_clock_shows() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    let mistype = |store: &Store| store.set_receipt_address(VIEWER, "anna@example.org", "en");
+    fixture.database.transact_at(1000, mistype).unwrap();
+    let (_, link) = fixture.start_receipts(1000).pop().unwrap();
+    fixture.give_address(VIEWER, "ana@example.org");
+    assert!(fixture.open_link(OTHER_VIEWER, link).is_err());
+}
+
+#[test]
+fn link_of_schema_version_7_lasts_until_its_sender_gives_another_address() {
+    let [link, phone, television] = [5, 6, 7].map(|byte| ViewerId([byte; 32]));
+    for is_address_deleted in [false, true] {
+        let fixture = Fixture::new();
+        fixture.pay_offer("film");
+        fixture.transact(|store| {
+            store.connect_television(VIEWER, &store.create_television(television)?.code)?;
+            store.merge_viewers(link, VIEWER)?;
+            store.execute("UPDATE rentals SET has_receipt = TRUE", ())?;
+            let sql = "INSERT INTO receipt_addresses SELECT ?1, 'anna@example.org', 'en', 0, 0, ?1 WHERE ?2";
+            store.execute(sql, (VIEWER.0, !is_address_deleted))?;
+            store.execute("DELETE FROM viewer_joins", ())
+        });
+        fixture.repeat_migration_statement("INSERT INTO viewer_joins");
+        fixture.transact(|store| store.merge_viewers(phone, link));
+        fixture.give_address(VIEWER, "anna@example.org");
+        assert!(fixture.start_receipts(0).is_empty());
+        assert_eq!(fixture.list_scopes(phone), "film");
+        fixture.give_address(phone, "other@example.org");
+        let corrected = fixture.mail_link(VIEWER, "ana@example.org");
+        fixture.give_address(phone, "anna@example.org");
+        fixture.open_link(OTHER_VIEWER, corrected).unwrap();
+        let scopes = [link, phone, television, OTHER_VIEWER].map(|each| fixture.list_scopes(each));
+        assert_eq!(scopes, ["", "", "film", "film"]);
+    }
+}
+
+#[test]
+fn changes_of_address_repeat_a_receipt_a_limited_number_of_times() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    let mut mail_count = 0;
+    for index in 0..20 {
+        fixture.give_address(VIEWER, &format!("ana{index}@example.org"));
+        for (receipt, _) in fixture.start_receipts(0) {
+            fixture.transact(|store| store.finish_receipt(&receipt));
+            mail_count += 1;
+        }
+    }
+    assert_eq!(mail_count, 6);
+}
+
+#[test]
 fn flood_of_addresses_evicts_none_with_an_order() {
     let fixture = Fixture::new();
     fixture.give_address(VIEWER, "ana@example.org");
@@ -212,4 +301,42 @@ fn earlier_cookie_counts_only_for_a_purchase_before_the_renaming() {
     assert_eq!([VIEWER, OTHER_VIEWER].map(is_accepted), [true, false]);
     fixture.transact(|store| store.record_cookie_name(false));
     assert!(is_accepted(OTHER_VIEWER));
+}
+
+#[test]
+fn earlier_cookie_regains_a_purchase_that_a_restore_recovers_after_the_first_visit() {
+    let (token, planted) = ([1; 16], [2; 16]);
+    let fixture = Fixture::new();
+    fixture.save_backup();
+    let (fixture, runtime) = (fixture.restore_backup(), super::deadlines::create_runtime());
+    fixture.database.transact_at(10, |store| store.record_cookie_name(true)).unwrap();
+    let url: reqwest::Url = "https://films.example.org".parse().unwrap();
+    let mut storefront = super::refunds::create_storefront(fixture.database.clone(), url.clone());
+    storefront.public_url = Some(url);
+    let url = super::deadlines::serve_storefront(&runtime, storefront) + "/api/rentals";
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    // Returns the cookie that the reply sets, and its viewer.
+    let visit = |plain: [u8; 16], protected: &str| {
+        let cookies = format!("blindcast_viewer={}; {protected}", hex::encode(plain));
+        let request =
+            client.get(&url).header("user-agent", "Mozilla/5.0").header("cookie", cookies);
+        let response = runtime.block_on(async { request.send().await }).unwrap();
+        let cookie = response.headers()["set-cookie"].to_str().unwrap().split(';').next().unwrap();
+        let token = hex::decode(cookie.split_once('=').unwrap().1).unwrap();
+        (cookie.to_owned(), ViewerId(blake3::derive_key("blindcast v1 viewer", &token)))
+    };
+    let (cookie, viewer) = visit(token, "");
+    fixture.claim_offer(20, viewer, "chapter:2", None).unwrap();
+    for (token, scope) in [(token, "film"), (planted, "subtitle:fr")] {
+        let buyer = ViewerId(blake3::derive_key("blindcast v1 viewer", &token));
+        assert_ne!(buyer, viewer);
+        fixture
+            .transact(|store| store.settle_order(&store.create_order(buyer, &parse_offer(scope))?));
+    }
+    for plain in [planted, token, token] {
+        assert_eq!(visit(plain, &cookie).1, viewer);
+    }
+    let rentals = fixture.transact(|store| store.list_viewer_rentals(viewer, None));
+    let scopes = Vec::from_iter(rentals.iter().map(|rental| rental.scope.to_string()));
+    assert_eq!(scopes, ["film", "chapter:2"]);
 }

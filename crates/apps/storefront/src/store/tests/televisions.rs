@@ -64,6 +64,6 @@ fn flood_of_codes_does_not_block_a_television() {
     let code = create_code(&fixture);
     fixture.transact(|store| store.prune_television_codes());
     let sql = "SELECT count(*) FROM televisions";
-    assert!(fixture.transact(|store| store.query_value::<u64>(sql, ())) <= MAX_PENDING_COUNT);
+    assert_eq!(fixture.transact(|store| store.query_value::<u64>(sql, ())), MAX_PENDING_COUNT);
     connect_at(&fixture, 0, VIEWER, &code).unwrap();
 }

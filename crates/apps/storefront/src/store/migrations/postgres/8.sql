@@ -12,16 +12,25 @@ ALTER TABLE rentals ADD COLUMN buyer BYTEA;
 ALTER TABLE orders ADD COLUMN buyer BYTEA;
 
 CREATE TABLE viewer_joins (guest BYTEA NOT NULL, host BYTEA NOT NULL, address_hash BYTEA, PRIMARY KEY (guest, host));
-INSERT INTO viewer_joins SELECT viewer, target, NULL FROM viewer_aliases;
+INSERT INTO viewer_joins SELECT viewer, target, CASE WHEN
+    NOT EXISTS (SELECT 1 FROM televisions WHERE televisions.viewer = viewer_aliases.viewer)
+    AND (EXISTS (SELECT 1 FROM rentals WHERE rentals.viewer = target AND has_receipt)
+        OR EXISTS (SELECT 1 FROM receipt_addresses WHERE receipt_addresses.viewer = target))
+    THEN decode(repeat('00', 16), 'hex') END FROM viewer_aliases;
 
 ALTER TABLE receipt_addresses ADD COLUMN sender BYTEA;
 UPDATE receipt_addresses SET sender = viewer;
 
-CREATE TABLE receipt_links (
-    sender BYTEA NOT NULL,
+CREATE TABLE receipt_senders (
+    sender BYTEA PRIMARY KEY,
     address_hash BYTEA NOT NULL,
-    is_revoked BOOLEAN NOT NULL,
-    PRIMARY KEY (sender, address_hash)
+    version BIGINT NOT NULL,
+    correction_count BIGINT NOT NULL
 );
 
 ALTER TABLE clock ADD COLUMN cookie_renamed_at BIGINT;
+
+ALTER TABLE rentals ADD COLUMN opens_revision BOOLEAN NOT NULL DEFAULT FALSE;
+UPDATE rentals SET opens_revision = TRUE WHERE scope LIKE 'subtitle:%' AND source != 'free';
+
+ALTER TABLE pass_vouchers ADD COLUMN salt BYTEA;
