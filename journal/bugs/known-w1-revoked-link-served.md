@@ -1,14 +1,19 @@
-# A router that is cut off serves a revoked link (a limit)
+# A router that was cut off served revoked links
 
 **Found by** a model-run audit of the journal, and reproduced on real processes.
 
-**Symptom.** A viewer who reached only a router that was cut off from the others and from their tabs read a revoked link
-from its cache for the whole 70 s of the test. In two independent histories the current routers failed after a
-withdrawal, and a skipped router served the link up to 41 s later, apparently through tabs too.
+**Symptom.** It served them from its cache for the whole 70 s of the test, up to 41 s after the other routers had failed, and
+for up to 25 s if a tab connected it to a current router.
 
-**Cause.** The leader cannot tell that router from a dead one, and the router cannot tell whether a leader exists.
+**Cause.** It cannot tell its isolation from the failure of the others. That was taken for a proof that it must serve.
 
-**Why it stays.** Either every withdrawal fails while one router is down, or every router stops serving without a leader,
-which breaks P2 and P4. A withdrawal names the routers that it skipped, so the operator can stop them.
+**Fix.** Without a majority and without any tab, it refuses viewers after 1.25 s, or 2.5 s with over 5,000 sessions. A tab that
+has seen the withdrawal [presents it](../tabs-as-witnesses.md) at once.
 
-**Test.** `tests/known-bugs/history/known-w1-revoked-link-served.py`.
+**Cost.** The last router serves no cached scene while it has no tab, and no link while it knows that it lacks a withdrawal.
+
+**Still open.** A router that is cut off together with tabs.
+
+**Tests.** `router_that_reaches_neither_most_routers_nor_a_tab_serves_no_viewer` and
+`relayed_denials_end_the_refusal_without_a_leader`. `router_that_is_cut_off_together_with_a_tab_refuses_a_revoked_link` is
+an expected failure.

@@ -1,14 +1,16 @@
-# A rollback hides a readmitted router (a limit)
+# Rolled-back routers served revoked links while the only newer router was stopped
 
 **Found by** a model-run test with random removals, readmissions and rollbacks on real processes.
 
-**Symptom.** The voters were rolled back to a time between `routers remove 1` and `routers add 1`. They served a link
-whose revocation only the stopped router 1 still had.
+**Symptom.** After a rollback to a time at which router 1 was removed, router 0 did not await it, and served a link that
+had been revoked since its readmission. An archive that the old catalog did not enroll was missed in the same way.
 
-**Cause.** A reboot awaits no removed router, and the rollback has undone the readmission. The same holds for an archive
-that was enrolled or readmitted after the snapshot.
+**Cause.** Only routers and archives could show a rollback, and the rolled-back catalog chose which of them to await.
 
-**Why it stays.** The rolled-back disks equal those of a cluster that has removed the router for good, so a wait would
-follow every reboot of that cluster. The router's first contact [records a conflict](../catalog-recovery.md).
+**Fix.** [Tabs present the latest withdrawal](../tabs-as-witnesses.md) that they have seen.
 
-**Test.** `tests/known-bugs/history/rollback-hides-readmitted-router.py`.
+**Cost.** After such a rollback the routers wait, until that node connects or the operator runs `routers confirm`.
+
+**Limit.** It needs one tab that has run since before the rollback.
+
+**Tests.** `forced_retirement_of_a_stopped_and_retired_archive_gives_up_its_log`, and router-core's `checkpoints` tests.

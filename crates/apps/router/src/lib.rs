@@ -22,6 +22,7 @@ mod raft_types;
 mod restore;
 mod secret;
 mod server;
+mod sleep;
 mod startup;
 mod status;
 mod store;

@@ -27,6 +27,7 @@ use crate::{
     monitor::Monitor,
     raft::{Replica, recovery::PHASE_TIMEOUT},
     server::Server,
+    sleep::track_sleep,
     startup::{StartMode, prepare_store},
     store::DiskState,
 };
@@ -296,7 +297,8 @@ impl Server {
             tasks.spawn(listener.serve(core.clone(), None));
         }
         let progress = self.track_progress(core.clone());
-        tokio::try_join!(self.track_freshness(core, freshness), progress, thread.answer_events())
-            .map(drop)
+        let (sleeps, freshness) =
+            (track_sleep(core.clone()), self.track_freshness(core, freshness));
+        tokio::try_join!(freshness, progress, sleeps, thread.answer_events()).map(drop)
     }
 }

@@ -54,6 +54,17 @@ impl Server {
 
     /// Returns why the router is not ready, if it is not.
     pub(crate) fn describe_unreadiness(&self) -> Option<String> {
+        let mut reason = self.describe_first_obstacle()?;
+        // The operator needs this evidence before a confirmation, which would give it up.
+        let lacks_checkpoint = |core: &Handle<Router>| core.call(|core, _| core.lacks_checkpoint());
+        if !reason.starts_with("a tab has seen") && self.core.get().is_some_and(lacks_checkpoint) {
+            reason +=
+                "; a tab has seen a withdrawal of access or a restore that this catalog lacks";
+        }
+        Some(reason)
+    }
+
+    fn describe_first_obstacle(&self) -> Option<String> {
         if let Some(causes) = self.replica.faults.describe() {
             return Some(causes);
         }

@@ -151,7 +151,11 @@ impl<T: WriteTables> Transaction<'_, T> {
             Command::SetArchiveComparedV4 { key } => {
                 self.tables.remove::<UncomparedArchives>(&key)?;
             }
-            Command::ConfirmHistory => self.confirm_history()?,
+            Command::ConfirmHistory => {
+                self.confirm_history()?;
+                self.exclude_checkpoints(WallTime::default())?;
+            }
+            Command::DiscardCheckpoint(checkpoint) => self.discard_checkpoint(checkpoint)?,
             Command::DeleteTitleVersion { requester, title, updated } => {
                 if !self.affirm_deletion(requester, title)? {
                     self.delete_title(requester, title, updated)?;
@@ -203,10 +207,14 @@ impl<T: WriteTables> Transaction<'_, T> {
                 self.record_comparison(node, conflict)?
             }
             Command::SetAwaitedRouters { ref urls } => self.set_awaited_routers(urls)?,
-            Command::DiscardHistory { position } => self.discard_history(position)?,
+            Command::DiscardHistory { position } => {
+                self.exclude_checkpoints(self.find_latest_conflict_time()?)?;
+                self.discard_history(position)?;
+            }
             Command::RetireArchive { key } => self.retire_archive(key)?,
             Command::ExcludeArchive { key } => {
                 self.retire_archive(key)?;
+                self.exclude_checkpoints(self.find_latest_conflict_time()?)?;
                 self.exclude_node(CatalogNode::Archive(key))?;
             }
             Command::SetArchiveRedundancy { key, is_redundant } => {

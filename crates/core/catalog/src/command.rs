@@ -6,7 +6,11 @@ use blindcast_format::{
     Fingerprint, MerkleRoot, PackId, PackRef, PackSerial, PublicKey, RentalId, Revision,
     SignedHeader, TicketId, TitleId,
 };
-use blindcast_protocol::{RouterId, WallTime, invitation::Invitation, session::CredentialId};
+use blindcast_protocol::{
+    RouterId, WallTime,
+    invitation::Invitation,
+    session::{Checkpoint, CredentialId},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -326,6 +330,8 @@ pub enum Command {
         title: TitleId,
         fingerprint: Fingerprint,
     },
+    /// Lets routers serve although a tab has presented this checkpoint, which the catalog lacks.
+    DiscardCheckpoint(Checkpoint),
 }
 
 impl Command {
@@ -544,6 +550,8 @@ pub enum Change {
     RevisionRemoved(MerkleRoot),
     RoutersChanged,
     ArchivesChanged,
+    /// A withdrawal of access has advanced the catalog's checkpoint.
+    CheckpointChanged,
     /// Anything may have changed, as after a snapshot installation. Compare with the view again.
     Reset,
 }

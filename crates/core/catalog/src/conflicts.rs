@@ -45,7 +45,7 @@ pub(crate) fn compute_head_time(
     Ok(tables.get::<HeadTime>(&())?.map(|time| wall_time.max(increment_time(time))))
 }
 
-fn increment_time(time: WallTime) -> WallTime {
+pub(crate) fn increment_time(time: WallTime) -> WallTime {
     WallTime(time.0.saturating_add(1))
 }
 
@@ -87,6 +87,13 @@ impl<T: WriteTables> Transaction<'_, T> {
             self.tables.insert::<DiscardedTerms>(position.term_id, position.index)?;
         }
         self.remove_resolved_conflicts()
+    }
+
+    /// Returns the time of the latest command that a node has reported with a valid signature.
+    pub(crate) fn find_latest_conflict_time(&self) -> StorageResult<WallTime> {
+        let conflicts = self.tables.list_all::<Conflicts>()?.into_iter();
+        let heads = conflicts.filter_map(|(_, row)| row.head.filter(|_| row.is_authentic));
+        Ok(heads.map(|head| head.time).max().unwrap_or_default())
     }
 
     /// Gives up the commands that `node` has now.

@@ -9,11 +9,12 @@ use blindcast_protocol::WallTime;
 pub use blindcast_protocol::archive::CommandPosition;
 
 use crate::{
-    Applied, Command, Rejection, apply,
+    Applied, Change, Command, Head, Rejection, apply,
     conflicts::compute_head_time,
     schema::{
-        Archives, CurrentTerm, FormerOwners, HeadTime, LastCommand, LastWithdrawal, LoggedVersion,
-        SettingChanges, Terms, Tombstones, UncomparedArchives, UnknownSerials,
+        Archives, CurrentTerm, DenialCount, FormerOwners, HeadTime, LastCommand, LastDenial,
+        LastWithdrawal, LoggedVersion, SettingChanges, Terms, Tombstones, UncomparedArchives,
+        UnknownSerials,
     },
     table::{ReadTables, StorageResult, WriteTables},
     transaction::{ApplyResult, Transaction},
@@ -49,15 +50,21 @@ pub fn apply_entry(
     {
         return Ok(Applied { result: Err(Rejection::Superseded), changes: Vec::new() });
     }
-    let applied = apply(tables, wall_time, command)?;
+    let denial_count = tables.get::<DenialCount>(&())?;
+    let mut applied = apply(tables, wall_time, command)?;
     let is_head = command.can_be_head()
         && (!command.is_bookkeeping() || tables.get::<LastCommand>(&())?.is_none());
     if applied.result.is_ok() && is_head {
+        let position = CommandPosition { term_id, index };
         if let Some(time) = compute_head_time(tables, wall_time)? {
             tables.insert::<HeadTime>((), time)?;
+            if tables.get::<DenialCount>(&())? != denial_count && has_version(tables, 6)? {
+                tables.insert::<LastDenial>((), Head { position, time })?;
+                applied.changes.push(Change::CheckpointChanged);
+            }
         }
         tables.insert::<Terms>(term_id, index)?;
-        tables.insert::<LastCommand>((), CommandPosition { term_id, index })?;
+        tables.insert::<LastCommand>((), position)?;
         if command.is_withdrawal() {
             tables.insert::<LastWithdrawal>((), index)?;
         }

@@ -13,6 +13,7 @@
 //! - A rejected command changes nothing, and a repeated command at most raises a title's version.
 
 mod apply;
+mod checkpoints;
 mod clock;
 mod command;
 mod conflicts;

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use crate::records::RevisionNumber;
 use crate::{
-    Archive, CatalogNode, CatalogTime, Cluster, CommandPosition, Conflict, DeletedTitle, LeaseId,
-    LivePack, Member, RetentionHold, RouterRecord, Title, TitleHead, Totals, key::TableKey,
+    Archive, CatalogNode, CatalogTime, Cluster, CommandPosition, Conflict, DeletedTitle, Head,
+    LeaseId, LivePack, Member, RetentionHold, RouterRecord, Title, TitleHead, Totals,
+    key::TableKey,
 };
 
 /// Version of the table set and of the encoding of its rows and of `Command`.
@@ -204,4 +205,10 @@ define_tables! {
     CredentialEntryTimes, credential_entry_times: (PublicKey, [u8; 32]) => WallTime;
     /// The sources that have repaired a superseded revision of a title, oldest first.
     RepairSources, repair_sources: TitleId => Vec<Fingerprint>;
+    /// The latest command that added to `Denials`, from schema version 6 on.
+    LastDenial, last_denial: () => Head;
+    /// The operator has given up the checkpoints of this catalog's history that are dated earlier.
+    CheckpointExclusion, checkpoint_exclusion: () => WallTime;
+    /// The later histories whose checkpoints the operator has given up.
+    DiscardedHistories, discarded_histories: u64 => ();
 }

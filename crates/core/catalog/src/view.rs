@@ -10,12 +10,13 @@ use blindcast_protocol::{
     WallTime,
     locate::Denial,
     owner::TicketNote,
-    session::{AccessDenial, CredentialId},
+    session::{AccessDenial, Checkpoint, CredentialId},
 };
 
 use crate::{
     Archive, CatalogTime, Cluster, DeletedTitle, LivePack, LiveSerials, Member, PackStatus,
     RetentionHold, RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals,
+    checkpoints::{lacks_checkpoint, read_checkpoint},
     conflicts::{is_deletion_suspended, is_service_suspended},
     credentials::{CredentialStatus, read_credential_status},
     notes::list_ticket_notes,
@@ -115,6 +116,11 @@ pub trait CatalogView: Send + Sync {
     /// Returns whether a lease or a deleted title waits for the clock.
     fn has_deadline(&self) -> bool;
     fn count_denials(&self) -> u64;
+    /// `history` is that of this catalog's log.
+    fn get_checkpoint(&self, history: u64) -> Option<Checkpoint>;
+    /// Returns whether this catalog, of `history`, neither has nor gives up `checkpoint`, and true
+    /// after a storage failure.
+    fn lacks_checkpoint(&self, history: u64, checkpoint: &Checkpoint) -> bool;
     /// Returns up to `limit` withdrawals of access, from number `start` on.
     fn list_denials(&self, start: u64, limit: usize) -> Vec<AccessDenial>;
     /// Returns the archives in key order, retired ones included.
@@ -374,6 +380,14 @@ impl<S: TableSource> CatalogView for S {
 
     fn count_denials(&self) -> u64 {
         self.read(|tables| tables.get::<DenialCount>(&())).flatten().unwrap_or(0)
+    }
+
+    fn get_checkpoint(&self, history: u64) -> Option<Checkpoint> {
+        self.read(|tables| read_checkpoint(tables, history))?
+    }
+
+    fn lacks_checkpoint(&self, history: u64, checkpoint: &Checkpoint) -> bool {
+        self.read(|tables| lacks_checkpoint(tables, history, checkpoint)) != Some(false)
     }
 
     fn list_denials(&self, start: u64, limit: usize) -> Vec<AccessDenial> {

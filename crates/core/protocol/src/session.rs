@@ -15,7 +15,7 @@ use blindcast_format::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Timestamp, nat::NatProfile};
+use crate::{Timestamp, WallTime, archive::CommandPosition, nat::NatProfile};
 
 /// Routers within this round trip of each other are at one site, and may fail together.
 pub const MAX_SITE_RTT: Duration = Duration::from_millis(10);
@@ -120,6 +120,32 @@ pub enum SessionMessage {
     Padding(Bytes),
     /// From a router with many sessions: how much later than usual it may reply during a burst.
     ReplyMargin(Duration),
+    /// A tab keeps the latest from any router, and presents it to each new or degraded one.
+    Checkpoint(Box<Signed<Checkpoint>>),
+}
+
+/// The latest withdrawal of access in one catalog. The signing key derives from the cluster secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub cluster: ClusterId,
+    /// The date of the catalog's bootstrap or restore.
+    pub history: u64,
+    /// The default if the catalog has recorded no withdrawal.
+    pub position: CommandPosition,
+    /// Of the command at `position`.
+    pub time: WallTime,
+    pub denial_count: u64,
+}
+
+impl Checkpoint {
+    /// Decides only which of two checkpoints is kept.
+    pub fn is_older_than(&self, other: &Self) -> bool {
+        self.time.0.max(self.history) < other.time.0.max(other.history)
+    }
+}
+
+impl Signable for Checkpoint {
+    const DOMAIN: &'static str = "blindcast v5 catalog checkpoint";
 }
 
 /// What a router tells those that it cannot reach. The signing key derives from the cluster secret.

@@ -13,10 +13,6 @@ use rustc_hash::FxHashMap;
 /// Verified capabilities that are remembered per connection: those of a reader's concurrent fetches.
 const VERIFIED_COUNT_PER_CONNECTION: usize = 4;
 
-/// A session ends before its first report is this late, so a larger difference from the earlier
-/// sessions' reports shows a suspension of the router.
-const MAX_FIRST_REPORT_DELAY: Duration = Duration::from_secs(10);
-
 /// What a node knows about the routers that issue capabilities.
 pub trait Issuers {
     fn is_capability_key(&self, key: PublicKey) -> bool;
@@ -97,10 +93,12 @@ impl ReportedClocks {
     /// A report that waited in the network or for a paused process would set the clocks back, and
     /// prolong capabilities, so its delay is added. A short suspension of the router's machine looks
     /// the same, so a delay is carried over only to reports that follow within a capability's lifetime.
+    /// A session's first report is dated `hello_at`, the earliest time at which it can have been sent.
     pub(crate) fn update(
         &mut self,
         now: Timestamp,
         (connection, router): (ConnectionId, RouterId),
+        hello_at: Timestamp,
         clocks: RouterClocks,
         current_routers: &[RouterId],
     ) {
@@ -111,12 +109,7 @@ impl ReportedClocks {
             let expected = previous.clocks.readings.first()?.time + elapsed + carried_delay;
             Some(expected - clocks.readings.first()?.time)
         });
-        let delay = delay.or_else(|| {
-            let reading = clocks.readings.first()?;
-            let delay = self.read_clock(now, reading.clock)? - reading.time;
-            (delay < MAX_FIRST_REPORT_DELAY).then_some(delay)
-        });
-        let delay = delay.unwrap_or_default();
+        let delay = delay.unwrap_or(now - hello_at);
         self.0.retain(|report| report.router != router && current_routers.contains(&report.router));
         self.0.push(Report { router, connection, received_at: now, delay, clocks });
     }
@@ -161,17 +154,19 @@ mod tests {
 
     use super::*;
 
-    /// Applies reports of (connection, arrival, reading), and returns the clock's time after each, in seconds.
-    fn list_clock_times(reports: &[(u8, u64, u64)]) -> Vec<u64> {
+    /// Applies reports of (hello, arrival, reading), and returns the clock's time after each, in seconds.
+    /// The time of its hello identifies a connection.
+    fn list_clock_times(reports: &[(u64, u64, u64)]) -> Vec<u64> {
         let (mut reported, clock) = (ReportedClocks::default(), ClockId([1; 8]));
         let to_timestamp = |seconds| Timestamp(0) + Duration::from_secs(seconds);
-        let apply_report = |&(connection, arrival_s, reading_s): &(u8, u64, u64)| {
+        let apply_report = |&(hello_s, arrival_s, reading_s): &(u64, u64, u64)| {
             let clocks = RouterClocks {
                 capability_key: SigningKey::from_seed(&[2; 32]).get_public_key(),
                 readings: vec![ClockReading { clock, time: to_timestamp(reading_s) }],
             };
             let now = to_timestamp(arrival_s);
-            reported.update(now, (ConnectionId(connection.into()), RouterId(0)), clocks, &[]);
+            let session = (ConnectionId(hello_s), RouterId(0));
+            reported.update(now, session, to_timestamp(hello_s), clocks, &[]);
             (reported.read_clock(now, clock).unwrap() - Timestamp(0)).as_secs()
         };
         reports.iter().map(apply_report).collect()
@@ -179,14 +174,15 @@ mod tests {
 
     #[test]
     fn delayed_reports_do_not_set_a_clock_back() {
-        let reports = [(1, 0, 0), (1, 68, 60), (1, 68, 62), (1, 70, 70)];
+        let reports = [(0, 0, 0), (0, 68, 60), (0, 68, 62), (0, 70, 70)];
         assert_eq!(list_clock_times(&reports), [0, 68, 68, 70]);
-        assert_eq!(list_clock_times(&[(1, 0, 0), (2, 40, 37)]), [0, 40], "on a new connection");
+        assert_eq!(list_clock_times(&[(0, 0, 0), (37, 40, 37)]), [0, 40], "on a new connection");
+        assert_eq!(list_clock_times(&[(0, 8, 0), (0, 60, 60)]), [8, 60], "on the first connection");
     }
 
     #[test]
     fn clock_of_a_suspended_router_is_adopted_by_a_later_report_or_a_new_session() {
-        assert_eq!(list_clock_times(&[(1, 0, 0), (1, 63, 60), (1, 123, 120)]), [0, 63, 120]);
-        assert_eq!(list_clock_times(&[(1, 0, 0), (2, 600, 5)]), [0, 5]);
+        assert_eq!(list_clock_times(&[(0, 0, 0), (0, 63, 60), (0, 123, 120)]), [0, 63, 120]);
+        assert_eq!(list_clock_times(&[(0, 0, 0), (600, 600, 5)]), [0, 5]);
     }
 }

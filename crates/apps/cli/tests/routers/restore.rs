@@ -169,6 +169,30 @@ fn router_with_an_abandoned_restore_waits_beside_a_later_one() {
 }
 
 #[test]
+fn abandoned_restore_that_ends_alone_serves_no_viewer_until_it_is_confirmed() {
+    let mut fixture = Fixture::start(2);
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    lose_routers(&mut fixture);
+    for index in 0..2 {
+        let config = fixture.get_config_argument(index);
+        let arguments = ["catalog", "restore", "catalog.backup", "--backup-only", &config];
+        fixture.cluster.run_command(&arguments);
+    }
+    fixture.routers[1].start();
+    fixture.routers[1].wait_for_response("/ready", "200 OK");
+    fixture.assert_files_are_readable();
+    fixture.routers[1].stop(Signal::KILL);
+    fixture.routers[0].start();
+    fixture.routers[0].wait_for_response("/ready", "a tab has seen a later restore");
+    fixture.assert_session_is_refused(&fixture.files[0].0.link, "a tab has seen a later restore");
+    fixture.cluster.run_command(&["routers", "confirm", "0"]);
+    // The confirmation is in the catalog.
+    fixture.routers[0].stop(Signal::KILL);
+    fixture.routers[0].start();
+    fixture.assert_recovery(1);
+}
+
+#[test]
 fn saved_summary_orders_a_restore_whose_clock_is_behind() {
     let mut fixture = Fixture::start(1);
     let _archive = Archive::enroll(&fixture, "archive");

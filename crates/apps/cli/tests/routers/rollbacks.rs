@@ -18,6 +18,8 @@ use crate::{
 
 const FORK_REASON: &str = "each have commands that the other lacks";
 
+const CHECKPOINT_REASON: &str = "a tab has seen a withdrawal of access";
+
 /// An archive node, which stops when `process` is dropped.
 pub(crate) struct Archive {
     store: &'static str,
@@ -215,8 +217,10 @@ fn second_retirement_discards_the_log_of_a_readmitted_archive() {
 
 #[test]
 fn forced_retirement_of_a_stopped_and_retired_archive_gives_up_its_log() {
-    let (fixture, mut archive, _) = roll_back_past_readmission();
-    fixture.wait_for_routers();
+    let (fixture, mut archive, revoked_link) = roll_back_past_readmission();
+    // Only the tabs show the rollback.
+    fixture.routers[0].wait_for_response("/ready", CHECKPOINT_REASON);
+    fixture.assert_session_is_refused(&revoked_link, CHECKPOINT_REASON);
     fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
     let files = archive.list_files(&fixture);
     archive.start(&fixture);

@@ -52,6 +52,7 @@ impl OpenTitle {
             .and_then(|()| {
                 context.catalog.check_access(context.wall_time, self.title, &self.ticket)
             })
+            .and_then(|()| check_denials_are_known(context))
             .map_err(|error| match error {
                 // A later command may have ended these. The viewer opens the title again, which
                 // passes a read barrier.
@@ -215,6 +216,7 @@ fn accept_ticket(
         revision.get_header().get_title_id(),
         &ticket,
     )?;
+    check_denials_are_known(context)?;
     context.catalog_client.register_credential(context.catalog, (&ticket).into());
     if ticket.get_delegate().is_some() {
         let (owner, title) = (ticket.get_owner(), revision.get_header().get_title_id());
@@ -223,6 +225,14 @@ fn accept_ticket(
             .register_credential(context.catalog, CredentialId::for_delegated_title(owner, title));
     }
     Ok((revision, ticket))
+}
+
+/// Sends the viewer to another router if this one may not know that its ticket is revoked.
+fn check_denials_are_known(context: &Context) -> Result<(), AccessError> {
+    match context.network.may_lack_denials(context.now) {
+        true => Err(AccessError::Unavailable),
+        false => Ok(()),
+    }
 }
 
 /// The local replica may lack a revision that has just been saved, or the command that has just

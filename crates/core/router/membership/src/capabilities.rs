@@ -34,6 +34,8 @@ const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
 pub struct CapabilityIssuer {
     key: SigningKey,
     clock: ClockId,
+    /// The time for which the machine has been suspended, which `now` omits and the clock includes.
+    sleep_duration: Duration,
     /// The latest reading of each other router, and when it arrived.
     remote_clocks: BTreeMap<RouterId, (ClockReading, Timestamp)>,
     /// The last readings of routers that have restarted since, whose capabilities remain valid.
@@ -55,6 +57,7 @@ impl CapabilityIssuer {
         Self {
             key: SigningKey::from_seed(&key_seed),
             clock: ClockId(*clock_seed.first_chunk().expect("a seed is longer than a clock ID")),
+            sleep_duration: Duration::ZERO,
             remote_clocks: BTreeMap::new(),
             ended_clocks: Vec::new(),
             indirect_clocks: BTreeMap::new(),
@@ -65,8 +68,24 @@ impl CapabilityIssuer {
         }
     }
 
+    fn read_own_clock(&self, now: Timestamp) -> ClockReading {
+        ClockReading { clock: self.clock, time: now + self.sleep_duration }
+    }
+
+    /// Advances all clocks by `duration`, for which the machine was suspended before `now`.
+    pub fn record_sleep(&mut self, now: Timestamp, duration: Duration) {
+        self.sleep_duration += duration;
+        // A reading that has arrived since then is replaced within `MESH_INTERVAL`.
+        let direct = self.remote_clocks.values_mut().chain(&mut self.ended_clocks);
+        let indirect = self.indirect_clocks.values_mut().flat_map(|(readings, _)| readings);
+        for reading in direct.map(|(reading, _)| reading).chain(indirect) {
+            *reading = reading.advance(duration);
+        }
+        (self.next_mesh_update, self.next_session_update) = (now, now);
+    }
+
     pub fn issue_capability(&self, now: Timestamp, grant: ReadGrant) -> SignedCapability {
-        let expiry = ClockReading { clock: self.clock, time: now + LIFETIME };
+        let expiry = self.read_own_clock(now).advance(LIFETIME);
         Arc::new(self.key.sign(Capability { grant, expiry }))
     }
 
@@ -135,7 +154,7 @@ impl CapabilityIssuer {
             readings.iter().map(|reading| (*reading, *received_at))
         });
         let remote = direct.chain(indirect);
-        std::iter::once(ClockReading { clock: self.clock, time: now })
+        std::iter::once(self.read_own_clock(now))
             .chain(remote.map(move |(reading, received_at)| reading.advance(now - received_at)))
     }
 
@@ -171,7 +190,7 @@ impl Network {
                 self.suspensions.last_stall.is_none_or(|end| *received_at - end > MAX_CLOCK_ERROR)
             })
             .map(|(reading, received_at)| reading.advance(now - *received_at));
-        let own = ClockReading { clock: issuer.clock, time: now };
+        let own = issuer.read_own_clock(now);
         let clocks = RouterClocks {
             capability_key: issuer.key.get_public_key(),
             readings: std::iter::once(own).chain(direct).collect(),
@@ -205,6 +224,21 @@ impl Network {
 mod tests {
     use super::*;
     use crate::suspensions::Suspensions;
+
+    #[test]
+    fn suspension_of_the_machine_counts_toward_a_capability_s_lifetime() {
+        let (config, now) = (RouterConfig::new(RouterId(0), [1; 32], 1), Timestamp(0));
+        let mut issuer = CapabilityIssuer::new(&config, now);
+        let issue_expiry = |issuer: &CapabilityIssuer| {
+            let peer = issuer.key.get_public_key().to_peer_id();
+            issuer.issue_copy_capability(now, peer, Priority::Control, []).get_unverified().expiry
+        };
+        let earlier = issue_expiry(&issuer);
+        issuer.record_sleep(now, LIFETIME);
+        let later = issue_expiry(&issuer);
+        assert_eq!(issuer.read_clock(now, earlier.clock), Some(earlier.time));
+        assert_eq!(later, earlier.advance(LIFETIME));
+    }
 
     #[test]
     fn reading_that_a_stall_has_delayed_does_not_set_a_clock_back() {

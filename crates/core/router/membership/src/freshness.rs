@@ -9,6 +9,11 @@ pub enum CatalogFreshness {
     /// archive has. So the router refuses clients. It repairs, but discards no pack and deletes
     /// no last replica.
     Unconfirmed,
+    /// A tab has presented a checkpoint that it lacks. The consequences are those of `Unconfirmed`.
+    Contradicted,
+    /// A tab has presented the checkpoint of a later restore. The router ends all sessions, because
+    /// it would take the tabs from the restored routers.
+    Superseded,
     /// A running router has a revision that it lacks. The router refuses tabs too, because it
     /// would neither list their replicas of that revision nor repair them.
     Outdated,
@@ -20,6 +25,10 @@ pub enum CatalogFreshness {
 }
 
 impl CatalogFreshness {
+    pub(crate) fn accepts_tabs(self) -> bool {
+        matches!(self, Self::Current | Self::Unconfirmed | Self::Contradicted)
+    }
+
     /// Returns whom the router refuses and why, unless the catalog is current.
     pub fn describe_refusal(self) -> Option<&'static str> {
         match self {
@@ -27,6 +36,16 @@ impl CatalogFreshness {
             Self::Unconfirmed => Some(
                 "the router has restarted and refuses viewers and owners until a leader and the \
                  enrolled archive nodes confirm its catalog",
+            ),
+            Self::Contradicted => Some(
+                "a tab has seen a withdrawal of access that the router's catalog lacks; the \
+                 operator must connect the router or archive node that has it, or give it up with \
+                 `blindcast routers confirm ID`",
+            ),
+            Self::Superseded => Some(
+                "a tab has seen a later restore of the catalog; the operator must move this \
+                 router's data directory away, or give that restore up with `blindcast routers \
+                 confirm ID`",
             ),
             Self::RolledBack => Some(
                 "an archive node or a router has confirmed commands that the cluster lacks; the \

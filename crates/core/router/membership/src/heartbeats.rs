@@ -48,8 +48,14 @@ impl Network {
     }
 
     fn apply_freshness(&mut self, now: Timestamp) {
+        self.end_refused_sessions();
+        self.update_view(now);
+    }
+
+    pub(crate) fn end_refused_sessions(&mut self) {
+        use CatalogFreshness::{Removed, RolledBack, Superseded};
         let freshness = self.routers.get_catalog_freshness();
-        if let (CatalogFreshness::RolledBack | CatalogFreshness::Removed, Some(reason)) =
+        if let (RolledBack | Removed | Superseded, Some(reason)) =
             (freshness, freshness.describe_refusal())
         {
             let connections: Vec<_> = self.peer_connections.values().copied().collect();
@@ -57,7 +63,6 @@ impl Network {
                 .into_iter()
                 .for_each(|connection| self.refuse_connection(connection, reason));
         }
-        self.update_view(now);
     }
 
     pub fn load_routers(&mut self, now: Timestamp, catalog: &dyn CatalogView) {

@@ -2,6 +2,7 @@
 
 mod capabilities;
 mod catalog_lag;
+mod checkpoints;
 mod config;
 mod deadlines;
 mod denials;

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     capabilities::CapabilityIssuer,
+    checkpoints::Checkpoints,
     config::RouterConfig,
     deadlines::DeadlineQueue,
     denials::RelayedDenials,
@@ -46,6 +47,8 @@ impl Network {
             cluster: None,
             relayed: RelayedHeartbeats::new(config, random.random()),
             denials: RelayedDenials::default(),
+            checkpoints: Checkpoints::new(config),
+            last_contact: now,
             random,
             outbox,
             events: VecDeque::new(),
@@ -227,6 +230,11 @@ impl Network {
         self.update_view(now);
         self.send_heartbeats();
         self.send_relayed_heartbeats(now, catalog);
+        self.update_checkpoints(catalog);
+        self.forward_missing_checkpoint();
+        if self.routers.has_majority() {
+            self.last_contact = now;
+        }
         self.send_views();
     }
 
@@ -313,6 +321,7 @@ impl Network {
         match self.connections.remove(&connection) {
             Some(Connection::Session(session)) => {
                 self.peer_connections.remove(&session.peer);
+                self.checkpoints.tab_connections.remove(&connection);
             }
             Some(Connection::Mesh(router) | Connection::Dialed(Dial { router, .. })) => {
                 self.detach_mesh_connection(router);

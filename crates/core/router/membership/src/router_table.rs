@@ -87,6 +87,8 @@ pub struct RouterTable {
     /// As the host has assessed it.
     pub(crate) catalog_freshness: CatalogFreshness,
     pub(crate) is_removed: bool,
+    /// What follows from the checkpoint that the catalog lacks, if a tab has presented one.
+    pub(crate) checkpoint_freshness: Option<CatalogFreshness>,
     catalog_lag: CatalogLag,
 }
 
@@ -102,6 +104,7 @@ impl RouterTable {
             is_synchronized: false,
             catalog_freshness: CatalogFreshness::Current,
             is_removed: false,
+            checkpoint_freshness: None,
             catalog_lag: CatalogLag::default(),
         }
     }
@@ -205,7 +208,17 @@ impl RouterTable {
     }
 
     pub fn get_catalog_freshness(&self) -> CatalogFreshness {
-        if self.is_removed { CatalogFreshness::Removed } else { self.catalog_freshness }
+        use CatalogFreshness::{Current, Removed, Superseded, Unconfirmed};
+        match (self.catalog_freshness, self.checkpoint_freshness) {
+            _ if self.is_removed => Removed,
+            (Current, Some(freshness)) | (Unconfirmed, Some(freshness @ Superseded)) => freshness,
+            (freshness, _) => freshness,
+        }
+    }
+
+    /// Returns whether a tab has presented a checkpoint that the catalog lacks.
+    pub fn lacks_checkpoint(&self) -> bool {
+        self.checkpoint_freshness.is_some()
     }
 
     /// Returns the lowest recent round trip to `router`: zero for this one, and before a measurement.

@@ -14,7 +14,6 @@ use blindcast_transfer::TokenBucket;
 use bytes::Bytes;
 
 use crate::{
-    freshness::CatalogFreshness,
     quotas::LOCATES_PER_S,
     redirects::RedirectBackoff,
     router_table::BASE_ROUTER_TIMEOUT,
@@ -43,6 +42,10 @@ const TAB_PING_INTERVAL_STEP: Duration = Duration::from_millis(250);
 
 /// Limit of that idle time.
 const MAX_TAB_PING_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// Silence of all tabs, beyond their ping interval, after which a router without a majority serves
+/// no viewer. It covers the tabs' failover, and ends before a leader skips a small router.
+const ISOLATION_MARGIN: Duration = Duration::from_secs(1);
 
 /// Idle time after which any other session is pinged, to release those of vanished peers.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
@@ -112,9 +115,9 @@ impl Network {
                 );
             }
         };
-        if let Some(reason) = self.routers.get_catalog_freshness().describe_refusal()
-            && (role, self.routers.get_catalog_freshness())
-                != (Role::Tab, CatalogFreshness::Unconfirmed)
+        let freshness = self.routers.get_catalog_freshness();
+        if let Some(reason) = freshness.describe_refusal()
+            && !(role == Role::Tab && freshness.accepts_tabs())
         {
             return self.refuse_connection(connection, reason);
         }
@@ -146,6 +149,10 @@ impl Network {
         self.schedule_check(connection, now + PING_INTERVAL);
         self.send_control(connection, SessionMessage::Welcome(self.routers.create_view()));
         self.send_clocks(now, connection);
+        if role == Role::Tab {
+            self.checkpoints.tab_connections.insert(connection);
+            self.send_checkpoint(connection);
+        }
         // Peers allow a large router the same extra time as its fellow routers do.
         let margin = self
             .routers
@@ -168,6 +175,9 @@ impl Network {
         let sender = Sender::Peer(session.peer);
         session.last_received = now;
         session.is_pong_pending = false;
+        if session.role == Role::Tab {
+            self.last_contact = now;
+        }
         if matches!(message, Message::Transfer(TransferMessage::Data { .. })) {
             session.delivered_at = now;
         } else {
@@ -228,9 +238,21 @@ impl Network {
         None
     }
 
-    pub(crate) fn check_session(&mut self, now: Timestamp, connection: ConnectionId) {
+    /// Returns whether a withdrawal of access may have been confirmed without this router: a tab has
+    /// shown one, or neither most routers nor any tab could have.
+    pub fn may_lack_denials(&self, now: Timestamp) -> bool {
+        self.routers.lacks_checkpoint()
+            || (now - self.last_contact > self.get_tab_ping_interval() + ISOLATION_MARGIN
+                && !self.routers.has_majority())
+    }
+
+    fn get_tab_ping_interval(&self) -> Duration {
         let step_count = self.peer_connections.len().div_ceil(1000) as u32;
-        let monitored_interval = (TAB_PING_INTERVAL_STEP * step_count).min(MAX_TAB_PING_INTERVAL);
+        (TAB_PING_INTERVAL_STEP * step_count).min(MAX_TAB_PING_INTERVAL)
+    }
+
+    pub(crate) fn check_session(&mut self, now: Timestamp, connection: ConnectionId) {
+        let monitored_interval = self.get_tab_ping_interval();
         let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
             return;
         };

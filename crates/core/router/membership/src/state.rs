@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    capabilities::CapabilityIssuer, config::RouterConfig, deadlines::DeadlineQueue,
-    denials::RelayedDenials, quotas::Quotas, redirects::RedirectBackoff,
+    capabilities::CapabilityIssuer, checkpoints::Checkpoints, config::RouterConfig,
+    deadlines::DeadlineQueue, denials::RelayedDenials, quotas::Quotas, redirects::RedirectBackoff,
     relayed_heartbeats::RelayedHeartbeats, router_table::RouterTable, suspensions::Suspensions,
 };
 
@@ -64,6 +64,9 @@ pub struct Network {
     pub routers: RouterTable,
     pub(crate) relayed: RelayedHeartbeats,
     pub denials: RelayedDenials,
+    pub(crate) checkpoints: Checkpoints,
+    /// When this router last reached most routers, or heard from a tab.
+    pub(crate) last_contact: Timestamp,
     /// Sessions that have not been sent the current view, and how many this tick may still send.
     pub(crate) outdated_connections: Vec<ConnectionId>,
     pub(crate) remaining_view_count: usize,

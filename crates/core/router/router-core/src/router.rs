@@ -7,7 +7,7 @@ use blindcast_format::{MerkleRoot, PackSerial};
 use blindcast_protocol::{
     ConnectionId, Input, Message, Node, Output, Timestamp,
     mesh::{CatalogProgress, MeshMessage, SerialMask},
-    session::AccessDenial,
+    session::{AccessDenial, Checkpoint, SessionMessage},
     storage::StorageMessage,
     time::WallTime,
 };
@@ -172,6 +172,9 @@ impl Router {
             let (storage, mut environment) = self.shared.borrow_storage(now);
             storage.handle_catalog_change(&mut environment, change);
         }
+        if changes.contains(&Change::CheckpointChanged) {
+            self.shared.network.update_checkpoints(&*self.shared.catalog);
+        }
         self.process_pending(now);
     }
 
@@ -180,6 +183,21 @@ impl Router {
     pub fn set_catalog_freshness(&mut self, now: Timestamp, freshness: CatalogFreshness) {
         self.shared.network.set_catalog_freshness(now, freshness);
         self.process_pending(now);
+    }
+
+    /// Returns whether a tab has presented a checkpoint that the catalog lacks.
+    pub fn lacks_checkpoint(&self) -> bool {
+        self.shared.network.routers.lacks_checkpoint()
+    }
+
+    /// Gives up that checkpoint on this router, and returns it for `Command::DiscardCheckpoint`.
+    pub fn discard_missing_checkpoint(&mut self) -> Option<Checkpoint> {
+        self.shared.network.discard_missing_checkpoint()
+    }
+
+    /// Reports that the machine was suspended for `duration`, which `now` does not include.
+    pub fn record_sleep(&mut self, now: Timestamp, duration: Duration) {
+        self.shared.network.issuer.record_sleep(now, duration);
     }
 
     /// Ends and refuses all sessions, as a catalog that no longer lists this router does.
@@ -296,6 +314,9 @@ impl Router {
                 if storage.is_challenge_reply(connection, peer, &reply) =>
             {
                 storage.handle_challenge_reply(environment, peer, reply);
+            }
+            (Message::Session(SessionMessage::Checkpoint(checkpoint)), _) => {
+                environment.network.handle_checkpoint(connection, *checkpoint, environment.catalog);
             }
             (Message::Owner(message), Sender::Peer(_)) => {
                 let context = &mut self.shared.create_context(now, Component::Owner);

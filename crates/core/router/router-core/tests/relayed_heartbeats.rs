@@ -1,5 +1,7 @@
 //! Two routers with no connection to each other, and one tab that has a session with each.
 
+#[path = "relayed_heartbeats/checkpoints.rs"]
+mod checkpoints;
 mod support;
 
 use std::{net::Ipv4Addr, sync::Arc, time::Duration};

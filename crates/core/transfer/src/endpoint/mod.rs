@@ -480,7 +480,9 @@ impl Endpoint {
                 self.events.extend(refusal.map(|reason| EndpointEvent::SessionRefused { reason }));
             }
             (Message::Clocks(clocks), Some(router)) => {
-                self.clocks.update(now, (connection, router), clocks, &self.list_routers());
+                let hello_at = self.sessions.get_hello_time(connection).unwrap_or(now);
+                let routers = self.list_routers();
+                self.clocks.update(now, (connection, router), hello_at, clocks, &routers);
             }
             (Message::Transfer(message), _)
                 if router.is_some() || self.dialer.channels.record_traffic(now, connection) =>

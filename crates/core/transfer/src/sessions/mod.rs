@@ -6,6 +6,7 @@
 mod attempts;
 mod backoff;
 mod candidates;
+mod checkpoint;
 mod proximity;
 mod redirection;
 mod session;
@@ -70,6 +71,7 @@ impl Sessions {
             closed_connections: Vec::new(),
             stun_addresses: Vec::new(),
             nat: NatProfile::default(),
+            checkpoint: None,
             cluster_id: None,
             cluster_urls: Vec::new(),
             is_url_order_kept: false,
@@ -134,6 +136,11 @@ impl Sessions {
         let session = self.sessions.iter_mut().find(|session| session.connection == connection)?;
         session.record_traffic(now);
         Some(session.router)
+    }
+
+    /// Returns when the hello of the session on `connection` was sent.
+    pub(crate) fn get_hello_time(&self, connection: ConnectionId) -> Option<Timestamp> {
+        Some(self.sessions.iter().find(|session| session.connection == connection)?.hello_at)
     }
 
     /// Records that `connection` has delivered requested blocks.
@@ -213,11 +220,20 @@ impl Sessions {
                 self.cluster_id = Some(cluster);
                 let hello = self.identity.sign(Hello { router, nonce, role: self.role });
                 outbox.send_control(connection, SessionMessage::Hello(Box::new(hello)));
+                self.present_checkpoint(connection, outbox);
                 if self.nat != NatProfile::default() {
                     outbox.send_control(connection, SessionMessage::Nat(self.nat));
                 }
             }
-            SessionMessage::Welcome(view) => self.handle_welcome(now, connection, view, outbox),
+            SessionMessage::Welcome(view) => {
+                if view.is_degraded {
+                    self.present_checkpoint(connection, outbox);
+                }
+                self.handle_welcome(now, connection, view, outbox)
+            }
+            SessionMessage::Checkpoint(signed) => {
+                self.handle_checkpoint(connection, signed, outbox)
+            }
             SessionMessage::Refuse { reason } => {
                 // A refused redirect leaves both sessions as they were.
                 let is_failure =

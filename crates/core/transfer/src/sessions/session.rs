@@ -79,6 +79,7 @@ pub(crate) struct Session {
     pub(crate) router: RouterId,
     pub(crate) rtt: Duration,
     pub(crate) url: String,
+    pub(super) hello_at: Timestamp,
     started_at: Timestamp,
     received_at: Timestamp,
     /// When the latest slice arrived.
@@ -113,6 +114,7 @@ impl Session {
             router,
             rtt,
             url,
+            hello_at: Timestamp(now.0.saturating_sub(rtt.as_micros() as u64)),
             started_at: now,
             received_at: now,
             delivered_at: now,

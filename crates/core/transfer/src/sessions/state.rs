@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use blindcast_format::{ClusterId, PeerId, SigningKey};
+use blindcast_format::{ClusterId, PeerId, Signed, SigningKey};
 use blindcast_protocol::{
-    ConnectionId, RouterId, Timestamp, message::VersionMismatch, nat::NatProfile, session::Role,
+    ConnectionId, RouterId, Timestamp,
+    message::VersionMismatch,
+    nat::NatProfile,
+    session::{Checkpoint, Role},
 };
 use rand::rngs::StdRng;
 
@@ -42,6 +45,8 @@ pub(crate) struct Sessions {
     pub(super) stun_addresses: Vec<String>,
     /// What every router that has the hello has been told.
     pub(super) nat: NatProfile,
+    /// The latest that any router has sent.
+    pub(super) checkpoint: Option<Box<Signed<Checkpoint>>>,
     pub(crate) cluster_id: Option<ClusterId>,
     /// The routers of the latest cluster view.
     pub(crate) cluster_urls: Vec<String>,

@@ -1,7 +1,7 @@
 //! When a peer starts connection attempts, which error it reports, and how it follows redirects.
 
 use blindcast_format::ClusterId;
-use blindcast_protocol::session::{HeartbeatStamp, RouterHeartbeat, RouterInfo};
+use blindcast_protocol::session::{Checkpoint, HeartbeatStamp, RouterHeartbeat, RouterInfo};
 use rand::SeedableRng;
 
 use super::*;
@@ -343,6 +343,43 @@ fn relays_a_heartbeat_only_from_a_router_connection() {
         sessions.handle_message(START, connection, relay.clone(), outbox);
         assert_eq!(outbox.pop().is_some(), is_relayed);
     }
+}
+
+#[test]
+fn presents_its_latest_checkpoint_to_new_and_degraded_routers() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    let [gateway, standby] = [0, 1].map(|index| sessions.sessions[index].connection);
+    let create_checkpoint = |history| {
+        let (cluster, position, time) =
+            (ClusterId([0; 16]), Default::default(), Default::default());
+        let checkpoint = Checkpoint { cluster, history, position, time, denial_count: 0 };
+        SessionMessage::Checkpoint(SigningKey::from_seed(&[2; 32]).sign(checkpoint).into())
+    };
+    let take_presentations = |outbox: &mut Outbox| {
+        Vec::from_iter(std::iter::from_fn(|| outbox.pop()).filter_map(|output| match output {
+            Output::Send {
+                connection,
+                message: blindcast_protocol::Message::Session(SessionMessage::Checkpoint(signed)),
+                ..
+            } => Some((connection, signed.get_unverified().history)),
+            _ => None,
+        }))
+    };
+    let degradation = SessionMessage::Welcome(ClusterView { routers: vec![], is_degraded: true });
+    for (connection, message, expected) in [
+        (gateway, create_checkpoint(2), vec![]),
+        (standby, create_checkpoint(1), vec![]),
+        (standby, degradation, vec![(standby, 2)]),
+        (gateway, create_checkpoint(3), vec![(standby, 3)]),
+    ] {
+        sessions.handle_message(START, connection, message, outbox);
+        assert_eq!(take_presentations(outbox), expected);
+    }
+    sessions.handle_closed(START, standby, "closed", outbox);
+    let connection = sessions.attempts[0].connection;
+    sessions.handle_message(START, connection, create_challenge(2), outbox);
+    assert_eq!(take_presentations(outbox), [(connection, 3)]);
 }
 
 #[test]
