@@ -493,7 +493,7 @@ class Checker:
             if (age_s := replay["start"] - replay["read_time"]) > 30.5:
                 self.check_rule("ED5", not replay["is_served"], f"{replay['node']} served a read of {age_s:.1f} s before", replay)
         for event in self.events["edge_revocation"]:
-            if event["is_confirmed"] and not self.list_faults(event["start"] - RECONNECTION_S, event["end"], ["router"]):
+            if event["is_confirmed"] and not self.list_faulty_nodes(event["start"], event["end"]) & set(self.router_names):
                 self.check_rule("ED1", event["has_exited"], "the edge ran for 10 s after `edges revoke`", event)
         for event in self.events["exit"]:
             self.check_rule("RT2", False, f"{event['node']} exited with {event['exit_code']}: {event['log'][-400:]}", event)
