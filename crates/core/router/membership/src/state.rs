@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    capabilities::CapabilityIssuer, config::RouterConfig, deadlines::DeadlineQueue,
-    denials::RelayedDenials, quotas::Quotas, redirects::RedirectBackoff,
+    capabilities::CapabilityIssuer, checkpoints::Checkpoints, config::RouterConfig,
+    deadlines::DeadlineQueue, denials::RelayedDenials, quotas::Quotas, redirects::RedirectBackoff,
     relayed_heartbeats::RelayedHeartbeats, router_table::RouterTable, suspensions::Suspensions,
 };
 
@@ -37,6 +37,11 @@ pub enum NetworkEvent {
     SilenceChanged {
         connection: ConnectionId,
         is_silent: bool,
+    },
+    /// The peer is about to close its session and register with another router.
+    FailoverAnnounced {
+        connection: ConnectionId,
+        peer: PeerId,
     },
     /// A router, possibly this one, was added or removed, or changed its liveness or degradation.
     RoutersChanged,
@@ -64,6 +69,9 @@ pub struct Network {
     pub routers: RouterTable,
     pub(crate) relayed: RelayedHeartbeats,
     pub denials: RelayedDenials,
+    pub(crate) checkpoints: Checkpoints,
+    /// When this router last reached most routers, or heard from a tab.
+    pub(crate) last_contact: Timestamp,
     /// Sessions that have not been sent the current view, and how many this tick may still send.
     pub(crate) outdated_connections: Vec<ConnectionId>,
     pub(crate) remaining_view_count: usize,
