@@ -249,6 +249,22 @@ fn excuses_only_the_replicas_that_exceed_the_quotas() {
 }
 
 #[test]
+fn closed_stores_excuse_a_third_replica_only_while_most_tabs_have_returned() {
+    let count_under_replicated = |returning_tabs: &[usize]| {
+        let mut scenario = load_scenario();
+        scenario.storage.relies_on_returns = true;
+        let restarts = returning_tabs.iter().flat_map(|&tab| {
+            [EventKind::TabStopped { tab }, EventKind::TabStarted { tab, id: to_peer_id(tab) }]
+        });
+        let departures = [2, 3].map(|tab| EventKind::TabStopped { tab });
+        let events = [store_pack(3, PACK)].into_iter().chain(restarts).chain(departures);
+        let report = evaluate_in_scenario(scenario, events.map(|kind| (1, kind)));
+        report.durability.under_replicated_pack_count
+    };
+    assert_eq!([&[0, 1][..], &[0], &[]].map(count_under_replicated), [0, 1, 1]);
+}
+
+#[test]
 fn repair_after_the_settling_period_does_not_count() {
     let evaluate_repair_at = |time_s| {
         let departures = (0..3).map(|tab| (1, EventKind::TabStopped { tab }));

@@ -29,6 +29,9 @@ const DETECTION_GRACE: Duration = Duration::from_secs(10);
 /// Share of the quota that must be free before an archive is expected to refill tabs.
 const MIN_REFILL_FREE_RATIO: f64 = 0.15;
 
+/// The share of returning tabs up to which `relies_on_returns` never has an effect.
+const MIN_RETURN_PERCENT: usize = 55;
+
 #[derive(Default)]
 struct TabState {
     is_honest: bool,
@@ -37,6 +40,8 @@ struct TabState {
     /// False while the tab is stopped or paused.
     is_responsive: bool,
     is_running: bool,
+    /// The tab had packs when it last started.
+    has_returned: bool,
     /// Without those whose damage has been detected.
     packs: FxHashSet<PackSerial>,
     /// The stored packs that are damaged, each with the time since which it is.
@@ -106,6 +111,8 @@ pub(super) struct Replicas {
     failing_machines: FxHashSet<Machine>,
     replication: Replication,
     relies_on_returns: bool,
+    /// `relies_on_returns` is set, and enough of the running tabs have returned.
+    are_tabs_returning: bool,
     tab_quota_bytes: u64,
     /// Of the running tabs that count toward the quota.
     total_quota_bytes: u64,
@@ -144,6 +151,9 @@ impl Replicas {
         self.tab_indices.insert(id, tab);
         if !std::mem::replace(&mut self.tabs[tab].is_running, true) {
             self.total_quota_bytes += self.get_counted_quota_bytes(tab);
+            let state = &mut self.tabs[tab];
+            state.has_returned = !(state.packs.is_empty() && state.damaged_packs.is_empty());
+            self.update_return_share();
         }
         self.tabs[tab].is_responsive = true;
         for serial in self.tabs[tab].packs.clone() {
@@ -157,8 +167,17 @@ impl Replicas {
         }
         self.total_quota_bytes -= self.get_counted_quota_bytes(tab);
         self.tabs[tab].is_responsive = false;
+        self.update_return_share();
         for serial in self.tabs[tab].packs.clone() {
             self.lose_replica(now, tab, serial);
+        }
+    }
+
+    fn update_return_share(&mut self) {
+        if self.relies_on_returns {
+            let running = self.tabs.iter().filter(|tab| tab.is_running);
+            let returned_count = running.clone().filter(|tab| tab.has_returned).count();
+            self.are_tabs_returning = 100 * returned_count > MIN_RETURN_PERCENT * running.count();
         }
     }
 
@@ -179,7 +198,7 @@ impl Replicas {
     fn get_required_count(&self, serial: PackSerial) -> usize {
         let is_waived = self.replication == Replication::Adaptive
             && self.packs.get(&serial).is_some_and(|pack| self.is_backed(pack));
-        let may_rely_on_returns = self.relies_on_returns && self.replication != Replication::Full;
+        let may_rely_on_returns = self.are_tabs_returning && self.replication != Replication::Full;
         let is_awaited = may_rely_on_returns && self.has_weak_backup(serial);
         REPLICA_COUNT - usize::from(is_waived || is_awaited)
     }
