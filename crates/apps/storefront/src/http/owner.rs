@@ -26,7 +26,7 @@ use crate::{
     revision::Revision,
     revocation_queue::Gaps,
     state::Storefront,
-    statement::describe_due_refund,
+    statement::describe_unsettled_items,
     store::{Earnings, Store, StoredTitle},
 };
 
@@ -70,7 +70,10 @@ pub(super) async fn handle_request(
             Ok((current, true))
         }
     };
-    let (current, is_co_producer) = storefront.database.read_rows(authorize_request).await?;
+    // A request that has been applied must get no refusal, whatever has changed since.
+    let check_request =
+        move |store: &Store| store.check_nonce(nonce).and_then(|()| authorize_request(store));
+    let (current, is_co_producer) = storefront.database.read_rows(check_request).await?;
     let is_co_production_change =
         matches!(action, Action::CoProduction(_)) && !action.is_read_only();
     if let Some(current) = current.as_deref().filter(|_| is_co_producer || is_co_production_change)
@@ -278,18 +281,13 @@ fn apply_action(
             })
         }
         Action::ListRentals => {
-            let refunds =
-                store.list_due_refunds(Some(title_id))?.into_iter().map(describe_due_refund);
             let earnings = store.list_earnings(Some(title_id), None)?.into_iter();
             let earnings = earnings.map(|earnings| describe_earnings(store, earnings, signer));
-            json!({
-                "rentals": store.list_title_rentals(title_id)?,
-                "due_refunds": refunds.collect::<Vec<_>>(),
-                "held_payments": Vec::from_iter(store.list_held_payments(Some(title_id))?.into_iter().map(crate::statement::describe_held_payment)),
-                "returned_voucher_count": store.count_returned_vouchers(title_id)?,
-                "lost_intervals": store.list_lost_intervals()?,
-                "earnings": earnings.collect::<ApiResult<Vec<_>>>()?,
-            })
+            let mut reply = describe_unsettled_items(store, Some(title_id))?;
+            reply["rentals"] = json!(store.list_title_rentals(title_id)?);
+            reply["returned_voucher_count"] = json!(store.count_returned_vouchers(title_id)?);
+            reply["earnings"] = json!(earnings.collect::<ApiResult<Vec<_>>>()?);
+            reply
         }
         Action::ListAudiences => json!({
             "audiences": store.list_audiences(title_id)?,

@@ -101,6 +101,15 @@ fn proposer_gets_the_unused_codes_again_and_a_holder_sees_when_the_pass_opens() 
 }
 
 #[test]
+fn code_that_a_restore_has_lost_is_not_created_again() {
+    let (fixture, id) = create_pass();
+    let create_codes = |store: &Store| store.create_pass_vouchers(TITLE_ID, &id, 1);
+    fixture.save_backup();
+    let lost_codes = fixture.transact(create_codes);
+    assert_ne!(fixture.restore_backup().transact(create_codes), lost_codes);
+}
+
+#[test]
 fn payment_that_names_one_share_opens_nothing_and_is_due_a_refund() {
     let (fixture, id) = create_pass();
     fixture.set_consent(&id, true);
@@ -469,4 +478,24 @@ fn every_share_is_served_or_refunded_and_the_statement_equals_the_ledger() {
         refund_count += refunds.filter(|listed| listed.share_id.is_some()).count() as u64;
     }
     assert!(refund_count > seed_count, "the histories have only {refund_count} refunds of shares");
+}
+
+#[test]
+fn refund_of_a_due_share_counts_in_full_before_and_after_a_later_partial_refund() {
+    for is_reordered in [false, true] {
+        let (fixture, id) = create_pass();
+        fixture.set_consent(&id, true);
+        let (payment, _) = fixture.transact(|store| store.start_pass_order(VIEWER, &id));
+        fixture.transact(|store| store.settle_order(&payment));
+        fixture.record_check(0, Some(true));
+        let due = fixture.transact(|store| store.list_due_refunds(None)).remove(0).payment;
+        let mut events = [(due.order_id, None), (payment.order_id, Some(Amount(2000)))];
+        events.rotate_left(is_reordered.into());
+        for ((order_id, amount), now_s) in events.iter().zip(1..) {
+            let refund = |store: &Store| store.refund_payment(order_id, *amount, None);
+            fixture.database.transact_at(now_s, refund).unwrap();
+        }
+        let earnings = fixture.transact(|store| sum_earnings(store, None));
+        assert_eq!(earnings.map(|[_, refunded]| refunded), ["3.33", "0.99", "1.01"]);
+    }
 }

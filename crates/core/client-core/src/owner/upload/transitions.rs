@@ -49,6 +49,7 @@ impl Uploader {
         self.is_repair_recorded =
             history.0.repair_sources.contains(&self.config.source_fingerprint);
         self.archives.clone_from(&history.0.archives);
+        self.archive_refusal.clone_from(&history.0.archive_refusal);
         self.offline_archive = history.0.offline_archive;
         let result_index =
             revisions.iter().position(|saved| Some(saved.get_root()) == self.result_root);
