@@ -200,7 +200,7 @@ fn tab_that_announces_a_failover_stays_in_the_directory_after_its_close() {
         // Shortly after a start or a change of the view, every close counts as a failover.
         let (connection, mut now) = (ConnectionId::FIRST_ACCEPTED, START);
         while now < START + Duration::from_secs(10) {
-            now = now + STEP;
+            now += STEP;
             router.handle_timeout(now);
             take_messages(&mut router);
         }
