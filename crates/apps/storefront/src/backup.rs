@@ -56,7 +56,7 @@ pub(crate) fn move_storefront(MoveOptions { database }: MoveOptions) -> anyhow::
     Ok(Report { text, json: json!({ "row_count": row_count, "previous_path": path }) })
 }
 
-/// Does not migrate a SQLite database, so it also backs up that of an earlier release.
+/// Does not migrate the database, so it also backs up that of an earlier release.
 pub(crate) fn create_backup(
     BackupOptions { database, output }: BackupOptions,
 ) -> anyhow::Result<Report> {

@@ -286,6 +286,11 @@ impl Store<'_> {
         );
         let parameters = (&title_id, revision_id, scope, start_s, end_s);
         self.withdraw_refunds(&self.query_rows(&sql, parameters, |row| row.get(0))?)?;
+        let sql = format!(
+            "UPDATE orders SET is_undecided = FALSE WHERE is_undecided
+            AND rental_id IN (SELECT id FROM rentals WHERE {IS_AFFECTED_SQL} AND NOT is_revoked)"
+        );
+        self.execute(&sql, (&title_id, revision_id, scope))?;
         // A rental and its extensions lose what the first of them has lost. If all have ended, they
         // wait for their next link, which those of a pass cannot do.
         let is_repaid =

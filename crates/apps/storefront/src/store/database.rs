@@ -60,7 +60,8 @@ pub(crate) struct DatabaseOptions {
 impl DatabaseOptions {
     /// Not a value parser, whose error would print the URL with its password.
     pub(super) fn parse_url(&self) -> anyhow::Result<Option<DatabaseUrl>> {
-        self.database_url.as_deref().map(str::parse).transpose()
+        let url: Option<DatabaseUrl> = self.database_url.as_deref().map(str::parse).transpose()?;
+        Ok(url.inspect(|url| url.load_timeline(&self.data_dir)))
     }
 }
 
@@ -169,6 +170,13 @@ impl Database {
         match options.parse_url()? {
             None => Sqlite::read_snapshot(&options.data_dir, operation),
             Some(url) => Postgres::read_snapshot(&url, operation),
+        }
+    }
+
+    /// Has PostgreSQL's next connection look for a later primary.
+    pub(crate) fn reconsider_host(&self) {
+        if let Backend::Postgres(postgres) = &self.0.backend {
+            postgres.drop_connections();
         }
     }
 

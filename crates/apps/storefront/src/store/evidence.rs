@@ -168,7 +168,17 @@ impl Store<'_> {
         let ids = self.query_rows(&sql, parameters, |row| row.get(0))?;
         let evidence =
             if is_deleted { RefundEvidence::Deletion } else { RefundEvidence::Unavailability };
-        self.decide_refund(RefundSubject::Rentals(&ids), evidence)
+        self.decide_refund(RefundSubject::Rentals(&ids), evidence)?;
+        // Any other rental that can have run within the gap.
+        let sql = format!(
+            "UPDATE orders SET is_undecided = TRUE WHERE NOT is_undecided AND rental_id IN (
+                SELECT rentals.id FROM confirmed_losses JOIN rentals USING (revision_id, scope)
+                JOIN revisions ON revisions.id = ?2
+                WHERE rentals.title_id = ?1 AND revision_id = ?2 AND (?3 OR duration_s >= ?4)
+                AND NOT is_revoked AND NOT is_interrupted
+                AND (iif(is_waiting, coalesce(ended_at, expires_at), expires_at) > unobserved_since OR {is_undecided}))"
+        );
+        self.execute(&sql, parameters).map(drop)
     }
 
     /// Must follow a replay's rental, because a revision that has been deleted may get no further check.
@@ -207,18 +217,13 @@ impl Store<'_> {
         &self,
         title_id: Option<TitleId>,
     ) -> ApiResult<Vec<Order>> {
-        let sql = "SELECT orders.* FROM confirmed_losses AS losses
-            JOIN revisions ON revisions.id = losses.revision_id
-            JOIN rentals ON rentals.title_id = revisions.title_id AND rentals.revision_id = revisions.id
-                AND rentals.scope = losses.scope
-            JOIN orders ON rental_id = rentals.id
-            WHERE (?1 IS NULL OR revisions.title_id = ?1)
-            AND (iif(is_waiting, coalesce(ended_at, expires_at), expires_at) > unobserved_since
-                OR replayed_at IS NOT NULL AND rentals.created_at >= started_at)
-            AND (is_deleted OR NOT is_revoked AND (is_denial_final OR duration_s >= ?2))
+        let sql = "SELECT * FROM orders WHERE is_undecided AND (?1 IS NULL OR title_id || '' = ?1)
             AND refund_reason IS NULL AND refunded_at IS NULL AND amount > 0 AND NOT is_test
-            ORDER BY paid_at, orders.id";
-        let parameters = (title_id.map(|id| id.to_string()), MAX_UNAVAILABILITY_S);
-        self.subtract_refunds(self.query_rows(sql, parameters, Order::from_row)?)
+            ORDER BY paid_at, id";
+        self.subtract_refunds(self.query_rows(
+            sql,
+            [title_id.map(|id| id.to_string())],
+            Order::from_row,
+        )?)
     }
 }

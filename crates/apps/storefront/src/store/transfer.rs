@@ -6,9 +6,9 @@ use anyhow::{Context, ensure};
 use blindcast_process::files::write_file_with;
 
 use super::{
-    database::{Database, DatabaseOptions, mark_directory},
+    database::{DatabaseOptions, mark_directory},
     postgres::{DatabaseUrl, INSTANCE_LOCK, Session},
-    sqlite::{FILE_NAME, MIGRATIONS, OpenFile, SCHEMA_VERSION, create_directory},
+    sqlite::{FILE_NAME, MIGRATIONS, OpenFile, create_directory},
     transaction::{Connection, Identity},
     values::{Arguments, Parameters, Row},
 };
@@ -107,25 +107,26 @@ fn copy_tables(source: &dyn Connection, target: &dyn Connection) -> ApiResult<us
     TABLES.into_iter().map(|table| copy_table(source, target, table)).sum()
 }
 
-/// Writes a snapshot of the PostgreSQL database to the empty file `path`. Returns its time.
+/// Writes a snapshot of the PostgreSQL database to the empty file `path`, with the same schema version.
+/// Returns its time.
 pub(crate) fn export_database(options: &DatabaseOptions, path: &Path) -> anyhow::Result<u64> {
+    let url = options.parse_url()?.context("the export needs --database-url")?;
+    let session = Session::connect(&url).context("cannot read the PostgreSQL database")?;
+    let version = session.begin_snapshot().context("cannot read the PostgreSQL database")?;
+    let read_number = |sql| anyhow::Ok(session.run_batch(sql)?.unwrap_or_default().parse::<u64>()?);
+    let time_s = read_number("SELECT floor(extract(epoch FROM now()))::bigint")?;
     let mut file = rusqlite::Connection::open(path)?;
     let copy = file.transaction()?;
-    MIGRATIONS.iter().try_for_each(|sql| copy.execute_batch(sql))?;
-    copy.execute_batch(&format!("DELETE FROM clock; PRAGMA user_version = {SCHEMA_VERSION}"))?;
-    let time_s = Database::read_snapshot(options, |store| {
-        copy_tables(store.connection, &*copy)?;
-        let sql = "UPDATE clock SET latest_record_index = ?";
-        copy.execute(
-            sql,
-            [store.query_value::<u64>(
-                "SELECT last_value - iif(is_called, 0, 1) FROM record_indices",
-                (),
-            )?],
-        )?;
-        copy.skip_rental_ids(store.query_value("SELECT last_value FROM rental_ids", ())?)?;
-        Ok(store.now_s)
-    })?;
+    MIGRATIONS[..version].iter().try_for_each(|sql| copy.execute_batch(sql))?;
+    copy.execute_batch(&format!("DELETE FROM clock; PRAGMA user_version = {version}"))?;
+    for table in TABLES {
+        if copy.table_exists(None, table.0)? {
+            copy_table(&session, &*copy, table)?;
+        }
+    }
+    let record_index = read_number("SELECT last_value - iif(is_called, 0, 1) FROM record_indices")?;
+    copy.execute("UPDATE clock SET latest_record_index = ?", [record_index])?;
+    copy.skip_rental_ids(read_number("SELECT last_value FROM rental_ids")?)?;
     copy.commit()?;
     Ok(time_s)
 }

@@ -103,6 +103,8 @@ UPDATE lost_intervals SET is_reconciled = coalesce((SELECT reconciled_at FROM cl
 
 -- The start of a gap in the records, if the revision has not been seen to play since. See `evidence.rs`.
 ALTER TABLE revisions ADD unobserved_since INTEGER;
+ALTER TABLE orders ADD is_undecided INTEGER NOT NULL DEFAULT FALSE;
+CREATE INDEX undecided_orders ON orders (rental_id) WHERE is_undecided;
 
 -- Earlier releases have ignored disputes. The next reconciliation lists those of the open month.
 ALTER TABLE clock ADD unlisted_disputes_at INTEGER;

@@ -8,6 +8,7 @@ mod rollback;
 mod schema;
 mod servers;
 mod session;
+mod timelines;
 mod url;
 
 use std::{
@@ -167,11 +168,8 @@ impl Postgres {
     ) -> anyhow::Result<T> {
         let read = || {
             let session = Session::connect(url)?;
-            check_version(session.read_version()?)?;
-            // The snapshot is what a crash at this time would leave, and waits for no writer.
-            let Start { now_ms, .. } = session.read_start_after(
-                "SET enable_seqscan = on; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
-            )?;
+            check_version(session.begin_snapshot()?)?;
+            let Start { now_ms, .. } = session.read_start_after("SELECT 1")?;
             let (identity, cache) = (Identity::read_from(&session)?, RevisionCache::default());
             operation(&Store::new(&session, &identity, &cache, now_ms))
         };
@@ -180,6 +178,12 @@ impl Postgres {
 
     fn lock_idle_connections(&self) -> MutexGuard<'_, Vec<Instance>> {
         self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The next connection compares the hosts again.
+    pub(super) fn drop_connections(&self) {
+        self.url.0.lock_timeline_record().is_compared = false;
+        self.lock_idle_connections().clear();
     }
 
     /// Each new connection checks for PostgreSQL's own restores and failovers.
@@ -220,6 +224,7 @@ impl Postgres {
         let first_attempt = Instant::now();
         loop {
             let idle = self.lock_idle_connections().pop();
+            let idle = idle.filter(|connection| !connection.session.is_outdated());
             let is_new = idle.is_none();
             let connection = idle.map_or_else(|| self.connect(), Ok)?;
             // Asking for a lock that cannot be granted would only stall the reads of all instances.
@@ -236,7 +241,7 @@ impl Postgres {
                 Ok(start) if start.table_id == connection.table_id => {
                     return Ok((connection, start));
                 }
-                Ok(_) => self.lock_idle_connections().clear(),
+                Ok(_) => self.drop_connections(),
                 Err(ApiError::Busy) => {
                     connection.session.roll_back()?;
                     self.lock_idle_connections().push(connection);
@@ -249,7 +254,7 @@ impl Postgres {
                 }
                 Err(error) if is_new => return Err(error),
                 // The server may have restarted since the connections' last use.
-                Err(_) => self.lock_idle_connections().clear(),
+                Err(_) => self.drop_connections(),
             }
         }
     }
@@ -285,7 +290,7 @@ impl Postgres {
             match is_reusable {
                 true => self.lock_idle_connections().push(connection),
                 // Each of the others would take as long to find its server dead.
-                false => self.lock_idle_connections().clear(),
+                false => self.drop_connections(),
             }
             match result {
                 Err(ApiError::Serialization(cause)) if locking != Locking::Exclusive => {

@@ -3,21 +3,24 @@
 //! A failover or a recovery to a point in time starts a new timeline, and the restore of a dump
 //! creates new tables. Neither changes the copy of both that the database has stored.
 
-use super::Session;
+use super::{Session, timelines::TIMELINE_SQL};
 use crate::{
     error::ApiResult,
     store::{heartbeat::HeartbeatFile, transaction::Store},
 };
 
-/// NULL on a standby. A WAL file's name starts with its timeline.
-const ORIGIN_SQL: &str = "CASE WHEN NOT pg_is_in_recovery() THEN concat_ws(' ',
-    (SELECT system_identifier FROM pg_control_system()), left(pg_walfile_name(pg_current_wal_lsn()), 8),
-    'schema_version'::regclass::oid) END";
+/// NULL on a standby.
+fn format_origin_sql() -> String {
+    format!("{TIMELINE_SQL} || ' ' || 'schema_version'::regclass::oid")
+}
 
 impl Session {
     /// Returns whether the stored origin is another, or `None` if the database has none yet.
     pub(super) fn has_other_origin(&self) -> ApiResult<Option<bool>> {
-        let sql = format!("SELECT origin != coalesce({ORIGIN_SQL}, origin) FROM schema_version");
+        let sql = format!(
+            "SELECT origin != coalesce({}, origin) FROM schema_version",
+            format_origin_sql()
+        );
         Ok(self.run_batch(&sql)?.map(|text| text == "t"))
     }
 
@@ -27,6 +30,7 @@ impl Session {
             Some(true) => store.record_lost_interval(file, store.get_latest_change_time()?)?,
             _ => store.complete_restoration(file)?,
         }
-        self.run_batch(&format!("UPDATE schema_version SET origin = {ORIGIN_SQL}")).map(drop)
+        self.run_batch(&format!("UPDATE schema_version SET origin = {}", format_origin_sql()))
+            .map(drop)
     }
 }

@@ -54,6 +54,16 @@ impl Session {
             .ok_or_else(|| ApiError::Storage("it has no schema version".into()))
     }
 
+    /// Starts a transaction that sees what a crash at this time would leave, and waits for no writer.
+    /// Returns its schema version, which may be an earlier release's.
+    pub(in crate::store) fn begin_snapshot(&self) -> ApiResult<usize> {
+        self.run_batch("SET enable_seqscan = on; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
+        match self.read_version()? {
+            version @ FIRST_VERSION..SCHEMA_VERSION => Ok(version),
+            version => check_version(version).map(|()| version),
+        }
+    }
+
     /// Starts a transaction that no other change of the schema runs beside. Returns whether the tables
     /// exist, which then have the current version within this transaction.
     pub(in crate::store) fn begin_schema_change(&self) -> ApiResult<bool> {

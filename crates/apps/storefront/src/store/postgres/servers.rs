@@ -17,7 +17,10 @@ use tokio::{sync::watch, time::timeout};
 use tokio_postgres::{Client, Config, SimpleQueryMessage, config::Host};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::session::convert_error;
+use super::{
+    session::convert_error,
+    timelines::{TIMELINE_SQL, Timeline, TimelineRecord, is_later},
+};
 use crate::error::{ApiError, ApiResult};
 
 /// For a host's name, and for the handshake and first query at each of its addresses.
@@ -43,6 +46,8 @@ struct Endpoint {
 pub(super) struct Backend {
     endpoint: Endpoint,
     process_id: String,
+    /// `None` if the URL has one host, which is the operator's choice.
+    pub(super) timeline: Option<Timeline>,
     /// Set whenever the connection sends or receives.
     has_traffic: Arc<AtomicBool>,
 }
@@ -76,6 +81,7 @@ pub(super) struct Servers {
     tls: MakeRustlsConnect,
     /// That of the latest connection, which the next one tries first.
     host_index: AtomicUsize,
+    timeline_record: Mutex<TimelineRecord>,
     /// Why no host could be reached, and when the last had been tried.
     latest_failure: Mutex<Option<(ApiError, Instant)>>,
     /// Locked during a probe, so that all slow statements share one connection.
@@ -127,10 +133,15 @@ impl Servers {
             configs,
             tls,
             host_index: AtomicUsize::new(0),
+            timeline_record: Mutex::default(),
             latest_failure: Mutex::default(),
             latest_probe: Default::default(),
             held_commit_count: watch::Sender::new(0),
         }
+    }
+
+    pub(super) fn lock_timeline_record(&self) -> MutexGuard<'_, TimelineRecord> {
+        self.timeline_record.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_failure(&self) -> MutexGuard<'_, Option<(ApiError, Instant)>> {
@@ -146,21 +157,42 @@ impl Servers {
     }
 
     /// Opens a connection, which the current runtime drives, and runs `settings` on it.
+    ///
+    /// At first and after a failure it tries every host, and takes the highest timeline. It stops at
+    /// one that is higher than the previous connection's, so that a dead host delays no failover.
     pub(super) async fn connect(&self, settings: &str) -> ApiResult<(Client, Backend)> {
         let (first_index, count) = (self.host_index.load(Ordering::Relaxed), self.configs.len());
-        let mut causes = Vec::new();
-        for host_index in (first_index..count).chain(0..first_index) {
+        let (mut causes, mut best) = (Vec::new(), None::<(Client, Backend)>);
+        'hosts: for host_index in (first_index..count).chain(0..first_index) {
             let configs = resolve_addresses(&self.configs[host_index]).await;
             for config in configs.map_err(|error| causes.push(error)).unwrap_or_default() {
                 let endpoint = Endpoint { config, host_index };
-                match limit_duration(self.open_backend(endpoint, settings)).await {
-                    Ok(connection) => {
-                        self.host_index.store(host_index, Ordering::Relaxed);
-                        *self.lock_failure() = None;
-                        return Ok(connection);
+                let result = limit_duration(self.open_backend(endpoint, settings)).await;
+                let mut record = self.lock_timeline_record();
+                let (client, backend) = match result {
+                    Ok(connection) => connection,
+                    Err(error) => {
+                        record.is_compared = false;
+                        causes.push(error);
+                        continue;
                     }
-                    Err(error) => causes.push(error),
+                };
+                let timeline = backend.timeline;
+                if best.as_ref().is_none_or(|(_, best)| is_later(timeline, best.timeline)) {
+                    best = Some((client, backend));
                 }
+                let is_same = record.is_compared && timeline == record.latest;
+                if timeline.is_none() || is_same || is_later(timeline, record.latest) {
+                    break 'hosts;
+                }
+            }
+        }
+        if let Some((client, backend)) = best {
+            let adoption = self.lock_timeline_record().adopt_timeline(backend.timeline);
+            if adoption.map_err(|error| causes.push(error)).is_ok() {
+                self.host_index.store(backend.endpoint.host_index, Ordering::Relaxed);
+                *self.lock_failure() = None;
+                return Ok((client, backend));
             }
         }
         let mut causes = Vec::from_iter(causes.into_iter().map(|error| match error {
@@ -183,12 +215,13 @@ impl Servers {
             flag.store(true, Ordering::Relaxed);
             connection.poll_unpin(context)
         }));
-        let messages = client.simple_query(&format!("{sql}; SELECT pg_backend_pid()")).await;
-        let row = list_rows(&messages.map_err(convert_error)?).last();
-        Ok((
-            client,
-            Backend { endpoint, process_id: row.unwrap_or_default().concat(), has_traffic },
-        ))
+        let timeline_sql = if self.configs.len() > 1 { TIMELINE_SQL } else { "NULL" };
+        let sql = format!("{sql}; SELECT pg_backend_pid(), {timeline_sql}");
+        let messages = client.simple_query(&sql).await.map_err(convert_error)?;
+        let mut values = list_rows(&messages).last().unwrap_or_default().into_iter();
+        let process_id = values.next().unwrap_or_default();
+        let timeline = values.next().and_then(|text| Timeline::from_text(&text));
+        Ok((client, Backend { endpoint, process_id, timeline, has_traffic }))
     }
 
     async fn list_backends(&self, endpoint: &Endpoint) -> ApiResult<Backends> {

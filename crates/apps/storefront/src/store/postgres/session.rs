@@ -167,6 +167,11 @@ impl Session {
         })
     }
 
+    /// Returns whether another connection has found a later primary since.
+    pub(super) fn is_outdated(&self) -> bool {
+        self.servers.lock_timeline_record().check_timeline(self.backend.timeline).is_err()
+    }
+
     /// Returns when the running statement must be given up. A commit that waits for a standby never
     /// is: its backend would keep its locks and its connection.
     async fn watch_statement(&self) -> ApiError {

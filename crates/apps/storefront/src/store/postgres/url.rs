@@ -17,6 +17,13 @@ const NETWORK_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub(in crate::store) struct DatabaseUrl(pub(super) Arc<Servers>);
 
+impl DatabaseUrl {
+    /// Excludes the hosts that an earlier process with the data directory `directory` has left behind.
+    pub(in crate::store) fn load_timeline(&self, directory: &std::path::Path) {
+        *self.0.lock_timeline_record() = super::timelines::TimelineRecord::load_from(directory);
+    }
+}
+
 /// Returns one configuration for each host. The driver would give all of them one deadline.
 fn split_hosts(config: &tokio_postgres::Config) -> anyhow::Result<Vec<tokio_postgres::Config>> {
     let (hosts, addresses, ports) =

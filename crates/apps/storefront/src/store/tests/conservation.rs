@@ -482,8 +482,10 @@ impl History {
             let mut running_count = 0;
             for film in self.list_crediting_entries(chapter) {
                 let rental = film.find_rental(store)?.filter(|rental| rental.is_active(self.now_s));
-                // A chapter's refund after the end of the film's rental takes no owed time.
-                let sql = "SELECT count(*) > 0 FROM rentals WHERE id = ? AND ended_at IS NULL";
+                // A chapter's refund after the end of the film's rental takes no owed time. An undecided
+                // rental does not play.
+                let sql = "SELECT count(*) > 0 FROM rentals JOIN orders ON rental_id = rentals.id
+                    WHERE rentals.id = ? AND ended_at IS NULL AND NOT is_undecided";
                 if store.query_value(sql, [rental.map(|rental| rental.id)])? {
                     let key = (&film.payment.order_id, film.terms.credit.amount);
                     *remainders.entry(key).or_default() += chapter.get_remainder();

@@ -82,10 +82,30 @@ fn backup_replaces_a_database_of_the_previous_release() {
     assert_eq!(list_ids(&Database::open(&options).unwrap()), list_ids(&source.database));
 }
 
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn backup_of_the_previous_release_keeps_its_version_and_restores() {
+    let (schema, directory) = (create_version_7(), tempfile::tempdir().unwrap());
+    schema.run_batch(&format!("INSERT INTO revisions (id, title_id, delegated_title, tag) VALUES (1, '{TITLE_ID}', '', 1);
+        INSERT INTO titles VALUES ('{TITLE_ID}', '{{}}', TRUE, NULL, 0, 1, 0)"));
+    let (data_dir, output) = (directory.path().join("data"), directory.path().join(FILE_NAME));
+    std::fs::create_dir(&data_dir).unwrap();
+    let database = get_options(&schema, data_dir);
+    crate::backup::create_backup(crate::backup::BackupOptions { database, output: output.clone() })
+        .unwrap();
+    let backup = rusqlite::Connection::open(output).unwrap();
+    assert_eq!(backup.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(7));
+    let rentals =
+        Fixture::open_directory(directory).transact(|store| store.list_title_rentals(TITLE_ID));
+    assert_eq!(rentals[0].public_id, RentalId([7; 16]));
+}
+
 impl Fixture {
-    /// Applies the statement of migration 8 that begins with `prefix` to the present rows.
+    /// Applies the statement of a migration after 7 that begins with `prefix` to the present rows.
     pub(super) fn repeat_migration_statement(&self, prefix: &str) {
-        let migration = if self.schema.is_some() { POSTGRES_MIGRATIONS[1] } else { MIGRATIONS[7] };
+        let migration =
+            if self.schema.is_some() { &POSTGRES_MIGRATIONS[1..] } else { &MIGRATIONS[7..] }
+                .concat();
         let statement = migration.split_once(prefix).and_then(|(_, rest)| rest.split(';').next());
         for rest in statement.iter() {
             self.transact(|store| store.execute(&format!("{prefix}{rest}"), ()));

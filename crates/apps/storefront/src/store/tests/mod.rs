@@ -11,6 +11,7 @@ mod deadlines;
 mod devices;
 mod discovery;
 mod evidence;
+mod failovers;
 mod faults;
 mod migrations;
 mod outages;

@@ -491,3 +491,38 @@ fn payment_whose_refund_was_anothers_stays_admitted_while_its_title_is_unavailab
     fixture.assert_no_refund();
     assert!(fixture.list_unlocked(5)[0]);
 }
+
+#[test]
+fn first_reconciliation_after_the_upgrade_books_the_disputes_of_the_open_month() {
+    use axum::{Json, extract::Query, routing::get};
+    use serde_json::json;
+
+    let (fixture, month) = (Fixture::new(), crate::clock::parse_month("2020-02").unwrap());
+    let order_id = fixture.pay_offer("film").order_id;
+    fixture.transact(|store| {
+        store.set_provider_ids(&order_id, Some("cs"), Some("pi"))?;
+        store.set_reconciliation_time(Some(month.end - 1))
+    });
+    fixture.repeat_migration_statement("UPDATE clock SET unlisted_disputes_at");
+    let list_events = async move |Query(query): Query<Vec<(String, String)>>| {
+        let start = query.iter().find(|(name, _)| name == "created[gte]");
+        let start_s: u64 = start.unwrap().1.parse().unwrap();
+        let events = [(month.start - 1, 100), (month.start, 250)].into_iter();
+        let data = events.filter(|(time_s, _)| *time_s >= start_s).map(|(time_s, amount)| json!({
+            "id": format!("evt_{amount}"), "type": "charge.dispute.closed", "created": time_s,
+            "data": { "object": {
+                "id": format!("dp_{amount}"), "payment_intent": "pi", "amount": amount, "currency": "eur", "status": "lost",
+            } },
+        }));
+        Json(json!({ "data": Vec::from_iter(data), "has_more": false }))
+    };
+    let routes = (axum::Router::new().route("/v1/events", get(list_events)))
+        .fallback(async || Json(json!({ "data": [], "has_more": false })));
+    let runtime = super::deadlines::create_runtime();
+    let storefront =
+        create_storefront(fixture.database.clone(), start_stripe_mock(&runtime, routes));
+    runtime.block_on(storefront.reconcile_payments()).unwrap();
+    let read_state =
+        |store: &Store| Ok((store.sum_refunds(&order_id)?, store.find_unlisted_dispute_time()?));
+    assert_eq!(fixture.transact(read_state), (Amount(2500), None));
+}

@@ -86,6 +86,8 @@ UPDATE lost_intervals SET is_reconciled = coalesce((SELECT reconciled_at FROM cl
     latest_rental_id = (SELECT coalesce(max(id), 0) FROM rentals WHERE created_at <= end_at);
 
 ALTER TABLE revisions ADD unobserved_since BIGINT;
+ALTER TABLE orders ADD is_undecided BOOLEAN NOT NULL DEFAULT FALSE;
+CREATE INDEX undecided_orders ON orders (rental_id) WHERE is_undecided;
 
 ALTER TABLE clock ADD unlisted_disputes_at BIGINT;
 UPDATE clock SET unlisted_disputes_at = extract(epoch FROM date_trunc('month', to_timestamp(reconciled_at), 'UTC'));

@@ -1,0 +1,91 @@
+//! Tells a promoted standby from a former primary that has returned (journal/one-acting-database.md).
+//!
+//! Both accept writes, but each promotion starts a higher timeline.
+
+use std::{
+    fs::Permissions,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use blindcast_process::files::{read_json, write_file_with};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{ApiError, ApiResult};
+
+const FILE_NAME: &str = "postgres-timeline-v1.json";
+
+/// The system identifier and the timeline, or NULL on a standby. A WAL file's name starts with its timeline.
+pub(super) const TIMELINE_SQL: &str = "CASE WHEN NOT pg_is_in_recovery() THEN concat_ws(' ',
+    (SELECT system_identifier FROM pg_control_system()), left(pg_walfile_name(pg_current_wal_lsn()), 8)) END";
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Timeline {
+    /// Shared by a primary and its standbys.
+    system_id: i64,
+    number: u32,
+}
+
+impl Timeline {
+    /// `text` is a value of [`TIMELINE_SQL`].
+    pub(super) fn from_text(text: &str) -> Option<Self> {
+        let (system_id, number) = text.split_once(' ')?;
+        Some(Self {
+            system_id: system_id.parse().ok()?,
+            number: u32::from_str_radix(number, 16).ok()?,
+        })
+    }
+}
+
+pub(super) fn is_later(timeline: Option<Timeline>, other: Option<Timeline>) -> bool {
+    (timeline.zip(other)).is_some_and(|(first, second)| {
+        first.system_id == second.system_id && first.number > second.number
+    })
+}
+
+/// The timeline of the latest connection. A file keeps it for the next process, which may start
+/// while only a former primary answers.
+#[derive(Default)]
+pub(super) struct TimelineRecord {
+    pub(super) latest: Option<Timeline>,
+    /// No connection has failed since the hosts were compared.
+    pub(super) is_compared: bool,
+    path: Option<PathBuf>,
+}
+
+impl TimelineRecord {
+    pub(super) fn load_from(directory: &Path) -> Self {
+        let path = directory.join(FILE_NAME);
+        Self { latest: read_json(&path).ok(), is_compared: false, path: Some(path) }
+    }
+
+    pub(super) fn check_timeline(&self, timeline: Option<Timeline>) -> ApiResult<()> {
+        match timeline.zip(self.latest).filter(|_| is_later(self.latest, timeline)) {
+            None => Ok(()),
+            Some((own, latest)) => Err(ApiError::Storage(format!(
+                "a host is a former primary, with timeline {} instead of {}: make it a standby, or to \
+                 return to its data, delete {FILE_NAME} in --data-dir and restart",
+                own.number, latest.number
+            ))),
+        }
+    }
+
+    /// Records the choice of a host with `timeline`, unless that has become outdated meanwhile.
+    pub(super) fn adopt_timeline(&mut self, timeline: Option<Timeline>) -> ApiResult<()> {
+        self.check_timeline(timeline)?;
+        self.is_compared = true;
+        let Some(timeline) = timeline.filter(|_| timeline != self.latest) else { return Ok(()) };
+        self.latest = Some(timeline);
+        let save = |path| {
+            write_file_with(path, |file| {
+                // Another user, such as root, may run the command that writes it.
+                file.as_file().set_permissions(Permissions::from_mode(0o644))?;
+                Ok(serde_json::to_writer(file, &timeline)?)
+            })
+        };
+        if let Some(Err(error)) = self.path.as_deref().map(save) {
+            tracing::warn!("{error:#}");
+        }
+        Ok(())
+    }
+}
