@@ -16,6 +16,9 @@ pub(crate) const EXCLUSION_BYTES: usize = 100;
 pub const CLAIM_BYTES: usize = 32;
 pub(crate) const SERIAL_BYTES: usize = 16;
 
+/// A margin that keeps domains with similar charges from displacing each other.
+const DISPLACEMENT_FACTOR: usize = 2;
+
 #[derive(Default)]
 pub struct ClaimBudget {
     domain_bytes: FxHashMap<u32, usize>,
@@ -34,8 +37,18 @@ impl ClaimBudget {
         self.subtract_charges(domain, MAX_DOMAIN_BYTES / 4 * 3, MAX_TOTAL_BYTES / 4 * 3)
     }
 
+    /// Returns whether the tabs of `other` give way to an inventory of `byte_count` from `domain`.
+    pub fn is_displaced(&self, other: u32, domain: u32, byte_count: usize) -> bool {
+        self.get_domain_bytes(other)
+            > DISPLACEMENT_FACTOR * (self.get_domain_bytes(domain) + byte_count)
+    }
+
+    fn get_domain_bytes(&self, domain: u32) -> usize {
+        self.domain_bytes.get(&domain).copied().unwrap_or(0)
+    }
+
     fn subtract_charges(&self, domain: u32, domain_limit: usize, total_limit: usize) -> usize {
-        let domain_bytes = self.domain_bytes.get(&domain).copied().unwrap_or(0);
+        let domain_bytes = self.get_domain_bytes(domain);
         domain_limit.saturating_sub(domain_bytes).min(total_limit.saturating_sub(self.total_bytes))
     }
 

@@ -325,10 +325,10 @@ impl Directory {
     pub fn count_tabs(&self, are_archives_online: bool) -> TabCounts {
         let mut counts = TabCounts::default();
         for TabEntry { record, .. } in self.list_tabs() {
-            if !record.is_responsive {
+            if record.is_archive {
+                counts.archive_count += u64::from(record.is_reliable());
+            } else if !record.is_responsive {
                 counts.unresponsive_count += 1;
-            } else if record.is_archive && record.is_trusted {
-                counts.archive_count += 1;
             } else if record.is_unverified {
                 counts.unverified_count += 1;
             } else if !record.is_trusted {

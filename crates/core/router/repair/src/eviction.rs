@@ -13,7 +13,7 @@ use blindcast_protocol::{
 use blindcast_router_audit::{Cause, Deletions, MAX_DELETION_COUNT, Plan};
 use blindcast_router_directory::{
     ENDANGERED_RISK, PARTITION_COUNT, PackState, RESERVE_RISK, SINGLE_DISK_RISK, Scope,
-    UPLOAD_RISK, create_source,
+    UPLOAD_RISK, create_source, mix_bits,
 };
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
@@ -220,8 +220,11 @@ fn plan_eviction(
     };
     // Nothing that a holder merely states or refuses lets it be skipped, or two dishonest holders
     // could have the honest one's replica evicted.
-    let is_skippable =
-        |holder: &TabRecord| request.1.is_some_and(|copy| copy.is_redundant_on(scope, holder));
+    let is_skippable = |holder: &TabRecord| {
+        // Concurrent evictions of the second and the third replica cancel each other, and would again.
+        mix_bits(scope.now.0 ^ serial.0) & 1 == 0
+            && request.1.is_some_and(|copy| copy.is_redundant_on(scope, holder))
+    };
     (plan.as_ref())
         .filter(|plan| {
             plan.targets.iter().all(is_target) && plan.skipped_holders.iter().all(is_skippable)

@@ -165,3 +165,14 @@ fn damaged_pack_of_an_archive_is_restored_although_its_daily_refill_limit_is_spe
         assert_eq!(list_absent_serials(&mut cluster), serials[1..], "the limit still applies");
     }
 }
+
+#[test]
+fn silent_archive_is_not_counted_as_a_tab() {
+    let mut cluster = Cluster::start(1, 3, LARGE_QUOTA_BYTES);
+    let archive = cluster.start_enrolled_archive(200);
+    cluster.world.run_for(seconds(5));
+    cluster.world.control(archive, Control::Pause);
+    cluster.world.run_for(seconds(5));
+    let tabs = cluster.get_statistics(0).tabs;
+    assert_eq!([tabs.archive_count, tabs.unresponsive_count, tabs.counted_count], [0, 0, 3]);
+}

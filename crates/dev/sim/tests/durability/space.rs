@@ -171,3 +171,10 @@ fn packs_that_cannot_use_a_gap_do_not_starve_one_that_can() {
     let report = run_sweep([4_280_002_482]);
     assert!(report.failures.is_empty(), "{report}");
 }
+
+/// In this seed, three coordinators keep choosing the second and the third replicas of the same two packs.
+#[test]
+fn coordinators_do_not_cancel_each_others_evictions_forever() {
+    let report = run_sweep([4_280_004_596]);
+    assert!(report.failures.is_empty(), "{report}");
+}

@@ -392,9 +392,13 @@ impl Gateway {
             .get_tab(peer)
             .map_or(0, |tab| tab.packs.len() + tab.excluded_packs.len());
         let claimed_bytes = registration.inventory.len().saturating_sub(held_count) * CLAIM_BYTES;
-        if claimed_bytes > self.claim_budget.get_inventory_bytes(domain) {
+        while claimed_bytes > self.claim_budget.get_inventory_bytes(domain) {
             let reason = "too many packs of this network or router wait for their verification";
-            return scope.network.refuse_connection(connection, reason);
+            let Some(other) = self.find_displaced_tab(peer, domain, claimed_bytes) else {
+                return scope.network.refuse_connection(connection, reason);
+            };
+            self.remove_tab(scope, other.connection, other.peer, false);
+            scope.network.refuse_connection(other.connection, reason);
         }
         self.release_tab(scope, peer);
         if registration.uplink_kbit_s.is_none() && !self.unmeasured_tabs.contains(&peer) {
@@ -407,6 +411,23 @@ impl Gateway {
         self.tabs.insert(peer, tab);
         self.update_tab(scope, peer, |_, _| ());
         scope.network.set_monitored(scope.now, connection, true);
+    }
+
+    /// Returns the untrusted tab with the largest claim that gives way to an inventory of `peer`.
+    fn find_displaced_tab(
+        &self,
+        peer: PeerId,
+        domain: u32,
+        claimed_bytes: usize,
+    ) -> Option<TabSession> {
+        let tabs = self.tabs.values().filter(|tab| {
+            !tab.record.is_trusted
+                && tab.session.peer != peer
+                && tab.inventory.charged_bytes > 0
+                && self.claim_budget.is_displaced(tab.record.domain, domain, claimed_bytes)
+        });
+        tabs.max_by_key(|tab| (tab.inventory.charged_bytes, tab.session.peer))
+            .map(|tab| tab.session)
     }
 
     fn release_tab(&mut self, scope: &mut Scope, peer: PeerId) {
