@@ -33,10 +33,11 @@ The rule asks for an *enrolled* archive. An upload already waits for the receipt
 | In the catalog, at `catalog bootstrap` | Rejected: it has the same gap at an upgrade, and needs a command to turn it off |
 | **In the packaged file, and as `--require-archive` in the packaged unit, which an upgrade replaces** | The file's key has precedence. A cluster that followed the manual has an archive, and sees no change |
 
+That left routers that were started in another way. Since 0.5.0 the program also requires an archive with TLS, which browsers need everywhere but on their own machine.
+
 `blindcast cluster`, `demo` and the runners write their own files, so they need no archive.
 
 ## Limits
 
-Each router applies its own setting, and an upload may use any router. The check of a saved title's new packs rests on the size that its
-uploader declares, so a modified client can avoid it, at the risk of its own film. An upload that was admitted before the last archive
-was retired is still saved.
+Each router applies its own setting, and an upload may use any router. The commit is checked as well as the admission. A revision that was committed before the last archive was
+retired stays in effect, but [its upload fails](bugs/retirement-saves-unarchived-upload.md).

@@ -27,6 +27,21 @@ always has the pack too. A cluster without any archive of its own remains expose
 | A flag, while a survey runs | Chosen. The archive counts only for packs without another copy, and still serves and takes copies |
 
 The survey reads packs in a random order without repetition. With repetition, repaired packs would dilute the failures and end it early. In the order of
-serials, one damaged title would look like a damaged store. It reads one block of each pack, so a store with one bad block in every pack is still found only by the scrub.
+serials, one damaged title would look like a damaged store.
 
 On real processes, the zeroed bucket had been rewritten after 45 s, and 120 objects in a cold storage class after 30 s.
+
+## Damage in part
+
+The first survey read one block of each pack. That was a wrong guess: what matters is the share of damaged packs, and a quarter of each object zeroed
+failed only a quarter of the samples. The survey then ran out of packs, and cleared the store.
+
+| Option | Result |
+| --- | --- |
+| Further rounds of single blocks, until 256 pass in a row | Rejected by calculation: repaired packs dilute the failures, so about 4% stay damaged, and one bad block in 128 never reaches the threshold |
+| Whole packs only after corruption, or for a directory | Rejected: a bucket's read counts only after it has failed twice, so the special case saved little |
+| Whole packs after any fault | Chosen. An exhausted list then proves that every fault is known. One bad block in each pack is found too |
+| Store the flag for a restart | Rejected: a failing store may not keep it. A start samples one block of 64 packs instead, which finds damage in an eighth of the blocks |
+
+Probation and the flag had also contradicted each other: the flag lets an archive take copies, and two challenges of cold packs took that away. A reported fault now leaves
+the archive to its survey. A node that lies needs the token, and could already call each challenged pack corrupt.

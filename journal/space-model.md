@@ -37,6 +37,23 @@ Beside two archives, volunteers sent 2.100 and 2.323 GB an hour against 2.095 an
 
 Three more bytes in every tab's status moved one simulated premiere's p99 from 900 to 936 ms. With one byte it is 900 again.
 
+## Small tabs fill first
+
+The guess that those five were bad luck was wrong. A coordinator prefers a gateway that the pack does not use yet, so a tab that is alone at its gateway gets every pack until it is full.
+
+| Option | Result |
+| --- | --- |
+| Report only the guaranteed bound | Rejected: it refuses 40% of what five equal tabs hold |
+| Give each pack the two emptiest tabs, when space is tight | Rejected by calculation. It is optimal with exact figures, but loads are a second old: four tabs of 30 packs then hold 30 instead of 37 |
+| Evict another replica of the upload | Rejected: its receipt may have been counted, and the pack that loses it may find no space either |
+| Move another replica of the upload to a tab with space | Chosen. It needs no prediction, and reuses the handling of an excess, so the replica is deleted only after three others pass |
+
+A move exists whenever placement is the cause: the tab with space lacks some pack of the upload, and one of that pack's three holders lacks the waiting one. Saved packs never move for an upload.
+Five of the six seeds passed with it. In the sixth, the challenges for evictions used up a tab's last volume, and the upload failed when its quota left the headroom. Such a quota now leaves it when the tab stops taking copies.
+
+Further seeds showed two older faults that kept a pack at one replica: [starved tasks](bugs/holders-gap-starves-last-replica.md), once in 1,500 seeds, and
+[evictions that cancel each other](bugs/concurrent-evictions-cancel-each-other.md), once in the next 3,000.
+
 ## Concurrent evictions
 
 A witness used to refuse its deletion for 5 s, in its gateway's memory. Now the tab invalidates its nonces when it becomes a witness. Take the successful

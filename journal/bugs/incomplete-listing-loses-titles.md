@@ -10,4 +10,4 @@
 
 **Cost:** The node exits at such a start, and its service manager starts it again.
 
-**Test:** `store_whose_listing_lacks_its_identity_file_does_not_open`.
+**Test:** `store_whose_listing_lacks_its_identity_file_does_not_open`, and the script `reports/incomplete-listing-loses-titles`, which fails on 0.4.0.

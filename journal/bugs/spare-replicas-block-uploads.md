@@ -10,4 +10,4 @@
 
 **Cost:** None measured.
 
-**Test:** `archived_replicas_give_way_to_an_upload_beside_spare_ones` (simulated).
+**Test:** `archived_replicas_give_way_to_an_upload_beside_spare_ones` (simulated), and the script `replicas/spare-replicas-block-uploads`, which fails on 0.4.0.
