@@ -122,6 +122,9 @@ impl<T: WriteTables> Transaction<'_, T> {
             Command::RecordRepair { owner, title, fingerprint } => {
                 self.record_repair(owner, title, fingerprint)?;
             }
+            Command::RemoveDuplicates { owner, title, ref packs } => {
+                self.remove_duplicates(owner, title, packs)?;
+            }
             Command::IfTitleVersion { version, ref command } => {
                 self.check_title_version(command, version)?;
                 return self.dispatch(command);

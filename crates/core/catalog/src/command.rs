@@ -332,6 +332,13 @@ pub enum Command {
     },
     /// Lets routers serve although a tab has presented this checkpoint, which the catalog lacks.
     DiscardCheckpoint(Checkpoint),
+    /// Removes those of `packs` whose serials are unknown and whose IDs `title` has saved. The
+    /// proposer has checked that a lost log reserved them for `owner`.
+    RemoveDuplicates {
+        owner: PublicKey,
+        title: TitleId,
+        packs: Vec<PackRef>,
+    },
 }
 
 impl Command {

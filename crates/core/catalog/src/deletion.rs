@@ -156,7 +156,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         &mut self,
         is_purged: impl Fn((TitleId, MerkleRoot), &DeletedTitle, Option<RetentionHold>) -> bool,
     ) -> StorageResult<()> {
-        for (key @ ((_, title), root), deleted) in self.tables.list_all::<DeletedTitles>()? {
+        for (key @ ((owner, title), root), deleted) in self.tables.list_all::<DeletedTitles>()? {
             let number = deleted.revision_numbers.first();
             let hold =
                 number.map_or(Ok(None), |number| self.tables.get::<RetentionHolds>(number))?;
@@ -169,9 +169,13 @@ impl<T: WriteTables> Transaction<'_, T> {
                 for pack in revision.iter().flat_map(|revision| revision.list_all_packs()) {
                     if self.tables.get::<RetainedPacks>(&pack.serial)?.is_some() {
                         self.tables.remove::<RetainedPacks>(&pack.serial)?;
-                        self.changes.push(Change::PackRemoved(pack.serial));
+                        self.record_pack_removal(owner, pack.serial)?;
                     }
                 }
+                let length = revision.map_or(0, |revision| revision.get_catalog_length());
+                self.update_usage(owner, |usage| {
+                    usage.manifest_length = usage.manifest_length.saturating_sub(length);
+                })?;
                 self.tables.remove::<Revisions>(&number)?;
             }
             self.tables.remove::<FinalDeletions>(&(title, root))?;

@@ -45,7 +45,9 @@ impl<T: WriteTables> Transaction<'_, T> {
         } else {
             self.list_saved_packs(title)?.into_iter().map(|pack| (pack.id, pack)).collect()
         };
-        let requested_bytes = self.measure_new_packs(owner, title, reservations, &saved_packs)?;
+        let (new_count, requested_bytes) =
+            self.measure_new_packs(owner, title, reservations, &saved_packs)?;
+        self.check_pack_allowance(owner, &member, new_count)?;
         let quota_result = member.check_quota(requested_bytes).map_err(ApplyError::from);
         match quota_result.and_then(|()| self.check_retention(owner, &member, requested_bytes)) {
             // Until the uploader's `Release`, these packs would make the member's other uploads fail.
@@ -61,6 +63,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         let expires = self.compute_deadline(duration.min(MAX_LEASE_DURATION));
         self.tables.insert::<Leases>((owner, lease), LeaseRow { title, expires })?;
         self.update_member(owner, |member| member.used_bytes += requested_bytes)?;
+        self.update_usage(owner, |usage| usage.pack_count += new_count)?;
         let has_term = self.has_term()?;
         if has_term {
             self.update_booking((owner, title), booked_bytes, requested_bytes)?;
@@ -164,14 +167,14 @@ impl<T: WriteTables> Transaction<'_, T> {
         }
     }
 
-    /// Returns the total length of the distinct packs that are not live yet.
+    /// Returns the number and the total length of the distinct packs that are not live yet.
     fn measure_new_packs(
         &self,
         owner: PublicKey,
         title: TitleId,
         reservations: &[PackReservation],
         saved_packs: &BTreeMap<PackId, PackRef>,
-    ) -> ApplyResult<u64> {
+    ) -> ApplyResult<(u64, u64)> {
         let mut new_lengths = BTreeMap::new();
         for &PackReservation { id, length, .. } in reservations {
             let reserved_row = match self.tables.get::<Reservations>(&((owner, title), id))? {
@@ -186,7 +189,7 @@ impl<T: WriteTables> Transaction<'_, T> {
                 return Err(Rejection::Invalid { reason }.into());
             }
         }
-        Ok(new_lengths.into_values().map(u64::from).sum())
+        Ok((new_lengths.len() as u64, new_lengths.into_values().map(u64::from).sum()))
     }
 
     fn reserve_pack(

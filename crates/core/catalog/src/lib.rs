@@ -12,6 +12,7 @@
 //! - A member's `used_bytes` is the total length of its live packs.
 //! - A rejected command changes nothing, and a repeated command at most raises a title's version.
 
+mod allowances;
 mod apply;
 mod checkpoints;
 mod clock;
@@ -40,6 +41,7 @@ mod transaction;
 mod versions;
 mod view;
 
+pub use allowances::MAX_TITLE_MANIFEST_LENGTH;
 pub use apply::{MAX_TEXT_LENGTH, apply};
 pub use clock::{CLOCK_STEP, ClockTicker};
 pub use command::{

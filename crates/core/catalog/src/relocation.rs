@@ -56,7 +56,10 @@ impl<T: WriteTables> Transaction<'_, T> {
         {
             return Err(conflict().into());
         }
+        let added_length = revision.get_catalog_length().saturating_sub(old.get_catalog_length());
+        self.check_relocated_length(title, added_length)?;
 
+        self.update_usage(owner, |usage| usage.manifest_length += added_length)?;
         // A new number, because caches of revisions are never invalidated.
         let number = self.counters.next_revision_number;
         record.stored_bytes += self.save_packs(owner, unsaved_packs)?;

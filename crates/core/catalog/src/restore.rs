@@ -1,6 +1,8 @@
-//! Adjustments that make a backup safe to use as the current catalog.
+//! Adjustments that make a backup safe to use as the current catalog, and the packs that it forgot.
 
-use blindcast_format::PackSerial;
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindcast_format::{PackRef, PackSerial, PublicKey, TitleId};
 use blindcast_protocol::WallTime;
 
 use crate::{
@@ -10,7 +12,7 @@ use crate::{
         SettingChanges, UnknownSerials,
     },
     table::{StorageResult, WriteTables},
-    transaction::Transaction,
+    transaction::{ApplyResult, Transaction},
 };
 
 /// Serials per second of wall-clock time. No cluster reserves packs at this rate, so a serial
@@ -72,4 +74,33 @@ pub fn order_after_summary(
 ) -> StorageResult<()> {
     let time = tables.get::<HeadTime>(&())?.unwrap_or_default();
     tables.insert::<HeadTime>((), time.max(saved.head.time))
+}
+
+impl<T: WriteTables> Transaction<'_, T> {
+    /// An unknown pack may be the last copy of a lost revision's, unless the same bytes are saved.
+    pub(crate) fn remove_duplicates(
+        &mut self,
+        owner: PublicKey,
+        title: TitleId,
+        packs: &[PackRef],
+    ) -> ApplyResult {
+        self.authorize_change(owner, title)?;
+        let saved_ids =
+            BTreeSet::from_iter(self.list_saved_packs(title)?.iter().map(|pack| pack.id));
+        let mut ranges = BTreeMap::from_iter(self.tables.list_all::<UnknownSerials>()?);
+        for &PackRef { serial, .. } in packs.iter().filter(|pack| saved_ids.contains(&pack.id)) {
+            let range = ranges.range(..=serial).next_back().filter(|(_, end)| serial < **end);
+            let Some((&start, &end)) = range else { continue };
+            ranges.remove(&start);
+            self.tables.remove::<UnknownSerials>(&start)?;
+            for (start, end) in [(start, serial), (PackSerial(serial.0 + 1), end)] {
+                if start < end {
+                    ranges.insert(start, end);
+                    self.tables.insert::<UnknownSerials>(start, end)?;
+                }
+            }
+            self.changes.push(Change::PackRemoved(serial));
+        }
+        Ok(())
+    }
 }

@@ -68,6 +68,14 @@ pub struct ReservationRow {
     pub lease_count: u32,
 }
 
+/// What a member's reserved, live and deleted titles take of the catalog.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct UsageRow {
+    pub pack_count: u64,
+    /// The sum of `Revision::get_catalog_length`.
+    pub manifest_length: u64,
+}
+
 pub trait Table: 'static {
     const NAME: &'static str;
     type Key: TableKey;
@@ -211,4 +219,6 @@ define_tables! {
     CheckpointExclusion, checkpoint_exclusion: () => WallTime;
     /// The later histories whose checkpoints the operator has given up.
     DiscardedHistories, discarded_histories: u64 => ();
+    /// Counts from schema version 6 on.
+    CatalogUsages, catalog_usages: PublicKey => UsageRow;
 }

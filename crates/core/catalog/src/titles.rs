@@ -53,15 +53,20 @@ pub fn preload_revision(
     })
 }
 
-/// Returns the revisions of `title`, oldest first.
-fn list_revisions(tables: &impl ReadTables, title: TitleId) -> StorageResult<Vec<Arc<Revision>>> {
-    let mut revisions = Vec::new();
+/// Loads the revisions of `title` one at a time, oldest first.
+pub(crate) fn visit_revisions(
+    tables: &impl ReadTables,
+    title: TitleId,
+    mut visit: impl FnMut(&Revision),
+) -> StorageResult<()> {
     for root in tables.get::<Titles>(&title)?.into_iter().flat_map(|row| row.revisions) {
-        if let Some(number) = tables.get::<RevisionNumbers>(&root)? {
-            revisions.extend(tables.get::<Revisions>(&number)?);
+        if let Some(number) = tables.get::<RevisionNumbers>(&root)?
+            && let Some(revision) = tables.get::<Revisions>(&number)?
+        {
+            visit(&revision);
         }
     }
-    Ok(revisions)
+    Ok(())
 }
 
 /// Returns the head of a title from its latest revision, if it is live, and its tombstone.
@@ -87,8 +92,9 @@ pub(crate) fn find_latest_number(
 
 impl<T: WriteTables> Transaction<'_, T> {
     pub(crate) fn list_saved_packs(&self, title: TitleId) -> StorageResult<BTreeSet<PackRef>> {
-        let revisions = list_revisions(self.tables, title)?;
-        Ok(revisions.iter().flat_map(|revision| revision.list_all_packs()).copied().collect())
+        let mut packs = BTreeSet::new();
+        visit_revisions(self.tables, title, |revision| packs.extend(revision.list_all_packs()))?;
+        Ok(packs)
     }
 
     pub(crate) fn commit(
@@ -101,13 +107,16 @@ impl<T: WriteTables> Transaction<'_, T> {
         if revision.get_header().get_owner() != owner {
             return Err(Rejection::NotAuthorized { requester: owner, title }.into());
         }
-        self.authorize_upload(owner, title)?;
+        let member = self.authorize_upload(owner, title)?;
         let is_new = self.tables.get::<RevisionNumbers>(&root)?.is_none();
         if is_new {
             check_condition(self)?;
             let previous_count = self.count_revisions(title)?;
             check_limit("revision count", previous_count + 1, MAX_REVISION_COUNT)?;
+            let length = revision.get_catalog_length();
+            self.check_manifest_allowance((owner, title), &member, length)?;
             let added_bytes = self.save_packs(owner, self.list_unsaved_packs(revision)?)?;
+            self.update_usage(owner, |usage| usage.manifest_length += length)?;
             if let Some(mut sources) = self.tables.get::<RepairSources>(&title)? {
                 // They outlive a deletion for the sake of an undeletion alone.
                 let fingerprint = revision.get_header().get_description().source_fingerprint;

@@ -99,9 +99,20 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
         owner: PublicKey,
         serial: PackSerial,
     ) -> StorageResult<()> {
-        let row = self.take_pack(owner, serial)?;
-        self.changes.extend(row.map(|_| Change::PackRemoved(serial)));
-        Ok(())
+        match self.take_pack(owner, serial)? {
+            Some(_) => self.record_pack_removal(owner, serial),
+            None => Ok(()),
+        }
+    }
+
+    /// For a pack of `owner` that was live or retained.
+    pub(crate) fn record_pack_removal(
+        &mut self,
+        owner: PublicKey,
+        serial: PackSerial,
+    ) -> StorageResult<()> {
+        self.changes.push(Change::PackRemoved(serial));
+        self.update_usage(owner, |usage| usage.pack_count = usage.pack_count.saturating_sub(1))
     }
 
     /// Takes a pack out of the live ones, and credits its length to `owner`.

@@ -16,6 +16,7 @@ use blindcast_protocol::{
 use crate::{
     Archive, CatalogTime, Cluster, DeletedTitle, LivePack, LiveSerials, Member, PackStatus,
     RetentionHold, RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals,
+    allowances::read_free_manifest_length,
     checkpoints::{lacks_checkpoint, read_checkpoint},
     conflicts::{is_deletion_suspended, is_service_suspended},
     credentials::{CredentialStatus, read_credential_status},
@@ -76,6 +77,8 @@ pub trait CatalogView: Send + Sync {
     fn list_routers(&self) -> Vec<RouterRecord>;
     fn get_member(&self, key: PublicKey) -> Option<Member>;
     fn list_members(&self) -> Vec<(PublicKey, Member)>;
+    /// Returns the `Revision::get_catalog_length` that `owner` may still add to all of its titles.
+    fn get_free_manifest_length(&self, owner: PublicKey) -> Result<u64, AccessError>;
     fn get_title(&self, title: TitleId) -> Option<Title>;
     /// Returns the titles of `owner`, or all titles, in ID order.
     fn list_titles(&self, owner: Option<PublicKey>) -> Vec<(TitleId, Title)>;
@@ -247,6 +250,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn list_members(&self) -> Vec<(PublicKey, Member)> {
         self.read(|tables| tables.list_all::<Members>()).unwrap_or_default()
+    }
+
+    fn get_free_manifest_length(&self, owner: PublicKey) -> Result<u64, AccessError> {
+        self.read(|tables| read_free_manifest_length(tables, owner)).ok_or(AccessError::Unavailable)
     }
 
     fn get_title(&self, title: TitleId) -> Option<Title> {

@@ -67,6 +67,9 @@ pub enum RevisionError {
 }
 
 impl Revision {
+    /// Bytes that each segment, and each mention of a pack, counts in [`Self::get_catalog_length`].
+    pub const CATALOG_LENGTH_PER_ITEM: u64 = 64;
+
     pub fn get_header(&self) -> &VerifiedHeader {
         self.manifest.get_header()
     }
@@ -122,6 +125,18 @@ impl Revision {
             + track_lengths.sum::<usize>()
             + self.locations.len() * leaf_length
             + 2 * size_of_val(&*self.packs)
+    }
+
+    /// Returns the length that counts toward the catalog's limits. Unlike
+    /// [`Self::get_memory_length`], it is the same in every build.
+    pub fn get_catalog_length(&self) -> u64 {
+        let description = self.get_header().get_description();
+        let track_lengths = (description.tracks.iter())
+            .map(|track| track.initialization.len() + 4 * track.range_lengths.len());
+        let stripe_pack_count = self.stripes.iter().flat_map(Stripe::list_packs).count();
+        (description.metadata.len() + track_lengths.sum::<usize>()) as u64
+            + (self.locations.len() + self.packs.len() + stripe_pack_count) as u64
+                * Self::CATALOG_LENGTH_PER_ITEM
     }
 
     /// Checks that every leaf lies in a pack and that the stripes are well formed.

@@ -219,6 +219,12 @@ pub enum Request {
         title: TitleId,
         fingerprint: Fingerprint,
     },
+    /// Lets holders delete the packs of the caller's `reservations` that a restore has forgotten,
+    /// and that `title` has saved again under other serials.
+    RemoveDuplicates {
+        title: TitleId,
+        reservations: Vec<Reservation>,
+    },
 }
 
 /// Returns whether `headers` exceed the limits of a [`Request::Undelete`].
@@ -267,8 +273,7 @@ pub enum Response {
     /// The answer to every request that names no other.
     Done,
     UploadContext(UploadContext),
-    /// In the order of the request's packs.
-    Reserved(Vec<PackRef>),
+    Reserved(Reservation),
     Receipts(Vec<Signed<Receipt>>),
     /// If `is_new` is false, the catalog keeps the packs of an earlier commit of the same root.
     Committed {
@@ -295,6 +300,14 @@ pub enum Response {
     },
     /// Those that the caller has revoked for the title.
     RevokedRentals(Vec<RentalId>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reservation {
+    /// In the order of the request's packs.
+    pub packs: Vec<PackRef>,
+    /// A MAC under the cluster secret, which shows a restored catalog whose packs these were.
+    pub proof: [u8; 32],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -335,6 +348,8 @@ pub struct UploadContext {
     pub geometry: StripeGeometry,
     /// The owner's quota less its saved titles.
     pub free_quota_bytes: u64,
+    /// The greatest `Revision::get_catalog_length` for which the title and its owner have room.
+    pub free_manifest_length: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

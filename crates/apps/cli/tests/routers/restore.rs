@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use crate::{
     archived_catalog::lose_routers,
-    fixture::{Fixture, OBSERVATION_TIME},
+    fixture::{Fixture, OBSERVATION_TIME, list_pack_paths},
     rollbacks::Archive,
     router::Router,
     support::{ChildGuard, wait_until},
@@ -223,6 +223,29 @@ fn edit_that_a_restore_drops_while_it_waits_for_the_archive_is_saved_again() {
     archive.start(&fixture);
     assert!(edit.0.wait().unwrap().success());
     assert_eq!(get_title(&fixture)["name"], "New");
+}
+
+#[test]
+fn upload_that_continues_after_a_restore_leaves_no_orphans() {
+    let mut fixture = Fixture::start(1);
+    let mut archive = Archive::enroll(&fixture, "archive");
+    fixture.wait_for_complete_archives(1);
+    archive.process = None;
+    fs::write(fixture.cluster.get_path("second.bin"), [7; 1000]).unwrap();
+    let mut command = fixture.cluster.create_command(&["upload", "--raw", "second.bin"]);
+    let mut upload = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
+    wait_until("the upload is committed", || {
+        fixture.cluster.run_command(&["list"])["titles"][1].is_object()
+    });
+    lose_routers(&mut fixture);
+    fixture.restore_catalog(&[]);
+    archive.start(&fixture);
+    assert!(upload.0.wait().unwrap().success());
+    wait_until("the tabs have only the archive's packs", || {
+        let store = fixture.cluster.get_path("archive");
+        let mut paths = fixture.cluster.tabs.iter().flat_map(|tab| list_pack_paths(&tab.data_dir));
+        paths.all(|path| store.join(path.file_name().unwrap()).exists())
+    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The state machine through its public interface, on the in-memory backend.
 
+mod allowances;
 mod deletion;
 mod guards;
 mod history;
@@ -412,4 +413,29 @@ fn random_commands_keep_the_invariants() {
             revisions.flat_map(|revision| revision.packs.clone()).collect();
         assert_eq!(fixture.list_live_packs(), Vec::from_iter(referenced), "seed {seed}");
     }
+}
+
+#[test]
+fn forgotten_pack_is_removed_only_if_its_title_has_saved_the_same_bytes() {
+    let lost = Fixture::new();
+    let fixture = lost.clone();
+    let forgotten = lost.reserve(1, &[1, 2, 3]).unwrap();
+    fixture.catalog.write(|tables| prepare_restored_catalog(tables, fixture.now));
+    let saved = fixture.reserve(1, &[2]).unwrap();
+    fixture.commit(1, &saved).unwrap();
+    let list_statuses = || forgotten.iter().map(|pack| fixture.catalog.get_pack(pack.serial));
+    for _ in 0..2 {
+        let packs = [&forgotten[..], &saved].concat();
+        fixture
+            .apply(Command::RemoveDuplicates { owner: fixture.owner, title: TITLE, packs })
+            .unwrap();
+        assert!(list_statuses().eq([
+            PackStatus::Unknown,
+            PackStatus::Removed,
+            PackStatus::Unknown
+        ]));
+        assert_eq!(fixture.list_live_packs(), saved);
+    }
+    fixture.apply(Command::CollectUnknownPacks).unwrap();
+    assert!(list_statuses().all(|status| status == PackStatus::Removed));
 }

@@ -11,7 +11,10 @@ use blindcast_router_delivery::{BarrierId, CatalogClient};
 use blindcast_router_membership::Network;
 use blindcast_router_repair::{ConfirmationId, Environment, Storage};
 
-use crate::job::{Completion, Job};
+use crate::{
+    job::{Completion, Job},
+    owner::ReservationKey,
+};
 
 /// Registrations that wait for their commit. A further credential is registered at a later open.
 const MAX_PENDING_REGISTRATION_COUNT: usize = 256;
@@ -97,6 +100,7 @@ pub(crate) struct Context<'a> {
     pub(crate) storage: &'a mut Storage,
     pub(crate) catalog_requests: &'a mut CatalogRequests,
     pub(crate) component: Component,
+    pub(crate) reservation_key: ReservationKey,
     /// See `RouterConfig::requires_archive`.
     pub(crate) requires_archive: bool,
 }

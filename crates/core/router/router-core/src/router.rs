@@ -28,7 +28,7 @@ use crate::{
     context::{CatalogRequests, CatalogToken, Component, Context, RouterEvent},
     deferral::Deferral,
     job::{Completion, JobResult},
-    owner::Owner,
+    owner::{Owner, ReservationKey},
     rebalancing::Rebalancer,
 };
 
@@ -63,6 +63,7 @@ struct Shared {
     storage: Storage,
     catalog: Arc<dyn CatalogView>,
     catalog_requests: CatalogRequests,
+    reservation_key: ReservationKey,
     /// Until the driver sets it, every ticket that can expire is refused.
     wall_time: WallTime,
     requires_archive: bool,
@@ -78,6 +79,7 @@ impl Shared {
             storage: &mut self.storage,
             catalog_requests: &mut self.catalog_requests,
             component,
+            reservation_key: self.reservation_key,
             requires_archive: self.requires_archive,
         }
     }
@@ -112,6 +114,7 @@ impl Router {
                 storage,
                 catalog,
                 catalog_requests: Default::default(),
+                reservation_key: ReservationKey::derive(&config.cluster_secret),
                 wall_time: WallTime::MAX,
                 requires_archive: config.requires_archive,
             },

@@ -5,7 +5,9 @@ use std::time::Duration;
 use blindcast_catalog::{CatalogView, Command, schema::SCHEMA_VERSION};
 use blindcast_format::{Manifest, PackId, Revision, SigningKey, TicketId};
 use blindcast_keys::LinkIssuer;
-use blindcast_protocol::owner::{BOOKING_DURATION, NewPack, Request, RequestError, RequestResult};
+use blindcast_protocol::owner::{
+    BOOKING_DURATION, NewPack, Request, RequestError, RequestResult, Response,
+};
 use blindcast_sim::Control;
 
 use crate::{Cluster, Film, TITLE, archives::enroll_archive_with};
@@ -122,5 +124,27 @@ fn reservation_that_follows_its_release_uses_no_quota() {
             has_optional_parity: false,
         });
         assert_eq!(cluster.world.get_catalog().get_totals().pack_count, expected_count);
+    }
+}
+
+#[test]
+fn only_the_caller_s_own_reservation_names_duplicates() {
+    let mut cluster = Cluster::start_with_current_schema();
+    cluster.upload_film(&Film::default());
+    let result = cluster.send_as_owner(Request::Reserve {
+        lease: 1,
+        title: TITLE,
+        duration: BOOKING_DURATION,
+        packs: vec![NewPack { id: PackId([1; 32]), length: 1000, is_parity: false }],
+        planned_bytes: 0,
+        has_optional_parity: false,
+    });
+    let Ok(Response::Reserved(mut reservation)) = result else { panic!("{result:?}") };
+    for is_valid in [true, false] {
+        let reservations = vec![reservation.clone()];
+        let result =
+            cluster.send_as_owner(Request::RemoveDuplicates { title: TITLE, reservations });
+        assert_eq!(result.is_ok(), is_valid, "{result:?}");
+        reservation.packs[0].serial.0 += 1;
     }
 }

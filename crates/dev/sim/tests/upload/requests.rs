@@ -316,7 +316,10 @@ fn long_requests_and_responses_pass_for_members_only() {
     let result = cluster.send_request(&SigningKey::from_seed(&[6; 32]), request.clone());
     assert!(result.unwrap_err().to_string().contains("exceeds the limit"));
     let result = cluster.send_request(&cluster.owner.derive_signing_key(), request);
-    let Ok(Response::Reserved(packs)) = result else { panic!("{result:?}") };
+    let Ok(Response::Reserved(blindcast_protocol::owner::Reservation { packs, .. })) = result
+    else {
+        panic!("{result:?}")
+    };
     assert!(packs.iter().map(|pack| pack.id).eq((0..10_000).map(|index| create_pack(index).id)));
 }
 

@@ -167,6 +167,11 @@ pub enum UploadError {
     QuotaExceeded { required_bytes: u64, free_bytes: u64 },
     #[error("the title has reached the limit of {0} revisions")]
     TooManyRevisions(usize),
+    #[error(
+        "the revision has {segment_count} segments, and the catalog has room for {free_count} more \
+         of this title: upload the file as a new title, or if it is one, ask for a larger quota"
+    )]
+    TooManySegments { segment_count: u64, free_count: u64 },
     #[error("invalid source: {0}")]
     InvalidSource(SourceError),
     #[error("the source changed during the upload")]

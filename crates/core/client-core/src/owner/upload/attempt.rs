@@ -1,7 +1,8 @@
 //! The start and the end of an attempt, and of its lease. Every setback starts another attempt.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
+use blindcast_format::{PackRef, Revision};
 use blindcast_protocol::{
     Timestamp,
     owner::{Request, RequestError},
@@ -55,13 +56,31 @@ impl Uploader {
         result: Option<Result<SavedUpload, UploadError>>,
     ) {
         self.end_attempt(now);
+        if let Some(Ok(saved)) = &result {
+            self.remove_duplicates(now, &saved.revision);
+        }
         (self.stage, self.has_superseded_packs) = (Stage::Releasing(result), false);
         if self.next_renewal.take().is_some() {
             // A new lease ID keeps a delayed copy of this request from ending the next lease.
             let lease = mem::replace(&mut self.lease, self.rng.random());
             self.send_request(now, Purpose::Release, Request::Release { lease });
-        } else {
+        } else if self.requests.is_empty() {
             self.handle_released(now);
+        }
+    }
+
+    /// Names the packs that an earlier attempt placed under other serials than `saved` has. No lease
+    /// ends them if a restore of the catalog has forgotten that attempt.
+    fn remove_duplicates(&mut self, now: Timestamp, saved: &Revision) {
+        let serials =
+            BTreeMap::from_iter(saved.list_all_packs().map(|pack| (pack.id, pack.serial)));
+        let is_duplicate =
+            |pack: &PackRef| serials.get(&pack.id).is_some_and(|serial| *serial != pack.serial);
+        let mut reservations = mem::take(&mut self.reservations);
+        reservations.retain(|reservation| reservation.packs.iter().any(is_duplicate));
+        if !reservations.is_empty() {
+            let request = Request::RemoveDuplicates { title: self.config.title_id, reservations };
+            self.send_request(now, Purpose::Release, request);
         }
     }
 

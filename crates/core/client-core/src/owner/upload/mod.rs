@@ -30,7 +30,7 @@ use std::{
 use blindcast_format::{BlockRange, Epoch, MerkleRoot, PackRef, PublicKey};
 use blindcast_protocol::{
     Input, Node, Output, PeerAddress, RequestId, Timestamp,
-    owner::{BOOKING_DURATION, Request, RequestError},
+    owner::{BOOKING_DURATION, Request, RequestError, Reservation},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -77,6 +77,8 @@ pub struct Uploader {
     running_job_count: usize,
     requests: BTreeMap<RequestId, Purpose>,
     lease: u128,
+    /// Of all attempts.
+    reservations: Vec<Reservation>,
     /// `None` while no lease has been requested.
     next_renewal: Option<Timestamp>,
     /// The lease has the packs of an attempt that lost a race, which the next may not need.
@@ -135,6 +137,7 @@ impl Uploader {
             result_root: config.restored_root,
             config,
             lease: rng.random(),
+            reservations: Vec::new(),
             rng,
             sources: BTreeMap::new(),
             hash_passes: BTreeMap::new(),

@@ -313,6 +313,7 @@ mod tests {
             reserved_lengths: Default::default(),
             geometry,
             free_quota_bytes: 0,
+            free_manifest_length: 0,
         };
         let mut plan =
             Plan::new(source.into(), vec![None; 400], &History(context), &Losses::default());

@@ -43,6 +43,7 @@ pub(super) enum Purpose {
     ConflictLookup,
     Affirmation,
     Relocation,
+    /// Of the lease, or of duplicate packs.
     Release,
 }
 
@@ -106,7 +107,8 @@ impl Uploader {
             self.record_progress(now);
         }
         match (purpose, result, &mut self.stage) {
-            (Purpose::Release, _, _) => self.handle_released(now),
+            (Purpose::Release, _, _) if self.requests.is_empty() => self.handle_released(now),
+            (Purpose::Release, _, _) => {}
             (Purpose::Renewal, Ok(_), _) => {}
             (Purpose::Preparation, Ok(Response::UploadContext(context)), _) => {
                 self.handle_context(now, context)?;
@@ -117,10 +119,11 @@ impl Uploader {
             }
             (
                 Purpose::Reservation,
-                Ok(Response::Reserved(packs)),
+                Ok(Response::Reserved(reservation)),
                 Stage::Sending { pipeline, .. },
             ) => {
-                pipeline.add_reserved_packs(packs)?;
+                pipeline.add_reserved_packs(reservation.packs.clone())?;
+                self.reservations.push(reservation);
             }
             (
                 Purpose::Placement { pack },

@@ -264,6 +264,11 @@ impl Uploader {
             if history.0.revisions.len() >= MAX_REVISION_COUNT {
                 return Err(UploadError::TooManyRevisions(MAX_REVISION_COUNT));
             }
+            let segment_count = plan.source.chunks.len() as u64;
+            let free_count = history.0.free_manifest_length / Revision::CATALOG_LENGTH_PER_ITEM;
+            if segment_count > free_count {
+                return Err(UploadError::TooManySegments { segment_count, free_count });
+            }
             self.check_inherited_chunks(&plan)?;
             plan.list_new_leaves()
         };

@@ -165,6 +165,14 @@ pub(super) fn plan_action(
             authorize_title(context, key, title)?;
             Command::RegisterLink { requester: key, title, credential: (&ticket).into() }
         }
+        Request::RemoveDuplicates { title, ref reservations } => {
+            authorize_title(context, key, title)?;
+            if !reservations.iter().all(|other| context.reservation_key.is_valid(key, other)) {
+                return Err(RequestError::Refused("a reservation's proof is invalid".into()));
+            }
+            let packs = reservations.iter().flat_map(|other| other.packs.clone()).collect();
+            Command::RemoveDuplicates { owner: key, title, packs }
+        }
         Request::VoidDeletions { title } => {
             authorize_title(context, key, title)?;
             Command::VoidDeletions { requester: key, title }
@@ -401,12 +409,15 @@ fn convert_access_error(error: AccessError) -> RequestError {
 
 pub(super) fn convert_outcome(
     context: &Context,
+    key: PublicKey,
     result: Result<Outcome, Rejection>,
 ) -> RequestResult {
     Ok(match result.map_err(convert_rejection)? {
         Outcome::Done | Outcome::Propagated { .. } => Response::Done,
         Outcome::LeaseEnded { cause } => return Err(convert_rejection(cause)),
-        Outcome::Reserved { packs, .. } => Response::Reserved(packs),
+        Outcome::Reserved { packs, .. } => {
+            Response::Reserved(context.reservation_key.create_reservation(key, packs))
+        }
         Outcome::Committed { is_new, .. } => {
             Response::Committed { is_new, has_archive: context.catalog.has_archive() }
         }

@@ -8,6 +8,7 @@ mod authorization;
 mod budget;
 mod execute;
 mod query;
+mod reservations;
 mod validation;
 
 use std::{
@@ -26,6 +27,7 @@ use blindcast_protocol::{
 };
 use blindcast_router_repair::{ConfirmationId, ConfirmationResult};
 
+pub(crate) use self::reservations::ReservationKey;
 use self::{
     action::{Action, Answer},
     authorization::{authorize_member, convert_rejection},
@@ -406,7 +408,7 @@ impl Owner {
             (CatalogWait::SpareAdmission, Err(Rejection::NoSpace { .. })) => {
                 Err(RequestError::NoSpareSpace)
             }
-            (_, result) => convert_outcome(context, result).map(Action::Respond),
+            (_, result) => convert_outcome(context, caller.key, result).map(Action::Respond),
         };
         self.perform_action(context, caller, action);
     }

@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::{AccessError, CatalogView, CredentialStatus, Rejection, Title};
+use blindcast_catalog::{
+    AccessError, CatalogView, CredentialStatus, MAX_TITLE_MANIFEST_LENGTH, Rejection, Title,
+};
 use blindcast_format::{
     MerkleRoot, PackRef, PackSerial, PublicKey, Revision, SegmentRange, SignedHeader, Stripe,
     StripeGeometry, Ticket, TitleId,
@@ -140,6 +142,10 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         });
         let deleted_headers =
             if has_earlier_epoch { list_deleted_headers(catalog, key, title) } else { Vec::new() };
+        let title_length = revisions.iter().map(|revision| revision.get_catalog_length()).sum();
+        let free_manifest_length = (catalog.get_free_manifest_length(key))
+            .map_err(|error| RequestError::Unavailable(error.to_string()))?
+            .min(MAX_TITLE_MANIFEST_LENGTH.saturating_sub(title_length));
         Ok(Response::UploadContext(UploadContext {
             revisions,
             parent,
@@ -155,6 +161,7 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
             reserved_lengths: (catalog.list_reserved_lengths(key, title, RESERVED_SAMPLE_COUNT))
                 .map_err(|error| RequestError::Unavailable(error.to_string()))?,
             free_quota_bytes,
+            free_manifest_length,
         }))
     })
 }

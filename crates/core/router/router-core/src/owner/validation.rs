@@ -18,6 +18,12 @@ pub(super) fn decode_request(encoding: &[u8]) -> Result<Request, String> {
                 packs.len()
             ));
         }
+        Request::RemoveDuplicates { reservations, .. }
+            if reservations.iter().map(|other| other.packs.len().max(1)).sum::<usize>()
+                > MAX_RESERVATION_PACK_COUNT =>
+        {
+            return Err(format!("the packs exceed the limit of {MAX_RESERVATION_PACK_COUNT}"));
+        }
         Request::Undelete { headers, .. } if are_headers_excessive(headers) => {
             return Err(format!(
                 "the headers exceed the limit of {MAX_REVISION_COUNT} revisions or \

@@ -286,7 +286,8 @@ fn commit_title(arguments: &Arguments) -> Result<()> {
         has_optional_parity: false,
     };
     let result = match session.execute_request(&owner, &reservation)? {
-        Ok(Response::Reserved(packs)) => {
+        Ok(Response::Reserved(reservation)) => {
+            let packs = reservation.packs;
             let track = TrackHeader { range_lengths: vec![1], initialization: Bytes::new() };
             let segment =
                 Segment { start_ms: 0, duration_ms: 0, length: 1, chunk_id: ChunkId([1; 32]) };
