@@ -288,10 +288,11 @@ fn source_that_is_overwritten_after_its_hashing_is_not_saved() {
 #[test]
 fn member_joins_by_invitation_and_protects_the_key_with_a_passphrase() {
     let cluster = Cluster::start(1, 3);
-    let [link, expired_link] = ["--expires=1h", "--expires=0s"].map(|option| {
-        let reply = cluster.run_command(&["member", "invite", "--name=member", option]);
-        reply["link"].as_str().unwrap().to_owned()
-    });
+    let [link, revoked_link, expired_link] =
+        ["--expires=1h", "--expires=1h", "--expires=0s"].map(|option| {
+            let reply = cluster.run_command(&["member", "invite", "--name=member", option]);
+            reply["link"].as_str().unwrap().to_owned()
+        });
     let run_as_member = |passphrase: &str, arguments: &[&str]| {
         let mut command = cluster.create_command(arguments);
         command.env("BLINDCAST_CONFIG", "member.toml").env("BLINDCAST_PASSPHRASE", passphrase);
@@ -301,6 +302,8 @@ fn member_joins_by_invitation_and_protects_the_key_with_a_passphrase() {
     };
     let error = run_as_member("first passphrase", &["join", &expired_link]).unwrap_err();
     assert!(error.contains("has expired"), "{error}");
+    cluster.run_command(&["member", "revoke-invitation", &revoked_link]);
+    cluster.assert_failure(&["--config=other.toml", "join", &revoked_link], "has been revoked");
     let key = run_as_member("first passphrase", &["join", &link]).unwrap();
     let config = fs::read_to_string(cluster.get_path("member.toml")).unwrap();
     assert!(!config.contains(&key["recovery_code"].as_str().unwrap()[..8]));

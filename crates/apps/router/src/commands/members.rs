@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use blindcast_catalog::{Command, MAX_TEXT_LENGTH};
 use blindcast_format::PublicKey;
 use blindcast_native::{get_wall_time, parse_storefront_url};
+use blindcast_protocol::invitation::InvitationLink;
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -43,6 +44,11 @@ pub enum MemberCommand {
         /// The storefront that `join` writes to the client configuration
         #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT", value_parser = parse_storefront_url)]
         storefront_url: Option<String>,
+    },
+    /// Make routers refuse an invitation; an owner who has joined with it stays a member
+    RevokeInvitation {
+        /// The link that `member invite` printed
+        link: String,
     },
     /// Freeze a member's titles: its links keep playing, and its key can make no new link or change
     Remove {
@@ -104,6 +110,20 @@ impl MemberCommand {
                 let text = link.to_url(studio_url.as_deref().unwrap_or("blindcast://join"));
                 let expires_at = link.invitation.get_unverified().expiry_s;
                 Ok(Report { json: json!({ "link": text, "expires_at": expires_at }), text })
+            }
+            Self::RevokeInvitation { link } => {
+                let invitation = link.parse::<InvitationLink>()?.invitation;
+                ensure!(
+                    invitation.get_signer() == client.get_public_key(),
+                    "the invitation is not from this cluster's operator"
+                );
+                let digest = invitation.compute_credential_digest();
+                let receipt = client.execute(&Command::RevokeToken { digest }).await?;
+                let name = &invitation.get_unverified().name;
+                let text = format!(
+                    "Revoked the invitation of {name:?}. If it has been used, `member list` has that name."
+                );
+                Ok(Report { text, json: json!({ "name": name }) }.add_receipt(receipt))
             }
             Self::Remove { key, revoke_since, trust_key } => {
                 find_member(key).with_context(|| format!("{key} is not a member"))?;

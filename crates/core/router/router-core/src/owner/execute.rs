@@ -269,6 +269,9 @@ fn verify_invitation(
         Some(invitation) if invitation.expiry_s <= context.wall_time.to_unix_seconds() => {
             "has expired: ask the operator for another"
         }
+        Some(_) if context.catalog.is_token_revoked(signed.compute_credential_digest()) => {
+            "has been revoked: ask the operator for another"
+        }
         Some(invitation) => return Ok(invitation.clone()),
     };
     Err(RequestError::Refused(format!("the invitation {cause}")))
