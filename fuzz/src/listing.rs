@@ -31,8 +31,10 @@ pub(crate) const STOREFRONT_REQUEST: Target = Target {
             ends_at: 20,
             voucher_count: 3,
         };
-        let actions =
-            [Action::Publish(Box::new(publication)), Action::Pass(PassAction::Propose(terms))];
+        let actions = [
+            Action::Publish(Box::new(publication)),
+            Action::Pass(PassAction::Propose { terms, title_ids: Vec::new() }),
+        ];
         actions.map(|action| encode_request(&sign_request(action))).into()
     },
 };
@@ -85,7 +87,7 @@ fn check_request(input: &[u8]) -> bool {
             results.iter().flatten().for_each(check_listing);
             results.iter().any(Result::is_ok)
         }
-        Action::Pass(PassAction::Propose(terms)) => terms.validate(1).is_ok(),
+        Action::Pass(PassAction::Propose { terms, .. }) => terms.validate(1).is_ok(),
         _ => false,
     }
 }

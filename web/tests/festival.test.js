@@ -332,6 +332,19 @@ test("a pass needs each owner's consent, opens its films, and refunds the share 
   );
   await page.reload();
   await page.getByRole("link", { name: "Watch now" }).waitFor();
+
+  await studio
+    .getByRole("row", { name: "Dunes" })
+    .getByRole("button", { name: "Leave out" })
+    .click();
+  await studio.getByRole("dialog").getByRole("button", { name: "Propose" }).click();
+  await studio.getByText("Proposed. Ask the other owners").waitFor();
+  const { passes } = await runAsGuest("pass", "list", ids.ferry);
+  const { films, price } = passes.find(({ id }) => id !== pass.id);
+  assert.deepEqual(
+    [films.map((film) => film.title_id), price],
+    [[ids.harbour, ids.ferry], pass.price],
+  );
 });
 
 test("a paid chapter counts toward the film's price", async () => {
@@ -402,6 +415,19 @@ test("a film is sold only in its territories, and plays on as many devices as it
   await phone.getByText("playing on too many other devices").waitFor();
   await page.goto("about:blank");
   await phone.getByRole("button", { name: "Start watching" }).waitFor();
+
+  // This player opens while it needs no lease.
+  await cluster.runCommand("publish", ids.harbour, "--devices=3");
+  await page.goto(phone.url());
+  await page.getByRole("button", { name: "Start watching" }).waitFor();
+  await cluster.runCommand("publish", ids.harbour, "--devices=1");
+  const waitForRefusal = (path) =>
+    page.waitForResponse((reply) => reply.url().includes(path) && reply.status() === 409);
+  const accessRefusal = waitForRefusal("/access");
+  await page.evaluate(() => dispatchEvent(new Event("focus")));
+  await (await accessRefusal).finished();
+  await Promise.all([waitForRefusal("/device"), clickButton(page, "Start watching")]);
+  await page.goto("about:blank");
   await phone.context().close();
 });
 

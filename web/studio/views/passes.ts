@@ -27,6 +27,9 @@ import { describeRefreshFailure, pollWhileConnected } from "../polling";
 import { type Listing, type Pass, sendCommand } from "../storefront";
 import type { ViewContext } from "./context";
 
+const PROPOSAL_MESSAGE =
+  "Proposed. Ask the other owners to agree under Passes on their films' pages.";
+
 function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTMLElement {
   const { session, refreshView } = context;
   const hasConsent = pass.films.some((each) => each.title_id === film.id && each.has_consent);
@@ -62,10 +65,37 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
     await refreshView(`Unused codes in vouchers.txt: ${codes.length}.`);
   };
   const href = `${session.storefrontUrl.href}?pass=${pass.id}`;
-  const rows = pass.films.map(({ name, filmmaker, share, has_consent: hasAgreed }) => [
-    createElement("bdi", {}, [name, filmmaker].filter(Boolean).join(" · ")),
-    share,
-    hasAgreed ? createBadge("Agreed", "ok") : createBadge("Not agreed", "warning"),
+  const removeFilm = async (id: string, name: string) => {
+    const consequence =
+      "You withdraw from this pass, and propose one with the same terms and the other films. Their owners must agree again.";
+    if (!(await confirmAction(`Propose it without ${name}?`, consequence, "Propose"))) {
+      return;
+    }
+    const [price = "", currency = ""] = pass.price.split(" ");
+    await sendCommand(session, film.id, {
+      kind: "ProposePass",
+      collection: pass.name,
+      price,
+      currency,
+      starts_at: pass.starts_at,
+      ends_at: pass.ends_at,
+      voucher_count: pass.voucher_count,
+      title_ids: pass.films.map((each) => each.title_id).filter((each) => each !== id),
+    });
+    const command = { kind: "SetPassConsent", pass_id: pass.id, is_given: false } as const;
+    await sendCommand(session, film.id, command);
+    await refreshView(PROPOSAL_MESSAGE);
+  };
+  const rows = pass.films.map((each) => [
+    createElement("bdi", {}, [each.name, each.filmmaker].filter(Boolean).join(" · ")),
+    each.share,
+    createBlock(
+      "row",
+      each.has_consent ? createBadge("Agreed", "ok") : createBadge("Not agreed", "warning"),
+      pass.is_proposer && hasConsent && each.title_id !== film.id
+        ? createButton("Leave out", () => removeFilm(each.title_id, each.name))
+        : "",
+    ),
   ]);
   const dates = `from ${formatDate(pass.starts_at)} until ${formatDate(pass.ends_at)}`;
   return createCard(
@@ -161,11 +191,10 @@ function createProposalForm(
       starts_at: getMidnight(firstDay.value, 0),
       ends_at: getMidnight(lastDay.value, 1),
       voucher_count: Number(vouchers.value),
+      title_ids: [],
     });
     price.form?.reset();
-    await refreshView(
-      "Proposed. Ask the other owners to agree under Passes on their films' pages.",
-    );
+    await refreshView(PROPOSAL_MESSAGE);
   };
   return createCard(
     "Propose a pass",

@@ -194,7 +194,9 @@ pub(crate) fn issue_access(
     }
     // A merge of viewers can exceed a ticket's limit. The newest rentals then wait, because each
     // extension must be named together with the rentals that it extends.
-    usable_rentals.drain(..usable_rentals.len().saturating_sub(MAX_TICKET_RENTAL_COUNT));
+    let device_id = store.find_television_id(viewer, title_id)?;
+    let max_count = MAX_TICKET_RENTAL_COUNT - usize::from(device_id.is_some());
+    usable_rentals.drain(..usable_rentals.len().saturating_sub(max_count));
     let versions = store.list_versions(&usable_rentals)?;
     let preferred =
         versions.iter().find(|version| Some(version.revision_id) == options.revision_id);
@@ -212,8 +214,8 @@ pub(crate) fn issue_access(
         };
         let rentals = version.rentals.iter().filter(|rental| !is_extended(rental));
         let earliest = rentals.min_by_key(|rental| get_expiry(rental));
-        let link = version.issue_link(get_link_expiry(earliest.expect("a version has a rental"))?);
-        link.map(|link| (link, version.revision_id))
+        let expiry_s = get_link_expiry(earliest.expect("a version has a rental"))?;
+        version.issue_link(expiry_s, device_id).map(|link| (link, version.revision_id))
     });
     let latest_id = usable_rentals.iter().map(|rental| rental.id).max();
     let expiry_s = usable_rentals.iter().map(get_expiry).min();

@@ -43,7 +43,7 @@ pub(crate) const CHECK_VALIDITY: Duration = Duration::from_secs(5);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A viewer waits this long for a check, and otherwise gets the previous answer.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Wait for a current answer, after which a check also asks whether any router opens the title.
 const PROBE_DELAY: Duration = Duration::from_millis(500);
@@ -175,6 +175,15 @@ impl Storefront {
             .map(|denial| TitleStatus { denial: Some(denial), revoked_rentals: None })
             .ok_or_else(|| ApiError::ClusterUnreachable(format!("{error:#}"))),
         }
+    }
+
+    /// Returns false without an answer. `key` has signed `ticket`.
+    pub(crate) async fn is_ticket_revoked(&self, key: &SigningKey, ticket: Ticket) -> bool {
+        let request = Request::GetTicketStatus { ticket: Box::new(ticket) };
+        let answer = self.router_session.send_request(&self.client_config, key, request).await;
+        answer.is_err_and(|error| {
+            matches!(error.downcast_ref(), Some(RequestError::Denied(Denial::Revoked)))
+        })
     }
 
     /// Returns the revocations that one router has applied, which it knows without a leader.

@@ -37,6 +37,8 @@ pub(crate) enum Conflict {
     NotOnSale,
     #[error("The premiere is sold out, so you were not charged.")]
     SoldOut,
+    #[error("Your network has taken its share of the free seats. Try from another connection.")]
+    TooManySeats,
     #[error("This is not offered in your country.")]
     OtherCountry,
     #[error(

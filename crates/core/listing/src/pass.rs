@@ -1,5 +1,6 @@
 //! Passes, which open the films of a collection between two times.
 
+use blindcast_format::TitleId;
 use serde::{Deserialize, Serialize};
 
 use crate::{listing::MAX_TIME_S, money::Amount, request::MAX_VOUCHER_COUNT};
@@ -38,8 +39,11 @@ impl PassTerms {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum PassAction {
     List,
-    /// Covers the films that the collection has now.
-    Propose(PassTerms),
+    /// Covers the request's title and `title_ids`, or without those all films that the collection has now.
+    Propose {
+        terms: PassTerms,
+        title_ids: Vec<TitleId>,
+    },
     /// Applies to all of the signer's films in the pass.
     SetConsent {
         pass_id: String,

@@ -146,7 +146,7 @@ fn https_storefront_protects_its_cookie_mails_past_refusals_and_saves_reports_at
 }
 
 #[test]
-fn simultaneous_first_reports_of_two_screeners_count_and_a_removed_member_reads_neither() {
+fn screeners_report_and_are_listed_until_their_revocation_and_a_removed_owner_reads_nothing() {
     let cluster = Cluster::start(1, 3);
     let mut config =
         blindcast_client::ClientConfig::load(Some(&cluster.get_config_path())).unwrap();
@@ -157,16 +157,56 @@ fn simultaneous_first_reports_of_two_screeners_count_and_a_removed_member_reads_
     let (path, as_member) = (cluster.get_path("short.mp4"), "--config=member.toml");
     run_program("ffmpeg", "-f lavfi -i testsrc2=s=160x90 -t 1 -c:v libx264 {}", &[&path]);
     let uploads = [&[][..], &[as_member]].map(|options| cluster.upload_file(&path, options));
-    for Upload { title_id, link, .. } in &uploads {
+    let send_report = |title_id: &str, link: &str| {
         let ticket =
             blindcast_keys::encode_ticket(&link.parse::<blindcast_keys::Link>().unwrap().ticket);
         let report =
             json!({ "is_start": true, "is_completion": false, "parts": 0, "ticket": ticket });
         let request =
             Viewer::new(&cluster, title_id).create_post(&format!("api/titles/{title_id}/progress"));
-        assert_eq!(request.json(&report).send().unwrap().status(), 200);
+        request.json(&report).send().unwrap().status().as_u16()
+    };
+    for Upload { title_id, link, .. } in &uploads {
+        assert_eq!(send_report(title_id, link), 200);
     }
+    let other_id = publish_short_film(&cluster, 0);
+    assert_eq!(send_report(&other_id, &uploads[0].link), 400);
+    cluster.run_command(&["revoke", &uploads[0].title_id, "--link", &uploads[0].link]);
+    wait_until("the revoked link's report is refused", || {
+        send_report(&uploads[0].title_id, &uploads[0].link) == 410
+    });
+
+    let title_id = &*uploads[1].title_id;
+    let co_producer = cluster.run_command(&["public-key"])["public_key"].take();
+    cluster.run_command(&["publish", title_id, "--offer=film=1", as_member]);
+    let arguments = ["co-producer", "add", title_id, co_producer.as_str().unwrap(), "--share=0"];
+    cluster.run_command(&[&arguments[..], &[as_member]].concat());
+    let [first_id, second_id] = [(); 2].map(|()| {
+        let reply = cluster.run_command(&["co-producer", "grant", title_id, "--label=jury"]);
+        reply["ticket_id"].as_str().unwrap().to_owned()
+    });
+    cluster.run_command(&["revoke", title_id, "--ticket", &first_id, as_member]);
+    let list_revoked_ids = || {
+        let reply = cluster.run_command(&["co-producer", "list", title_id]);
+        let screeners = reply["screeners"].as_array().unwrap().iter();
+        let revoked = screeners.filter(|screener| screener["is_revoked"] == true);
+        Vec::from_iter(revoked.map(|screener| screener["ticket_id"].clone()))
+    };
+    wait_until("the owner's revocation is listed", || list_revoked_ids() == [json!(first_id)]);
+
     cluster.run_command(&["member", "remove", &key]);
+    cluster.run_command(&["co-producer", "revoke", title_id, &second_id]);
+    cluster.run_command(&["unpublish", title_id]);
     let arguments = ["audience", &uploads[1].title_id, as_member];
     cluster.assert_failure(&arguments, "the storefront refused the request");
+}
+
+#[test]
+fn publication_of_a_stranger_is_refused_before_it_opens_a_session() {
+    let [cluster, other_cluster] = [(); 2].map(|()| Cluster::start(1, 3));
+    let title_id = &*publish_short_film(&other_cluster, 0);
+    let url = Viewer::new(&cluster, title_id).base_url;
+    // A session for the revision would have reported that the routers lack it.
+    let arguments = ["publish", title_id, "--offer=film=1", "--storefront", url.as_str()];
+    other_cluster.assert_failure(&arguments, "is not an enrolled member");
 }

@@ -1,6 +1,6 @@
 //! Players' reports of their progress. They are added up in memory, so a premiere writes few rows.
 
-use std::time::Duration;
+use std::{num::NonZeroUsize, time::Duration};
 
 use axum::{
     Json,
@@ -8,7 +8,8 @@ use axum::{
 };
 use axum_extra::extract::CookieJar;
 use blindcast_format::{PublicKey, Ticket, TitleId};
-use blindcast_keys::decode_ticket;
+use blindcast_keys::{decode_ticket, encode_ticket};
+use lru::LruCache;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{
@@ -22,6 +23,7 @@ use super::{
 };
 use crate::{
     clock::get_unix_seconds,
+    cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult},
     state::Storefront,
     store::{ClientQueues, Progress},
@@ -32,16 +34,57 @@ const MIN_OPENING_INTERVAL: Duration = Duration::from_secs(1);
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(6);
 
-/// The reports that wait for a question about their title. Addresses take turns.
-pub(crate) struct ScreenerOpenings {
+/// How long the report of an owner's ticket waits for the routers. Their previous answer then applies.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
+const CACHED_ANSWER_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+
+/// The reports that wait for a question to the routers. Addresses take turns.
+struct OpeningQueue {
     clients: ClientQueues,
     next_time: Mutex<Option<Instant>>,
 }
 
-impl Default for ScreenerOpenings {
+impl Default for OpeningQueue {
     fn default() -> Self {
         Self { clients: ClientQueues::new(1), next_time: Mutex::default() }
     }
+}
+
+impl OpeningQueue {
+    async fn wait_for_interval(&self) {
+        let mut next_time = self.next_time.lock().await;
+        sleep_until(next_time.unwrap_or_else(Instant::now)).await;
+        *next_time = Some(Instant::now() + MIN_OPENING_INTERVAL);
+    }
+}
+
+/// The title that a ticket opens and its owner, or why the routers refuse it.
+type Answer = Result<(TitleId, PublicKey), String>;
+
+pub(crate) struct ScreenerOpenings {
+    unknown_titles: OpeningQueue,
+    /// For tickets that a title's owner has signed, which no stranger can delay.
+    known_titles: OpeningQueue,
+    /// By the hash of the encoded ticket.
+    answers: Mutex<LruCache<blake3::Hash, (Answer, Instant)>>,
+}
+
+impl Default for ScreenerOpenings {
+    fn default() -> Self {
+        let answers = Mutex::new(LruCache::new(CACHED_ANSWER_COUNT));
+        Self { unknown_titles: Default::default(), known_titles: Default::default(), answers }
+    }
+}
+
+impl ScreenerOpenings {
+    async fn find_answer(&self, ticket: &Ticket, max_age: Duration) -> Option<Answer> {
+        let entry = self.answers.lock().await.get(&hash_ticket(ticket)).cloned();
+        entry.filter(|(_, time)| time.elapsed() <= max_age).map(|(answer, _)| answer)
+    }
+}
+
+fn hash_ticket(ticket: &Ticket) -> blake3::Hash {
+    blake3::hash(encode_ticket(ticket).as_bytes())
 }
 
 #[derive(Deserialize)]
@@ -52,29 +95,70 @@ pub(super) struct ProgressReport {
     progress: Progress,
 }
 
+/// Opens `ticket` at the routers, unless they have just answered about it.
+async fn fetch_answer(
+    storefront: &Storefront,
+    queue: &OpeningQueue,
+    ticket: &Ticket,
+) -> ApiResult<Answer> {
+    let openings = &storefront.screener_openings;
+    let wait_for_turn = async {
+        let slot = queue.clients.acquire_slot().await?;
+        let answer = openings.find_answer(ticket, CHECK_VALIDITY).await;
+        if answer.is_none() {
+            queue.wait_for_interval().await;
+        }
+        ApiResult::Ok((answer, slot))
+    };
+    let turn = timeout(MAX_QUEUE_DURATION, wait_for_turn).await;
+    let (answer, _slot) = turn.map_err(|_| ApiError::TooManyRequests)??;
+    if let Some(answer) = answer {
+        return Ok(answer);
+    }
+    let opening = timeout(OPENING_TIMEOUT, storefront.open_ticket(ticket.clone())).await;
+    let opened = opening.map_err(|_| ApiError::Busy)??;
+    let answer = opened.map(|(_, header)| (header.get_title_id(), header.get_owner()));
+    openings.answers.lock().await.put(hash_ticket(ticket), (answer.clone(), Instant::now()));
+    Ok(answer)
+}
+
+/// Returns the owner if the ticket opens `title_id`.
+fn check_answer(answer: Answer, title_id: TitleId) -> ApiResult<PublicKey> {
+    match answer.map_err(ApiError::Withdrawn)? {
+        (id, owner) if id == title_id => Ok(owner),
+        _ => Err(ApiError::invalid("The ticket is for another title.")),
+    }
+}
+
 /// Asks the routers about a title that the storefront does not know, which proves its owner.
 async fn fetch_owner(
     storefront: &Storefront,
     title_id: TitleId,
-    ticket: Ticket,
+    ticket: &Ticket,
 ) -> ApiResult<PublicKey> {
     ticket.verify_signatures().map_err(ApiError::invalid)?;
-    let wait_for_turn = async {
-        let _slot = storefront.screener_openings.clients.acquire_slot().await?;
-        let mut next_time = storefront.screener_openings.next_time.lock().await;
-        sleep_until(next_time.unwrap_or_else(Instant::now)).await;
-        *next_time = Some(Instant::now() + MIN_OPENING_INTERVAL);
-        ApiResult::Ok(())
-    };
-    timeout(MAX_QUEUE_DURATION, wait_for_turn).await.map_err(|_| ApiError::TooManyRequests)??;
-    let opening = timeout(OPENING_TIMEOUT, storefront.open_ticket(ticket)).await;
-    let (_, header) = opening.map_err(|_| ApiError::Busy)??.map_err(ApiError::Withdrawn)?;
-    if header.get_title_id() != title_id {
-        return Err(ApiError::invalid("The ticket is for another title."));
-    }
-    let owner = header.get_owner();
+    let answer = fetch_answer(storefront, &storefront.screener_openings.unknown_titles, ticket);
+    let owner = check_answer(answer.await?, title_id)?;
     storefront.database.transact(move |store| store.add_screened_title(title_id, owner)).await?;
     Ok(owner)
+}
+
+/// Refuses a ticket that is revoked or for another of its owner's titles, which only routers can tell.
+async fn check_access(
+    storefront: &Storefront,
+    title_id: TitleId,
+    ticket: &Ticket,
+) -> ApiResult<()> {
+    let openings = &storefront.screener_openings;
+    if openings.find_answer(ticket, CHECK_VALIDITY).await.is_none() {
+        let renewal = fetch_answer(storefront, &openings.known_titles, ticket);
+        if let Ok(Err(error @ ApiError::TooManyRequests)) = timeout(RENEWAL_TIMEOUT, renewal).await
+        {
+            return Err(error);
+        }
+    }
+    let answer = openings.find_answer(ticket, Duration::MAX).await;
+    answer.map_or(Ok(()), |answer| check_answer(answer, title_id).map(drop))
 }
 
 /// Returns the ID of a ticket that the title's owner has issued, or a storefront for a co-producer.
@@ -84,16 +168,15 @@ async fn verify_screener(
     text: &str,
 ) -> ApiResult<String> {
     let ticket = decode_ticket(text).map_err(ApiError::invalid)?;
-    let owner = match storefront
-        .database
-        .read_rows(move |store| store.find_audience_owner(title_id))
-        .await?
-    {
+    let read_owner =
+        storefront.database.read_rows(move |store| store.find_audience_owner(title_id));
+    let owner = match read_owner.await? {
         Some(owner) => owner,
-        None => fetch_owner(storefront, title_id, ticket.clone()).await?,
+        None => fetch_owner(storefront, title_id, &ticket).await?,
     };
     match ticket.verify(owner, title_id, get_unix_seconds()) {
         Ok(verified) if verified.get_delegate().is_none() || ticket.is_delegated_screener() => {
+            check_access(storefront, title_id, &ticket).await?;
             Ok(verified.get_claims().id.to_string())
         }
         _ => Err(ApiError::Forbidden("The ticket is not a screener of this title.".into())),

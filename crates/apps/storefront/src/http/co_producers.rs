@@ -1,13 +1,77 @@
 //! The requests of co-producers, and of owners about them.
 
+use std::time::Duration;
+
 use blindcast_format::{PublicKey, RentalId, TitleId};
 use blindcast_listing::{CoProductionAction, Share};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::{
-    error::ApiResult,
+    cluster::{CHECK_TIMEOUT, MAX_CONCURRENT_REQUEST_COUNT},
+    error::{ApiError, ApiResult},
+    state::Storefront,
     store::{Screener, Store},
 };
+
+/// Records the changes of co-producers that a restore has lost, for the films that list `member`.
+pub(super) async fn check_co_productions(
+    storefront: &Storefront,
+    member: PublicKey,
+) -> ApiResult<()> {
+    let list_unconfirmed = move |store: &Store| {
+        let mut ids = Vec::new();
+        for (id, _) in store.list_co_productions(member)? {
+            ids.extend(
+                store.is_revision_unconfirmed(store.get_title(id)?.revision_id)?.then_some(id),
+            );
+        }
+        Ok(ids)
+    };
+    let ids = storefront.database.read_rows(list_unconfirmed).await?;
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let checks = stream::iter(ids).map(|id| storefront.check_title(id, Duration::ZERO));
+    checks.buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
+    match storefront.database.read_rows(list_unconfirmed).await?.is_empty() {
+        true => Ok(()),
+        false => Err(ApiError::ClusterUnreachable(
+            "after a restore, they must confirm your films".into(),
+        )),
+    }
+}
+
+/// Corrects the `screeners` of `reply` that the owner has revoked at the routers, if those answer.
+pub(super) async fn mark_revoked_screeners(
+    storefront: &Storefront,
+    title_id: TitleId,
+    reply: &mut Value,
+) {
+    let entries = reply.get_mut("screeners").and_then(Value::as_array_mut);
+    let Some(entries) = entries.filter(|entries| !entries.is_empty()) else { return };
+    let read_screeners = storefront.database.read_rows(move |store| {
+        let (mut screeners, now_s) = (store.list_screeners(title_id)?, store.now_s);
+        screeners.retain(|Screener { link, is_revoked, is_deliverable, .. }| {
+            let expiry_s = link.ticket.get_unverified_claims().expiry_s;
+            *is_deliverable && !is_revoked && expiry_s.is_none_or(|time_s| time_s > now_s)
+        });
+        Ok((store.signing_key.clone(), screeners))
+    });
+    let Ok((key, screeners)) = read_screeners.await else { return };
+    let requests = stream::iter(screeners).map(|Screener { link, .. }| {
+        let (id, key) = (link.ticket.get_unverified_claims().id.to_string(), &key);
+        async move { storefront.is_ticket_revoked(key, link.ticket).await.then_some(id) }
+    });
+    let answers = requests.buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
+    let revoked_ids: Vec<_> = answers.take_until(sleep(CHECK_TIMEOUT)).collect().await;
+    for entry in entries {
+        if revoked_ids.iter().flatten().any(|id| entry["ticket_id"] == *id) {
+            (entry["is_revoked"], entry["link"]) = (json!(true), Value::Null);
+        }
+    }
+}
 
 /// Returns what Studio needs of each film that `member` co-produces.
 pub(super) fn describe_co_productions(store: &Store, member: PublicKey) -> ApiResult<Value> {

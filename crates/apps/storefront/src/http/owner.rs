@@ -5,15 +5,18 @@ use std::time::Duration;
 use axum::{Json, body::Body, extract::State};
 use blindcast_format::{PublicKey, RentalId, TitleId};
 use blindcast_listing::{
-    Action, Amount, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, Scope,
-    detect_poster_type,
+    Action, Amount, CoProductionAction, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication,
+    Scope, detect_poster_type,
 };
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 
 use super::{
     browse::{TitleSummary, describe_title},
-    co_producers::{apply_co_production_action, describe_co_productions, describe_screeners},
+    co_producers::{
+        apply_co_production_action, check_co_productions, describe_co_productions,
+        describe_screeners, mark_revoked_screeners,
+    },
     extract::SharedState,
     passes::apply_pass_action,
     showing::describe_showing,
@@ -99,7 +102,8 @@ pub(super) async fn handle_request(
                 scaled_posters = acquire_scaler().await.scale_poster(image.clone()).await?;
             }
         }
-        (Action::GetSummary, None) | (Action::ListCoProductions, _) => {}
+        (Action::GetSummary, None) => {}
+        (Action::ListCoProductions, _) => check_co_productions(&storefront, signer).await?,
         (Action::ListAudiences, _) => {
             storefront.check_signer(membership).await?;
             storefront.save_audience_counts().await?;
@@ -110,6 +114,11 @@ pub(super) async fn handle_request(
         }
         (_, None) => return Err(ApiError::NotFound("title")),
         (_, Some(_)) if action.is_read_only() => storefront.check_signer(membership).await?,
+        // The film of a removed owner is frozen, but its co-producers can still take access away.
+        (
+            Action::Unpublish | Action::CoProduction(CoProductionAction::RevokeScreener { .. }),
+            _,
+        ) if is_co_producer => {}
         (_, Some(current)) => storefront.check_owner(current).await?,
     }
     let state = storefront.clone();
@@ -133,6 +142,7 @@ pub(super) async fn handle_request(
         false => storefront.database.transact(apply_request).await?,
     };
     reply["is_co_producer"] = json!(is_co_producer);
+    mark_revoked_screeners(&storefront, title_id, &mut reply).await;
     if !ids.is_empty() {
         let requests =
             ids.into_iter().map(|steps| storefront.send_revocation_steps(title_id, steps));

@@ -122,7 +122,9 @@ pub(super) fn apply_pass_action(
 ) -> ApiResult<Value> {
     let pass_id = match action {
         PassAction::List => None,
-        PassAction::Propose(terms) => Some(store.propose_pass(title_id, &terms)?),
+        PassAction::Propose { terms, title_ids } => {
+            Some(store.propose_pass(title_id, &terms, &title_ids)?)
+        }
         PassAction::SetConsent { pass_id, is_given } => {
             store.change_pass_consent(title_id, &pass_id, is_given).map(|()| Some(pass_id))?
         }

@@ -174,8 +174,13 @@ pub(super) async fn claim_offer(
         Product::Offer(offer) if voucher.is_some() => Some(offer.title_id),
         _ => None,
     };
+    // A proxy that reports no address stands for all viewers.
+    let client_address = Some(address).filter(|each| !storefront.trusted_proxies.contains(each));
     let claim = move |store: &Store, request: &SaleRequest| match (&request.product, &voucher) {
-        (Product::Offer(offer), code) => store.claim_offer(viewer, offer, code.as_deref()),
+        (Product::Offer(offer), code) => {
+            store.claim_offer(viewer, offer, code.as_deref())?;
+            client_address.map_or(Ok(()), |address| store.count_free_seat(viewer, offer, address))
+        }
         (Product::Pass(id), Some(code)) => store.redeem_pass_voucher(viewer, id, code),
         (Product::Pass(_), None) => Err(ApiError::PaymentRequired),
     };
@@ -206,7 +211,7 @@ pub(super) async fn start_checkout(
     let product = Product::from_text(&offer)?;
     let page_url = product.get_page_url();
     // Another site could otherwise send a viewer to the payment of an offer that it has misdescribed.
-    if is_from_other_origin(&headers) {
+    if is_from_other_origin(&storefront, &headers) {
         return Ok(Redirect::to(&page_url).into_response());
     }
     let conflict = match create_checkout(&storefront, product, terms, address, &headers).await {

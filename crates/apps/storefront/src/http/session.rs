@@ -13,6 +13,7 @@ use axum::{
     response::Response,
 };
 use axum_extra::extract::CookieJar;
+use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -63,13 +64,15 @@ impl FromRequestParts<Arc<Storefront>> for ClientAddress {
     }
 }
 
-/// Counts the request's work toward the share of its address.
+/// Counts the request's work toward the share of its address. A provider's events, which do no work
+/// before their signature is verified, come from a few addresses for all viewers.
 pub(super) async fn attribute_request(
     ClientAddress(address): ClientAddress,
     request: Request,
     next: Next,
 ) -> Response {
-    run_for_client(Some(address.into()), next.run(request)).await
+    let is_event = request.uri().path().starts_with("/api/webhooks/");
+    run_for_client((!is_event).then(|| address.into()), next.run(request)).await
 }
 
 /// Returns whether a browser sent the request. Other clients get their cookie with any response.
@@ -77,9 +80,21 @@ pub(super) fn is_from_browser(headers: &HeaderMap) -> bool {
     headers.get(header::USER_AGENT).is_some_and(|value| value.as_bytes().starts_with(b"Mozilla/"))
 }
 
-/// Returns whether a browser reports that a page of another origin has started the request.
-pub(super) fn is_from_other_origin(headers: &HeaderMap) -> bool {
-    headers.get("sec-fetch-site").is_some_and(|value| value == "cross-site" || value == "same-site")
+/// Returns whether a page of another origin may have started the navigation. Without `Sec-Fetch-Site`,
+/// which older browsers lack, it must have the `Referer` that the storefront's own links send.
+pub(super) fn is_from_other_origin(storefront: &Storefront, headers: &HeaderMap) -> bool {
+    let get_text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    if let Some(site) = get_text("sec-fetch-site") {
+        return matches!(site, "cross-site" | "same-site");
+    }
+    let is_own_url = |url: Url| {
+        // A proxy may pass the host without its port.
+        let requested =
+            get_text("host").and_then(|host| Url::parse(&format!("http://{host}")).ok());
+        requested.iter().chain(&storefront.public_url).any(|own| own.host() == url.host())
+    };
+    get_text("accept").is_some_and(|types| types.starts_with("text/html"))
+        && !get_text("referer").and_then(|text| text.parse().ok()).is_some_and(is_own_url)
 }
 
 /// Like [`identify_viewer`], but refuses a browser without a cookie. Every page sets one before it

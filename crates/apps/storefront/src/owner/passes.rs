@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use blindcast_format::TitleId;
 use blindcast_listing::{Action, Amount, PassAction, PassTerms};
 use serde_json::Value;
 
@@ -22,6 +23,9 @@ pub enum PassCommand {
         /// The collection, whose name the pass takes
         #[arg(long, value_name = "NAME")]
         collection: String,
+        /// Include only these films of the collection, and yours [default: all of them]
+        #[arg(long, value_name = "TITLE_IDS", value_delimiter = ',')]
+        films: Vec<TitleId>,
         /// Price of the pass, which is divided equally among its films
         #[arg(long)]
         price: Amount,
@@ -74,9 +78,10 @@ fn format_pass(pass: &Value) -> String {
         pass["voucher_count"]
     );
     for film in list_items(pass, "films") {
-        let [name, share] = ["name", "share"].map(|key| film[key].as_str().unwrap_or_default());
+        let [id, name, share] =
+            ["title_id", "name", "share"].map(|key| film[key].as_str().unwrap_or_default());
         let consent = if film["has_consent"] == true { "agreed" } else { "not agreed" };
-        text += &format!("\n  {share:>12}  {consent:<10}  {name:?}");
+        text += &format!("\n  {share:>12}  {consent:<10}  {id}  {name:?}");
     }
     text
 }
@@ -90,7 +95,16 @@ pub(crate) fn manage_passes(
     };
     let (title, action) = match command {
         PassCommand::List(title) => (title, PassAction::List),
-        PassCommand::Propose { title, collection, price, currency, dates, time_zone, vouchers } => {
+        PassCommand::Propose {
+            title,
+            collection,
+            films,
+            price,
+            currency,
+            dates,
+            time_zone,
+            vouchers,
+        } => {
             let (starts_at, ends_at) =
                 parse_period(&dates, &parse_time_zone(time_zone.as_deref())?)?;
             let currency = currency.to_ascii_uppercase();
@@ -102,7 +116,7 @@ pub(crate) fn manage_passes(
                 ends_at,
                 voucher_count: vouchers,
             };
-            (title, PassAction::Propose(terms))
+            (title, PassAction::Propose { terms, title_ids: films })
         }
         PassCommand::Agree(pass) => set_consent(pass, true),
         PassCommand::Withdraw(pass) => set_consent(pass, false),

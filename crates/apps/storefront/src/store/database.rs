@@ -25,7 +25,7 @@ use super::{
     sqlite::{FILE_NAME, Sqlite},
     sqlite_readers::MAX_READER_COUNT,
     transaction::{RevisionCache, Store},
-    write_queue::{Write, WriteQueue},
+    write_queue::{MAX_BATCH_LENGTH, Write, WriteQueue},
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -38,8 +38,7 @@ const MAX_QUEUED_TRANSACTION_COUNT: usize = 4096;
 /// A transaction that has waited this long for a connection is refused.
 const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Transactions of one client that run or wait beside the others'. One client can still use every
-/// connection, and on SQLite its writes still share commits.
+/// Transactions of one client that run or wait beside the others'. One client can still use every connection.
 const SLOT_COUNT_PER_CLIENT: usize = 12;
 
 /// Connections that no write gets, because a commit keeps its own for as long as the standby is dead.
@@ -104,6 +103,8 @@ pub(super) struct Shared {
     write_slots: Arc<Semaphore>,
     /// SQLite's writers wait here instead.
     write_queue: WriteQueue,
+    /// One client's writes can fill a batch, because a commit costs the same for any number of them.
+    batch_queues: ClientQueues,
 }
 
 #[derive(Clone)]
@@ -158,6 +159,7 @@ impl Database {
             connection_slots: Arc::new(Semaphore::new(connection_count)),
             write_slots: Arc::new(Semaphore::new(MAX_CONNECTION_COUNT - READ_CONNECTION_COUNT)),
             write_queue: WriteQueue::default(),
+            batch_queues: ClientQueues::new(MAX_BATCH_LENGTH),
         })))
     }
 
@@ -243,8 +245,10 @@ impl Database {
         let (start, is_write) = (Instant::now(), locking.is_write());
         let run = async {
             let _queue_slot = self.0.queue_slots.try_acquire().map_err(|_| ApiError::Busy)?;
-            let _client_slot = self.0.client_queues.acquire_slot().await?;
-            match is_write && !self.is_shared() {
+            let is_batched = is_write && !self.is_shared();
+            let queues = if is_batched { &self.0.batch_queues } else { &self.0.client_queues };
+            let _client_slot = queues.acquire_slot().await?;
+            match is_batched {
                 true => self.queue_write(locking == Locking::Exclusive, operation).await,
                 false => self.run_on_thread(locking, start, operation).await,
             }

@@ -120,22 +120,34 @@ impl Store<'_> {
         Ok(self.read_delegated_title(self.get_title(id)?.revision_id)?.header.get_signer())
     }
 
-    /// Adds a pass with the consent of the owner of `title_id`, and returns its ID.
-    pub(crate) fn propose_pass(&self, title_id: TitleId, terms: &PassTerms) -> ApiResult<String> {
+    /// Adds a pass with the consent of the owner of `title_id`, and returns its ID. Any member can
+    /// join a collection, so the pass has only that title and `selected_ids` unless those are empty.
+    pub(crate) fn propose_pass(
+        &self,
+        title_id: TitleId,
+        terms: &PassTerms,
+        selected_ids: &[TitleId],
+    ) -> ApiResult<String> {
         terms.validate(self.now_s).map_err(ApiError::Invalid)?;
         let PassTerms { collection, price, currency, .. } = terms;
         let sql = "SELECT id FROM title_facets JOIN titles ON id = title_id
             WHERE facet = ?1 AND is_listed AND denial IS NULL AND trailer_of IS NULL
-            ORDER BY id != ?2, id LIMIT ?3";
-        let parameters =
-            (format!("collection:{collection}"), title_id.to_string(), MAX_FILM_COUNT + 1);
-        let title_ids: Vec<TitleId> =
+            ORDER BY id != ?2, id";
+        let parameters = (format!("collection:{collection}"), title_id.to_string());
+        let mut title_ids: Vec<TitleId> =
             self.query_rows(sql, parameters, |row| parse_column(row, "id"))?;
+        let refuse = |cause: String| Err(ApiError::Invalid(cause));
+        if selected_ids.len() > MAX_FILM_COUNT {
+            return refuse(format!("a pass has at most {MAX_FILM_COUNT} films"));
+        } else if let Some(id) = selected_ids.iter().find(|id| !title_ids.contains(id)) {
+            return refuse(format!("film {id} is not published in the collection {collection:?}"));
+        }
+        title_ids
+            .retain(|id| selected_ids.is_empty() || *id == title_id || selected_ids.contains(id));
         let shares = divide_amount(*price, currency, &vec![1; title_ids.len()]);
         let sql = "SELECT count(*) FROM pass_films JOIN passes ON id = pass_id
             WHERE title_id = ? AND position = 0 AND ends_at > ?";
         let proposal_count: u64 = self.query_value(sql, (title_id.to_string(), self.now_s))?;
-        let refuse = |cause: String| Err(ApiError::Invalid(cause));
         if title_ids.first() != Some(&title_id) {
             return refuse(format!("this film is not published in the collection {collection:?}"));
         } else if title_ids.len() > MAX_FILM_COUNT {

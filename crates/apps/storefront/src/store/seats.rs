@@ -4,15 +4,22 @@
 use std::{collections::BTreeMap, net::IpAddr};
 
 use blindcast_format::TitleId;
-use blindcast_listing::{MAX_SEAT_COUNT, Scope};
+use blindcast_listing::{MAX_SEAT_COUNT, OfferId, Scope};
 
-use super::{showings::Showing, titles::StoredTitle, transaction::Store, values::parse_column};
+use super::{
+    showings::Showing, titles::StoredTitle, transaction::Store, values::parse_column,
+    viewers::ViewerId,
+};
 use crate::error::{ApiError, ApiResult, Conflict};
 
 pub(super) const HOLD_DURATION_S: u64 = 30 * 60;
 
 /// Further checkouts from an address hold no seat, and get one at their payment if any is left.
 pub(super) const MAX_HOLD_COUNT_PER_ADDRESS: u64 = 10;
+
+/// One address gets this fraction of the seats for free, or as many as it may hold. A mobile carrier's
+/// viewers share addresses, so the limit grows with the showing.
+const FREE_SEAT_DIVISOR: u64 = 10;
 
 /// The `free_at` of a sold seat.
 const NEVER_S: u64 = 1 << 62;
@@ -138,18 +145,48 @@ impl Store<'_> {
         }
     }
 
-    /// Keeps `seat` for an order, unless its address holds too many.
-    pub(super) fn hold_seat(&self, seat: Seat, order_id: &str, address: IpAddr) -> ApiResult<()> {
-        let Some((showing_id, number)) = seat else { return Ok(()) };
+    fn hash_network(&self, context: &str, showing_id: u64, address: IpAddr) -> blake3::Hash {
         let network = match address.to_canonical() {
             IpAddr::V4(address) => address.octets().to_vec(),
             // One household has a whole /64.
             IpAddr::V6(address) => address.octets()[..8].to_vec(),
         };
-        let hash = self.compute_mac(
-            "blindcast v1 seat address",
-            &[&showing_id.to_le_bytes(), &network[..]].concat(),
-        );
+        self.compute_mac(context, &[&showing_id.to_le_bytes(), &network[..]].concat())
+    }
+
+    /// Counts the seat of a free ticket that `viewer` has just claimed toward `address`, and fails if
+    /// that has too many. Such a ticket costs nothing, and anyone can be any number of viewers.
+    pub(crate) fn count_free_seat(
+        &self,
+        viewer: ViewerId,
+        offer: &OfferId,
+        address: IpAddr,
+    ) -> ApiResult<()> {
+        let title = self.get_title(offer.title_id)?;
+        let is_free =
+            title.listing.find_offer(&offer.scope).is_some_and(|offer| offer.price.is_none());
+        let Some(Showing { id, seat_count: Some(count), .. }) = title.showing.filter(|_| is_free)
+        else {
+            return Ok(());
+        };
+        let hash = self.hash_network("blindcast v1 free seat address", id, address);
+        let sql = "UPDATE seats SET address = ?1 WHERE address IS NULL AND rental_id IN
+            (SELECT id FROM rentals WHERE viewer = ?2 AND showing_id + 0 = ?3 AND source = 'free')";
+        if self.execute(sql, (hash.as_bytes(), self.resolve_viewer(viewer)?.0, id))? == 0 {
+            return Ok(());
+        }
+        let max_count = MAX_HOLD_COUNT_PER_ADDRESS.max(u64::from(count) / FREE_SEAT_DIVISOR);
+        let sql = "SELECT count(*) FROM seats WHERE address = ?";
+        match self.query_value::<u64>(sql, [hash.as_bytes()])? > max_count {
+            true => Err(Conflict::TooManySeats.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Keeps `seat` for an order, unless its address holds too many.
+    pub(super) fn hold_seat(&self, seat: Seat, order_id: &str, address: IpAddr) -> ApiResult<()> {
+        let Some((showing_id, number)) = seat else { return Ok(()) };
+        let hash = self.hash_network("blindcast v1 seat address", showing_id, address);
         let sql = "SELECT count(*) FROM seats WHERE address = ? AND free_at > ?";
         if self.query_value::<u64>(sql, (hash.as_bytes(), self.now_s))?
             >= MAX_HOLD_COUNT_PER_ADDRESS

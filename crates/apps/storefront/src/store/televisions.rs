@@ -1,8 +1,11 @@
 //! TVs. Each has a token of its own, which names a viewer until that viewer disconnects it.
 
+use std::collections::BTreeSet;
+
+use blindcast_format::{RentalId, TitleId};
 use serde::Serialize;
 
-use super::{transaction::Store, viewers::ViewerId};
+use super::{transaction::Store, values::parse_column, viewers::ViewerId};
 use crate::error::{ApiError, ApiResult};
 
 /// Crockford's Base32, which has no letters that resemble a digit.
@@ -17,6 +20,9 @@ pub(super) const CODE_LIFETIME_S: u64 = 600;
 /// let one address block every TV.
 pub(super) const MAX_PENDING_COUNT: u64 = 100_000;
 const MAX_COUNT_PER_VIEWER: usize = 20;
+
+/// Seconds after a rental's end in which a disconnection still revokes its links, for their grace period.
+const REVOCATION_MARGIN_S: u64 = 24 * 3600;
 
 #[derive(Serialize)]
 pub(crate) struct Television {
@@ -104,9 +110,39 @@ impl Store<'_> {
         self.add_join(television, (television, viewer), None)
     }
 
+    fn derive_television_id(&self, television: ViewerId, title_id: TitleId) -> RentalId {
+        self.derive_public_id("blindcast v1 TV's links", &[&television.0[..], &title_id.0].concat())
+    }
+
+    /// If `device` is a TV, returns the ID that its links name, and that its disconnection revokes.
+    pub(crate) fn find_television_id(
+        &self,
+        device: ViewerId,
+        title_id: TitleId,
+    ) -> ApiResult<Option<RentalId>> {
+        let is_television =
+            self.resolve_viewer(device)? != device && self.find_television(device)?.is_some();
+        Ok(is_television.then(|| self.derive_television_id(device, title_id)))
+    }
+
+    /// Routers keep each revocation, so one rental causes no more than a viewer can have TVs, and a
+    /// free one none.
+    fn revoke_television_links(&self, television: ViewerId) -> ApiResult<()> {
+        let sql = "UPDATE rentals SET disconnection_count = disconnection_count + 1
+            WHERE viewer = ? AND source != 'free' AND NOT is_revoked AND expires_at + ? > ?
+            AND disconnection_count < ? RETURNING title_id";
+        let viewer = self.resolve_viewer(television)?;
+        let parameters = (viewer.0, REVOCATION_MARGIN_S, self.now_s, MAX_COUNT_PER_VIEWER);
+        let title_ids = self.query_rows(sql, parameters, |row| parse_column(row, "title_id"))?;
+        (BTreeSet::from_iter(title_ids).into_iter())
+            .try_for_each(|id| self.queue_revocation(id, self.derive_television_id(television, id)))
+    }
+
     /// Does nothing unless the TV belongs to `viewer`.
     pub(crate) fn disconnect_television(&self, viewer: ViewerId, code: &str) -> ApiResult<()> {
         if self.list_televisions(viewer)?.iter().any(|television| television.code == code) {
+            let sql = "SELECT viewer FROM televisions WHERE code = ?";
+            self.revoke_television_links(ViewerId(self.query_value(sql, [code])?))?;
             for sql in [
                 "DELETE FROM viewer_aliases WHERE viewer IN (SELECT viewer FROM televisions WHERE code = ?)",
                 "DELETE FROM viewer_joins WHERE guest IN (SELECT viewer FROM televisions WHERE code = ?)",

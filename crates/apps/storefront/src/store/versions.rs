@@ -33,8 +33,8 @@ impl Version {
     }
 
     /// A revision with more tracks, or a merge of viewers, can exceed a ticket's ranges. The ticket
-    /// then spans each track's gaps, whose keys the link still lacks.
-    pub(crate) fn issue_link(&self, expiry_s: u64) -> ApiResult<Link> {
+    /// then spans each track's gaps, whose keys the link still lacks. Revoking `device_id` ends it too.
+    pub(crate) fn issue_link(&self, expiry_s: u64, device_id: Option<RentalId>) -> ApiResult<Link> {
         let LinkIssuer { title_key, header, signing_key, delegation } = &self.revision.issuer;
         let grant = Grant::derive(title_key, header, &self.list_selections());
         let grant = grant.map_err(ApiError::internal)?;
@@ -48,7 +48,8 @@ impl Version {
                 is_same_track
             });
         }
-        let rental_ids = Vec::from_iter(self.rentals.iter().map(|rental| rental.public_id));
+        let rental_ids =
+            Vec::from_iter(self.rentals.iter().map(|rental| rental.public_id).chain(device_id));
         // The same rentals get the same link, so a player that asks again keeps its session.
         let hash = blake3::hash(Vec::from_iter(rental_ids.iter().map(|id| id.0)).as_flattened());
         let id = TicketId(u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]));

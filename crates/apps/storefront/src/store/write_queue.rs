@@ -14,7 +14,7 @@ use super::transaction::Store;
 use crate::error::ApiResult;
 
 /// Bounds the time for which the first member of a batch waits for the others.
-const MAX_BATCH_LENGTH: usize = 64;
+pub(super) const MAX_BATCH_LENGTH: usize = 64;
 
 pub(super) type Operation = Box<dyn FnMut(&Store) -> ApiResult<()> + Send>;
 

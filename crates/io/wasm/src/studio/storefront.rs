@@ -39,6 +39,8 @@ pub enum StorefrontCommand {
         starts_at: u32,
         ends_at: u32,
         voucher_count: u32,
+        /// Empty for all films of the collection.
+        title_ids: Vec<String>,
     },
     SetPassConsent {
         pass_id: String,
@@ -167,17 +169,14 @@ impl Studio {
                 starts_at,
                 ends_at,
                 voucher_count,
+                title_ids,
             } => {
                 let price = price.parse().map_err(anyhow::Error::msg)?;
                 let (starts_at, ends_at) = (starts_at.into(), ends_at.into());
-                Action::Pass(PassAction::Propose(PassTerms {
-                    collection,
-                    price,
-                    currency,
-                    starts_at,
-                    ends_at,
-                    voucher_count,
-                }))
+                let terms =
+                    PassTerms { collection, price, currency, starts_at, ends_at, voucher_count };
+                let title_ids = title_ids.iter().map(|id| id.parse()).collect::<Result<_, _>>()?;
+                Action::Pass(PassAction::Propose { terms, title_ids })
             }
             StorefrontCommand::SetPassConsent { pass_id, is_given } => {
                 Action::Pass(PassAction::SetConsent { pass_id, is_given })

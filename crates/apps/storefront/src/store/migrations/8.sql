@@ -32,3 +32,6 @@ UPDATE rentals SET opens_revision = TRUE WHERE scope LIKE 'subtitle:%' AND sourc
 
 -- Gives the code with the storefront's key. Earlier codes have none.
 ALTER TABLE pass_vouchers ADD COLUMN salt BLOB;
+
+-- The disconnected TVs whose links to it have been revoked.
+ALTER TABLE rentals ADD COLUMN disconnection_count INTEGER NOT NULL DEFAULT 0;

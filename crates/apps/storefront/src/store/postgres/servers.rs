@@ -245,3 +245,17 @@ impl Servers {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    /// The driver would otherwise call `getaddrinfo`, which waits 5 s for each silent name server.
+    #[test]
+    fn driver_gets_the_addresses_of_a_host_name() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let config = "host=localhost".parse().unwrap();
+        let configs = runtime.block_on(super::resolve_addresses(&config)).unwrap();
+        let addresses = Vec::from_iter(configs.iter().flat_map(|config| config.get_hostaddrs()));
+        assert!(!configs.is_empty() && addresses.len() == configs.len(), "{addresses:?}");
+        assert!(addresses.iter().all(|address| address.is_loopback()), "{addresses:?}");
+    }
+}

@@ -16,7 +16,10 @@ use std::{
 use futures_util::{FutureExt, future::join_all};
 
 use super::{
-    super::{client_queues::MAX_COUNT_PER_CLIENT, database::Locking, postgres::Session},
+    super::{
+        client_queues::MAX_COUNT_PER_CLIENT, database::Locking, postgres::Session,
+        write_queue::MAX_BATCH_LENGTH,
+    },
     refunds::{create_storefront, start_stripe_mock},
     *,
 };
@@ -209,7 +212,8 @@ fn transaction_waits_for_few_of_those_that_another_address_has_queued() {
     requests.drain(200..MAX_COUNT_PER_CLIENT);
     assert!(runtime.block_on(join_all(requests)).iter().all(Result::is_ok));
     let index = receiver.try_iter().position(|is_other| is_other).unwrap();
-    assert!(index < 100, "{index}");
+    // One address can fill a batch, and delays the other by no more.
+    assert_eq!(index, MAX_BATCH_LENGTH);
 }
 
 #[test]

@@ -111,28 +111,21 @@ fn migrates_an_open_order_and_the_tickets_of_version_1() {
 }
 
 #[test]
-fn request_that_a_proxy_repeats_is_reported_as_applied() {
-    use blindcast_listing::{Action, OwnerRequest, encode_request, prove_membership};
+fn write_queue_continues_after_a_panic_outside_an_operation() {
+    /// The writer drops the payload of an operation's panic.
+    struct Payload;
 
-    let (fixture, runtime) = (Fixture::new(), super::deadlines::create_runtime());
-    let (key, nonce) = (RootSecret::from_bytes([OWNER; 32]).derive_signing_key(), [5; 16]);
-    let storefront = fixture
-        .transact(|store| store.record_nonce(nonce).map(|()| store.signing_key.get_public_key()));
-    let request = key.sign(OwnerRequest {
-        storefront,
-        created_at: crate::clock::get_unix_seconds(),
-        nonce,
-        title_id: TITLE_ID,
-        action: Action::Unpublish,
-        membership: prove_membership(&key, storefront),
+    impl Drop for Payload {
+        fn drop(&mut self) {
+            panic!("the payload has panicked");
+        }
+    }
+
+    let (fixture, runtime) = (Fixture::create_in_sqlite(), super::deadlines::create_runtime());
+    runtime.block_on(async {
+        let write = fixture.database.transact::<()>(|_| std::panic::panic_any(Payload));
+        assert!(matches!(write.await, Err(ApiError::Internal(_))));
+        let write = fixture.database.transact(|store| store.record_nonce([1; 16]));
+        assert_eq!(tokio::time::timeout(Duration::from_secs(60), write).await, Ok(Ok(())));
     });
-    let stripe_url = "http://127.0.0.1:1".parse().unwrap();
-    let storefront = super::refunds::create_storefront(fixture.database.clone(), stripe_url);
-    let url = super::deadlines::serve_storefront(&runtime, storefront) + "/api/owner";
-    let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let (status, text) = runtime.block_on(async {
-        let response = client.post(url).body(encode_request(&request)).send().await.unwrap();
-        (response.status(), response.text().await.unwrap())
-    });
-    assert!(status == 502 && text.contains("has been applied"), "{status} {text}");
 }

@@ -21,6 +21,7 @@ mod receipts;
 mod refunds;
 mod rentals;
 mod replay;
+mod requests;
 mod revocations;
 mod settlement;
 mod showings;

@@ -27,7 +27,7 @@ fn create_pass() -> (Fixture, String) {
         ends_at: END_S,
         voucher_count: 2,
     };
-    let id = fixture.transact(|store| store.propose_pass(TITLE_ID, &terms));
+    let id = fixture.transact(|store| store.propose_pass(TITLE_ID, &terms, &[]));
     (fixture, id)
 }
 
@@ -107,6 +107,21 @@ fn code_that_a_restore_has_lost_is_not_created_again() {
     fixture.save_backup();
     let lost_codes = fixture.transact(create_codes);
     assert_ne!(fixture.restore_backup().transact(create_codes), lost_codes);
+}
+
+#[test]
+fn proposal_that_names_its_films_gives_others_of_the_collection_no_share_and_no_veto() {
+    let (fixture, id) = create_pass();
+    let terms = fixture.transact(|store| store.get_pass(&id)).terms;
+    let propose = |ids: &[TitleId]| {
+        fixture.database.transact_at(0, |store| store.propose_pass(TITLE_ID, &terms, ids))
+    };
+    let id = propose(&FILM_IDS[1..2]).unwrap();
+    let films = fixture.transact(|store| store.list_pass_films(&id));
+    let shares = Vec::from_iter(films.iter().map(|film| (film.title_id, film.share.0)));
+    assert_eq!(shares, [(TITLE_ID, 5000), (FILM_IDS[1], 5000)]);
+    assert!(fixture.transact(|store| store.get_pass(&id)).is_on_sale);
+    assert!(propose(&[TitleId([77; 16])]).unwrap_err().to_string().contains("is not published in"));
 }
 
 #[test]

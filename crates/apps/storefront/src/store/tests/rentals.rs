@@ -1,9 +1,42 @@
 use super::*;
 
 #[test]
-fn each_voucher_of_a_large_batch_is_stored() {
+fn each_voucher_of_a_large_batch_is_stored_in_few_statements() {
+    use crate::store::{
+        transaction::{Connection, Identity},
+        values::{Arguments, Row},
+    };
+
+    struct CountingConnection<'a>(&'a dyn Connection, std::cell::Cell<usize>);
+
+    impl Connection for CountingConnection<'_> {
+        fn execute(&self, sql: &str, arguments: &Arguments) -> ApiResult<usize> {
+            self.1.update(|count| count + 1);
+            self.0.execute(sql, arguments)
+        }
+
+        fn query(&self, sql: &str, arguments: &Arguments) -> ApiResult<Vec<Row>> {
+            self.1.update(|count| count + 1);
+            self.0.query(sql, arguments)
+        }
+
+        fn allocate_record_index(&self) -> ApiResult<u64> {
+            self.0.allocate_record_index()
+        }
+
+        fn skip_rental_ids(&self, id: u64) -> ApiResult<()> {
+            self.0.skip_rental_ids(id)
+        }
+    }
+
     let fixture = Fixture::new();
-    let codes = fixture.transact(|store| store.create_vouchers(&parse_offer("film"), 1001));
+    let (codes, statement_count) = fixture.transact(|store| {
+        let connection = CountingConnection(store.connection, Default::default());
+        let identity = Identity::read_from(store.connection)?;
+        let store = Store::new(&connection, &identity, store.revision_cache, 0);
+        Ok((store.create_vouchers(&parse_offer("film"), 1001)?, connection.1.get()))
+    });
+    assert_eq!(statement_count, 3);
     let sql = "SELECT count(*) FROM vouchers";
     assert_eq!(fixture.transact(|store| store.query_value::<u64>(sql, ())), 1001);
     fixture.claim_offer(0, VIEWER, "film", Some(&codes[1000])).unwrap();

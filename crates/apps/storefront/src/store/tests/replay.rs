@@ -61,7 +61,7 @@ impl Fixture {
         };
         self.transact(|store| {
             store.execute(sql, [TITLE_ID.to_string()])?;
-            store.propose_pass(TITLE_ID, &terms)
+            store.propose_pass(TITLE_ID, &terms, &[])
         })
     }
 }

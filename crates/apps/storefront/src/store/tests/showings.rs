@@ -525,3 +525,22 @@ fn grace_period_of_an_earlier_rental_is_no_ticket() {
         assert_eq!(fixture.get_access_with(now_s, options).find_revision_id(), None);
     }
 }
+
+#[test]
+fn one_network_takes_only_a_part_of_the_free_seats() {
+    for (seat_count, expected_count) in [(30, 10), (200, 20)] {
+        let fixture = Fixture::create_with_showing(Some(seat_count));
+        fixture.change_listing(change_offers("film=free")).unwrap();
+        let claim_seat = |index: u8, address: &str| {
+            let (viewer, offer) = (ViewerId([index; 32]), parse_offer("film"));
+            fixture.database.transact_at(0, |store| {
+                store.claim_offer(viewer, &offer, None)?;
+                store.count_free_seat(viewer, &offer, address.parse().unwrap())
+            })
+        };
+        let results = (0..30).map(|index| claim_seat(index, &format!("2001:db8::{index}")));
+        assert_eq!(results.filter(Result::is_ok).count(), expected_count);
+        assert_eq!(claim_seat(30, "2001:db8::1"), Err(Conflict::TooManySeats.into()));
+        assert_eq!([claim_seat(0, "2001:db8::1"), claim_seat(30, "192.0.2.1")], [Ok(()), Ok(())]);
+    }
+}

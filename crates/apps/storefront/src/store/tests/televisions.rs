@@ -67,3 +67,22 @@ fn flood_of_codes_does_not_block_a_television() {
     assert_eq!(fixture.transact(|store| store.query_value::<u64>(sql, ())), MAX_PENDING_COUNT);
     connect_at(&fixture, 0, VIEWER, &code).unwrap();
 }
+
+#[test]
+fn disconnection_revokes_only_the_links_of_the_television() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    for index in 10..40 {
+        let television = ViewerId([index; 32]);
+        let code = fixture.transact(|store| store.create_television(television)).code;
+        connect_at(&fixture, 0, VIEWER, &code).unwrap();
+        let access =
+            fixture.transact(|store| issue_access(store, television, TITLE_ID, Default::default()));
+        let ids = Vec::from(access.link.unwrap().0.ticket.get_unverified_rental_ids().unwrap());
+        assert!(!fixture.is_link_revoked(&ids));
+        fixture.transact(|store| store.disconnect_television(VIEWER, &code));
+        // One rental causes a bounded number of revocations.
+        assert_eq!(fixture.is_link_revoked(&ids), index < 30, "{index}");
+    }
+    assert!(!fixture.is_link_revoked(&fixture.list_link_rentals(0)));
+}

@@ -34,3 +34,5 @@ ALTER TABLE rentals ADD COLUMN opens_revision BOOLEAN NOT NULL DEFAULT FALSE;
 UPDATE rentals SET opens_revision = TRUE WHERE scope LIKE 'subtitle:%' AND source != 'free';
 
 ALTER TABLE pass_vouchers ADD COLUMN salt BYTEA;
+
+ALTER TABLE rentals ADD COLUMN disconnection_count BIGINT NOT NULL DEFAULT 0;
