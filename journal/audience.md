@@ -12,10 +12,11 @@ Owners could not see whether a film or a screener was watched. Routers see reads
 | Who may report a screener | Whoever has its ticket, which has no key. Registration by the owner would miss the links that exist, and the storefront could not check membership for an unpublished title |
 
 For a title that it does not know, the storefront opens the ticket at the routers once, and stores the owner. Anyone can sign a ticket, so it does that at most once a second.
+The owner's tickets are opened again, in a queue of their own, when their answer is over 5 s old.
 
 ## Limits
 
 - A renter or a screener's recipient can inflate the totals with repeated requests, or block the reports. No money depends on them.
-- A screener's holder can report after its revocation, and for the same owner's other titles, where it appears as an unlabeled link.
+- While the routers do not answer, a screener's report counts unless they have refused its ticket before ([bug](bugs/audience-can-be-forged.md)).
 - A crash or a stop of an instance loses up to 5 s of reports. So does a report that gets no answer, because a repetition could count twice.
 - `play`, `download` and pages that other origins serve report nothing.

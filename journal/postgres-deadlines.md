@@ -35,3 +35,19 @@ The finders' scripts, with real PostgreSQL and debug builds, one run each:
 | Dead synchronous standby | 65 of 65 checkouts hung; 27 backends | 65 got 503, all 22 links were issued; 6 backends |
 
 A server that answers probes but has a hung disk still holds a statement for 60 s. Requests that wait for a connection get 503 after 10 s.
+
+## Reads beside a held commit
+
+A serializable read fails for as long as a commit is held that precedes a visible one in the serial order. After 3 s it asked for the exclusive lock, which that commit never grants, and the reads of all
+instances queued behind it. In the finder's 15 runs, 9 refused links and 2 hung checkouts.
+
+- After two conflicts a read takes a plain snapshot, which is what a backup sees. Doing so always would have given up serializable reads on healthy servers for nothing.
+- No transaction asks for the exclusive lock while a commit of any instance is held. An instance's own count was not enough: one whose writes all conflict never has such a commit.
+- Two of the 11 connections are for reads only. Eleven commits within the first 2 s would otherwise keep all of them. The cost in throughput is not measured.
+
+In one run of that script, all 60 links were issued and the slowest request took 2.0 s.
+
+## A silent connection to a live server
+
+The probe accepted any answer. It now also fails a statement whose backend is idle or gone in two probes in a row, unless the connection has had traffic in between.
+The first idea had no such exception, and would have failed a restore that sends posters over a slow link, during which the backend is idle too.

@@ -27,4 +27,7 @@ A further script sent 900 requests a second to six routes in turn, on both datab
 free claims and a pass's page, vouchers and checkouts. Beside a poster of 6 MB it took 2.9 s, so the site now admits one unscaled poster a second from an address.
 On SQLite, the flooding address got only 320 free claims a second, perhaps because at most 12 of its writes share a commit.
 
+That guess was right in kind: a test that sends a premiere of 15,000 from one address got 429 for a third of its events on a loaded machine. An address now has 64 slots for SQLite's writes, which is one
+batch, and a provider's signed events belong to no address.
+
 All viewers also share the Stripe account's rate limit, so an address creates at most 6 sessions at a time.

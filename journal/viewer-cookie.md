@@ -14,3 +14,16 @@ The database records the first start with an `https` URL, so an operator who add
 Cookie names are compared without decoding, since the library would read `%5F_Host-` as the prefix, which browsers do not protect.
 
 A host that holds a token with a purchase from before the renaming can still plant it in a browser that has no new cookie yet.
+
+## A purchase that a restore has lost
+
+A browser that arrived before the replay of its only purchase got a new token, which then hid the earlier cookie for good.
+
+| Option | Result |
+| --- | --- |
+| Set no token while payments are being recovered | With another provider, nothing says when that ends. |
+| Prefer a qualifying earlier cookie while the new token has bought nothing | Fails if the viewer claims a trailer meanwhile, and lets a host plant its token in any browser without a purchase. |
+| Join both whenever the earlier one qualifies | That host would get all rentals of any browser. |
+| **Bind the new token to the earlier cookie, and join them once that qualifies** | Chosen. It admits exactly what a complete database would have. |
+
+The binding is a hash in the token's last 4 bytes, which leaves 96 random bits. Only a database that has been restored issues such tokens, and only their requests cost another read.

@@ -10,4 +10,4 @@
 
 **Cost.** One read for each player every 10 minutes, for which the limit can be exceeded.
 
-**Test.** Only the finder's script, which waits 70 s in Chromium.
+**Test.** The test of devices in `festival.test.js`.

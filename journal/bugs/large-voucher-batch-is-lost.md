@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `each_voucher_of_a_large_batch_is_stored` checks the batches. Only the finder's script has the distance.
+**Test.** `each_voucher_of_a_large_batch_is_stored_in_few_statements`.

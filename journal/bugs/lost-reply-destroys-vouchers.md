@@ -6,7 +6,7 @@
 
 **Cause.** The codes were random and only their hashes were stored, but their number is limited.
 
-**Fix.** They are derived from the storefront's key, so the proposer can fetch the unused ones again.
+**Fix.** They are derived from the storefront's key and a stored salt, so the proposer can fetch the unused ones again.
 
 **Cost.** Whoever has the database can compute a pass's codes. It has the films' keys too.
 

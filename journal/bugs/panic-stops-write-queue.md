@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None.
+**Test.** `write_queue_continues_after_a_panic_outside_an_operation`.

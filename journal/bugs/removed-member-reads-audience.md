@@ -10,4 +10,4 @@
 
 **Cost.** Each of them asks the routers, for at most 2 s.
 
-**Test.** `simultaneous_first_reports_of_two_screeners_count_and_a_removed_member_reads_neither`.
+**Test.** `screeners_report_and_are_listed_until_their_revocation_and_a_removed_owner_reads_nothing`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `instance_leaves_a_host_that_accepts_connections_but_does_not_answer` covers the deadlines. Only the finder's script has the name servers.
+**Test.** `instance_leaves_a_host_that_accepts_connections_but_does_not_answer` covers the deadlines, and `driver_gets_the_addresses_of_a_host_name` the resolver. Only the finder's script has the name servers.

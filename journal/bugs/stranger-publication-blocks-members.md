@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only the finder's script, which needs a second cluster and a flood: 28 of 28 publications succeeded.
+**Test.** `publication_of_a_stranger_is_refused_before_it_opens_a_session`. In the finder's script, which adds a flood, 28 of 28 publications succeeded.
