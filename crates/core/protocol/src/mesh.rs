@@ -221,6 +221,11 @@ impl TabRecord {
         self.is_responsive && self.is_trusted
     }
 
+    /// Returns whether the node is an archive that now serves repair only at `Priority::UrgentRepair`.
+    pub fn is_refill_spent(&self) -> bool {
+        self.is_archive && self.send_limit == 0
+    }
+
     /// Orders the registrations of one tab.
     pub fn get_version(&self) -> (u64, RouterId) {
         (self.counter, self.address.gateway)
@@ -354,6 +359,12 @@ pub enum GatewayRequest {
     Promote {
         tab: PeerId,
         serial: PackSerial,
+    },
+    /// Has repair move the tab's replica elsewhere, if `waiting_pack` needs its space.
+    Move {
+        tab: PeerId,
+        serial: PackSerial,
+        waiting_pack: PackRef,
     },
     /// Decodes the lost packs of this pack's stripe. Offers follow if the gateway can.
     Reconstruct {

@@ -22,6 +22,7 @@ mod refunds;
 mod rentals;
 mod replay;
 mod requests;
+mod restored_payments;
 mod revocations;
 mod settlement;
 mod showings;
