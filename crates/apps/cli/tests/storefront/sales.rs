@@ -169,7 +169,7 @@ fn screeners_report_and_are_listed_until_their_revocation_and_a_removed_owner_re
     for Upload { title_id, link, .. } in &uploads {
         assert_eq!(send_report(title_id, link), 200);
     }
-    let other_id = publish_short_film(&cluster, 0);
+    let other_id = publish_short_film(&cluster, 1);
     assert_eq!(send_report(&other_id, &uploads[0].link), 400);
     cluster.run_command(&["revoke", &uploads[0].title_id, "--link", &uploads[0].link]);
     wait_until("the revoked link's report is refused", || {
