@@ -39,9 +39,10 @@ export class OfferDialog {
       { className: "button", onclick },
       translate("Close"),
     );
-    const receiptForm = createReceiptForm(() => void refresh());
-    // A viewer who types an address and then pays expects a receipt.
-    receiptForm.onchange = () => receiptForm.checkValidity() && receiptForm.requestSubmit();
+    const receiptForm = createReceiptForm({
+      submitsOnChange: true,
+      handleSaved: () => void refresh(),
+    });
     this.#dialog.setAttribute("aria-labelledby", this.#heading.id);
     this.#dialog.append(
       createElement(
@@ -173,7 +174,13 @@ export class OfferDialog {
       return "";
     }
     const onclick = () => setTimeout(() => void this.#refresh(), CHECKOUT_DELAY_MS);
-    const properties = { className: "button primary", target: "_blank", rel: "noopener", onclick };
+    const properties = {
+      className: "button primary",
+      target: "_blank",
+      rel: "noopener",
+      referrerPolicy: "same-origin",
+      onclick,
+    };
     return createElement(
       "a",
       { ...properties, href: `${checkoutUrl}?terms=${terms}` },
