@@ -36,11 +36,14 @@ These were compared on paper and against the existing tests. Only the chosen one
 | | Every tab within a minute | The rollback script kills the routers milliseconds after `revoke` |
 | | **Eight tabs for each withdrawal and each tick** | A router that learns of a missing checkpoint passes it to the other routers |
 | When a tab presents it | To its other router, at once | A healthy follower applies the command milliseconds later, and would refuse seeks in between |
-| | **After a hello, and to degraded routers** | |
+| | **After a hello, and to degraded routers** | A healthy router also ignores one from its leader's own term, because a new tab can be ahead of a distant follower during a mass refund |
 | What follows | A logged conflict with its own `catalog discard` | Every documented way of giving up a log would need a second command |
 | | **A wait, which `routers confirm`, `catalog discard` and `archives retire --force` end** | They give up all checkpoints of their history that are dated earlier. A confirmation during the wait names the checkpoint, so no clock blocks it |
 
-## A mistake
+## Mistakes
+
+An isolated router first refused to open titles too. A viewer then waited before it tried other routers, and a seek of sweep seed 765
+took 2.4 s. It now refuses only locations, and a viewer checks its routers on that refusal.
 
 The first version kept the tabs at a router that lacked a later history, as it does within one history. An independent test showed
 that former routers then take all tabs from the restored one, whose titles become unreadable.

@@ -26,6 +26,7 @@ use crate::{
     http::{Listener, create_fault_routes, create_routes},
     monitor::Monitor,
     raft::{Replica, recovery::PHASE_TIMEOUT},
+    restore::get_unarchived_path,
     server::Server,
     sleep::track_sleep,
     startup::{StartMode, prepare_store},
@@ -88,7 +89,8 @@ pub(crate) async fn start_router_in_mode(
             RangeListener::bind(endpoint.listen_address, config.tls.clone(), connections.clone())
         })
         .transpose()?;
-    let (store, is_restored) = prepare_store(&config, mode, &mut listener, &faults).await?;
+    let store = prepare_store(&config, mode, &mut listener, &faults).await?;
+    let is_restore_unarchived = get_unarchived_path(&config.data_directory).exists().into();
     let address = config.listen_address;
     let stun_socket =
         bind_udp_socket(address).with_context(|| format!("cannot bind UDP {address}"))?;
@@ -108,7 +110,7 @@ pub(crate) async fn start_router_in_mode(
         last_title_scan: Arc::default(),
         started,
         certificate_expiry_s,
-        is_restore_unarchived: is_restored.into(),
+        is_restore_unarchived,
     });
     let mut tasks = JoinSet::new();
     let routes = create_routes(server.clone());

@@ -46,6 +46,11 @@ pub(crate) fn get_later_history_path(directory: &Path) -> PathBuf {
     directory.join("pending-restore-later-history-v1.json")
 }
 
+/// Returns the file that exists from the end of a restore until an archive has stored its catalog.
+pub(crate) fn get_unarchived_path(directory: &Path) -> PathBuf {
+    directory.join("restore-unarchived")
+}
+
 /// Returns the date of that history, or 0.
 pub(crate) fn read_later_history(directory: &Path) -> anyhow::Result<WallTime> {
     let path = get_later_history_path(directory);
@@ -113,6 +118,7 @@ impl PendingRestore {
     }
 
     pub(crate) fn remove(directory: &Path) -> io::Result<()> {
+        File::create(get_unarchived_path(directory))?;
         fs::remove_file(directory.join(PENDING_FILE_NAME))?;
         fs::remove_file(get_backup_path(directory)).ok();
         fs::remove_file(get_later_history_path(directory)).ok();

@@ -33,7 +33,7 @@ pub(crate) struct Server {
     pub(crate) started: Instant,
     /// `None` without TLS.
     pub(crate) certificate_expiry_s: Option<Arc<AtomicU64>>,
-    /// This process has ended a restore, whose options no archive is known to have stored.
+    /// This router has ended a restore, whose options no archive is known to have stored.
     pub(crate) is_restore_unarchived: AtomicBool,
 }
 
@@ -92,6 +92,9 @@ impl Server {
         archives.retain(|archive| !archive.is_retired);
         if archives.is_empty() || archives.iter().any(|archive| archive.stored_index.is_some()) {
             self.is_restore_unarchived.store(false, Ordering::Relaxed);
+            // A file that remains only makes the next start wait for an archive's first poll.
+            let path = crate::restore::get_unarchived_path(&self.replica.config.data_directory);
+            std::fs::remove_file(path).ok();
             return None;
         }
         let ArchiveStatus { key, .. } = &archives[0];

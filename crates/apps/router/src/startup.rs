@@ -26,13 +26,12 @@ pub(crate) enum StartMode {
     Reopening,
 }
 
-/// Also returns whether it has completed a restore.
 pub(crate) async fn prepare_store(
     config: &RouterConfig,
     mode: StartMode,
     listener: &mut Listener,
     faults: &Faults,
-) -> anyhow::Result<(Store, bool)> {
+) -> anyhow::Result<Store> {
     let open = async {
         match mode {
             StartMode::Initial => {
@@ -50,7 +49,7 @@ pub(crate) async fn prepare_store(
     let store = listener.serve_until(create_fault_routes(faults), open).await?;
     check_successor(&config.data_directory)?;
     let Some(restore) = PendingRestore::read(&config.data_directory)? else {
-        return Ok((store, false));
+        return Ok(store);
     };
     let (rpc, mut hidden_rpc) =
         (Rpc::new(config, store.catalog.clone())?, Rpc::new(config, store.catalog.clone())?);
@@ -80,7 +79,7 @@ pub(crate) async fn prepare_store(
     listener.serve_until(routes.merge(create_fault_routes(faults)), finish).await;
     // Opened anew, because an adopted catalog changes the state of the disk.
     let open = open_store(config.clone(), mode);
-    Ok((listener.serve_until(create_fault_routes(faults), open).await?, true))
+    listener.serve_until(create_fault_routes(faults), open).await
 }
 
 async fn open_store(config: RouterConfig, mode: StartMode) -> anyhow::Result<Store> {

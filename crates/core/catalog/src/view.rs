@@ -24,8 +24,8 @@ use crate::{
     rentals::{has_revoked_rental, list_revoked_rentals},
     scan_live_serials,
     schema::{
-        Archives, Bookings, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials,
-        FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
+        Archives, Bookings, Clock, Clusters, Counters, CurrentTerm, DeletedTitles, DenialCount,
+        Denials, FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
         RedundantArchives, RepairSources, Reservations, RetainedPacks, RetentionHolds,
         RevisionNumber, RevisionNumbers, Revisions, Revocations, RevokedTokens, Routers, Takedowns,
         TicketNotes, TitleVersions, Titles, Tombstones, UncomparedArchives,
@@ -119,6 +119,8 @@ pub trait CatalogView: Send + Sync {
     /// Returns whether a lease or a deleted title waits for the clock.
     fn has_deadline(&self) -> bool;
     fn count_denials(&self) -> u64;
+    /// Returns the ID in the latest `Command::BeginTerm`.
+    fn get_term_id(&self) -> Option<u64>;
     /// `history` is that of this catalog's log.
     fn get_checkpoint(&self, history: u64) -> Option<Checkpoint>;
     /// Returns whether this catalog, of `history`, neither has nor gives up `checkpoint`, and true
@@ -387,6 +389,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn count_denials(&self) -> u64 {
         self.read(|tables| tables.get::<DenialCount>(&())).flatten().unwrap_or(0)
+    }
+
+    fn get_term_id(&self) -> Option<u64> {
+        self.read(|tables| tables.get::<CurrentTerm>(&()))?
     }
 
     fn get_checkpoint(&self, history: u64) -> Option<Checkpoint> {

@@ -272,7 +272,7 @@ pub struct NewPack {
 pub enum Response {
     /// The answer to every request that names no other.
     Done,
-    UploadContext(UploadContext),
+    UploadContext(Box<UploadContext>),
     Reserved(Reservation),
     Receipts(Vec<Signed<Receipt>>),
     /// If `is_new` is false, the catalog keeps the packs of an earlier commit of the same root.

@@ -165,6 +165,7 @@ fn router_with_an_abandoned_restore_waits_beside_a_later_one() {
     fixture.routers[0].stop(Signal::KILL);
     fixture.restore_catalog(&[]);
     fixture.routers[1].wait_for_exit();
+    assert!(fs::read_to_string(&fixture.routers[1].log).unwrap().contains("was restored"));
     fixture.routers[0].wait_for_response("/ready", "200 OK");
 }
 
@@ -264,6 +265,9 @@ fn restored_router_is_ready_only_once_an_archive_has_its_new_operator() {
         response.contains("200 OK") || response.contains("has stored the restored catalog")
     });
     assert!(!response.contains("200 OK"));
+    fixture.routers[0].stop(Signal::TERM);
+    fixture.routers[0].start();
+    fixture.routers[0].wait_for_response("/ready", "has stored the restored catalog");
     archive.start(&fixture);
     fixture.routers[0].wait_for_response("/ready", "200 OK");
 }
@@ -287,6 +291,11 @@ fn copy_of_the_operator_file_reaches_only_the_rehearsal() {
         let restore = ["catalog", "restore", "catalog.backup", "--config-file=rehearsal.toml"];
         cluster.run_command(&[&restore[..], &[option]].concat());
     }
+    let text = fs::read_to_string(cluster.get_path("copy.toml")).unwrap();
+    let copy: blindcast_router::OperatorConfig = toml::from_str(&text).unwrap();
+    assert!(
+        matches!(&copy.router_urls[..], [url] if url.trim_end_matches('/') == "ws://127.0.0.1:1")
+    );
     cluster.assert_failure(&["member", "list", "--operator-file=copy.toml"], "127.0.0.1:1");
     cluster.run_command(&["member", "list"]);
 }

@@ -292,7 +292,12 @@ impl Replay {
 
 #[cfg(test)]
 mod tests {
-    use blindcast_catalog::{Command, apply};
+    use blindcast_catalog::{
+        Command, apply,
+        schema::TicketNotes,
+        table::{ReadTables, WriteTables},
+    };
+    use blindcast_format::TitleId;
     use blindcast_protocol::RouterId;
 
     use super::*;
@@ -337,6 +342,45 @@ mod tests {
         replay.receive_files(key, &discarded[..]).unwrap_err();
         let refusal = replay.lock_state().unwrap().errors[&key].downcast_ref().copied();
         assert_eq!(refusal, Some(Refusal::Diverged { other: None }));
+    }
+
+    #[test]
+    fn catalog_of_several_batches_is_adopted_whole_after_an_interrupted_transfer() {
+        let (directory, key) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
+        let [lost, config] = ["lost", "restored"].map(|name| {
+            let (path, address) = (directory.path().join(name), ([127, 0, 0, 1], 1).into());
+            RouterConfig::new(RouterId(0), path, address, Secret::generate())
+        });
+        bootstrap(&lost, PublicKey([2; 32])).unwrap();
+        let catalog = Store::open(&lost).unwrap().catalog;
+        let notes =
+            Vec::from_iter((0..5000).map(|id| ((TitleId([1; 16]), id), vec![id as u8; 4096])));
+        let result = catalog.write(|tables| {
+            let command = Command::EnrollArchive { key, name: String::new() };
+            apply(tables, WallTime::default(), &command)?.result?;
+            let mut rows = notes.iter().cloned();
+            Ok(rows.try_for_each(|(key, note)| tables.insert::<TicketNotes>(key, note))?)
+        });
+        result.unwrap();
+        let mut snapshot = Vec::new();
+        FileContent::Snapshot(catalog.get_version()).write_file(&mut snapshot).unwrap();
+        let mut choices = PendingRestore {
+            new_operator: None,
+            skipped_archives: Vec::new(),
+            is_backup_sufficient: false,
+            command_time: blindcast_native::get_wall_time(),
+            preceding_history: WallTime::default(),
+            saved_summary: None,
+            retired_archives_v4: None,
+        };
+        restore(&config, None, &mut choices).unwrap();
+        let store = Store::open(&config).unwrap();
+        let restored = store.catalog.clone();
+        let replay = Replay::new(config, choices, store).unwrap();
+        replay.receive_files(key, &snapshot[..snapshot.len() / 2]).unwrap_err();
+        assert_eq!(restored.get_cluster(), None);
+        replay.receive_files(key, &snapshot[..]).unwrap();
+        assert!(restored.get_version().tables.list_all::<TicketNotes>().unwrap() == notes);
     }
 
     #[test]

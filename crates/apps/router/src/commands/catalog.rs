@@ -18,7 +18,7 @@ use super::{
     options::{RouterOptions, SYSTEM_OPERATOR_FILE, load_client},
     pack_verification::{VerificationArguments, verify_packs},
     report::{Report, join_lines},
-    saved_summary::read_saved_summary,
+    saved_summary::{get_summary_path, read_saved_summary},
 };
 use crate::{
     RouterConfig, TitleHealth,
@@ -131,6 +131,13 @@ impl CatalogCommand {
                     "{} exists, and a cluster with its key would accept another cluster's invitations \
                      and tokens: move it away, or name a new file with --operator-file",
                     operator_path.display()
+                );
+                let summary_path = get_summary_path(operator_path);
+                ensure!(
+                    !summary_path.exists(),
+                    "{} names the archive nodes of another cluster, whose restore needs it: move it \
+                     away together with that cluster's credentials",
+                    summary_path.display()
                 );
                 let operator = load_or_create_operator(operator_path, &config).await?;
                 let cluster = bootstrap(&config, operator)
@@ -258,5 +265,26 @@ impl CatalogCommand {
                 Ok(Report { json: json!({ "token": token }), text: token })
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Secret;
+
+    #[tokio::test]
+    async fn bootstrap_keeps_the_saved_summary_of_another_cluster() {
+        let directory = tempfile::tempdir().unwrap();
+        let [data, config_file, operator_path] =
+            ["data", "router.toml", "operator.toml"].map(|name| directory.path().join(name));
+        let config =
+            RouterConfig::new(RouterId(0), data, ([127, 0, 0, 1], 1).into(), Secret::generate());
+        std::fs::write(&config_file, toml::to_string(&config).unwrap()).unwrap();
+        std::fs::write(get_summary_path(&operator_path), "").unwrap();
+        let command = CatalogCommand::Bootstrap(RouterOptions { config_file });
+        let error = command.execute(&operator_path, true).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains("archive nodes of another cluster"), "{error}");
+        assert!(!operator_path.exists());
     }
 }

@@ -21,7 +21,7 @@ const REHEARSALS_FILE_NAME: &str = "rehearsed-retirements-v1.json";
 /// Bounds the delay of a command that has already succeeded.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-fn get_summary_path(operator_path: &Path) -> PathBuf {
+pub(super) fn get_summary_path(operator_path: &Path) -> PathBuf {
     operator_path.with_extension("summary-v1.json")
 }
 

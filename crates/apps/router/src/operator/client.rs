@@ -151,12 +151,15 @@ impl OperatorClient {
             match status {
                 Ok((_, true)) => return Ok(url),
                 Ok((status, false)) => {
-                    fallback = fallback.max(Some((status.has_leader, url.as_str())))
+                    // During an election, only the routers that reach each other will have a leader.
+                    let live_count =
+                        status.statistics.unwrap_or_default().network.live_routers.len();
+                    fallback = fallback.max(Some((status.has_leader, live_count, url.as_str())))
                 }
                 Err(error) => errors.push(format!("{url}: {}", error.root_cause())),
             }
         }
-        fallback.map(|(_, url)| url).with_context(|| {
+        fallback.map(|(.., url)| url).with_context(|| {
             format!("no router in router_urls accepted the request ({})", errors.join("; "))
         })
     }
@@ -430,6 +433,28 @@ impl OperatorClient {
 mod tests {
     use super::*;
     use crate::test_cluster::TestCluster;
+
+    #[test]
+    fn operator_avoids_an_isolated_router_while_there_is_no_leader() {
+        let TestCluster { routers, router_urls, client, runtime, .. } = &TestCluster::<4>::start();
+        let mut indices = [0, 1, 2, 3];
+        indices.sort_by_key(|index| &router_urls[*index]);
+        indices[2..].iter().for_each(|index| routers[*index].set_blocked(true, true));
+        let check_split = || async {
+            let mut states = indices.iter().zip([2, 2, 1, 1]).map(|(index, live_count)| {
+                let status = routers[*index].get_status();
+                let network = status.statistics.unwrap_or_default().network;
+                !status.has_leader && network.live_routers.len() == live_count
+            });
+            ensure!(
+                states.all(|is_expected| is_expected),
+                "the routers have not noticed the split"
+            );
+            Ok(())
+        };
+        runtime.block_on(retry_until_success(Duration::from_secs(60), check_split)).unwrap();
+        assert_eq!(runtime.block_on(client.find_router()).unwrap(), router_urls[indices[1]]);
+    }
 
     #[test]
     fn revoked_token_ends_on_a_router_that_only_the_operator_reaches() {

@@ -32,6 +32,7 @@ fn assert_limit<T: std::fmt::Debug>(result: Result<T, Rejection>, expected: &str
 fn revisions_of_tiny_chunks_are_limited_for_a_member_until_their_purge() {
     let fixture = Fixture::new();
     fixture.raise_schema_version();
+    fixture.enroll(fixture.owner, 10);
     let pack = fixture.reserve(1, &[1]).unwrap()[0];
     (0..3).for_each(|_| _ = fixture.commit_tiny_chunks(pack).unwrap());
     fixture.apply(fixture.create_deletion(fixture.owner)).unwrap();

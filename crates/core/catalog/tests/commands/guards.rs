@@ -173,6 +173,26 @@ fn corrected_clock_step_does_not_widen_a_later_revocation() {
     assert_eq!(ids.map(|id| fixture.catalog.get_credential_status(id)), [Registered, Refused]);
 }
 
+/// The log is equal to one whose clock was behind at the registration, which must be revoked.
+#[test]
+#[should_panic(expected = "short-clock-step-widens-revoke-since")]
+fn clock_step_that_is_shorter_than_the_period_does_not_widen_a_revocation() {
+    let (day, mut fixture) = (Duration::from_secs(86_400), Fixture::new());
+    let correct = fixture.now;
+    fixture.begin_term(1, false);
+    fixture.apply(Command::RaiseSchemaVersion { version: 6 }).unwrap();
+    fixture.now = correct + 2 * day;
+    fixture.apply(Command::RecordSigningKey { key: OPERATOR }).unwrap();
+    fixture.now = correct;
+    let id = CredentialId { owner: fixture.owner, digest: [1; 32] };
+    fixture.apply(Command::RegisterCredential(id)).unwrap();
+    fixture.now = correct + 4 * day;
+    let (key, issued, period) = (fixture.owner, fixture.now, 3 * day);
+    fixture.apply(Command::RemoveMemberAndRevoke { key, issued, period }).unwrap();
+    let status = fixture.catalog.get_credential_status(id);
+    assert_eq!(status, Registered, "short-clock-step-widens-revoke-since");
+}
+
 #[test]
 fn takedown_and_its_end_void_the_operator_s_late_deletion() {
     let fixture = Fixture::new();

@@ -182,6 +182,9 @@ impl Reader {
             return self.fail_read(read, denial.into());
         }
         active.remove_request(router);
+        if denial == Denial::Unavailable {
+            self.endpoint.check_routers(now);
+        }
         active.last_error = Some(denial.into());
         let root = active.root;
         self.reopen_title(now, root, router);

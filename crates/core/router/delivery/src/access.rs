@@ -216,7 +216,6 @@ fn accept_ticket(
         revision.get_header().get_title_id(),
         &ticket,
     )?;
-    check_denials_are_known(context)?;
     context.catalog_client.register_credential(context.catalog, (&ticket).into());
     if ticket.get_delegate().is_some() {
         let (owner, title) = (ticket.get_owner(), revision.get_header().get_title_id());
@@ -227,7 +226,8 @@ fn accept_ticket(
     Ok((revision, ticket))
 }
 
-/// Sends the viewer to another router if this one may not know that its ticket is revoked.
+/// Sends the viewer to another router if this one may not know that its ticket is revoked. It still
+/// opens titles, which delivers no chunk, so that the viewer looks for the holders without a delay.
 fn check_denials_are_known(context: &Context) -> Result<(), AccessError> {
     match context.network.may_lack_denials(context.now) {
         true => Err(AccessError::Unavailable),

@@ -103,6 +103,7 @@ impl Network {
             || Some(checkpoint.cluster) != self.cluster
             || self.checkpoints.missing.as_ref().is_some_and(is_known)
             || !self.lacks_checkpoint(checkpoint, catalog)
+            || self.is_about_to_apply(checkpoint, catalog)
         {
             return;
         }
@@ -132,6 +133,15 @@ impl Network {
             self.end_refused_sessions();
         }
         self.checkpoints.missing = missing;
+    }
+
+    /// A healthy router follows the leader that has committed `checkpoint`. If it falls behind
+    /// instead, it becomes degraded, and tabs present the checkpoint again.
+    fn is_about_to_apply(&self, checkpoint: &Checkpoint, catalog: &dyn CatalogView) -> bool {
+        checkpoint.history == self.config.history
+            && catalog.get_term_id() == Some(checkpoint.position.term_id)
+            && self.routers.get_catalog_freshness() == CatalogFreshness::Current
+            && !self.routers.is_degraded()
     }
 
     fn lacks_checkpoint(&self, checkpoint: &Checkpoint, catalog: &dyn CatalogView) -> bool {

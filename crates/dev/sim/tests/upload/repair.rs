@@ -67,6 +67,33 @@ fn progress_names_the_wait_for_a_shared_lost_pack() {
 }
 
 #[test]
+fn repair_whose_packs_return_while_it_waits_keeps_the_latest() {
+    // The source can reproduce none of the first revision's packs.
+    let (mut cluster, corrected) =
+        (Cluster::start(3), Film::change_segments(&[0, 4, 8, 12, 16, 20]));
+    cluster.upload_film(&Film::default());
+    let holders = cluster.tabs.clone();
+    cluster.tabs.extend(cluster.world.start_tabs(9, AccessLink::new(50.0, 30.0), 64 << 20));
+    cluster.world.run_for(Duration::from_secs(10));
+    cluster.upload_film(&corrected);
+    cluster.upload_film(&Film { first_chapter_length: 12, ..Film::default() });
+    let roots = cluster.list_roots();
+    holders.iter().for_each(|tab| cluster.world.control(*tab, Control::Stop { is_silent: false }));
+    cluster.world.run_for(Duration::from_secs(10));
+    let mut config = cluster.create_upload_config(&corrected);
+    config.is_revision = true;
+    let uploader = cluster.start_configured_upload(&corrected, config);
+    cluster.world.run_for(Duration::from_secs(60));
+    holders.iter().for_each(|tab| cluster.world.control(*tab, Control::Start));
+    let result = cluster.finish_upload(uploader).result;
+    assert!(
+        matches!(result, Err(UploadError::OnlyRepaired { healed_pack_count: 0, .. })),
+        "{result:?}"
+    );
+    assert_eq!(cluster.list_roots(), roots);
+}
+
+#[test]
 fn relocation_is_refused_while_a_surplus_replica_is_readable() {
     let mut cluster = Cluster::start(3);
     let saved = cluster.upload_film(&Film::default()).revision;

@@ -57,7 +57,7 @@ pub fn has_deletion_record(
 
 fn fetch_upload_context(config: &ClientConfig, title: TitleId) -> anyhow::Result<UploadContext> {
     match execute_request(config, Request::PrepareUpload { title })? {
-        Response::UploadContext(context) => Ok(context),
+        Response::UploadContext(context) => Ok(*context),
         _ => Err(create_mismatch_error()),
     }
 }

@@ -111,7 +111,7 @@ impl Uploader {
             (Purpose::Release, _, _) => {}
             (Purpose::Renewal, Ok(_), _) => {}
             (Purpose::Preparation, Ok(Response::UploadContext(context)), _) => {
-                self.handle_context(now, context)?;
+                self.handle_context(now, *context)?;
             }
             (Purpose::RepairRecord, Ok(Response::Done), _) => self.handle_repair_record(),
             (Purpose::RepairRecord, Err(error @ RequestError::TitleNotFound(_)), _) => {
@@ -241,7 +241,7 @@ impl Uploader {
                 self.send_request(now, Purpose::ConflictLookup, request);
             }
             (Purpose::ConflictLookup, Ok(Response::UploadContext(context)), _) => {
-                self.resolve_commit_conflict(now, context)?;
+                self.resolve_commit_conflict(now, *context)?;
             }
             // The next attempt usually builds the same packs.
             (_, Err(error @ RequestError::RevisionConflict), _) => {

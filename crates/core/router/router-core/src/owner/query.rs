@@ -147,7 +147,7 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         let free_manifest_length = (catalog.get_free_manifest_length(key))
             .map_err(|error| RequestError::Unavailable(error.to_string()))?
             .min(MAX_TITLE_MANIFEST_LENGTH.saturating_sub(title_length));
-        Ok(Response::UploadContext(UploadContext {
+        Ok(Response::UploadContext(Box::new(UploadContext {
             revisions,
             parent,
             title_version: catalog.get_title_version(key, title),
@@ -164,7 +164,7 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
                 .map_err(|error| RequestError::Unavailable(error.to_string()))?,
             free_quota_bytes,
             free_manifest_length,
-        }))
+        })))
     })
 }
 

@@ -1,8 +1,11 @@
 //! The carrier shows router 1 a checkpoint of router 0.
 
 use blindcast_catalog::{apply_entry, schema::SCHEMA_VERSION};
-use blindcast_format::{PublicKey, Signed};
-use blindcast_protocol::session::Checkpoint;
+use blindcast_format::{PublicKey, SegmentIndex, Signed, TrackIndex};
+use blindcast_protocol::{
+    locate::{Locate, ReadMode},
+    session::Checkpoint,
+};
 
 use super::*;
 
@@ -64,6 +67,20 @@ impl Split {
         (split, *checkpoint)
     }
 
+    /// Asks router 1 for the first chunk of the open title.
+    fn locate_chunk(&mut self) -> Result<(), Denial> {
+        let chunks = vec![(TrackIndex(0), SegmentIndex(0))];
+        let locate = Locate::new(RequestId(2), self.revision.get_root(), chunks, ReadMode::Seek);
+        self.send_message(1, VIEWER, LocateMessage::Locate(locate.into()));
+        let mut messages = take_messages(&mut self.routers[1]).into_iter();
+        let result = messages.find_map(|(_, message)| match message {
+            Message::Locate(LocateMessage::Located(_)) => Some(Ok(())),
+            Message::Locate(LocateMessage::LocateRefused { denial, .. }) => Some(Err(denial)),
+            _ => None,
+        });
+        result.expect("the router answers at once")
+    }
+
     fn is_contradicted(&self) -> bool {
         self.routers[1].describe_unreadiness() == CatalogFreshness::Contradicted.describe_refusal()
     }
@@ -79,6 +96,26 @@ fn router_refuses_viewers_until_it_applies_the_withdrawal_that_a_tab_has_seen() 
     assert!(matches!(replies[..], [(VIEWER, Message::Session(SessionMessage::Refuse { .. }))]));
     split.revoke_ticket(1, 10, 1);
     assert!(!split.is_contradicted());
+}
+
+#[test]
+fn healthy_router_keeps_serving_unless_the_checkpoint_is_of_another_term() {
+    let (mut split, checkpoint) = Split::start_after_revocation();
+    split.catalogs[1]
+        .apply(WallTime(0), &Command::RemoveRouter { id: RouterId(0) })
+        .result
+        .unwrap();
+    let config = RouterConfig { history: 5, ..create_config(1) };
+    split.routers[1] = Router::new(config, split.catalogs[1].clone(), START);
+    (0..100).for_each(|_| split.run_tick(1));
+    take_messages(&mut split.routers[1]);
+    let address = Ipv4Addr::LOCALHOST.into();
+    open_session_as(Role::Tab, &mut split.routers[1], split.now, CARRIER, address);
+    split.present_checkpoint(&checkpoint);
+    assert_eq!(split.routers[1].describe_unreadiness(), None);
+    split.begin_term(1, 2);
+    split.present_checkpoint(&checkpoint);
+    assert!(split.is_contradicted());
 }
 
 #[test]
@@ -188,11 +225,12 @@ fn many_withdrawals_cost_few_messages_and_every_tab_gets_the_last() {
 fn router_that_reaches_neither_most_routers_nor_a_tab_serves_no_viewer() {
     let mut split = Split::start(1);
     split.run_for(3);
-    assert_eq!(split.open_ticket(1), Ok(()));
+    split.open_ticket(1).unwrap();
+    assert_eq!(split.locate_chunk(), Ok(()));
     (0..15).for_each(|_| split.run_tick(1));
-    assert_eq!(split.open_ticket(1), Err(Denial::Unavailable));
+    assert_eq!(split.locate_chunk(), Err(Denial::Unavailable));
     split.send_message(1, CARRIER, SessionMessage::Pong { sequence: 0 });
-    assert_eq!(split.open_ticket(1), Ok(()));
+    assert_eq!(split.locate_chunk(), Ok(()));
 }
 
 /// The router cannot tell this split from the failure of the others, in which seeks must work.
