@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use crate::{
     archived_catalog::lose_routers,
-    fixture::{Fixture, OBSERVATION_TIME},
+    fixture::{Fixture, OBSERVATION_TIME, list_pack_paths},
     rollbacks::Archive,
     router::Router,
     support::{ChildGuard, wait_until},
@@ -165,6 +165,7 @@ fn router_with_an_abandoned_restore_waits_beside_a_later_one() {
     fixture.routers[0].stop(Signal::KILL);
     fixture.restore_catalog(&[]);
     fixture.routers[1].wait_for_exit();
+    assert!(fs::read_to_string(&fixture.routers[1].log).unwrap().contains("was restored"));
     fixture.routers[0].wait_for_response("/ready", "200 OK");
 }
 
@@ -226,6 +227,29 @@ fn edit_that_a_restore_drops_while_it_waits_for_the_archive_is_saved_again() {
 }
 
 #[test]
+fn upload_that_continues_after_a_restore_leaves_no_orphans() {
+    let mut fixture = Fixture::start(1);
+    let mut archive = Archive::enroll(&fixture, "archive");
+    fixture.wait_for_complete_archives(1);
+    archive.process = None;
+    fs::write(fixture.cluster.get_path("second.bin"), [7; 1000]).unwrap();
+    let mut command = fixture.cluster.create_command(&["upload", "--raw", "second.bin"]);
+    let mut upload = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
+    wait_until("the upload is committed", || {
+        fixture.cluster.run_command(&["list"])["titles"][1].is_object()
+    });
+    lose_routers(&mut fixture);
+    fixture.restore_catalog(&[]);
+    archive.start(&fixture);
+    assert!(upload.0.wait().unwrap().success());
+    wait_until("the tabs have only the archive's packs", || {
+        let store = fixture.cluster.get_path("archive");
+        let mut paths = fixture.cluster.tabs.iter().flat_map(|tab| list_pack_paths(&tab.data_dir));
+        paths.all(|path| store.join(path.file_name().unwrap()).exists())
+    });
+}
+
+#[test]
 fn restored_router_is_ready_only_once_an_archive_has_its_new_operator() {
     let mut fixture = Fixture::start(1);
     let mut archive = Archive::enroll(&fixture, "archive");
@@ -241,6 +265,9 @@ fn restored_router_is_ready_only_once_an_archive_has_its_new_operator() {
         response.contains("200 OK") || response.contains("has stored the restored catalog")
     });
     assert!(!response.contains("200 OK"));
+    fixture.routers[0].stop(Signal::TERM);
+    fixture.routers[0].start();
+    fixture.routers[0].wait_for_response("/ready", "has stored the restored catalog");
     archive.start(&fixture);
     fixture.routers[0].wait_for_response("/ready", "200 OK");
 }
@@ -264,6 +291,11 @@ fn copy_of_the_operator_file_reaches_only_the_rehearsal() {
         let restore = ["catalog", "restore", "catalog.backup", "--config-file=rehearsal.toml"];
         cluster.run_command(&[&restore[..], &[option]].concat());
     }
+    let text = fs::read_to_string(cluster.get_path("copy.toml")).unwrap();
+    let copy: blindcast_router::OperatorConfig = toml::from_str(&text).unwrap();
+    assert!(
+        matches!(&copy.router_urls[..], [url] if url.trim_end_matches('/') == "ws://127.0.0.1:1")
+    );
     cluster.assert_failure(&["member", "list", "--operator-file=copy.toml"], "127.0.0.1:1");
     cluster.run_command(&["member", "list"]);
 }

@@ -22,6 +22,7 @@ mod receipts;
 mod refunds;
 mod rentals;
 mod replay;
+mod requests;
 mod restored_payments;
 mod revocations;
 mod settlement;

@@ -171,6 +171,14 @@ pub(super) fn plan_action(
             authorize_title(context, key, title)?;
             Command::RegisterLink { requester: key, title, credential: (&ticket).into() }
         }
+        Request::RemoveDuplicates { title, ref reservations } => {
+            authorize_title(context, key, title)?;
+            if !reservations.iter().all(|other| context.reservation_key.is_valid(key, other)) {
+                return Err(RequestError::Refused("a reservation's proof is invalid".into()));
+            }
+            let packs = reservations.iter().flat_map(|other| other.packs.clone()).collect();
+            Command::RemoveDuplicates { owner: key, title, packs }
+        }
         Request::VoidDeletions { title } => {
             authorize_title(context, key, title)?;
             Command::VoidDeletions { requester: key, title }
@@ -266,6 +274,9 @@ fn verify_invitation(
         None => "is not from this cluster's operator",
         Some(invitation) if invitation.expiry_s <= context.wall_time.to_unix_seconds() => {
             "has expired: ask the operator for another"
+        }
+        Some(_) if context.catalog.is_token_revoked(signed.compute_credential_digest()) => {
+            "has been revoked: ask the operator for another"
         }
         Some(invitation) => return Ok(invitation.clone()),
     };
@@ -407,12 +418,15 @@ fn convert_access_error(error: AccessError) -> RequestError {
 
 pub(super) fn convert_outcome(
     context: &Context,
+    key: PublicKey,
     result: Result<Outcome, Rejection>,
 ) -> RequestResult {
     Ok(match result.map_err(convert_rejection)? {
         Outcome::Done | Outcome::Propagated { .. } => Response::Done,
         Outcome::LeaseEnded { cause } => return Err(convert_rejection(cause)),
-        Outcome::Reserved { packs, .. } => Response::Reserved(packs),
+        Outcome::Reserved { packs, .. } => {
+            Response::Reserved(context.reservation_key.create_reservation(key, packs))
+        }
         Outcome::Committed { is_new, .. } => {
             Response::Committed { is_new, has_archive: context.catalog.has_archive() }
         }
