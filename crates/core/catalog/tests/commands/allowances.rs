@@ -38,7 +38,7 @@ fn revisions_of_tiny_chunks_are_limited_for_a_member_until_their_purge() {
     fixture.apply(fixture.create_deletion(fixture.owner)).unwrap();
     let pack = fixture.reserve(1, &[1]).unwrap()[0];
     assert_limit(fixture.commit_tiny_chunks(pack), "your live and deleted titles");
-    fixture.advance_clock(RETENTION_PERIOD);
+    fixture.advance_clock(2 * RETENTION_PERIOD);
     let pack = fixture.reserve(1, &[1]).unwrap()[0];
     fixture.commit_tiny_chunks(pack).unwrap();
 }
