@@ -8,7 +8,7 @@
 command that no copy has cannot be restored, but a wait of 3 s had already avoided it.
 
 **Fix.** It is not ready, and so `routers wait` does not end, until an enrolled archive has stored that catalog. This
-covers `--without-archive` too.
+covers `--without-archive` too. A file keeps that state, because a restart first ended the wait.
 
 **Cost.** The end of a restore is reported later, by the time of one snapshot. The router serves meanwhile.
 

@@ -29,6 +29,10 @@ const MIN_SEGMENT_WEIGHT: u64 = 1 << 20;
 /// Weight of the segments below which a small snapshot is not replaced.
 const MIN_COMPACTION_WEIGHT: u64 = 256 << 20;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the store's listing omits {0}")]
+pub(crate) struct StaleListingError(String);
+
 struct CatalogFile {
     number: u64,
     label: FileLabel,
@@ -77,10 +81,7 @@ impl CatalogFiles {
         });
         let mut files = Self { objects, files, has_conflicted: false, was_retired: false };
         for name in Vec::from_iter(required_names.into_iter().filter(|name| !is_listed(name))) {
-            ensure!(
-                !files.has_file(&name.as_str().into()).await?,
-                "the store's listing omits {name}"
-            );
+            ensure!(!files.has_file(&name.as_str().into()).await?, StaleListingError(name));
         }
         for file in &listing {
             if file.location.as_ref().starts_with(MARKER_FILE_PREFIX) {

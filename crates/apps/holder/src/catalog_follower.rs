@@ -14,7 +14,7 @@ use blindcast_native::{DriverConfig, get_wall_time};
 use blindcast_process::http::{configure_client, to_http_url};
 use blindcast_protocol::archive::{
     ArchivePoll, FORMER_KEYS_HEADER, FileLabel, LABEL_HEADER, OTHER_POLL_HEADER, POLL_HEADER,
-    POLL_PATH, PollId, PolledPosition, REPLAY_PATH, decode_text, encode_text,
+    POLL_PATH, POSTPONEMENT_PATH, PollId, PolledPosition, REPLAY_PATH, decode_text, encode_text,
 };
 use futures_util::future::OptionFuture;
 use object_store::ObjectStore;
@@ -26,7 +26,7 @@ use tokio::{
 };
 
 use crate::{
-    catalog_files::{CatalogFiles, write_listing_marker},
+    catalog_files::{CatalogFiles, StaleListingError, write_listing_marker},
     catalog_keys::KeyHistory,
 };
 
@@ -198,7 +198,13 @@ impl CatalogFollower {
         loop {
             let files = match slot {
                 Some(files) => files,
-                None => slot.insert(self.open_files().await?),
+                None => match self.open_files().await {
+                    Err(error) if error.is::<StaleListingError>() => {
+                        self.postpone_restore().await.ok();
+                        return Err(error);
+                    }
+                    result => slot.insert(result?),
+                },
             };
             self.verify_when_due(files);
             let (client, url) = (self.poll_client.clone(), self.router_urls[0].clone());
@@ -240,6 +246,15 @@ impl CatalogFollower {
         }
         let names = [self.listing_marker.clone(), self.keys.get_last_file_name()];
         CatalogFiles::open(self.objects.clone(), Vec::from_iter(names.into_iter().flatten())).await
+    }
+
+    /// A restore waits only seconds for a node that no catalog lists.
+    async fn postpone_restore(&self) -> anyhow::Result<()> {
+        let poll = encode_text(&self.identity.sign(ArchivePoll::default()));
+        let request = self.poll_client.post(to_http_url(&self.router_urls[0], POSTPONEMENT_PATH)?);
+        let request = request.bearer_auth(&self.token).header(POLL_HEADER, poll);
+        timeout(RETRY_CYCLE_DURATION, request.send()).await??;
+        Ok(())
     }
 
     fn verify_when_due(&mut self, files: &CatalogFiles) {
@@ -406,6 +421,14 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn postpones_a_restore_while_its_listing_is_delayed() {
+        let store = Arc::new(TestStore::default());
+        store.put(&IDENTITY_NAME.into(), "".into()).await.unwrap();
+        store.freeze_listing();
+        wait_for_request(store, POSTPONEMENT_PATH).await;
+    }
+
+    #[tokio::test]
     async fn polls_while_it_verifies_its_files() {
         let throttle =
             ThrottleConfig { wait_get_per_byte: VERIFICATION_INTERVAL, ..Default::default() };
@@ -413,18 +436,23 @@ mod tests {
         for name in [IDENTITY_NAME.to_owned(), format_file_name(0)] {
             objects.put(&name.into(), "content".into()).await.unwrap();
         }
+        wait_for_request(objects, POLL_PATH).await;
+    }
+
+    /// Returns once a follower of `objects` has requested `path`.
+    async fn wait_for_request(objects: Arc<dyn ObjectStore>, path: &str) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("ws://{}", listener.local_addr().unwrap());
         let mut follower = create_follower(objects, url);
         tokio::spawn(async move { follower.follow_router(&mut None).await });
-        let accept_poll = async {
+        let accept_request = async {
             let mut line = String::new();
-            while !line.contains(POLL_PATH) {
+            while !line.contains(path) {
                 let stream = listener.accept().await.unwrap().0;
                 BufReader::new(stream).read_line(&mut line).await.unwrap();
             }
         };
-        timeout(READ_TIMEOUT, accept_poll).await.unwrap();
+        timeout(READ_TIMEOUT, accept_request).await.unwrap();
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod archive;
 mod archive_progress;
 mod bootstrap;
+mod checkpoints;
 mod commands;
 mod comparison;
 mod config;

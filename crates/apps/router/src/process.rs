@@ -111,6 +111,7 @@ pub(crate) async fn start_router_in_mode(
         started,
         certificate_expiry_s,
         is_restore_unarchived,
+        unlogged_discards: Default::default(),
     });
     let mut tasks = JoinSet::new();
     let routes = create_routes(server.clone());
@@ -175,6 +176,7 @@ impl Server {
             never = replica.run_comparisons() => match never {},
             () = replica.run_leader_maintenance() => Err(anyhow!("the leader's maintenance task stopped")),
             Err(error) = self.run_monitor() => Err(error),
+            never = self.run_discard_logging() => match never {},
             never = self.run_title_scans() => match never {},
             Err(error) = self.scrub_catalog() => Err(error),
             Err(error) = self.react_to_faults() => Err(error),

@@ -346,6 +346,21 @@ mod tests {
     }
 
     #[test]
+    fn restore_waits_for_an_archive_whose_listing_is_delayed_unless_it_is_skipped() {
+        let directory = tempfile::tempdir().unwrap();
+        let (config, path) = create_backup(directory.path());
+        let (mut choices, other) = (create_choices(true), PublicKey([2; 32]));
+        choices.skipped_archives.push(KEY);
+        restore(&config, Some(&path), &mut choices).unwrap();
+        let replay = Replay::new(config.clone(), choices, Store::open(&config).unwrap()).unwrap();
+        for key in [other, KEY] {
+            replay.postpone(key).unwrap();
+        }
+        let error = replay.finish().unwrap_err();
+        assert!(error.to_string().contains(&format!("archive node {other}")), "{error}");
+    }
+
+    #[test]
     fn interrupted_restore_is_repeated_and_ends_as_an_original_directory() {
         let directory = tempfile::tempdir().unwrap();
         let (config, path) = create_backup(directory.path());

@@ -35,6 +35,8 @@ pub(crate) struct Server {
     pub(crate) certificate_expiry_s: Option<Arc<AtomicU64>>,
     /// This router has ended a restore, whose options no archive is known to have stored.
     pub(crate) is_restore_unarchived: AtomicBool,
+    /// The checkpoints that the operator has given up, until the catalog records that.
+    pub(crate) unlogged_discards: std::sync::Mutex<Vec<blindcast_protocol::session::Checkpoint>>,
 }
 
 impl Server {

@@ -2,7 +2,7 @@
 //!
 //! The archive node does not decode the catalog. It stores a snapshot and the log segments after
 //! it as files, and returns them to a router that is being restored. Each file ends with the
-//! BLAKE3 hash of its other bytes. Both requests carry the archive token as their bearer token.
+//! BLAKE3 hash of its other bytes. All requests carry the archive token as their bearer token.
 
 use std::{fmt, str::FromStr};
 
@@ -21,6 +21,10 @@ pub const POLL_PATH: &str = "/archive/v5/poll";
 /// position of a backup as its body, it is only the segments that continue that backup.
 pub const REPLAY_PATH: &str = "/archive/v5/replay";
 
+/// Makes a pending restore wait for the sender, whose store's listing has not caught up. Other
+/// routers do not have this path.
+pub const POSTPONEMENT_PATH: &str = "/archive/v5/postponement";
+
 /// The request header with the signed [`ArchivePoll`].
 pub const POLL_HEADER: &str = "blindcast-poll";
 
@@ -37,7 +41,7 @@ pub const OTHER_POLL_HEADER: &str = "blindcast-other-poll";
 /// Bytes of the hash at the end of a file.
 pub const CHECKSUM_LENGTH: usize = 32;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ArchivePoll {
     /// Names the archive to the operator.
     pub name: String,

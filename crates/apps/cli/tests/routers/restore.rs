@@ -194,6 +194,37 @@ fn abandoned_restore_that_ends_alone_serves_no_viewer_until_it_is_confirmed() {
 }
 
 #[test]
+fn restore_that_is_given_up_before_an_election_stays_given_up() {
+    let mut fixture = Fixture::start(3);
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
+    fixture.routers[2].wipe();
+    let config = fixture.get_config_argument(2);
+    fixture.cluster.run_command(&[
+        "catalog",
+        "restore",
+        "catalog.backup",
+        "--backup-only",
+        &config,
+    ]);
+    fixture.routers[2].start();
+    fixture.routers[2].wait_for_response("/ready", "200 OK");
+    fixture.assert_files_are_readable();
+    fixture.routers[2].stop(Signal::KILL);
+    // Alone, router 0 has no leader.
+    fixture.routers[0].start();
+    fixture.routers[0].wait_for_response("/ready", "a tab has seen a later restore");
+    fixture.cluster.run_command(&["routers", "confirm", "0"]);
+    fixture.routers[1].start();
+    wait_until("the new leader has logged the confirmation", || {
+        fs::read_to_string(&fixture.routers[0].log).unwrap().contains("logged a discarded")
+    });
+    fixture.routers[..2].iter_mut().for_each(|router| router.stop(Signal::KILL));
+    fixture.routers[..2].iter_mut().for_each(Router::start);
+    fixture.assert_files_are_readable();
+}
+
+#[test]
 fn saved_summary_orders_a_restore_whose_clock_is_behind() {
     let mut fixture = Fixture::start(1);
     let _archive = Archive::enroll(&fixture, "archive");

@@ -63,6 +63,8 @@ struct State {
     store: Option<Store>,
     /// Restarts after each replay, during which other archives' polls are refused.
     discovery_start: Instant,
+    /// The archive that has last restarted the discovery, because it cannot list its files yet.
+    listing_archive: Option<PublicKey>,
     /// The latest poll of each archive.
     polls: BTreeMap<PublicKey, ArchivePoll>,
     /// Why the current catalog was not replaced with that of an archive: a [`Refusal`] or a failure.
@@ -164,6 +166,7 @@ impl Replay {
         let state = Mutex::new(State {
             store: Some(store),
             discovery_start: Instant::now(),
+            listing_archive: None,
             polls: BTreeMap::new(),
             errors: BTreeMap::new(),
         });
@@ -195,6 +198,15 @@ impl Replay {
         self.state.try_lock().map_err(|_| anyhow!("replaying an archive node's catalog"))
     }
 
+    /// Gives archive `key`, which has yet to list its files, the time of another discovery.
+    pub(crate) fn postpone(&self, key: PublicKey) -> anyhow::Result<()> {
+        if !self.plan.skipped_archives.contains(&key) {
+            let mut state = self.lock_state()?;
+            (state.discovery_start, state.listing_archive) = (Instant::now(), Some(key));
+        }
+        Ok(())
+    }
+
     /// Returns `None` unless the sender of `poll` has commands that the catalog lacks and may adopt.
     pub(crate) fn request_files(
         &self,
@@ -203,6 +215,7 @@ impl Replay {
     ) -> anyhow::Result<Option<FileRequest>> {
         self.check_history_order(None)?;
         let mut state = self.lock_state()?;
+        state.listing_archive.take_if(|other| *other == key);
         // Its files may fail to arrive, and the catalog may not list it yet.
         let previous = state.polls.insert(key, poll.clone());
         if previous.is_some_and(|previous| {
@@ -277,6 +290,12 @@ impl Replay {
         let completion = self.plan.check_completion(&source, &answers);
         completion.map_err(|wait| anyhow!(state.describe_wait(wait)))?;
         let has_waited = state.discovery_start.elapsed() >= DISCOVERY_DURATION;
+        if let Some(key) = state.listing_archive.filter(|_| !has_waited) {
+            bail!(
+                "the restore waits until the listing of archive node {key} has caught up; to discard \
+                 its commands, repeat `blindcast catalog restore` with `--without-archive {key}`"
+            );
+        }
         ensure!(
             has_waited && catalog.get_cluster().is_some(),
             "the restore waits for archive nodes"

@@ -277,14 +277,7 @@ async fn confirm_log(Administrator(server): Administrator) -> ApiResult<()> {
     if is_awaiting_archive && server.replica.find_leader().is_some() {
         server.replica.propose(Command::ConfirmHistory).await.map_err(to_api_error)?;
     }
-    let discard_checkpoint =
-        |server: &Server| server.core.get()?.call(|router, _| router.discard_missing_checkpoint());
-    if let Some(checkpoint) = server.run_query(discard_checkpoint).await
-        && server.replica.get_live_leader().is_some()
-    {
-        let command = Command::DiscardCheckpoint(checkpoint);
-        server.replica.propose(command).await.map_err(to_api_error)?;
-    }
+    server.discard_missing_checkpoint().await.map_err(to_api_error)?;
     Ok(())
 }
 

@@ -17,7 +17,7 @@ use axum::{
 use blindcast_format::{PublicKey, Signed};
 use blindcast_protocol::archive::{
     ArchivePoll, FORMER_KEYS_HEADER, LABEL_HEADER, OTHER_POLL_HEADER, POLL_HEADER, POLL_PATH,
-    REPLAY_PATH, decode_text, encode_text,
+    POSTPONEMENT_PATH, REPLAY_PATH, decode_text, encode_text,
 };
 use blindcast_router_core::derive_archive_token;
 use futures_util::TryStreamExt;
@@ -85,6 +85,7 @@ pub(crate) fn create_replay_routes(replay: Arc<Replay>, secret: &Secret) -> Rout
     Router::new()
         .route(POLL_PATH, post(request_files))
         .route(REPLAY_PATH, post(receive_files))
+        .route(POSTPONEMENT_PATH, post(postpone_restore))
         .route_layer(expect_token(secret))
         .with_state(replay)
 }
@@ -136,6 +137,13 @@ async fn request_files(
         Ok(None) => to_failure(io::Error::other("the router is being restored")),
         Err(error) => to_failure(error),
     }
+}
+
+async fn postpone_restore(
+    State(replay): State<Arc<Replay>>,
+    ArchiveRequest(key, _): ArchiveRequest,
+) -> Result<(), Failure> {
+    replay.postpone(key).map_err(to_failure)
 }
 
 async fn receive_files(

@@ -222,7 +222,32 @@ impl OperatorClient {
         command: &Command,
         check: impl Fn() -> F,
     ) -> anyhow::Result<CommandReceipt> {
-        let url = self.find_router().await?;
+        let mut url = self.find_router().await?;
+        for _ in 1..self.router_urls.len() {
+            match self.execute_at_router(url, command, &check).await {
+                Err(error) => url = self.find_replacement(url).await.ok_or(error)?,
+                receipt => return receipt,
+            }
+        }
+        self.execute_at_router(url, command, &check).await
+    }
+
+    /// Returns a router that is ready and reaches a leader, if the one at `url` no longer does.
+    async fn find_replacement(&self, url: &str) -> Option<&str> {
+        let is_usable = async |url| matches!(self.assess_router(url).await, Ok((_, true)));
+        if is_usable(url).await {
+            return None;
+        }
+        let other = self.find_router().await.ok()?;
+        is_usable(other).await.then_some(other)
+    }
+
+    async fn execute_at_router<F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        url: &str,
+        command: &Command,
+        check: impl Fn() -> F,
+    ) -> anyhow::Result<CommandReceipt> {
         let started = Instant::now();
         loop {
             let mut path = "/api/v1/commands".to_owned();
@@ -454,6 +479,19 @@ mod tests {
         };
         runtime.block_on(retry_until_success(Duration::from_secs(60), check_split)).unwrap();
         assert_eq!(runtime.block_on(client.find_router()).unwrap(), router_urls[indices[1]]);
+    }
+
+    #[test]
+    fn command_fails_over_if_its_router_is_cut_off_after_the_choice() {
+        let TestCluster { routers, client, runtime, .. } = &TestCluster::<3>::start();
+        // The leader passes its assessment first, because that needs no barrier.
+        let leader = routers.iter().find(|router| router.get_status().is_leader).unwrap();
+        let block_leader = || async {
+            leader.set_blocked(true, true);
+            Ok(())
+        };
+        let command = Command::RemoveMember { key: PublicKey([1; 32]) };
+        runtime.block_on(client.execute_checked(&command, block_leader)).unwrap();
     }
 
     #[test]

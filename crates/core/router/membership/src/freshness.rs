@@ -43,9 +43,9 @@ impl CatalogFreshness {
                  `blindcast routers confirm ID`",
             ),
             Self::Superseded => Some(
-                "a tab has seen a later restore of the catalog; the operator must move this \
-                 router's data directory away, or give that restore up with `blindcast routers \
-                 confirm ID`",
+                "a tab has seen a later restore of the catalog; if that restore is given up, the \
+                 operator must run `blindcast routers confirm ID`, and if its cluster is in use, \
+                 move this router's data directory away",
             ),
             Self::RolledBack => Some(
                 "an archive node or a router has confirmed commands that the cluster lacks; the \
