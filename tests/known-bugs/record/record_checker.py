@@ -7,6 +7,7 @@ A request that succeeded, or that reports "in effect", took effect between its s
 One that was refused, or that reports "not saved", has no effect. Any other failed request may take effect at any time after
 its start, but that of an operator never after a later confirmed one.
 """
+import base64
 import collections
 import copy
 import json
@@ -27,6 +28,7 @@ CREATION_KINDS = ("upload", "reupload", "undelete")
 SAVE_KINDS = CREATION_KINDS + ("revision", "edit", "track_edit")
 # Faults that leave a node's sessions intact, so they excuse nothing.
 FALLBACK_ACTIONS = ("corrupt", "udp_block", "range_block")
+RESTART_ACTIONS = ("kill", "term", "reboot", "wipe", "rollback", "volume_rollback", "restore", "removal")
 # `relies_on_returns` has no effect while fewer tabs than this share have returned.
 MIN_RETURNING_SHARE = 0.55
 OPERATOR_KINDS = ("takedown", "lift", "member_add", "member_remove")
@@ -346,19 +348,29 @@ class Checker:
         title = event.get("title") or self.issuers.get(event.get("target"), {}).get("title") or self.seek_title
         return samples and all(set(names) - faulty for sample in samples for names in sample["films"][title])
 
+    def list_link_contents(self, issuer):
+        """Return the contents that were visible when issuer ran, and that have the link's Merkle root if a reply has named it."""
+        visible = self.list_attribute_values(issuer["title"], "content", issuer["start"], issuer["end"])
+        link_bytes = base64.urlsafe_b64decode(issuer["link"].split("#")[1] + "==")
+        exact = {write["content"] for write in self.list_requests(issuer["title"], ("upload", "revision"))
+                 if write["ok"] and bytes.fromhex(write["merkle_root"]) in link_bytes}
+        return visible & exact if exact else visible
+
     def check_reads(self):
         for read in self.events["read"]:
             if not (issuer := self.issuers.get(read["target"])):
                 continue
             error = read.get("error", "")
             title, film = issuer["title"], self.films.get(issuer["title"])
+            if read["exit_code"] is not None:
+                self.check_rule("UP16", read["exit_code"] in (0, 1) and read.get("is_json", True), f"{error} {read.get('log')}", read)
             self.check_rule("RD1", read["ok"] == (read["digest"] is not None), "output file and exit code disagree", read)
             if issuer.get("chapter") and read["time_s"] // 4 + 1 != issuer["chapter"]:
                 self.check_rule("AC1", not read["ok"], "a chapter outside the link was served", read)
                 continue
             if read["ok"]:
                 expected = ({film["digests"][read["time_s"] // 2]} if film else {issuer["content"]} if "content" in issuer
-                            else self.list_attribute_values(title, "content", issuer["start"], issuer["end"]))
+                            else self.list_link_contents(issuer))
                 self.check_rule("P3" if film or "content" in issuer else "UP10", read["digest"] in expected,
                                 f"wrong content for the link of a {issuer['kind']} of title {title}", read)
             withdrawals = self.list_withdrawals(issuer, read)
@@ -369,8 +381,7 @@ class Checker:
                     skipped = last and last.get("skipped_routers")
                     delay = f"{read['start'] - last['end']:.1f} s after the withdrawal, skipped_routers={skipped}" if last else "after its end"
                     if skipped and read["ok"] and self.is_documented_delivery(last, read):
-                        self.counts["reads of a withdrawn link through a skipped router (known-w1-revoked-link-served)"] += 1
-                        continue
+                        delay += " (perhaps known-w1-revoked-link-served)"
                     self.check_rule("AC5" if skipped else promise, not read["ok"], f"title {title} served {delay}", read)
             if all(states == {False} for _, states, _ in withdrawals):
                 is_seek = read["time_s"] is not None
@@ -384,6 +395,15 @@ class Checker:
                 if is_seek and (read["ok"] or not DENIAL_PATTERN.search(error)):
                     self.check_seek_latency(read)
 
+    def may_refuse_viewers(self, sample):
+        """Return whether the router of sample has not been ready since its start, or most routers have a fault."""
+        ready_time = max((other["start"] for other in self.events["ready"] if other["node"] == sample["node"]
+                          and other["status"] == 200 and other["end"] < sample["start"]), default=0)
+        has_restarted = any(sample["node"] in fault["nodes"] and fault["action"] in RESTART_ACTIONS
+                            for fault in self.list_faults(ready_time, sample["end"]))
+        faulty = self.list_faulty_nodes(sample["start"], sample["end"]) & set(self.router_names)
+        return has_restarted or 2 * len(faulty) > len(self.router_names)
+
     def list_serving_routers(self, seek):
         """Return the routers that the client and a holder of each pack could reach, and that RT4 and RT5 did not keep from serving."""
         start, end = seek["start"], min(seek["end"], seek["start"] + SEEK_LIMIT_MS / 1000)
@@ -394,7 +414,7 @@ class Checker:
             elif fault["action"] not in FALLBACK_ACTIONS:
                 stopped.update(fault["nodes"])
         stopped |= {sample["node"] for sample in self.events["ready"] if start - 3 < sample["end"] and sample["start"] < end
-                    and sample["status"] != 200 and "cut off from" not in sample["body"]}
+                    and sample["status"] != 200 and "cut off from" not in sample["body"] and self.may_refuse_viewers(sample)}
         holders = {f"{kind}-{index}" for kind in ("tab", "archive") for index in range(self.setup[f"{kind}s"])}
         return [name for name in self.router_names if name not in stopped and frozenset((name, "client")) not in cuts
                 and self.has_live_replicas(seek, stopped | {holder for holder in holders if frozenset((name, holder)) in cuts})]
@@ -532,6 +552,8 @@ class Checker:
             for item in items:
                 holders[item.split("-")[1]].append((name, item))
         for status in final["statuses"]:
+            if self.setup["tab_quota_mib"] > 1000:
+                self.check_rule("MO4", status.get("state") == "safe", f"title {status['title']} ends as {status.get('state')}", final)
             for pack in status.get("packs", []):
                 live_packs.add(pack["id"])
                 tabs = {name for name, _ in holders[pack["id"]] if name.startswith("tab")}
@@ -546,7 +568,10 @@ class Checker:
         # Only an upload that failed without a refusal keeps its lease.
         open_owners = {event["owner"] for kind in SAVE_KINDS for event in self.events[kind]
                        if not event["ok"] and (not is_refused(event) or re.search("no progress|too few", event["error"]))}
-        self.check_rule("P6", not orphans or open_owners, f"{len(orphans)} orphans on tabs: {list(orphans.items())[:3]}", final)
+        has_stalled_upload = any(re.search("no progress|too few tabs|no JSON", event.get("error", ""))
+                                 for kind in SAVE_KINDS for event in self.events[kind])
+        has_restore = any(fault["action"] == "restore" for fault in self.faults)
+        self.check_rule("P6", not orphans or open_owners and (has_stalled_upload or has_restore), f"{len(orphans)} orphans on tabs: {list(orphans.items())[:3]}", final)
         for owner, key in enumerate(self.setup["keys"]):
             used_bytes = next(row["used_bytes"] for row in final["members"] if key.startswith(row["key"]))
             pack_bytes = sum(pack["length"] for status in final["statuses"] if status["owner"] == owner for pack in status.get("packs", []))
@@ -608,8 +633,10 @@ def list_falsifications():
         ("SF17", "final", lambda event: event["statement"].update(rows=[])),
         ("UP1", "upload", lambda event: [holders.pop(f"archive-{index}", None) for holders in event["holders"].values() for index in range(9)]),
         ("P6", "upload", lambda event: [holders.update(other="999-0") for holders in event["holders"].values()]),
-        ("UP4", "upload", lambda event: event.update(merkle_root=str(event["end"]))),
+        ("UP4", "upload", lambda event: event.update(merkle_root=str(event["end"]).encode().hex())),
         ("UP13", "read", serve_link),
+        ("UP16", "read", lambda event: event["ok"] or event.update(exit_code=101, is_json=False)),
+        ("MO4", "final", update_rows("statuses", state="lost")),
         ("UP16", "revision", lambda event: event.update(ok=False, exit_code=None)),
         ("RD1", "read", lambda event: event.update(ok=False, exit_code=1, digest="0")),
         ("AC7", "screeners", lambda event: event.update(screeners=[])),

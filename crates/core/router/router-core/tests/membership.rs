@@ -192,7 +192,6 @@ impl Cluster {
     }
 }
 
-/// Telling 6,000 sessions of a view takes a router 750 ms, longer than an idle router's timeout.
 #[test]
 fn tab_that_announces_a_failover_stays_in_the_directory_after_its_close() {
     for is_announced in [false, true] {
@@ -219,6 +218,7 @@ fn tab_that_announces_a_failover_stays_in_the_directory_after_its_close() {
     }
 }
 
+/// Telling 6,000 sessions of a view takes a router 750 ms, longer than an idle router's timeout.
 #[test]
 fn one_paused_router_causes_no_further_view_changes() {
     let mut cluster = Cluster::start(6000);
