@@ -44,6 +44,8 @@ instances queued behind it. In the finder's 15 runs, 9 refused links and 2 hung 
 - After two conflicts a read takes a plain snapshot, which is what a backup sees. Doing so always would have given up serializable reads on healthy servers for nothing.
 - No transaction asks for the exclusive lock while a commit of any instance is held. An instance's own count was not enough: one whose writes all conflict never has such a commit.
 - Two of the 11 connections are for reads only. Eleven commits within the first 2 s would otherwise keep all of them. The cost in throughput is not measured.
+- A publication can itself be the first commit that is held, and then keeps the exclusive lock. A wait for the lock therefore ends after a second. Later transactions look for a held commit first, and reads then take no lock.
+  Taking none at any time was rejected: the lock orders a showing's move and the release of its key.
 
 In one run of that script, all 60 links were issued and the slowest request took 2.0 s.
 

@@ -30,6 +30,9 @@ const MAX_WORKER_THREAD_COUNT: usize = 4;
 /// Threads for database transactions, of which at most 12 run at a time, and for reading pages.
 const MAX_BLOCKING_THREAD_COUNT: usize = 40;
 
+/// A commit that waits for a dead standby never ends. No request awaits a transaction by then.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Checks of titles that one address waits for at a time. A pass has up to 100 films.
 const MAX_CHECK_COUNT_PER_CLIENT: usize = 128;
 
@@ -150,6 +153,18 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         status: Default::default(),
         authority: Default::default(),
     });
+    let metrics = Metrics::new(storefront.clone(), options.database.data_dir)?;
+    run_tasks(serve_requests(
+        storefront,
+        options.listen,
+        metrics,
+        options.metrics_address,
+        options.web_dir,
+    ))
+}
+
+/// Runs `main_task`, and then waits `SHUTDOWN_TIMEOUT` at most for the transactions that are left.
+fn run_tasks(main_task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(
             std::thread::available_parallelism()
@@ -159,14 +174,9 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let metrics = Metrics::new(storefront.clone(), options.database.data_dir)?;
-    runtime.block_on(serve_requests(
-        storefront,
-        options.listen,
-        metrics,
-        options.metrics_address,
-        options.web_dir,
-    ))
+    let result = runtime.block_on(main_task);
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result
 }
 
 async fn serve_requests(
@@ -211,5 +221,24 @@ async fn record_cookie_name(storefront: Arc<Storefront>) {
         .is_err()
     {
         tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    #[test]
+    fn process_exits_while_a_commit_is_held() {
+        let (sender, receiver) = mpsc::channel();
+        let result = super::run_tasks(async {
+            let (start_sender, start) = tokio::sync::oneshot::channel();
+            tokio::task::spawn_blocking(move || {
+                start_sender.send(()).unwrap();
+                receiver.recv_timeout(std::time::Duration::from_secs(60))
+            });
+            Ok(start.await?)
+        });
+        assert!(result.is_ok() && sender.send(()).is_ok());
     }
 }

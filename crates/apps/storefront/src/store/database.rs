@@ -78,7 +78,7 @@ pub(super) enum Locking {
 }
 
 impl Locking {
-    fn is_write(self) -> bool {
+    pub(super) fn is_write(self) -> bool {
         matches!(self, Self::Optimistic | Self::Exclusive)
     }
 }

@@ -12,7 +12,10 @@ mod timelines;
 mod url;
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering},
+    },
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -44,6 +47,9 @@ const EXCLUSIVE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Longer than a paused or dead instance keeps its locks.
 const MAX_EXCLUSIVE_WAIT: Duration = Duration::from_secs(15);
+
+/// Longer than a publication takes.
+const MAX_SHARED_WAIT: Duration = Duration::from_secs(10);
 
 const STANDBY_ERROR: &str =
     "PostgreSQL holds every commit until a synchronous standby has it (SyncRep), and none answers";
@@ -95,6 +101,8 @@ pub(super) struct Postgres {
     heartbeat_file: HeartbeatFile,
     idle_connections: Mutex<Vec<Instance>>,
     catalog_cache: CatalogCache,
+    /// A wait for the lock has timed out, so each transaction first looks for a held commit.
+    is_lock_stalled: AtomicBool,
 }
 
 impl Session {
@@ -106,21 +114,23 @@ impl Session {
         Ok(Start { now_ms: row.get(0)?, catalog_tag: row.get(1)?, table_id: row.get(3)? })
     }
 
-    /// The lock precedes the first query, which takes the snapshot.
+    /// The lock precedes the first query, which takes the snapshot. The wait for it ends after a second.
     fn begin_transaction(&self, locking: Locking, isolation: &str) -> ApiResult<Start> {
-        let rest = match locking {
-            Locking::Optimistic => "; LOCK identity IN ROW SHARE MODE",
-            Locking::ReadOnly => " READ ONLY; LOCK identity IN ROW SHARE MODE",
-            Locking::Scan => " READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '10min'",
-            Locking::Exclusive => {
-                "; SET LOCAL lock_timeout = '1s'; LOCK identity IN EXCLUSIVE MODE;
-                SET LOCAL lock_timeout = '10s'"
-            }
+        let lock = |mode| {
+            format!(
+                "SET LOCAL lock_timeout = '1s'; LOCK identity IN {mode} MODE; SET LOCAL lock_timeout = '10s'"
+            )
         };
-        self.read_start_after(&format!("BEGIN ISOLATION LEVEL {isolation}{rest}"))
+        let rest = match locking {
+            Locking::Optimistic | Locking::ReadOnly => lock("ROW SHARE"),
+            Locking::Scan => "SET LOCAL idle_in_transaction_session_timeout = '10min'".into(),
+            Locking::Exclusive => lock("EXCLUSIVE"),
+        };
+        let access = if locking.is_write() { "" } else { "READ ONLY" };
+        self.read_start_after(&format!("BEGIN ISOLATION LEVEL {isolation} {access}; {rest}"))
     }
 
-    /// Returns whether a commit of any instance waits for a standby. It keeps its shared lock meanwhile.
+    /// Returns whether a commit of any instance waits for a standby. It keeps its lock meanwhile.
     fn has_held_commit(&self) -> ApiResult<bool> {
         let sql = format!(
             "SELECT 1 FROM pg_stat_activity WHERE application_name = current_setting('application_name')
@@ -143,6 +153,7 @@ impl Postgres {
             heartbeat_file,
             idle_connections: Mutex::default(),
             catalog_cache: CatalogCache::default(),
+            is_lock_stalled: AtomicBool::new(false),
         };
         if is_new {
             let session = Session::connect(&postgres.url)?;
@@ -227,17 +238,21 @@ impl Postgres {
             let idle = idle.filter(|connection| !connection.session.is_outdated());
             let is_new = idle.is_none();
             let connection = idle.map_or_else(|| self.connect(), Ok)?;
-            // Asking for a lock that cannot be granted would only stall the reads of all instances.
-            let is_held = if locking == Locking::Exclusive {
-                connection.session.has_held_commit()
-            } else {
-                Ok(false)
-            };
-            if is_held == Ok(true) {
+            let must_check =
+                locking == Locking::Exclusive || self.is_lock_stalled.load(Ordering::Relaxed);
+            let is_held = if must_check { connection.session.has_held_commit() } else { Ok(false) };
+            // A held commit keeps its lock. Asking for that would only stall the reads of all instances.
+            if is_held == Ok(true) && locking.is_write() {
                 self.lock_idle_connections().push(connection);
                 return Err(ApiError::Storage(STANDBY_ERROR.into()));
             }
-            match is_held.and_then(|_| connection.session.begin_transaction(locking, isolation)) {
+            let start = is_held.and_then(|is_held| {
+                self.is_lock_stalled.fetch_and(is_held || !must_check, Ordering::Relaxed);
+                connection
+                    .session
+                    .begin_transaction(if is_held { Locking::Scan } else { locking }, isolation)
+            });
+            match start {
                 Ok(start) if start.table_id == connection.table_id => {
                     return Ok((connection, start));
                 }
@@ -245,12 +260,16 @@ impl Postgres {
                 Err(ApiError::Busy) => {
                     connection.session.roll_back()?;
                     self.lock_idle_connections().push(connection);
-                    if locking != Locking::Exclusive
-                        || first_attempt.elapsed() >= MAX_EXCLUSIVE_WAIT
+                    self.is_lock_stalled.store(true, Ordering::Relaxed);
+                    let is_exclusive = locking == Locking::Exclusive;
+                    if first_attempt.elapsed()
+                        >= if is_exclusive { MAX_EXCLUSIVE_WAIT } else { MAX_SHARED_WAIT }
                     {
                         return Err(ApiError::Busy);
                     }
-                    sleep(EXCLUSIVE_RETRY_DELAY);
+                    if is_exclusive {
+                        sleep(EXCLUSIVE_RETRY_DELAY);
+                    }
                 }
                 Err(error) if is_new => return Err(error),
                 // The server may have restarted since the connections' last use.

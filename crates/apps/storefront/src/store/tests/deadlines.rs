@@ -162,6 +162,16 @@ fn writes_fail_with_the_cause_while_no_synchronous_standby_answers() {
     while write().is_err() {
         thread::sleep(Duration::from_millis(10));
     }
+
+    // A held publication keeps the exclusive lock.
+    set_standby("absent");
+    let publish = || database.transact_exclusively(|store| store.record_nonce(rand::random()));
+    while runtime.block_on(publish()).is_ok() {}
+    assert_eq!(read(), Ok(Some(1)));
+    let write =
+        runtime.block_on(other_instance.transact(|store| store.record_nonce(rand::random())));
+    assert!(write.unwrap_err().to_string().contains("synchronous standby"));
+    set_standby("");
     drop(server_input);
     server.wait().unwrap();
 }
