@@ -16,7 +16,7 @@ Another address revokes the earlier links. The browsers that have opened one mus
 | **Record who joined whom** | Chosen. |
 
 The joins form a tree, and those through a receipt have its address. A change of address removes the joins that lead away from the requester through another address. Whoever is behind
-such a join decides nothing for its sender, so the stranger cannot lock the buyer out. Each separated part takes the rentals and orders that its own tokens have bought.
+such a join decides nothing for its sender, so the stranger cannot lock the buyer out. Each separated part takes its orders, and [keeps what it has paid for](#who-keeps-a-second-devices-purchase).
 
 A viewer has at most 500 tokens, which bounds that work. The receipt is repeated for the first 5 changes only, because one purchase could otherwise send mail to any number of addresses.
 
@@ -34,15 +34,32 @@ The first rule was a row for each link, with a flag. Independent model-run tests
 
 Rows exist only for viewers with a purchase, so strangers add none.
 
-| For a purchase in a browser that has opened a receipt | Result |
+A link with a higher version than its sender's row proves a correction that a restore has lost, so opening it repeats that. It also names a second device that has made its purchase, whose lost join it repeats.
+
+## Who keeps a second device's purchase
+
+| Rule | Result |
 | --- | --- |
-| Leave it with the sender | Whoever gets a victim to open a link could take the victim's rentals. |
-| Give it to both parts | A rental has one viewer in every query, and a copy would escape refunds. |
+| That device alone | The first rule. The rental left the laptop, and no link opened it. |
+| That device, as the sender of the purchase's receipt | Built second, and broken by a test within minutes: the former address's link stayed valid, and opened everything once the phone had joined again. After a restore it opened too little. |
+| The sender alone | A friend who pays in a shared browser loses the rental. |
 | Mail the separated part again | Its address is deleted after 14 days, and may be the one that has stopped working. |
-| Let the ended link open the separated browsers | They would stay joined to each other. |
-| **Make that browser the sender of the purchase's receipt** | Chosen. The link and the purchase cannot be parted. |
+| A copy for each part | It would escape refunds and revocations. |
+| **The sender, and the device gets a share** | Chosen. Nobody loses a rental, and every link has one sender again. |
 
-Making every buyer the sender was rejected: a phone that mistypes the address could not end the link to a laptop's purchase.
+The wrong guess was that a rental could not have two viewers, because many queries name one. Access and sales all read one list, and only passes have a query of their own.
 
-0.4.0 stored a link as an alias, exactly like a browser. Every alias of a viewer who has had a receipt, except a TV, therefore counts as having come through one. Its address is the stored one, or else the next
-that is given. Taking a deleted address for another would have separated the devices of each returning viewer. The price is that after 14 days only a second change ends such a link.
+What a browser had before its join leaves with it. Sharing that too would let one purchase be passed from viewer to viewer, each with its own limit of devices.
+
+## Links of 0.4.0
+
+0.4.0 stored a link as an alias, exactly like a browser, and did not record who bought what. The aliases of a viewer who has had a receipt, except TVs, are therefore marked.
+
+| Rule | Result |
+| --- | --- |
+| They are the buyer's devices | No correction ended such a link. |
+| They have come through the stored address | Built second. A phone lost the rental that it had paid for, and could not correct an address. |
+| Any address ends them | Each returning viewer would lose the other devices, and sent receipts would stop working. |
+| **A change by any of them separates the others, which get shares of the earlier rentals** | Chosen. |
+
+So such a link keeps the rentals from before the upgrade until they end. If its address was corrected before the upgrade, or has been deleted, only the next change ends it.

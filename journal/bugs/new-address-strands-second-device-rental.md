@@ -4,10 +4,10 @@
 
 **Symptom.** After a change on the laptop, a film that was paid for on the phone existed only in the phone's cookie.
 
-**Cause.** The phone took its purchase along, but the receipt's link belonged to the laptop, and had ended.
+**Cause.** The phone took its purchase along, and its receipt's link had ended.
 
-**Fix.** [One rule](../receipt-links.md#which-links-have-ended): the receipt of such a purchase has that browser as its sender.
+**Fix.** [The rental stays with the sender](../receipt-links.md#who-keeps-a-second-devices-purchase), and the device gets a share.
 
-**Cost.** Purchases of two such browsers no longer share one receipt.
+**Cost.** One more read for each list of a viewer's rentals, in the same round trip.
 
-**Test.** `receipt_for_a_second_device_opens_its_purchase_after_a_change_of_address`.
+**Test.** `change_of_address_leaves_both_devices_what_the_second_has_bought_meanwhile`.

@@ -6,8 +6,8 @@
 
 **Cause.** The migration took every alias for a device of the buyer.
 
-**Fix.** [One rule](../receipt-links.md#which-links-have-ended): the aliases of a viewer with a receipt count as having come through it.
+**Fix.** [A change of address by any of them](../receipt-links.md#links-of-040) separates the aliases of 0.4.0, which keep the earlier rentals.
 
-**Cost.** A change of address also separates the browsers that had opened a private link in 0.4.0. The new receipt joins them again.
+**Cost.** The link keeps the rentals from before the upgrade. A browser that opened a private link in 0.4.0 gets later ones only with the new receipt.
 
-**Test.** `link_of_schema_version_7_lasts_until_its_sender_gives_another_address`.
+**Test.** `link_of_schema_version_7_opens_no_rental_after_a_change_of_address`.

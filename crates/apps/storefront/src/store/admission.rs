@@ -127,6 +127,7 @@ impl Store<'_> {
         let parameters = (self.resolve_viewer(sale.viewer)?.0, &pass.id, self.now_s, order_id);
         require(self.query_value(sql, parameters)?, Conflict::AlreadyRented)?;
         if order_id.is_none() {
+            require(!self.is_pass_held(sale.viewer, &pass.id)?, Conflict::AlreadyRented)?;
             let pending = self.list_pending_pass_orders(sale.viewer, &pass.id)?;
             require(pending.is_empty(), Conflict::PaymentPending)?;
         }

@@ -35,6 +35,7 @@ mod sale_markers;
 mod screeners;
 mod search;
 mod seats;
+mod separation;
 mod settlement;
 mod shares;
 mod showing_markers;

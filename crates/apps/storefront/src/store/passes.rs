@@ -97,7 +97,11 @@ impl Store<'_> {
     pub(crate) fn list_held_passes(&self, viewer: ViewerId) -> ApiResult<Vec<String>> {
         let sql = "SELECT DISTINCT pass_id FROM rentals
             WHERE viewer = ? AND pass_id IS NOT NULL AND NOT is_revoked AND expires_at + 0 > ?";
-        self.query_rows(sql, (self.resolve_viewer(viewer)?.0, self.now_s), |row| row.get(0))
+        let mut ids = self.list_shared_passes(viewer)?;
+        ids.extend(self.query_rows(sql, (self.resolve_viewer(viewer)?.0, self.now_s), |row| {
+            row.get::<String>(0)
+        })?);
+        Ok(ids.into_iter().collect())
     }
 
     /// Returns the start of the viewer's earliest pass that includes the title and has not opened.

@@ -3,8 +3,6 @@
 //! A link's code is authenticated by the storefront's key, so it opens after a restore too. It lasts
 //! until its sender gets another address.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use data_encoding::BASE64URL_NOPAD;
 
 use super::{
@@ -21,12 +19,15 @@ pub(crate) struct ReceiptLink {
     /// That of the sender's row when the link was mailed. Each address increases a row's version, to
     /// at least the Unix time in milliseconds, which orders it after those that a restore has lost.
     version: u64,
+    /// Another token of the viewer that has made the purchase. A restore may lose its join.
+    buyer: Option<ViewerId>,
     mac: [u8; 16],
 }
 
 impl ReceiptLink {
     fn encode_claims(self) -> Vec<u8> {
-        [&self.sender.0[..], &self.address_hash, &self.version.to_le_bytes()].concat()
+        let buyer = self.buyer.as_ref().map_or(&[][..], |buyer| &buyer.0);
+        [&self.sender.0[..], &self.address_hash, &self.version.to_le_bytes(), buyer].concat()
     }
 
     pub(crate) fn to_code(self) -> String {
@@ -37,12 +38,14 @@ impl ReceiptLink {
         let bytes = BASE64URL_NOPAD.decode(code.as_bytes()).ok()?;
         let (sender, rest) = bytes.split_first_chunk()?;
         let (address_hash, rest) = rest.split_first_chunk()?;
-        let (version, mac) = rest.split_first_chunk()?;
+        let (version, rest) = rest.split_first_chunk()?;
+        let (buyer, mac) = rest.split_last_chunk()?;
         Some(Self {
             sender: ViewerId(*sender),
             address_hash: *address_hash,
             version: u64::from_le_bytes(*version),
-            mac: mac.try_into().ok()?,
+            buyer: if buyer.is_empty() { None } else { Some(ViewerId(buyer.try_into().ok()?)) },
+            mac: *mac,
         })
     }
 }
@@ -65,12 +68,13 @@ impl Store<'_> {
         sender: ViewerId,
         address_hash: AddressHash,
         given_at: u64,
+        buyer: Option<ViewerId>,
     ) -> ApiResult<ReceiptLink> {
         let sql = "INSERT INTO receipt_senders VALUES (?, ?, ?, 0) ON CONFLICT DO NOTHING";
         self.execute(sql, (sender.0, address_hash, given_at * 1000))?;
         let sql = "SELECT version FROM receipt_senders WHERE sender = ?";
         let version = self.query_value(sql, [sender.0])?;
-        let link = ReceiptLink { sender, address_hash, version, mac: [0; 16] };
+        let link = ReceiptLink { sender, address_hash, version, buyer, mac: [0; 16] };
         Ok(ReceiptLink { mac: self.compute_link_mac(link), ..link })
     }
 
@@ -90,33 +94,55 @@ impl Store<'_> {
                 "This link has ended, because its receipts now go to another address.",
             ));
         }
-        self.join_viewer(guest, link.sender, Some(link.address_hash))
+        let ReceiptLink { sender, address_hash, version, buyer, .. } = link;
+        // The link is a second record of what a restore has lost.
+        if !self.list_lost_intervals()?.is_empty() {
+            let sql = "SELECT count(*) = 0 FROM receipt_senders WHERE sender = ? AND version >= ?";
+            if self.query_value(sql, (sender.0, version))?
+                && self.apply_address(sender, address_hash, version)?
+            {
+                let sql = "DELETE FROM receipt_addresses WHERE viewer = ?";
+                self.execute(sql, [self.resolve_viewer(sender)?.0])?;
+            }
+            match buyer.map(|buyer| self.join_viewer(buyer, sender, Some(address_hash))) {
+                Some(Err(ApiError::Invalid(_))) | None => {}
+                Some(result) => result?,
+            }
+        }
+        self.join_viewer(guest, sender, Some(address_hash))
     }
 
-    /// Ends the links of `senders`, which are tokens of `viewer`, except those for `kept_hash`.
-    /// Returns whether any of them had another address.
-    pub(super) fn revoke_other_links(
+    /// Ends the links for other addresses that `requester` decides about, with the access that they
+    /// have given. Returns whether the address has changed.
+    pub(super) fn apply_address(
         &self,
-        viewer: ViewerId,
-        senders: &BTreeSet<ViewerId>,
-        kept_hash: AddressHash,
+        requester: ViewerId,
+        address_hash: AddressHash,
+        min_version: u64,
     ) -> ApiResult<bool> {
+        let (viewer, senders) =
+            (self.resolve_viewer(requester)?, self.list_own_tokens(requester, address_hash)?);
         let sql = format!("SELECT * FROM receipt_senders WHERE sender IN ({GROUP_SQL})");
-        let hashes =
-            BTreeMap::<_, AddressHash>::from_iter(self.query_rows(&sql, [viewer.0], |row| {
-                Ok((ViewerId(row.get("sender")?), row.get("address_hash")?))
-            })?);
+        let hashes: Vec<(_, AddressHash)> = self.query_rows(&sql, [viewer.0], |row| {
+            Ok((ViewerId(row.get("sender")?), row.get("address_hash")?))
+        })?;
         // Anyone can give an address, but only a purchase gets a link.
         let sql = "SELECT EXISTS (SELECT 1 FROM rentals WHERE viewer = ? AND source != 'free')";
-        if hashes.is_empty() && !self.query_value::<bool>(sql, [viewer.0])? {
-            return Ok(false);
+        if !hashes.is_empty() || self.query_value(sql, [viewer.0])? {
+            for sender in &senders {
+                let sql = "INSERT INTO receipt_senders VALUES (?1, ?2, ?3, 0) ON CONFLICT (sender)
+                    DO UPDATE SET address_hash = ?2, version = max(?3, receipt_senders.version + 1)";
+                self.send_write(sql, (sender.0, address_hash, min_version))?;
+            }
         }
-        for sender in senders {
-            let sql = "INSERT INTO receipt_senders VALUES (?1, ?2, ?3, 0) ON CONFLICT (sender)
-                DO UPDATE SET address_hash = ?2, version = max(?3, receipt_senders.version + 1)";
-            self.send_write(sql, (sender.0, kept_hash, self.now_ms.max(1)))?;
-        }
-        Ok(hashes.iter().any(|(sender, hash)| senders.contains(sender) && *hash != kept_hash))
+        let sql = "SELECT address FROM receipt_addresses WHERE viewer = ?";
+        let stored = self.query_rows(sql, [viewer.0], |row| row.get::<String>(0))?.pop();
+        let is_replaced = stored.is_some_and(|text| self.hash_link_address(&text) != address_hash);
+        let has_changed = is_replaced
+            || hashes
+                .iter()
+                .any(|(sender, hash)| senders.contains(sender) && *hash != address_hash);
+        self.separate_recipients(requester, address_hash, has_changed).map(|()| has_changed)
     }
 
     /// Counts a change of address by `requester`, and returns the count of all tokens of its viewer.

@@ -7,11 +7,8 @@ use blindcast_listing::Scope;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    receipt_links::ReceiptLink,
-    rentals::Rental,
-    shares::get_paid_order_id,
-    transaction::Store,
-    viewers::{BUYER_SQL, ViewerId},
+    receipt_links::ReceiptLink, rentals::Rental, separation::BUYER_SQL, shares::get_paid_order_id,
+    transaction::Store, viewers::ViewerId,
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -73,16 +70,9 @@ impl Store<'_> {
         language: &str,
     ) -> ApiResult<()> {
         self.refuse_television(viewer)?;
-        let (viewer_before, address_hash) =
-            (self.resolve_viewer(viewer)?, self.hash_link_address(address));
-        let sql = "SELECT address FROM receipt_addresses WHERE viewer = ?";
-        let stored = self.query_rows(sql, [viewer_before.0], |row| row.get::<String>(0))?.pop();
-        let stored_hash = stored.map_or(address_hash, |address| self.hash_link_address(&address));
-        self.label_migrated_joins(viewer_before, stored_hash)?;
-        let own_tokens = self.separate_recipients(viewer, address_hash)?;
+        let has_changed =
+            self.apply_address(viewer, self.hash_link_address(address), self.now_ms.max(1))?;
         let holder = self.resolve_viewer(viewer)?;
-        let has_changed = self.revoke_other_links(holder, &own_tokens, address_hash)?
-            || stored_hash != address_hash;
         let is_correction =
             has_changed && self.add_address_correction(viewer)? <= MAX_CORRECTED_ADDRESS_COUNT;
         if is_correction {
@@ -135,9 +125,6 @@ impl Store<'_> {
 
     /// Returns the viewer's due receipt, unless another instance is sending it or its address has
     /// had too many.
-    ///
-    /// A browser that has opened a receipt can be separated from the viewer, with what it has bought.
-    /// Those purchases therefore get a receipt of their own, whose link leads to that browser.
     pub(crate) fn start_receipt(&self, viewer: ViewerId) -> ApiResult<Option<Receipt>> {
         let sql =
             "UPDATE receipt_addresses SET retry_at = ?2 + ?3 WHERE viewer = ?1 AND retry_at <= ?2
@@ -151,21 +138,20 @@ impl Store<'_> {
         let mail_count: u64 =
             self.query_value(sql, (self.hash_address(&address), DAY_S, self.now_s))?;
         let address_hash = self.hash_link_address(&address);
-        self.label_migrated_joins(viewer, address_hash)?;
-        let recipients = self.list_recipients(sender, address_hash)?;
         let sql = format!(
             "SELECT *, coalesce({BUYER_SQL}, viewer) AS token FROM rentals
             WHERE viewer = ? AND {UNMAILED_CONDITION} ORDER BY id"
         );
         let rows = self.query_rows(&sql, [viewer.0], |row| {
-            let buyer = recipients.get(&ViewerId(row.get("token")?));
-            Ok((*buyer.unwrap_or(&sender), Rental::from_row(row)?))
+            Ok((ViewerId(row.get("token")?), Rental::from_row(row)?))
         })?;
-        let Some(&(sender, _)) = rows.first().filter(|_| mail_count < MAX_DAILY_MAIL_COUNT) else {
+        let (mut buyers, mut rentals): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        if mail_count >= MAX_DAILY_MAIL_COUNT || rentals.is_empty() {
             return Ok(None);
-        };
-        let mut rentals =
-            Vec::from_iter(rows.into_iter().filter(|row| row.0 == sender).map(|row| row.1));
+        }
+        let own_tokens = self.list_own_tokens(sender, address_hash)?;
+        buyers.retain(|buyer| *buyer != sender && own_tokens.contains(buyer));
+        let buyer = buyers.pop().filter(|buyer| self.refuse_television(*buyer).is_ok());
         let rental_ids = rentals.iter().map(|rental| rental.id).collect();
         let mut pass_ids = BTreeSet::new();
         rentals.retain(|rental| rental.pass_id.clone().is_none_or(|id| pass_ids.insert(id)));
@@ -173,7 +159,7 @@ impl Store<'_> {
             .iter()
             .map(|rental| self.describe_purchase(rental, Texts::from_tags([&*language])))
             .collect::<ApiResult<_>>()?;
-        let link = self.create_receipt_link(sender, address_hash, given_at)?;
+        let link = self.create_receipt_link(sender, address_hash, given_at, buyer)?;
         let sql = "INSERT INTO sent_mails VALUES (?, ?, ?)";
         self.execute(sql, (rand::random::<[u8; 32]>(), self.hash_address(&address), self.now_s))?;
         Ok(Some(Receipt { viewer, address, language, link, purchases, rental_ids }))

@@ -122,6 +122,9 @@ impl Store<'_> {
         let viewer = self.resolve_viewer(viewer)?;
         let parameters = (viewer.0, title_id.map(|id| id.to_string()), MAX_LISTED_RENTAL_COUNT);
         let mut rentals = self.query_rows(sql, parameters, Rental::from_row)?;
+        let shared = self.list_shared_rentals(viewer)?.into_iter();
+        rentals.extend(shared.filter(|rental| title_id.is_none_or(|id| id == rental.title_id)));
+        rentals.sort_by_key(|rental| std::cmp::Reverse(rental.id));
         rentals.retain(|rental| title_id.is_none() || rental.has_opened(self.now_s));
         let has_owed_time = |rental: &Rental| rental.has_owed_time(self.now_s);
         if let Some(id) = title_id.filter(|_| rentals.iter().any(has_owed_time))

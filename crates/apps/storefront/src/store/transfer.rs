@@ -16,7 +16,7 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 43] = [
+pub(super) const TABLES: [(&str, &str); 44] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
@@ -56,6 +56,7 @@ pub(super) const TABLES: [(&str, &str); 43] = [
     ("revocations", "title_id, public_id"),
     ("viewer_aliases", "viewer"),
     ("viewer_joins", "guest, host"),
+    ("rental_shares", "token, rental_id"),
     ("receipt_senders", "sender"),
     ("televisions", "code"),
     ("nonces", "nonce"),

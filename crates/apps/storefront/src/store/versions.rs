@@ -126,7 +126,9 @@ impl Store<'_> {
         if covering.len() < rentals.len() {
             let own = covering.iter().filter(|rental| rental.revision_id == revision_id);
             for rental in own.filter(|rental| !rental.scope.is_playable()) {
-                let sql = "SELECT EXISTS (SELECT 1 FROM rentals WHERE id = ? AND opens_revision)";
+                // An order that a restore has replayed does not say which release has created it.
+                let sql = "SELECT EXISTS (SELECT 1 FROM rentals WHERE id = ?1 AND opens_revision)
+                    OR EXISTS (SELECT 1 FROM orders WHERE rental_id = ?1 AND (opens_revision OR replayed_at IS NOT NULL))";
                 if self.query_value(sql, [rental.id])? {
                     return self.filter_rentals(rentals, revision_id, |rented, revision, scope| {
                         revision.accepts_rental(rented, scope)

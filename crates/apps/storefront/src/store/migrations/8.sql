@@ -7,13 +7,26 @@ ALTER TABLE rentals ADD COLUMN buyer BLOB;
 ALTER TABLE orders ADD COLUMN buyer BLOB;
 
 -- `guest` has opened a link of `host`, which was mailed to `address_hash` unless that is NULL.
-CREATE TABLE viewer_joins (guest BLOB NOT NULL, host BLOB NOT NULL, address_hash BLOB, PRIMARY KEY (guest, host));
--- Any alias of a viewer with a receipt may be its link, or a browser that has opened that. Zeros stand for its address.
-INSERT INTO viewer_joins SELECT viewer, target, CASE WHEN
+CREATE TABLE viewer_joins (
+    guest BLOB NOT NULL,
+    host BLOB NOT NULL,
+    address_hash BLOB,
+    joined_at INTEGER NOT NULL,
+    -- It may be a receipt's link of an earlier release, or a browser that has opened one. `joined_at` follows its rentals.
+    is_migrated INTEGER NOT NULL,
+    PRIMARY KEY (guest, host)
+);
+INSERT INTO viewer_joins SELECT viewer, target, NULL,
+    coalesce((SELECT max(created_at) FROM rentals WHERE rentals.viewer = target), 0),
     NOT EXISTS (SELECT 1 FROM televisions WHERE televisions.viewer = viewer_aliases.viewer)
     AND (EXISTS (SELECT 1 FROM rentals WHERE rentals.viewer = target AND has_receipt)
         OR EXISTS (SELECT 1 FROM receipt_addresses WHERE receipt_addresses.viewer = target))
-    THEN zeroblob(16) END FROM viewer_aliases;
+    FROM viewer_aliases;
+
+-- `token` of `viewer` can play another viewer's rental, for which it may have paid. `keeper` replaces its buyer.
+CREATE TABLE rental_shares (token BLOB NOT NULL, rental_id INTEGER NOT NULL, viewer BLOB NOT NULL, PRIMARY KEY (token, rental_id));
+CREATE INDEX shares_by_viewer ON rental_shares (viewer);
+ALTER TABLE rentals ADD COLUMN keeper BLOB;
 
 -- The token that has given the address.
 ALTER TABLE receipt_addresses ADD COLUMN sender BLOB;
@@ -33,6 +46,8 @@ ALTER TABLE clock ADD COLUMN cookie_renamed_at INTEGER;
 -- Earlier releases sold subtitles for any revision with the times of the viewer's film, and gave it a link.
 ALTER TABLE rentals ADD COLUMN opens_revision INTEGER NOT NULL DEFAULT FALSE;
 UPDATE rentals SET opens_revision = TRUE WHERE scope LIKE 'subtitle:%' AND source != 'free';
+ALTER TABLE orders ADD COLUMN opens_revision INTEGER NOT NULL DEFAULT FALSE;
+UPDATE orders SET opens_revision = TRUE WHERE scope LIKE 'subtitle:%';
 
 -- Gives the code with the storefront's key. Earlier codes have none.
 ALTER TABLE pass_vouchers ADD COLUMN salt BLOB;

@@ -106,9 +106,8 @@ impl Fixture {
         let migration =
             if self.schema.is_some() { &POSTGRES_MIGRATIONS[1..] } else { &MIGRATIONS[7..] }
                 .concat();
-        let statement = migration.split_once(prefix).and_then(|(_, rest)| rest.split(';').next());
-        for rest in statement.iter() {
-            self.transact(|store| store.execute(&format!("{prefix}{rest}"), ()));
-        }
+        let (_, rest) = migration.split_once(prefix).unwrap();
+        let statement = format!("{prefix}{}", rest.split_once(';').unwrap().0);
+        self.transact(|store| store.execute(&statement, ()));
     }
 }

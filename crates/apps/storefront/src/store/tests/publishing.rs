@@ -205,23 +205,25 @@ fn sales_and_links_agree_on_what_a_rental_covers_in_another_version() {
 
 #[test]
 fn subtitles_that_schema_version_7_has_sold_for_another_version_keep_playing() {
-    let fixture = Fixture::new();
-    publish_tracks(&fixture, 2, &["video", "audio:de"], "chapters=none");
-    fixture.pay_offer("film");
-    publish_tracks(&fixture, 2, &["video", "audio:fr", "subtitle:en"], "subtitles=1");
-    fixture.transact(|store| {
-        store.settle_order(&store.create_order(OTHER_VIEWER, &parse_offer("subtitle:en"))?)?;
-        store.merge_viewers(OTHER_VIEWER, VIEWER)
-    });
-    let can_play_subtitles = || {
+    for table in [None, Some("rentals"), Some("orders")] {
+        let fixture = Fixture::new();
+        publish_tracks(&fixture, 2, &["video", "audio:de"], "chapters=none");
+        fixture.pay_offer("film");
+        publish_tracks(&fixture, 2, &["video", "audio:fr", "subtitle:en"], "subtitles=1");
+        fixture.transact(|store| {
+            store.settle_order(&store.create_order(OTHER_VIEWER, &parse_offer("subtitle:en"))?)?;
+            store.merge_viewers(OTHER_VIEWER, VIEWER)
+        });
+        // An order may still be pending at the migration.
+        if let Some(table) = table {
+            fixture.repeat_migration_statement(&format!("UPDATE {table} SET opens_revision"));
+        }
         let options = AccessOptions { revision_id: Some(3), ..Default::default() };
-        fixture.get_access_with(0, options).link.is_some_and(|(link, _)| {
+        let is_playing = fixture.get_access_with(0, options).link.is_some_and(|(link, _)| {
             [0, 2].iter().all(|track| link.grant.allows(TrackIndex(*track), SegmentIndex(1)))
-        })
-    };
-    assert!(!can_play_subtitles());
-    fixture.repeat_migration_statement("UPDATE rentals SET opens_revision");
-    assert!(can_play_subtitles());
+        });
+        assert_eq!(is_playing, table.is_some(), "{table:?}");
+    }
 }
 
 #[test]

@@ -143,7 +143,8 @@ fn corrected_address_ends_the_earlier_link_and_all_access_through_it() {
         }
         let tablet = ViewerId([9; 32]);
         fixture.open_link(tablet, corrected).unwrap();
-        assert_eq!([VIEWER, phone, tablet].map(|viewer| fixture.list_scopes(viewer)), ["film"; 3]);
+        let scopes = [VIEWER, phone, tablet].map(|viewer| fixture.list_scopes(viewer));
+        assert_eq!(scopes, ["subtitle:fr film"; 3]);
     }
 }
 
@@ -172,23 +173,66 @@ fn link_opens_after_a_restore_that_lacks_it_and_only_if_it_is_authentic() {
     assert_eq!(fixture.list_scopes(OTHER_VIEWER), "film");
 }
 
+impl Fixture {
+    fn buy_offer(&self, now_s: u64, viewer: ViewerId, scope: &str) {
+        let buy =
+            |store: &Store| store.settle_order(&store.create_order(viewer, &parse_offer(scope))?);
+        self.database.transact_at(now_s, buy).unwrap();
+    }
+}
+
 #[test]
-fn receipt_for_a_second_device_opens_its_purchase_after_a_change_of_address() {
-    let (fixture, [phone, browser]) = (Fixture::new(), [8, 9].map(|byte| ViewerId([byte; 32])));
+fn change_of_address_leaves_both_devices_what_the_second_has_bought_meanwhile() {
+    for (bought_s, expected) in [(0, "film"), (1, "subtitle:fr film")] {
+        let (fixture, [phone, browser]) = (Fixture::new(), [8, 9].map(|byte| ViewerId([byte; 32])));
+        fixture.pay_offer("film");
+        let first = fixture.mail_link(VIEWER, "ana@work.example.org");
+        fixture.database.transact_at(1, |store| store.open_receipt_link(phone, first)).unwrap();
+        fixture.buy_offer(bought_s, phone, "subtitle:fr");
+        let second = fixture.mail_link(VIEWER, "ana@work.example.org");
+        let third = fixture.mail_link(VIEWER, "ana@home.example.org");
+        fixture.open_link(browser, third).unwrap();
+        let list_all = || [VIEWER, browser, phone].map(|viewer| fixture.list_scopes(viewer));
+        assert_eq!(list_all(), [expected, expected, "subtitle:fr"]);
+        fixture.database.transact_at(2, |store| store.open_receipt_link(phone, third)).unwrap();
+        assert_eq!(list_all(), ["subtitle:fr film"; 3]);
+        assert!([first, second].iter().all(|link| fixture.open_link(OTHER_VIEWER, *link).is_err()));
+        fixture.give_address(VIEWER, "ana@example.org");
+        assert_eq!(list_all(), [expected, "", "subtitle:fr"]);
+    }
+}
+
+#[test]
+fn link_joins_its_buyer_again_after_a_restore() {
+    let (fixture, phone) = (Fixture::new(), ViewerId([8; 32]));
     fixture.pay_offer("film");
-    let first = fixture.mail_link(VIEWER, "ana@work.example.org");
+    let first = fixture.mail_link(VIEWER, "ana@example.org");
+    fixture.save_backup();
     fixture.open_link(phone, first).unwrap();
-    fixture.transact(|store| {
-        store.settle_order(&store.create_order(phone, &parse_offer("subtitle:fr"))?)
-    });
-    let second = fixture.mail_link(VIEWER, "ana@work.example.org");
-    fixture.mail_link(VIEWER, "ana@home.example.org");
-    assert!(fixture.open_link(browser, first).is_err());
-    fixture.open_link(browser, second).unwrap();
-    assert_eq!(fixture.list_scopes(browser), "subtitle:fr");
-    fixture.mail_link(phone, "ana@home.example.org");
-    assert!(fixture.open_link(browser, second).is_err());
-    assert_eq!([VIEWER, browser].map(|viewer| fixture.list_scopes(viewer)), ["film", ""]);
+    fixture.buy_offer(0, phone, "subtitle:fr");
+    let second = fixture.mail_link(VIEWER, "ana@example.org");
+    let fixture = fixture.restore_backup();
+    fixture.buy_offer(0, phone, "subtitle:fr");
+    fixture.open_link(OTHER_VIEWER, second).unwrap();
+    assert_eq!(fixture.list_scopes(OTHER_VIEWER), "subtitle:fr film");
+}
+
+#[test]
+fn link_repeats_a_correction_that_a_restore_has_lost() {
+    let (fixture, stranger) = (Fixture::new(), ViewerId([8; 32]));
+    fixture.pay_offer("film");
+    let mistyped = fixture.mail_link(VIEWER, "anna@example.org");
+    fixture.open_link(stranger, mistyped).unwrap();
+    fixture.save_backup();
+    let [corrected, latest] =
+        ["ana@example.org", "ana@example.com"].map(|address| fixture.mail_link(VIEWER, address));
+    let fixture = fixture.restore_backup();
+    fixture.open_link(OTHER_VIEWER, corrected).unwrap();
+    assert!(fixture.open_link(stranger, mistyped).is_err());
+    assert_eq!([stranger, OTHER_VIEWER].map(|viewer| fixture.list_scopes(viewer)), ["", "film"]);
+    fixture.rent_subtitles(0);
+    assert!(fixture.start_receipts(0).is_empty());
+    fixture.open_link(OTHER_VIEWER, latest).unwrap();
 }
 
 #[test]
@@ -219,30 +263,35 @@ fn corrected_address_ends_a_link_whatever_the_clock_shows() {
 }
 
 #[test]
-fn link_of_schema_version_7_lasts_until_its_sender_gives_another_address() {
-    let [link, phone, television] = [5, 6, 7].map(|byte| ViewerId([byte; 32]));
-    for is_address_deleted in [false, true] {
+fn link_of_schema_version_7_opens_no_rental_after_a_change_of_address() {
+    let [link, stranger, phone, television] = [5, 6, 7, 8].map(|byte| ViewerId([byte; 32]));
+    for (is_address_deleted, requester) in [(false, VIEWER), (true, VIEWER), (false, phone)] {
         let fixture = Fixture::new();
         fixture.pay_offer("film");
         fixture.transact(|store| {
             store.connect_television(VIEWER, &store.create_television(television)?.code)?;
             store.merge_viewers(link, VIEWER)?;
+            store.merge_viewers(phone, VIEWER)?;
             store.execute("UPDATE rentals SET has_receipt = TRUE", ())?;
             let sql = "INSERT INTO receipt_addresses SELECT ?1, 'anna@example.org', 'en', 0, 0, ?1 WHERE ?2";
             store.execute(sql, (VIEWER.0, !is_address_deleted))?;
             store.execute("DELETE FROM viewer_joins", ())
         });
         fixture.repeat_migration_statement("INSERT INTO viewer_joins");
-        fixture.transact(|store| store.merge_viewers(phone, link));
+        fixture.transact(|store| store.merge_viewers(stranger, link));
         fixture.give_address(VIEWER, "anna@example.org");
         assert!(fixture.start_receipts(0).is_empty());
-        assert_eq!(fixture.list_scopes(phone), "film");
-        fixture.give_address(phone, "other@example.org");
-        let corrected = fixture.mail_link(VIEWER, "ana@example.org");
-        fixture.give_address(phone, "anna@example.org");
+        assert_eq!(fixture.transact(|store| store.resolve_viewer(stranger)), VIEWER);
+        let corrected = fixture.mail_link(requester, "ana@example.org");
+        fixture.give_address(stranger, "anna@example.org");
         fixture.open_link(OTHER_VIEWER, corrected).unwrap();
-        let scopes = [link, phone, television, OTHER_VIEWER].map(|each| fixture.list_scopes(each));
-        assert_eq!(scopes, ["", "", "film", "film"]);
+        fixture.buy_offer(1, requester, "subtitle:fr");
+        // Any of the separated tokens may have paid for the film.
+        let tokens = [link, stranger, phone, television, OTHER_VIEWER];
+        let all = "subtitle:fr film";
+        let expected = ["film", "film", if requester == phone { all } else { "film" }, all, all];
+        assert_eq!(tokens.map(|token| fixture.list_scopes(token)), expected);
+        fixture.transact(|store| store.merge_viewers(ViewerId([9; 32]), phone));
     }
 }
 
@@ -301,4 +350,23 @@ fn earlier_cookie_counts_only_for_a_purchase_before_the_renaming() {
     assert_eq!([VIEWER, OTHER_VIEWER].map(is_accepted), [true, false]);
     fixture.transact(|store| store.record_cookie_name(false));
     assert!(is_accepted(OTHER_VIEWER));
+}
+
+/// The earlier release has recorded neither which link it mailed to which address, nor that the address changed.
+#[test]
+#[should_panic = "the mistyped address's link opens a later rental"]
+fn known_bug_link_of_schema_version_7_outlives_a_correction_before_the_migration() {
+    let (fixture, link) = (Fixture::new(), ViewerId([5; 32]));
+    fixture.pay_offer("film");
+    fixture.transact(|store| store.merge_viewers(link, VIEWER));
+    fixture.give_address(VIEWER, "ana@example.org");
+    fixture.transact(|store| store.execute("DELETE FROM viewer_joins", ()));
+    fixture.repeat_migration_statement("INSERT INTO viewer_joins");
+    fixture.give_address(VIEWER, "ana@example.org");
+    fixture.buy_offer(1, VIEWER, "subtitle:fr");
+    assert_eq!(
+        fixture.list_scopes(link),
+        "film",
+        "the mistyped address's link opens a later rental"
+    );
 }

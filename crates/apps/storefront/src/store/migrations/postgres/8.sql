@@ -14,12 +14,24 @@ UPDATE titles SET trailer_sequence = changed_at WHERE trailer_of IS NOT NULL;
 ALTER TABLE rentals ADD COLUMN buyer BYTEA;
 ALTER TABLE orders ADD COLUMN buyer BYTEA;
 
-CREATE TABLE viewer_joins (guest BYTEA NOT NULL, host BYTEA NOT NULL, address_hash BYTEA, PRIMARY KEY (guest, host));
-INSERT INTO viewer_joins SELECT viewer, target, CASE WHEN
+CREATE TABLE viewer_joins (
+    guest BYTEA NOT NULL,
+    host BYTEA NOT NULL,
+    address_hash BYTEA,
+    joined_at BIGINT NOT NULL,
+    is_migrated BOOLEAN NOT NULL,
+    PRIMARY KEY (guest, host)
+);
+INSERT INTO viewer_joins SELECT viewer, target, NULL,
+    coalesce((SELECT max(created_at) FROM rentals WHERE rentals.viewer = target), 0),
     NOT EXISTS (SELECT 1 FROM televisions WHERE televisions.viewer = viewer_aliases.viewer)
     AND (EXISTS (SELECT 1 FROM rentals WHERE rentals.viewer = target AND has_receipt)
         OR EXISTS (SELECT 1 FROM receipt_addresses WHERE receipt_addresses.viewer = target))
-    THEN decode(repeat('00', 16), 'hex') END FROM viewer_aliases;
+    FROM viewer_aliases;
+
+CREATE TABLE rental_shares (token BYTEA NOT NULL, rental_id BIGINT NOT NULL, viewer BYTEA NOT NULL, PRIMARY KEY (token, rental_id));
+CREATE INDEX shares_by_viewer ON rental_shares (viewer);
+ALTER TABLE rentals ADD COLUMN keeper BYTEA;
 
 ALTER TABLE receipt_addresses ADD COLUMN sender BYTEA;
 UPDATE receipt_addresses SET sender = viewer;
@@ -35,6 +47,8 @@ ALTER TABLE clock ADD COLUMN cookie_renamed_at BIGINT;
 
 ALTER TABLE rentals ADD COLUMN opens_revision BOOLEAN NOT NULL DEFAULT FALSE;
 UPDATE rentals SET opens_revision = TRUE WHERE scope LIKE 'subtitle:%' AND source != 'free';
+ALTER TABLE orders ADD COLUMN opens_revision BOOLEAN NOT NULL DEFAULT FALSE;
+UPDATE orders SET opens_revision = TRUE WHERE scope LIKE 'subtitle:%';
 
 ALTER TABLE pass_vouchers ADD COLUMN salt BYTEA;
 
