@@ -100,6 +100,9 @@ async function showRentals(): Promise<void> {
 }
 
 function describeSale(title: TitleSummary): string {
+  if (title.is_blocked) {
+    return translate("This is not offered in your country.");
+  }
   if (title.showing_starts_at !== null) {
     return translate("Premiere on {date}", { date: formatDate(title.showing_starts_at) });
   }

@@ -14,6 +14,8 @@ export interface TitleSummary extends TitleHeading {
   year: number | null;
   /** Display text, or null if the film or a chapter is free. */
   lowest_price: string | null;
+  /** The viewer is outside its territories. Absent for a rented title. */
+  is_blocked?: boolean;
   /** Unix seconds. */
   showing_starts_at: number | null;
   opens_at: number | null;

@@ -1,6 +1,6 @@
 //! The public catalog.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Instant};
 
 use axum::{
     Json,
@@ -93,6 +93,21 @@ pub(crate) fn summarize_title(store: &Store, mut title: StoredTitle) -> ApiResul
     }))
 }
 
+impl Storefront {
+    /// Like [`summarize_title`], and says whether `address` is outside the title's territories.
+    pub(super) fn summarize_title_for(
+        &self,
+        store: &Store,
+        title: StoredTitle,
+        address: IpAddr,
+    ) -> ApiResult<Value> {
+        let is_blocked = self.is_blocked(&title.listing, address);
+        let mut summary = summarize_title(store, title)?;
+        summary["is_blocked"] = json!(is_blocked);
+        Ok(summary)
+    }
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct Search {
@@ -108,6 +123,7 @@ pub(super) struct Search {
 pub(super) async fn list_titles(
     State(storefront): SharedState,
     Query(search): Query<Search>,
+    ClientAddress(address): ClientAddress,
 ) -> ApiResult<Json<Value>> {
     let Search { query, offset, year, genre, country, language, collection } = search;
     let filters = [
@@ -119,12 +135,15 @@ pub(super) async fn list_titles(
     ];
     let filters = filters.into_iter().filter(|(_, value)| !value.is_empty());
     let facets = Vec::from_iter(filters.map(|(kind, value)| format!("{kind}:{value}")));
+    let state = storefront.clone();
     let search = storefront.database.read_rows(move |store| {
         let titles = store.search_titles(&query, &facets, offset, PAGE_TITLE_COUNT + 1)?;
         let next_offset =
             (titles.len() > PAGE_TITLE_COUNT).then(|| offset as usize + PAGE_TITLE_COUNT);
-        let page =
-            titles.into_iter().take(PAGE_TITLE_COUNT).map(|title| summarize_title(store, title));
+        let page = titles
+            .into_iter()
+            .take(PAGE_TITLE_COUNT)
+            .map(|title| state.summarize_title_for(store, title, address));
         let page = page.collect::<ApiResult<Vec<_>>>()?;
         Ok(json!({ "titles": page, "next_offset": next_offset }))
     });

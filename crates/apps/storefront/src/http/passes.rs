@@ -11,7 +11,6 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    browse::summarize_title,
     extract::SharedState,
     session::{ClientAddress, identify_viewer},
 };
@@ -36,18 +35,25 @@ fn describe_pass(Pass { id, terms, is_on_sale }: &Pass) -> Value {
     })
 }
 
-/// Lists the passes that are on sale, and the viewer's own.
+/// Lists the passes that are on sale in the viewer's country, and the viewer's own.
 pub(super) async fn list_passes(
     State(storefront): SharedState,
+    ClientAddress(address): ClientAddress,
     jar: CookieJar,
 ) -> ApiResult<Json<Value>> {
     let (viewer, _) = identify_viewer(&storefront, jar);
+    let state = storefront.clone();
     let read_passes = storefront.database.read_rows(move |store| {
         let mut entries = Vec::new();
         for pass in store.list_passes(None)? {
             let mut entry = describe_pass(&pass);
             entry["is_held"] = json!(store.is_pass_held(viewer, &pass.id)?);
-            if pass.is_on_sale || entry["is_held"] == true {
+            let is_offered = pass.is_on_sale
+                && match state.check_pass_territories(store, &pass.id, address) {
+                    Err(ApiError::Conflict(_)) => false,
+                    result => result.map(|()| true)?,
+                };
+            if is_offered || entry["is_held"] == true {
                 entries.push(entry);
             }
         }
@@ -75,8 +81,9 @@ pub(super) async fn get_pass(
     let state = storefront.clone();
     let read_pass = storefront.database.read_rows(move |store| {
         let mut reply = describe_pass(&store.get_pass(&id)?);
-        let summarize_film =
-            |film: PassFilm| summarize_title(store, store.get_title(film.title_id)?);
+        let summarize_film = |film: PassFilm| {
+            state.summarize_title_for(store, store.get_title(film.title_id)?, address)
+        };
         reply["titles"] = store
             .list_pass_films(&id)?
             .into_iter()

@@ -63,10 +63,11 @@ impl Store<'_> {
         self.query_rows(&sql, [self.now_s], |row| row.get(0))
     }
 
-    /// Returns `None` unless the title is published.
+    /// Returns `None` unless the title is published. One that has only lost data keeps its name.
     pub(crate) fn find_public_name(&self, id: TitleId) -> ApiResult<Option<String>> {
-        let sql = "SELECT listing FROM titles WHERE id = ? AND is_listed";
-        let mut names = self.query_rows(sql, [id.to_string()], |row| {
+        let sql =
+            "SELECT listing FROM titles WHERE id = ?1 AND is_listed AND coalesce(denial, ?2) = ?2";
+        let mut names = self.query_rows(sql, (id.to_string(), super::DATA_LOSS_REASON), |row| {
             let listing = serde_json::from_str::<Listing>(&row.get::<String>(0)?);
             listing.map(|listing| listing.name).map_err(ApiError::internal)
         })?;

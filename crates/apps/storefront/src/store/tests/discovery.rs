@@ -112,3 +112,12 @@ fn description_is_shared_only_beyond_the_budget_of_reads_and_never_when_it_is_ol
     store_body("earlier", start);
     assert_eq!(find_body(2000), Some("latest".into()));
 }
+
+#[test]
+fn title_that_is_taken_down_has_no_public_name() {
+    let fixture = Fixture::new();
+    for (denial, is_named) in [(DATA_LOSS_REASON, true), ("taken down", false)] {
+        fixture.set_denial(Some(denial));
+        assert_eq!(fixture.transact(|store| store.find_public_name(TITLE_ID)).is_some(), is_named);
+    }
+}

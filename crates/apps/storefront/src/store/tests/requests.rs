@@ -132,3 +132,18 @@ fn navigation_without_fetch_metadata_reaches_a_checkout_only_from_the_storefront
         assert_eq!(location.ends_with("&refusal=cookie_required"), is_own, "{referer:?}");
     }
 }
+
+#[test]
+fn lists_tell_a_viewer_outside_the_territories_so() {
+    let fixture = Fixture::new();
+    let pass_id = fixture.propose_own_pass(u64::from(u32::MAX));
+    let server = Server::start(&fixture);
+    let fetch_text = |path| server.send_request(server.create_get(path)).2;
+    for (territories, is_blocked) in [("", false), ("FR", true)] {
+        let territories = Some(territories.into());
+        let details = blindcast_listing::DetailChanges { territories, ..Default::default() };
+        fixture.change_listing(ListingChanges { details, ..Default::default() }).unwrap();
+        assert!(fetch_text("/api/titles").contains(&format!(r#""is_blocked":{is_blocked}"#)));
+        assert_eq!(fetch_text("/api/passes").contains(&pass_id), !is_blocked);
+    }
+}
