@@ -45,6 +45,9 @@ These were compared on paper and against the existing tests. Only the chosen one
 An isolated router first refused to open titles too. A viewer then waited before it tried other routers, and a seek of sweep seed 765
 took 2.4 s. It now refuses only locations, and a viewer checks its routers on that refusal.
 
+A router without a majority that was only the standby of its tabs heard from them once a minute, and so refused every second
+seek of a test, which then took 1.15 s instead of 0.05. It now pings one before its timeout.
+
 The first version kept the tabs at a router that lacked a later history, as it does within one history. An independent test showed
 that former routers then take all tabs from the restored one, whose titles become unreadable.
 

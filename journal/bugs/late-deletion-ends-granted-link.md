@@ -9,6 +9,6 @@
 **Fix.** The registration of a link, and an owner's publication, add 1 µs to that time, in the command line and in Studio.
 The registration also fails if the title has been deleted since its check. See [late requests](../late-requests.md).
 
-**Cost.** One catalog command for each publication. A `delete` fails if a link is granted between its lookup and its request.
+**Cost.** One catalog command for each publication. A running `delete` must [repeat its request](grant-fails-deletion.md) after a new link.
 
 **Test.** `new_link_and_publication_void_an_earlier_deletion` covers the routers. No test covers the request of `publish`.

@@ -9,7 +9,7 @@
 **Fix.** It takes a follower only after a read barrier through it.
 
 A history check then had a command fail after 10 s, and a script repeated that in 4 of 4 rounds: the leader was cut off just
-after the client had chosen it. A command that fails is now sent to another router, if that one reaches a leader and the first no
+after the client had chosen it. A command that fails is now [sent unchanged](failover-repeats-command.md) to another router, if that one reaches a leader and the first no
 longer does. During an election the client prefers the router that reaches the most others.
 
 **Cost.** One more round trip if a follower answers first. Not measured.

@@ -13,7 +13,8 @@ the MAC, a member could have other members' unknown packs erased.
 
 **Cost.** 32 bytes for each reservation, and one command after such a restore.
 
-**Limit.** The packs of an upload that does not continue, or that continues with another pack length, stay until `collect-unknown`.
+**Limit.** The packs of an upload that does not continue, or that continues with another pack length, stay until `collect-unknown`
+(`repeat_of_an_ended_upload_removes_its_forgotten_packs` is an expected failure).
 
 **Tests.** `upload_that_continues_after_a_restore_leaves_no_orphans`, `forgotten_pack_is_removed_only_if_its_title_has_saved_the_same_bytes`
 and `only_the_caller_s_own_reservation_names_duplicates`.

@@ -28,6 +28,12 @@ pub fn extract_summary(response: Response, title: TitleId) -> anyhow::Result<Tit
     Ok(*summary)
 }
 
+/// Returns whether a deletion that was refused for `seen` is repeated for `current`. A new link or
+/// publication voids it only for the sake of a sender that has given up.
+pub fn is_deletion_repeatable(seen: &TitleSummary, current: &TitleSummary) -> bool {
+    current.roots == seen.roots && current.updated != seen.updated
+}
+
 /// Verifies that `owner` signed the header of `summary`.
 pub fn open_title(owner: &RootSecret, summary: &TitleSummary) -> anyhow::Result<LinkIssuer> {
     let header = VerifiedHeader::verify_signature(summary.header.clone())?;

@@ -513,7 +513,8 @@ pub enum Rejection {
     #[error("the catalog is unavailable: {reason}")]
     Unavailable { reason: String },
     #[error(
-        "title {title} gained a revision during its deletion, or was uploaded again, and is kept"
+        "title {title} gained a revision, a link or a publication during its deletion, or was \
+         uploaded again, and is kept"
     )]
     TitleUpdated { title: TitleId },
     #[error("title {title} was changed or deleted during the upload")]

@@ -7,20 +7,25 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_authoring::{
-    revision::Undeletion,
-    summary::{create_mismatch_error, open_title, read_metadata, read_saved_metadata},
+    revision::{MAX_ATTEMPT_COUNT, Undeletion},
+    summary::{
+        create_mismatch_error, is_deletion_repeatable, open_title, read_metadata,
+        read_saved_metadata,
+    },
 };
 use blindcast_client_core::owner::{SourceRequest, UploadConfig, UploadError};
 use blindcast_format::{MerkleRoot, TitleId, VerifiedHeader};
 use blindcast_keys::LinkIssuer;
-use blindcast_protocol::owner::{DeletedTitleSummary, Request, RequestError, Response};
+use blindcast_protocol::owner::{
+    DeletedTitleSummary, Request, RequestError, Response, TitleSummary,
+};
 use blindcast_title::Metadata;
 use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
     progress::ProgressDisplay,
-    request::{execute_request, execute_withdrawal, fetch_summary},
+    request::{Receipt, execute_request, execute_withdrawal, fetch_summary},
     save::{create_report, create_upload_config, save_revision},
     source::create_source,
     titles::format_name,
@@ -90,8 +95,7 @@ pub(crate) fn delete_title(
         }
     }
     let mut state = config.state.open_title(title)?;
-    let request = Request::DeleteTitleVersion { title, updated: summary.updated };
-    let receipt = execute_withdrawal(config, request).map_err(explain_missing_answer)?;
+    let receipt = send_deletion(config, title, summary.clone()).map_err(explain_missing_answer)?;
     state.update_value(|state| state.record_deletion(&issuer.header, &summary.roots));
     Ok(receipt.extend_report(Report {
         json: json!({ "title_id": title }),
@@ -99,6 +103,27 @@ pub(crate) fn delete_title(
             "Deleted title {title}. If the cluster has an archive, `undelete` restores it for 30 days."
         ),
     }))
+}
+
+fn send_deletion(
+    config: &ClientConfig,
+    title: TitleId,
+    mut seen: TitleSummary,
+) -> anyhow::Result<Receipt> {
+    let send_request =
+        |updated| execute_withdrawal(config, Request::DeleteTitleVersion { title, updated });
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        match send_request(seen.updated) {
+            Err(error) if matches!(error.downcast_ref(), Some(RequestError::Refused(_))) => {
+                let current = fetch_summary(config, title).ok();
+                seen = current
+                    .filter(|current| is_deletion_repeatable(&seen, current))
+                    .ok_or(error)?;
+            }
+            result => return result,
+        }
+    }
+    send_request(seen.updated)
 }
 
 /// A request that no router has refused may still arrive, until a later command for the title.

@@ -1,6 +1,6 @@
 //! What the commands report of a deleted title.
 
-use std::fs;
+use std::{fs, process::Stdio};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -10,6 +10,21 @@ use crate::{
     rollbacks::Archive,
     support::{ChildGuard, Cluster, wait_until},
 };
+
+#[test]
+fn deletion_succeeds_beside_new_links() {
+    let mut fixture = Fixture::start(1);
+    (0..5).for_each(|_| fixture.save_file());
+    for (index, (upload, _)) in fixture.files.iter().enumerate() {
+        let (cluster, title_id) = (&fixture.cluster, &*upload.title_id);
+        let grants = [(); 4].map(|()| {
+            let mut command = cluster.create_command(&["grant", title_id]);
+            ChildGuard(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        });
+        cluster.run_command(&["catalog", "delete", title_id][index % 2..]);
+        drop(grants);
+    }
+}
 
 #[test]
 fn repeated_deletion_reports_which_routers_enforce_it() {

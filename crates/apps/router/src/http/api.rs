@@ -14,7 +14,7 @@ use blindcast_catalog::{
     CatalogNode, CatalogView, Command, Conflict, Head, Outcome, Rejection, RouterRecord,
     SavedSummary,
 };
-use blindcast_format::TitleId;
+use blindcast_format::{MerkleRoot, TitleId};
 use blindcast_native::get_wall_time;
 use blindcast_process::files::record_backup_time;
 use blindcast_protocol::WallTime;
@@ -225,17 +225,18 @@ async fn list_members(Administrator(server): Administrator) -> ApiResult<Json<Ve
     Ok(Json(members.map(|(key, member)| MemberEntry { key, member }).collect()))
 }
 
+/// Returns the condition of a deletion, and the title's roots.
 async fn get_title_version(
     Administrator(server): Administrator,
     Path(title): Path<TitleId>,
-) -> ApiResult<Json<WallTime>> {
+) -> ApiResult<Json<(WallTime, Vec<MerkleRoot>)>> {
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     let catalog = &server.replica.store.catalog;
     // A repeated deletion waits for the routers again, with a version that no later upload has.
-    let updated = catalog.get_title(title).map(|row| row.updated).or_else(|| {
-        catalog.is_deleted_for(catalog.get_cluster()?.operator, title).then(WallTime::default)
+    let version = catalog.get_title(title).map(|row| (row.updated, row.revisions)).or_else(|| {
+        catalog.is_deleted_for(catalog.get_cluster()?.operator, title).then(Default::default)
     });
-    Ok(Json(updated.ok_or(Rejection::TitleNotFound { title }).map_err(to_api_error)?))
+    Ok(Json(version.ok_or(Rejection::TitleNotFound { title }).map_err(to_api_error)?))
 }
 
 #[derive(serde::Deserialize)]

@@ -10,9 +10,10 @@ use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_catalog::{
     CatalogNode, Command, Conflict, Head, Rejection, RouterRecord, SavedSummary,
 };
-use blindcast_format::{PublicKey, Signed, SigningKey, TitleId};
+use blindcast_format::{MerkleRoot, PublicKey, Signed, SigningKey, TitleId};
 use blindcast_native::get_wall_time;
 use blindcast_process::http::to_http_url;
+use blindcast_protocol::WallTime;
 use blindcast_protocol::invitation::{Invitation, InvitationLink};
 use blindcast_protocol::range::EdgeClaims;
 use blindcast_router_core::ArchivePacks;
@@ -39,6 +40,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(25);
 /// Time for a router that the leader has skipped, and that is probably down.
 const DIRECT_REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time for which a refused deletion is repeated. A failure without a leader takes longer.
+const DELETION_RETRY_DURATION: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 const COMMITTED_ROUTERS_PATH: &str = "/api/v1/routers?is_linearizable=true";
@@ -222,24 +225,7 @@ impl OperatorClient {
         command: &Command,
         check: impl Fn() -> F,
     ) -> anyhow::Result<CommandReceipt> {
-        let mut url = self.find_router().await?;
-        for _ in 1..self.router_urls.len() {
-            match self.execute_at_router(url, command, &check).await {
-                Err(error) => url = self.find_replacement(url).await.ok_or(error)?,
-                receipt => return receipt,
-            }
-        }
-        self.execute_at_router(url, command, &check).await
-    }
-
-    /// Returns a router that is ready and reaches a leader, if the one at `url` no longer does.
-    async fn find_replacement(&self, url: &str) -> Option<&str> {
-        let is_usable = async |url| matches!(self.assess_router(url).await, Ok((_, true)));
-        if is_usable(url).await {
-            return None;
-        }
-        let other = self.find_router().await.ok()?;
-        is_usable(other).await.then_some(other)
+        self.execute_at_router(self.find_router().await?, command, check).await
     }
 
     async fn execute_at_router<F: Future<Output = anyhow::Result<()>>>(
@@ -256,11 +242,36 @@ impl OperatorClient {
                 path += &format!("?base_index={}", status.catalog.applied_index.unwrap_or(0));
             }
             check().await?;
-            match send_request(self.create_request(Method::POST, url, &path)?.json(command)).await {
-                Err(error) if error.is::<Rejection>() && started.elapsed() < RESPONSE_TIMEOUT => {}
-                result => return Ok(result?.json().await?),
-            }
+            let error = match self.send_command(url, &path, command).await {
+                Err(error) if !error.is::<Rejection>() => error,
+                Err(_) if started.elapsed() < RESPONSE_TIMEOUT => continue,
+                result => return result,
+            };
+            // The first copy may be committed, so a repeat keeps its base and undoes no later command.
+            let Some(other) = self.find_replacement(url).await else { return Err(error) };
+            let result = self.send_command(other, &path, command).await;
+            return result.map_err(|_| error.context("the command may have taken effect"));
         }
+    }
+
+    async fn send_command(
+        &self,
+        url: &str,
+        path: &str,
+        command: &Command,
+    ) -> anyhow::Result<CommandReceipt> {
+        let request = self.create_request(Method::POST, url, path)?.json(command);
+        Ok(send_request(request).await?.json().await?)
+    }
+
+    /// Returns a router that is ready and reaches a leader, if the one at `url` no longer does.
+    async fn find_replacement(&self, url: &str) -> Option<&str> {
+        let is_usable = async |url| matches!(self.assess_router(url).await, Ok((_, true)));
+        if is_usable(url).await {
+            return None;
+        }
+        let other = self.find_router().await.ok()?;
+        is_usable(other).await.then_some(other)
     }
 
     /// Tells the router at `url` that its volume was not rolled back. It needs no leader.
@@ -296,10 +307,24 @@ impl OperatorClient {
     /// A request that arrives late does not delete a later upload of `title`.
     pub async fn delete_title(&self, title: TitleId) -> anyhow::Result<CommandReceipt> {
         let path = format!("/api/v1/titles/{title}/updated");
-        let updated = self.get_json(self.find_router().await?, &path).await?;
-        let command =
-            Command::DeleteTitleVersion { requester: self.get_public_key(), title, updated };
-        self.execute(&command).await
+        let fetch_version = || async {
+            let url = self.find_router().await?;
+            self.get_json::<(WallTime, Vec<MerkleRoot>)>(url, &path).await
+        };
+        let ((mut updated, roots), started) = (fetch_version().await?, Instant::now());
+        loop {
+            let command =
+                Command::DeleteTitleVersion { requester: self.get_public_key(), title, updated };
+            match self.execute(&command).await {
+                // A new link or publication voids it only for the sake of a sender that has given up.
+                Err(error) if started.elapsed() < DELETION_RETRY_DURATION => {
+                    let current = fetch_version().await.ok();
+                    let current = current.filter(|other| other.0 != updated && other.1 == roots);
+                    updated = current.ok_or(error)?.0;
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Returns the catalog's summary, and whether it supersedes the one that ends at `saved_head`.
@@ -482,16 +507,41 @@ mod tests {
     }
 
     #[test]
+    fn repeat_at_another_router_does_not_undo_a_later_command() {
+        let TestCluster { routers, router_urls, client, runtime, .. } = &TestCluster::<3>::start();
+        let index = routers.iter().position(|router| router.get_status().is_leader).unwrap();
+        let key = PublicKey([1; 32]);
+        let enrollment = Command::SetMember { key, name: String::new(), quota_bytes: 1 };
+        let (leader, call_count) = (&routers[index], std::cell::Cell::new(0));
+        // The enrollment is committed without an answer, and a removal follows it.
+        let lose_answer = || async {
+            if call_count.replace(call_count.get() + 1) == 0 {
+                leader.server.replica.propose(enrollment.clone()).await?;
+                leader.server.replica.propose(Command::RemoveMember { key }).await?;
+                leader.set_blocked(true, true);
+            }
+            Ok(())
+        };
+        let execution = client.execute_at_router(&router_urls[index], &enrollment, lose_answer);
+        let error = runtime.block_on(execution).unwrap_err();
+        assert!(error.to_string().contains("may have taken effect"), "{error:#}");
+        let members = runtime.block_on(client.list_members()).unwrap();
+        assert!(members.iter().all(|entry| !entry.member.is_enrolled));
+    }
+
+    #[test]
     fn command_fails_over_if_its_router_is_cut_off_after_the_choice() {
-        let TestCluster { routers, client, runtime, .. } = &TestCluster::<3>::start();
-        // The leader passes its assessment first, because that needs no barrier.
-        let leader = routers.iter().find(|router| router.get_status().is_leader).unwrap();
+        let TestCluster { routers, router_urls, client, runtime, .. } = &TestCluster::<3>::start();
+        let index = routers.iter().position(|router| router.get_status().is_leader).unwrap();
+        let leader = &routers[index];
         let block_leader = || async {
             leader.set_blocked(true, true);
             Ok(())
         };
         let command = Command::RemoveMember { key: PublicKey([1; 32]) };
-        runtime.block_on(client.execute_checked(&command, block_leader)).unwrap();
+        runtime
+            .block_on(client.execute_at_router(&router_urls[index], &command, block_leader))
+            .unwrap();
     }
 
     #[test]

@@ -439,3 +439,16 @@ fn forgotten_pack_is_removed_only_if_its_title_has_saved_the_same_bytes() {
     fixture.apply(Command::CollectUnknownPacks).unwrap();
     assert!(list_statuses().all(|status| status == PackStatus::Removed));
 }
+
+/// Only the uploader that has ended could have named the forgotten serial.
+#[test]
+#[should_panic(expected = "restore-orphans-ended-upload")]
+fn repeat_of_an_ended_upload_removes_its_forgotten_packs() {
+    let lost = Fixture::new();
+    let fixture = lost.clone();
+    let forgotten = lost.reserve(1, &[1]).unwrap()[0];
+    fixture.catalog.write(|tables| prepare_restored_catalog(tables, fixture.now));
+    fixture.commit(2, &fixture.reserve(2, &[1]).unwrap()).unwrap();
+    let status = fixture.catalog.get_pack(forgotten.serial);
+    assert_eq!(status, PackStatus::Removed, "restore-orphans-ended-upload");
+}

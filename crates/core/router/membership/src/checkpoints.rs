@@ -75,7 +75,8 @@ impl Network {
         }
     }
 
-    /// Few tabs may have the checkpoint, and the other routers may have been rolled back too.
+    /// The other routers may have been rolled back too. They must get the checkpoint before the
+    /// replicas of the tab that has presented it, and so at once and on each new connection.
     pub(crate) fn forward_missing_checkpoint(&mut self) {
         let Some(missing) = self.checkpoints.missing.clone() else { return };
         for connection in self.routers.list_mesh_connections() {
@@ -108,7 +109,10 @@ impl Network {
             return;
         }
         match signed.verify() {
-            Ok(_) => self.set_missing_checkpoint(Some(signed)),
+            Ok(_) => {
+                self.set_missing_checkpoint(Some(signed));
+                self.forward_missing_checkpoint();
+            }
             Err(_) => self.refuse_connection(connection, "a checkpoint has an invalid signature"),
         }
     }

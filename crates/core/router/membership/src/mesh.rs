@@ -131,6 +131,7 @@ impl Network {
         remote.record_message(now);
         self.connections.insert(connection, Connection::Mesh(router));
         self.events.push_back(NetworkEvent::MeshOpened { router });
+        self.forward_missing_checkpoint();
         self.send_direct_clocks(now);
         self.send_heartbeats();
     }

@@ -232,9 +232,7 @@ impl Network {
         self.send_relayed_heartbeats(now, catalog);
         self.update_checkpoints(catalog);
         self.forward_missing_checkpoint();
-        if self.routers.has_majority() {
-            self.last_contact = now;
-        }
+        self.check_contact(now);
         self.send_views();
     }
 

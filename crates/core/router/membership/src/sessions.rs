@@ -249,6 +249,19 @@ impl Network {
                 && !self.routers.has_majority())
     }
 
+    /// Without a majority, pings a tab in time even if this router is only the standby of all.
+    pub(crate) fn check_contact(&mut self, now: Timestamp) {
+        if self.routers.has_majority() {
+            self.last_contact = now;
+        } else if now - self.last_contact > self.get_tab_ping_interval() + ISOLATION_MARGIN / 4 {
+            let is_idle = |connection: &ConnectionId| {
+                self.get_session(*connection).is_some_and(|session| !session.is_pong_pending)
+            };
+            let idle = self.checkpoints.tab_connections.iter().copied().find(is_idle);
+            idle.into_iter().for_each(|connection| self.send_ping(now, connection));
+        }
+    }
+
     fn get_tab_ping_interval(&self) -> Duration {
         let step_count = self.peer_connections.len().div_ceil(1000) as u32;
         (TAB_PING_INTERVAL_STEP * step_count).min(MAX_TAB_PING_INTERVAL)

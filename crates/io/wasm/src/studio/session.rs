@@ -11,11 +11,12 @@ use std::{
 use anyhow::anyhow;
 use blindcast_authoring::{
     outcome::describe_gaps,
-    revision::TitleState,
+    revision::{MAX_ATTEMPT_COUNT, TitleState},
     screener::{Screener, encode_chapter_link, extract_screeners},
     summary::{
         REQUEST_TIMEOUT, compute_expiry_s, create_mismatch_error, create_timeout_error,
-        extract_summary, issue_link, open_deliverable_title, open_title, read_metadata,
+        extract_summary, is_deletion_repeatable, issue_link, open_deliverable_title, open_title,
+        read_metadata,
     },
 };
 use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
@@ -247,8 +248,7 @@ impl Studio {
             return Ok(gaps);
         };
         let header = open_title(&self.owner, &summary)?.header;
-        let request = Request::DeleteTitleVersion { title, updated: summary.updated };
-        let gaps = self.send_withdrawal(request).await?;
+        let gaps = self.send_deletion(title, summary.clone()).await?;
         self.update_title_state(title, |state| state.record_deletion(&header, &summary.roots))
             .await?;
         Ok(gaps)
@@ -256,6 +256,27 @@ impl Studio {
 }
 
 impl Studio {
+    async fn send_deletion(
+        &self,
+        title: TitleId,
+        mut seen: TitleSummary,
+    ) -> anyhow::Result<String> {
+        let send_request =
+            |updated| self.send_withdrawal(Request::DeleteTitleVersion { title, updated });
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            match send_request(seen.updated).await {
+                Err(error) if matches!(error.downcast_ref(), Some(RequestError::Refused(_))) => {
+                    let current = self.fetch_summary(title).await.ok();
+                    seen = current
+                        .filter(|current| is_deletion_repeatable(&seen, current))
+                        .ok_or(error)?;
+                }
+                result => return result,
+            }
+        }
+        send_request(seen.updated).await
+    }
+
     async fn send_withdrawal(&self, request: Request) -> anyhow::Result<String> {
         match self.send_request(request).await? {
             Response::Withdrawn { is_archived, skipped_routers } => {

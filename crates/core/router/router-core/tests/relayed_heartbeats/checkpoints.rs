@@ -3,6 +3,7 @@
 use blindcast_catalog::{apply_entry, schema::SCHEMA_VERSION};
 use blindcast_format::{PublicKey, SegmentIndex, Signed, TrackIndex};
 use blindcast_protocol::{
+    Output,
     locate::{Locate, ReadMode},
     session::Checkpoint,
 };
@@ -79,6 +80,38 @@ impl Split {
             _ => None,
         });
         result.expect("the router answers at once")
+    }
+
+    /// Runs one tick, and returns each router's end of the connection that one of them dials.
+    fn connect_routers(&mut self) -> [ConnectionId; 2] {
+        let mut connections = [ConnectionId(CARRIER.0 + 1); 2];
+        for router in 0..2 {
+            self.run_tick(router);
+            let mut outputs = std::iter::from_fn(|| self.routers[router].poll_output());
+            let connection = outputs.find_map(|output| match output {
+                Output::Connect { connection, .. } => Some(connection),
+                _ => None,
+            });
+            if let Some(dialed) = connection {
+                connections[router] = dialed;
+                let (connection, remote_ip) = (connections[1 - router], Ipv4Addr::LOCALHOST.into());
+                let input = Input::Accepted { connection, remote_ip, early_open: None };
+                self.routers[1 - router].handle_input(self.now, input);
+                return connections;
+            }
+        }
+        panic!("neither router dials the other");
+    }
+
+    /// Delivers the messages between the routers, without a tick.
+    fn exchange_messages(&mut self, connections: [ConnectionId; 2]) {
+        for router in [0, 1].repeat(4) {
+            for (connection, message) in take_messages(&mut self.routers[router]) {
+                if connection == connections[router] {
+                    self.send_message(1 - router, connections[1 - router], message);
+                }
+            }
+        }
     }
 
     fn is_contradicted(&self) -> bool {
@@ -231,6 +264,47 @@ fn router_that_reaches_neither_most_routers_nor_a_tab_serves_no_viewer() {
     assert_eq!(split.locate_chunk(), Err(Denial::Unavailable));
     split.send_message(1, CARRIER, SessionMessage::Pong { sequence: 0 });
     assert_eq!(split.locate_chunk(), Ok(()));
+}
+
+#[test]
+fn standby_without_a_majority_keeps_serving_while_a_tab_answers_its_pings() {
+    let mut split = Split::start(1);
+    split.withheld = Some(Vec::new());
+    split.open_ticket(1).unwrap();
+    for _ in 0..10 {
+        split.run_for(1);
+        assert_eq!(split.locate_chunk(), Ok(()));
+    }
+}
+
+#[test]
+fn missing_checkpoint_precedes_every_later_message_to_another_router() {
+    for is_connected_first in [true, false] {
+        let (mut split, checkpoint) = Split::start_after_revocation();
+        // Both routers were rolled back.
+        split.begin_term(1, 2);
+        let catalog = split.catalogs[1].clone();
+        split.routers = [0, 1].map(|id| {
+            Router::new(RouterConfig { history: 5, ..create_config(id) }, catalog.clone(), START)
+        });
+        open_session_as(
+            Role::Tab,
+            &mut split.routers[1],
+            START,
+            CARRIER,
+            Ipv4Addr::LOCALHOST.into(),
+        );
+        if !is_connected_first {
+            split.present_checkpoint(&checkpoint);
+        }
+        let connections = split.connect_routers();
+        split.exchange_messages(connections);
+        if is_connected_first {
+            split.present_checkpoint(&checkpoint);
+            split.exchange_messages(connections);
+        }
+        assert!(split.routers[0].lacks_checkpoint(), "{is_connected_first}");
+    }
 }
 
 /// The router cannot tell this split from the failure of the others, in which seeks must work.
