@@ -71,12 +71,20 @@ pub fn describe_lost_tracks(owner: &RootSecret, lost_tracks: &[LostTracks]) -> S
         let (number, suffix) =
             (lost.revision_number, if lost.is_latest { " (the latest)" } else { "" });
         let names = list_lost_names(owner, lost).join(", ");
-        format!("links to revision {number}{suffix} cannot read {names}")
+        let cause = match &list_track_names(owner, lost, &lost.differing_tracks)[..] {
+            [] => String::new(),
+            names => format!(" (this file now yields other bytes for {})", names.join(", ")),
+        };
+        format!("links to revision {number}{suffix} cannot read {names}{cause}")
     };
     lost_tracks.iter().map(describe_revision).collect::<Vec<_>>().join("; ")
 }
 
 pub fn list_lost_names(owner: &RootSecret, lost: &LostTracks) -> Vec<String> {
+    list_track_names(owner, lost, &lost.tracks)
+}
+
+fn list_track_names(owner: &RootSecret, lost: &LostTracks, tracks: &[TrackIndex]) -> Vec<String> {
     let metadata = read_saved_metadata(owner, &lost.header).ok();
     let get_name = |index: &TrackIndex| match metadata
         .as_ref()
@@ -85,7 +93,7 @@ pub fn list_lost_names(owner: &RootSecret, lost: &LostTracks) -> Vec<String> {
         Some(track) => track.name.clone(),
         None => format!("track {}", index.0 + 1),
     };
-    lost.tracks.iter().map(get_name).collect()
+    tracks.iter().map(get_name).collect()
 }
 
 /// Returns whether `error` is that of a repair after which the latest revision still has lost tracks.

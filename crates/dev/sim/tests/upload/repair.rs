@@ -193,6 +193,26 @@ fn source_that_yields_other_bytes_restores_the_rest_and_names_what_stays_lost() 
 }
 
 #[test]
+fn source_with_another_picture_fails_without_a_wait_and_replaces_it_in_one_run() {
+    let mut cluster = Cluster::start(6);
+    let film = Film { track_names: vec!["video", "audio"], ..Film::default() };
+    cluster.save_revisions([&film]);
+    let repackaged = Film { track_names: vec!["picture", "audio"], ..film.clone() };
+    let fingerprint = cluster.create_upload_config(&film).source_fingerprint;
+    let start = cluster.world.get_time();
+    let [repair, revision] = [false, true].map(|is_revision| {
+        let outcome = cluster.upload_with(&repackaged, |config| {
+            (config.source_fingerprint, config.is_revision) = (fingerprint, is_revision);
+        });
+        outcome.result
+    });
+    assert!(cluster.world.get_time() - start < Duration::from_secs(120));
+    let Err(UploadError::Unrestored { lost_tracks, .. }) = repair else { panic!("{repair:?}") };
+    assert_eq!(lost_tracks[0].differing_tracks, [TrackIndex(0)]);
+    cluster.assert_readable(&revision.unwrap().revision, &repackaged);
+}
+
+#[test]
 fn source_that_no_longer_reproduces_a_lost_track_is_saved_as_a_revision() {
     let mut cluster = Cluster::start(6);
     let [original] = cluster.save_revisions([&Film::default()]);

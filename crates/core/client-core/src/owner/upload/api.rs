@@ -128,6 +128,8 @@ pub struct LostTracks {
     pub revision_number: usize,
     pub is_latest: bool,
     pub tracks: Vec<TrackIndex>,
+    /// Those of `tracks` for whose lost chunks the source has other bytes.
+    pub differing_tracks: Vec<TrackIndex>,
 }
 
 /// Whether the result of an upload is in the catalog, which an error does not tell.

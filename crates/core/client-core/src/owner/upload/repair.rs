@@ -1,17 +1,18 @@
 //! The saved revisions that an upload confirms and heals. A repair never adds a revision.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
-use blindcast_format::{Epoch, MerkleRoot, PackSerial, Revision, TrackIndex};
+use blindcast_format::{ChunkId, Epoch, MerkleRoot, PackSerial, Revision, TrackIndex};
 
 use super::{
     LostTracks, UploadConfig,
     history::{History, get_epoch},
     losses::Losses,
 };
+use crate::owner::Source;
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -26,6 +27,8 @@ pub(super) struct Repair {
     pub(super) latest_source_root: Option<MerkleRoot>,
     /// The packs of which the source has a chunk. Only for them can a wait change the plan.
     pub(super) shared_packs: BTreeSet<PackSerial>,
+    /// By the root of a healed revision. See [`LostTracks::differing_tracks`].
+    differing_tracks: BTreeMap<MerkleRoot, Vec<TrackIndex>>,
 }
 
 impl Repair {
@@ -75,7 +78,7 @@ impl Repair {
             unplanned: [(saved.clone(), true)].into(),
             result: Some(saved.clone()),
             latest_source_root: (index + 1 == title_revision_count).then(|| saved.get_root()),
-            shared_packs: BTreeSet::new(),
+            ..Self::default()
         }
     }
 
@@ -121,6 +124,37 @@ impl Repair {
         None
     }
 
+    /// Compares the lost chunks of `healed` with the `chunk_ids` of `source`, which has its tracks.
+    /// Returns false if the source has other bytes for the main track and all of its renditions. No
+    /// link could then play the chunks that it does reproduce, so they are not worth a relocation.
+    pub(super) fn compare_lost_chunks(
+        &mut self,
+        healed: &Revision,
+        source: &Source,
+        chunk_ids: &[Option<ChunkId>],
+        losses: &Losses,
+    ) -> bool {
+        let (header, segments) = (healed.get_header(), healed.manifest.get_segments());
+        let chunk_ids = BTreeSet::from_iter(chunk_ids.iter().flatten());
+        let (mut differing, mut has_picture) = (Vec::new(), false);
+        let tracks = (0..header.get_tracks().len() as u16).map(TrackIndex).zip(&source.tracks);
+        for (index, track) in tracks.filter(|(_, track)| !track.is_inherited()) {
+            let is_lost = |leaf: &usize| {
+                healed.get_location(*leaf).is_some_and(|(pack, _)| losses.is_lost(pack.serial))
+            };
+            let lost = header.get_leaf_range(index).filter(is_lost);
+            let matches =
+                Vec::from_iter(lost.map(|leaf| chunk_ids.contains(&segments[leaf].chunk_id)));
+            differing.extend(matches.contains(&false).then_some(index));
+            // A rendition's name is that of the main track, a colon and its size.
+            let is_picture = track.name.split(':').next() == Some(&source.tracks[0].name);
+            has_picture |= is_picture && matches.contains(&true);
+        }
+        let is_useful = has_picture || !differing.contains(&TrackIndex(0));
+        self.differing_tracks.insert(healed.get_root(), differing);
+        is_useful
+    }
+
     /// Returns `shared_packs`, and the packs that routers can compute from the rest of their stripes.
     pub(super) fn list_awaited_packs(&self, losses: &Losses) -> BTreeSet<PackSerial> {
         let mut awaited = self.shared_packs.clone();
@@ -148,6 +182,14 @@ impl Repair {
                 header: header.clone(),
                 revision_number: index + 1,
                 is_latest: index + 1 == self.title_revision_count,
+                differing_tracks: (self
+                    .differing_tracks
+                    .get(&header.get_root())
+                    .into_iter()
+                    .flatten())
+                .copied()
+                .filter(is_lost)
+                .collect(),
                 tracks,
             })
         };

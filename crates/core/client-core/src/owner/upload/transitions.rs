@@ -240,10 +240,14 @@ impl Uploader {
         let history = &target.history;
         let mut plan = Plan::new(pass.source, pass.chunk_ids, history, &self.losses);
         let new_leaves = if let Some(healed) = &target.healed {
-            self.repair.shared_packs.append(&mut plan.shared_packs);
+            let source = &self.sources[&Some(healed.get_root())];
+            let mut revisions = Vec::new();
+            if self.repair.compare_lost_chunks(healed, source, &plan.chunk_ids, &self.losses) {
+                self.repair.shared_packs.append(&mut plan.shared_packs);
+                revisions.extend(&history.0.revisions);
+            }
             // Other exports may inherit the moved chunks. They come first, because only a covered
             // revision's loss makes the next run resume an interrupted relocation.
-            let mut revisions = Vec::from_iter(&history.0.revisions);
             revisions.retain(|saved| get_epoch(saved) == get_epoch(healed));
             revisions.sort_by_key(|saved| self.repair.is_covered(saved));
             plan.add_relocations(revisions.into_iter(), &self.losses)
