@@ -1189,8 +1189,8 @@ fn upload_waits_longer_for_its_first_answer_than_other_commands() {
 #[test]
 fn encoded_hdr_film_is_repaired_after_its_h264_rendition_was_removed() {
     let cluster = Cluster::start(1, 3);
-    let source = "-f lavfi -i testsrc2=s=160x96:d=3 -c:v prores -color_primaries bt2020 \
-        -colorspace bt2020nc -color_trc arib-std-b67 {}";
+    let source = "-f lavfi -i testsrc2=s=160x96:d=3 -c:v prores \
+        -vf setparams=color_primaries=bt2020:colorspace=bt2020nc:color_trc=arib-std-b67 {}";
     run_program("ffmpeg", source, &[&cluster.get_path("hdr.mov")]);
     let first = cluster.upload_file(&cluster.get_path("hdr.mov"), &["--rendition=64p"]);
     let expected = hash_frames("", &cluster.download_link(&first.link, "before.mp4"));
@@ -1234,6 +1234,8 @@ fn hevc_export_gets_its_h264_rendition_although_that_size_was_removed() {
     let first = cluster.upload_file(&cluster.get_path("first.mp4"), &["--rendition=64p"]);
     cluster.run_command(&["edit", &first.title_id, "--remove-track=video:64p"]);
     cluster.run_command(&["upload", "hevc.mp4", "--revision-of", &first.title_id]);
+    let removal = ["edit", &first.title_id, "--remove-track=video:64p"];
+    cluster.assert_failure(&removal, "only H.264 track");
     assert_eq!(get_title(&cluster)["tracks"], json!(["video", "video:64p"]));
 }
 

@@ -4,6 +4,7 @@ use anyhow::ensure;
 use blindcast_client_core::owner::{BaseRevision, KnownEpochs};
 use blindcast_format::{MerkleRoot, VerifiedHeader};
 use blindcast_keys::RootSecret;
+use blindcast_packaging::ladder::DecoderSupport;
 use blindcast_protocol::owner::TitleSummary;
 use blindcast_title::{Metadata, Track};
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,12 @@ pub fn open_latest(
     Ok((BaseRevision { root: Some(root), track_names }, metadata))
 }
 
+/// Returns whether many devices cannot play the main one of `tracks`.
+pub(crate) fn has_limited_support(tracks: &[Track]) -> bool {
+    let codec = tracks[0].get_codec_and_rate().map(|(codec, _)| codec);
+    codec.is_some_and(|codec| matches!(DecoderSupport::from_codec(codec), DecoderSupport::Limited))
+}
+
 /// Replaces the tracks that have the name of an `added` one, appends the others, and removes some.
 /// A replaced track keeps its label.
 pub fn merge_tracks(
@@ -84,7 +91,15 @@ pub fn merge_tracks(
         );
         ensure!(name != names[0], "track {name:?} is the title's main track: use `delete`");
     }
+    let count_renditions =
+        |tracks: &[Track]| tracks.iter().skip(1).filter(|track| track.is_video()).count();
+    let had_rendition = count_renditions(&tracks) > 0;
     tracks.retain(|track| !removed_names.contains(&track.name));
+    ensure!(
+        !(had_rendition && count_renditions(&tracks) == 0 && has_limited_support(&tracks)),
+        "that would remove the title's only H.264 track, and many devices cannot play its main one: \
+         keep a rendition, or add another with `upload FILE --rendition`"
+    );
     blindcast_packaging::number_duplicate_labels(&mut tracks);
     Ok(tracks)
 }

@@ -11,8 +11,7 @@ use blindcast_client_core::owner::{FilmMatcher, Source};
 use blindcast_format::{Fingerprint, Revision, Segment, TrackIndex};
 use blindcast_keys::RootSecret;
 use blindcast_packaging::{
-    EXACT_CUT_VERSION, PACKAGING_VERSION, UHD_VERSION, ladder::DecoderSupport,
-    language::is_language_tag,
+    EXACT_CUT_VERSION, PACKAGING_VERSION, UHD_VERSION, language::is_language_tag,
 };
 use blindcast_title::{FilmOrigin, Metadata, Track, TrackKind};
 
@@ -20,7 +19,7 @@ use crate::{
     chapter_titles::{
         TracedChapter, apply_edits, has_outdated_titles, list_chapters, trace_revision,
     },
-    revision::merge_tracks,
+    revision::{has_limited_support, merge_tracks},
     source::{
         PackagedTracks, SubtitledFilm, create_partial_source, create_source, list_cut_end_segments,
     },
@@ -117,12 +116,6 @@ fn has_upgraded_video(saved: &Metadata, film: &Metadata) -> bool {
     };
     (saved.packaging_version < UHD_VERSION && film.packaging_version >= UHD_VERSION)
         && (saved.timeline != film.timeline || describe_video(saved) != describe_video(film))
-}
-
-/// Returns whether many devices cannot play the main track of `film`.
-fn has_limited_support(film: &Metadata) -> bool {
-    let codec = film.tracks[0].get_codec_and_rate().map(|(codec, _)| codec);
-    codec.is_some_and(|codec| matches!(DecoderSupport::from_codec(codec), DecoderSupport::Limited))
 }
 
 fn has_same_times(first: &Metadata, second: &Metadata) -> bool {
@@ -458,8 +451,8 @@ impl TitleHistory {
                 let is_by_owner = |pair: &RevisionPair| is_track_edit(pair, name);
                 // The owner removed a rendition beside a main track that every device could play.
                 let is_new_fallback = track.is_video()
-                    && has_limited_support(packaged)
-                    && !has_limited_support(latest)
+                    && has_limited_support(&packaged.tracks)
+                    && !has_limited_support(&latest.tracks)
                     && !added.iter().skip(1).any(Track::is_video);
                 if !(is_named || is_new_fallback)
                     && ((is_same_file && self.has_had_track(name))

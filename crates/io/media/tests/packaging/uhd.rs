@@ -7,7 +7,8 @@ use blindcast_packaging::MAX_HD_SEGMENT_LENGTH;
 use crate::support::{H264, Workspace, assert_note, package_once};
 
 const PICTURE: &str = "-f lavfi -i testsrc2=s=160x96:r=25:d=3 -pix_fmt yuv420p10le";
-const BT2020: &str = "-color_primaries bt2020 -colorspace bt2020nc -color_trc";
+/// ffmpeg 9 takes the colors from the frames, and ignores `-color_trc`.
+const BT2020: &str = "-vf setparams=color_primaries=bt2020:colorspace=bt2020nc:color_trc";
 const X265: &str = "-c:v libx265 -x265-params log-level=error:keyint=25";
 const DISPLAY: &str = "G(13250,34500)B(7500,3000)R(34000,16000)WP(15635,16450)L(10000000,50)";
 const COLOR_ENTRIES: &str = "-show_entries stream=pix_fmt,color_transfer,color_primaries";
@@ -42,7 +43,7 @@ fn copies_hdr_beside_an_h264_rendition() {
         ("a.mkv", "-c:v libaom-av1 -cpu-used 8 -usage realtime -g 25", "smpte2084", "av01.0."),
     ] {
         let source =
-            workspace.generate_source(name, &format!("{PICTURE} {BT2020} {transfer} {encoder}"));
+            workspace.generate_source(name, &format!("{PICTURE} {BT2020}={transfer} {encoder}"));
         let options = PackageOptions { no_renditions: true, ..Default::default() };
         let film = workspace.package_checked(&source, &options);
         assert_note(&film, "video: copied");
@@ -57,7 +58,7 @@ fn copies_hdr_beside_an_h264_rendition() {
 #[test]
 fn encodes_hdr_that_it_cannot_copy_as_hevc_with_its_metadata() {
     let workspace = Workspace::new();
-    let options = format!("{BT2020} smpte2084 {X265}:master-display={DISPLAY}:max-cll=900,300");
+    let options = format!("{BT2020}=smpte2084 {X265}:master-display={DISPLAY}:max-cll=900,300");
     let source = workspace
         .generate_source("a.mp4", &format!("{} {options}", PICTURE.replace("d=3", "d=23")));
     let film = workspace.package_checked(&source, &PackageOptions::default());
@@ -202,7 +203,7 @@ fn tone_mapping_has_one_peak_for_all_frames() {
     let workspace = Workspace::new();
     let gray = "-f lavfi -i color=c=0x909090:s=160x96:r=25:d=4 -pix_fmt yuv420p10le";
     let encoder = "-c:v libvpx-vp9 -deadline realtime -g 50";
-    workspace.generate_source("a.webm", &format!("{gray} {BT2020} smpte2084 {encoder}"));
+    workspace.generate_source("a.webm", &format!("{gray} {BT2020}=smpte2084 {encoder}"));
     workspace.run_mkvmerge("-o a.mkv --max-content-light 0:4000 --max-frame-light 0:400 a.webm");
     let [default_lumas, declared_lumas] = ["a.webm", "a.mkv"].map(|name| {
         let film = package_once(&workspace.get_path(name), &PackageOptions::default()).unwrap();
@@ -218,7 +219,7 @@ fn tone_mapping_has_one_peak_for_all_frames() {
 #[test]
 fn trimmed_hdr_keeps_its_metadata() {
     let workspace = Workspace::new();
-    let options = format!("{BT2020} smpte2084 {X265}:master-display={DISPLAY}:max-cll=900,300");
+    let options = format!("{BT2020}=smpte2084 {X265}:master-display={DISPLAY}:max-cll=900,300");
     workspace.generate_source("master.mp4", &format!("{PICTURE} {options}"));
     let source = workspace.generate_source("a.mp4", "-ss 0.4 -i master.mp4 -c copy");
     let film = package_once(&source, &PackageOptions::default()).unwrap();
