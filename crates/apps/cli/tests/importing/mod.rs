@@ -183,6 +183,34 @@ fn import_after_a_lossy_restore_releases_only_its_own_revision() {
 }
 
 #[test]
+fn import_repeats_the_changes_that_a_restore_of_the_storefront_has_lost() {
+    let cluster = Cluster::start(1, 3);
+    ["a", "b"].into_iter().for_each(|name| generate_film(&cluster, name, 1));
+    write_cue(&cluster, "fr", b"fr");
+    let ids = import_catalog(&cluster, "file,price,name\na.mp4,3,A\nb.mp4,3,B", &[]);
+    cluster.run_command(&["publish", &ids[0], "--name=Renamed"]);
+    let data_dir = cluster.storefront.data_dir.to_str().unwrap();
+    cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output=backup.sqlite"]);
+    let text = "file,price,name,subtitles\na.mp4,4,A,fr=fr.srt\nb.mp4,4,B";
+    import_catalog(&cluster, text, &[]);
+    cluster.storefront.send_signal(Signal::KILL);
+    let url = cluster.storefront.url.as_deref().unwrap();
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    wait_until("the storefront has stopped", || client.get(url).send().is_err());
+    cluster.restore_storefront(&cluster.get_path("backup.sqlite"));
+    let _storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
+    wait_until("the storefront has started", || client.get(url).send().is_ok());
+    cluster.run_command(&["publish", &ids[1], "--offer=film=9"]);
+
+    cluster.assert_failure(&IMPORT, "row 3: a restore of the storefront has lost its [price]");
+    let prices = Vec::from_iter(ids.iter().map(|id| fetch_price(&cluster, id).unwrap()));
+    assert_eq!(prices, ["4.00 EUR", "9.00 EUR"]);
+    let listing = fetch_listing(&cluster, &ids[0]);
+    assert_eq!([&listing["name"], &listing["subtitle_labels"][0]], ["Renamed", "French"]);
+    import_catalog(&cluster, &text.replace("4,B", "9,B"), &[]);
+}
+
+#[test]
 fn changed_row_keeps_subtitle_edits_and_private_revisions() {
     let cluster = Cluster::start(1, 3);
     generate_film(&cluster, "a", 1);

@@ -190,6 +190,70 @@ impl Importer {
         self.progress.match_steps(title.id, &files, (&title.step_description, title.poster))
     }
 
+    /// Returns the columns of `cells` whose values `listing` lacks.
+    fn compare_with_listing(
+        &self,
+        cells: &Cells,
+        listing: &Value,
+    ) -> anyhow::Result<Vec<&'static str>> {
+        let poster_path = listing["poster_url"].as_str().filter(|_| cells.contains_key("poster"));
+        let poster_hash = poster_path.map(|path| self.client.fetch_hash(path)).transpose()?;
+        list_differing_columns(cells, listing, poster_hash.as_deref())
+    }
+
+    /// Marks what a restore of the storefront has lost as unpublished. Fails if the owner has changed
+    /// the listing since that restore, because the change may have been meant to replace it.
+    fn remove_lost_publications(
+        &self,
+        title: &ImportedTitle,
+        record: &mut TitleRecord,
+        summary: &Value,
+        has_unreleased_revision: bool,
+    ) -> anyhow::Result<()> {
+        let list_intervals = || {
+            list_items(summary, "lost_intervals").filter_map(|interval| {
+                Some(interval["start_at"].as_u64()?..=interval["end_at"].as_u64()?)
+            })
+        };
+        let changed_s = summary["changed_at"].as_u64().unwrap_or_default();
+        let (mut lost_columns, mut is_changed_since) = (BTreeSet::new(), false);
+        for (column, time_s) in &record.publication_times {
+            // An interval starts in the second of the backup, whose last change is not lost.
+            if let Some(interval) = list_intervals().find(|interval| interval.contains(time_s))
+                && *time_s != changed_s
+            {
+                lost_columns.insert(column.clone());
+                is_changed_since |= changed_s > *interval.start();
+            }
+        }
+        let (mut cells, changed_cells) = (title.cells.clone(), title.list_changed_cells(record));
+        cells.retain(|column, _| {
+            lost_columns.contains(*column) && !changed_cells.contains_key(column)
+        });
+        let mut columns = self.compare_with_listing(&cells, &summary["listing"])?;
+        columns.extend(
+            lost_columns
+                .contains("subtitles")
+                .then_some("subtitles")
+                .filter(|_| has_unreleased_revision),
+        );
+        ensure!(
+            columns.is_empty() || !is_changed_since,
+            "a restore of the storefront has lost its [{}], and its listing has been changed since: \
+             copy the listing's values into the row, or apply the row's with `publish {}`, and for \
+             subtitles with --latest",
+            columns.join(", "),
+            title.id
+        );
+        record.is_release_pending |= columns.contains(&"subtitles");
+        record
+            .cells
+            .iter_mut()
+            .for_each(|cells| cells.retain(|column, _| !columns.contains(&&**column)));
+        record.publication_times.retain(|column, _| !lost_columns.contains(column));
+        Ok(())
+    }
+
     /// Returns the record of a title that release 0.4.0 has published. Its steps identify neither
     /// the files nor the cells of a row whose paths or modification times have changed. A cell that
     /// then differs from `listing` may be the row's change or the owner's, so the row fails.
@@ -207,9 +271,7 @@ impl Importer {
             );
         }
         if !steps.has_same_cells {
-            let poster_path = listing["poster_url"].as_str().filter(|_| title.poster.is_some());
-            let poster_hash = poster_path.map(|path| self.client.fetch_hash(path)).transpose()?;
-            let columns = list_differing_columns(&title.cells, listing, poster_hash.as_deref())?;
+            let columns = self.compare_with_listing(&title.cells, listing)?;
             ensure!(
                 columns.is_empty(),
                 "its listing differs in [{}], and the earlier release that imported it did not record \
@@ -333,7 +395,12 @@ impl Importer {
                 record.saved_root,
                 record.is_release_pending,
             );
-            publish_title(options, &self.config)?;
+            let time_s = serde_json::from_value(
+                publish_title(options, &self.config)?.json["changed_at"].take(),
+            )?;
+            let columns =
+                cells.keys().copied().chain(record.is_release_pending.then_some("subtitles"));
+            record.publication_times.extend(columns.map(|column| (column.to_owned(), time_s)));
         }
         (record.cells, record.is_release_pending) = (Some(title.create_recorded_cells()), false);
         self.progress.save_record(title.id, record)
@@ -416,11 +483,15 @@ impl Importer {
         record.remove_lost_revisions(&roots);
         if published_root.is_none() {
             record.cells = None;
-        } else if record.is_release_pending {
+        } else {
+            let find_index = |root| roots.iter().position(|other| Some(*other) == root);
+            let is_unreleased = find_index(record.saved_root) > find_index(published_root);
+            self.remove_lost_publications(title, &mut record, &summary, is_unreleased)?;
+        }
+        if published_root.is_some() && record.is_release_pending {
             // The owner may have published the pending revision, or a later one.
-            let latest_root = fetch_title(&self.config, id)?.header.get_root();
             record.is_release_pending =
-                ![record.saved_root, Some(latest_root)].contains(&published_root);
+                ![record.saved_root, roots.last().copied()].contains(&published_root);
         }
         self.progress.save_record(id, &record)?;
         if !record.is_release_pending {

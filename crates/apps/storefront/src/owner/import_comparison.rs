@@ -25,7 +25,10 @@ pub(super) fn list_differing_columns(
                 })
                 .map(|offer| parse_amount(offer["amount"].as_str().unwrap_or("0")))
                 .peekable();
-            anyhow::Ok(prices.peek().is_some() && prices.all(|other| other == parse_amount(&price)))
+            anyhow::Ok(match prices.peek() {
+                None => price == "none",
+                Some(_) => prices.all(|other| other == parse_amount(&price)),
+            })
         };
         let is_equal = match column {
             "name" | "filmmaker" | "description" | "credits" => listing[column] == *text,
@@ -77,5 +80,9 @@ mod tests {
             cells.insert(column, text.into());
             assert_eq!(list_differing_columns(&cells, &listing, Some("hash")).unwrap(), [column]);
         }
+        let (cells, mut listing) = (Cells::from([("price", "none".into())]), listing);
+        assert_eq!(list_differing_columns(&cells, &listing, None).unwrap(), ["price"]);
+        listing["offers"].as_array_mut().unwrap().remove(0);
+        assert_eq!(list_differing_columns(&cells, &listing, None).unwrap(), [""; 0]);
     }
 }

@@ -31,6 +31,10 @@ pub(super) struct TitleRecord {
     /// By language, the title's first revision and the later one in which `import` saved that file.
     #[serde(default)]
     pub(super) subtitle_roots: BTreeMap<String, [MerkleRoot; 2]>,
+    /// By column, the storefront's time at which `import` last published it. That of `subtitles`
+    /// is of the last release of a revision.
+    #[serde(default)]
+    pub(super) publication_times: BTreeMap<String, u64>,
     /// Whether the last import found the title deleted.
     #[serde(default)]
     pub(super) is_deleted: bool,
