@@ -1,6 +1,6 @@
 // Joining, unlocking and restoring. The browser stores the key only under its passphrase.
 
-import { del, get, set } from "idb-keyval";
+import { del, get, set, update } from "idb-keyval";
 
 import type { NodeWorker } from "../driver/node-worker";
 import { createElement } from "../shared/dom";
@@ -94,7 +94,11 @@ export class Account {
       this.#handleKeyLoss();
     } else if (key && !key.isBackedUp) {
       await new Promise((resolve) => this.#showBackup(session, resolve));
-      await set(STORAGE_KEY, { ...key, isBackedUp: true });
+      // Another page may have changed the passphrase meanwhile.
+      await update<StoredKey | undefined>(
+        STORAGE_KEY,
+        (latest) => latest && { ...latest, isBackedUp: true },
+      );
     }
     return session;
   }

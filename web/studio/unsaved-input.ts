@@ -50,6 +50,18 @@ function createConflictNotices(source: Control): HTMLElement[] {
   return [createText(text, "notice warning")];
 }
 
+function createLossNotice(source: Control): HTMLElement {
+  const label = source.ariaLabel ?? source.closest("label")?.firstChild?.textContent;
+  const value =
+    source instanceof HTMLSelectElement
+      ? `“${source.selectedOptions[0]?.text ?? ""}”`
+      : source.type === "text"
+        ? `“${source.value}”`
+        : "your choice";
+  const text = `${label ?? "A field"}: ${value} is not restored, because the film has changed.`;
+  return createText(text, "notice warning");
+}
+
 function createDiscardNotice(view: HTMLElement): HTMLElement {
   const discardInput = () => {
     for (const control of listUnsavedControls(view)) {
@@ -106,6 +118,8 @@ export class UnsavedInput {
       this.view.prepend(createDiscardNotice(this.view));
     }
     // A view that failed to load has no form.
-    this.#controlsByHash.set(hash, this.view.querySelector("form") ? [] : unrestored);
+    const isLoaded = this.view.querySelector("form") !== null;
+    this.view.prepend(...unrestored.filter(({ form }) => isLoaded && form).map(createLossNotice));
+    this.#controlsByHash.set(hash, isLoaded ? [] : unrestored);
   }
 }

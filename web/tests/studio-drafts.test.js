@@ -260,6 +260,11 @@ test("a drafted zone does not replace that of a later premiere unless it is chos
     await cluster.runCommand("publish", titleId, ...premiere);
     await reopenListing(first);
   };
+  await publishConflict("America/Denver");
+  await first.getByLabel("Premiere", { exact: true }).fill(`${YEAR}-07-02T14:00`);
+  await publishChanges(first, "Published.");
+  assert.equal(await fetchZone(), "America/Denver");
+
   await publishConflict("America/Chicago");
   await publishChanges(first, "Published.");
   assert.equal(await fetchZone(), "America/Chicago");

@@ -150,6 +150,19 @@ test("a field keeps the focus and the caret when a track is added", async () => 
   assert.equal(await page.getByLabel("Chapter 1").inputValue(), "Morning");
 });
 
+test("input that another export cannot take over is named", async () => {
+  await fillFields(page, { "Chapter 2": "Typed" });
+  await openTab(page, "Screeners");
+  await page.getByLabel("Shows").selectOption("2");
+  await openTab(page, "Overview");
+  const path = await generateFilm(cluster.directory, { chapterDurationS: 2, videoKbitS: 120 });
+  await cluster.runCommand("upload", path, "--revision-of", upload.title_id);
+  await openTab(page, "Screeners");
+  await page.getByText("Shows: “2. Two” is not restored").waitFor();
+  await openTab(page, "Edit");
+  await page.getByText("Chapter 2: “Typed” is not restored").waitFor();
+});
+
 test("a deleted film's input does not prevent an unload", async () => {
   const isUnloadPrevented = () => !dispatchEvent(new Event("beforeunload", { cancelable: true }));
   await fillFields(page, { "Chapter 3": "Night" });

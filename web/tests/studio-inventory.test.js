@@ -148,6 +148,30 @@ for (const [name, options, muxerOptions, expected, omittedNames] of [
   });
 }
 
+test("a film from Studio keeps its tracks through an import and a reordered export", async () => {
+  const tags = (first, last) =>
+    `-metadata:s:a:0 language=${first} -metadata:s:a:2 language=${last}`;
+  const surround = "-c:a:1 ac3 -metadata:s:a:1 language=deu -g 25";
+  await runTool("ffmpeg", `${INPUTS} ${MAPS} -map 3 ${surround} ${tags("eng", "fra")} cut.mp4`);
+  assert.match(await uploadFilm(page, getPath("cut.mp4")), /Saved/);
+  const titleId = await findTitleId("cut.mp4");
+  await writeFile(getPath("catalog.csv"), "file,price,subtitles\ncut.mp4,3,en=b.srt\n");
+  await cluster.runCommand("import", getPath("catalog.csv"));
+  const subtitles = { "subtitle:en": "English: Captions" };
+  const expected = { audio: "English: 400", "audio:3": "French: 800", ...subtitles };
+  assert.deepEqual(await describeTracks(titleId), expected);
+
+  const inputs = INPUTS.replace("sine=400", "sine=900").replace("sine=800", "sine=500");
+  await runTool("ffmpeg", `${inputs} ${MAPS} -map 3 ${surround} ${tags("fra", "eng")} recut.mp4`);
+  await cluster.runCommand("upload", getPath("recut.mp4"), "--revision-of", titleId);
+  assert.deepEqual(await describeTracks(titleId), {
+    audio: "English: 500",
+    "audio:2": "German: 600",
+    "audio:3": "French: 900",
+    ...subtitles,
+  });
+});
+
 test("the command line's HDR revision of a tone-mapped film has an H.264 rendition", async () => {
   const colors = "-color_primaries bt2020 -colorspace bt2020nc -color_trc smpte2084";
   const encoder = "-c:v libvpx-vp9 -deadline realtime -g 200 -pix_fmt yuv420p10le";

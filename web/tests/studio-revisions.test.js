@@ -5,16 +5,19 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { openPage } from "./support/browser.js";
+import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm, generateSubtitles } from "./support/film.js";
 import { runProgram } from "./support/fixture.js";
 import {
   chooseFile,
   clickButton,
+  createInvitation,
   finishTransfer,
   getStudioUrl,
   openOwnerStudio,
+  PASSPHRASE,
+  submitNewPassphrase,
   unlockStudio,
   uploadFilm,
 } from "./support/studio.js";
@@ -252,6 +255,32 @@ test("a refused file is still listed after a reload", async () => {
   await page.reload();
   await unlockStudio(page);
   assert.match(await finishTransfer(page), /notes\.mp4[^]*Studio cannot use this file/);
+});
+
+test("a page neither offers nor restores the key file of a replaced passphrase", async () => {
+  const context = await launchProfile(cluster, "member");
+  const first = await openPage(context, await createInvitation(cluster, "Ana"));
+  await submitNewPassphrase(first, "Join");
+  await first.getByText("Keep your recovery code").waitFor();
+  const second = await openPage(context, `${getStudioUrl(cluster)}#account`);
+  const confirmBackup = async (each) => {
+    await each.getByLabel("I have kept my recovery code").check();
+    await clickButton(each, "Continue");
+  };
+  await unlockStudio(second);
+  await confirmBackup(second);
+  await second.getByLabel("Current passphrase").fill(PASSPHRASE);
+  await submitNewPassphrase(second, "Change passphrase", "summer harbour lantern");
+  await second.getByText("Changed. Earlier key files").waitFor();
+
+  await clickButton(first, "Download key file");
+  await first.getByText("Another Studio page has changed or removed the key").waitFor();
+  await confirmBackup(first);
+  await first.getByText("Drop a film here").waitFor();
+  await first.reload();
+  await unlockStudio(first, "summer harbour lantern");
+  await first.getByText("Drop a film here").waitFor();
+  await context.close();
 });
 
 test("removing the key locks every page, and none can unlock it again", async () => {

@@ -176,6 +176,25 @@ for (const [name, options, expectedNote, modifyFile] of [
   });
 }
 
+test("of three stereo mixes in one stream, only the first is saved", async () => {
+  const tones = "0|0|sin(3000*t)/2|sin(3000*t)/2|0|0";
+  const sound = `-f lavfi -i aevalsrc=${tones}:c=5.1:s=48000:d=8`;
+  const path = await generateSource("mixes.mov", `${PICTURE} ${sound} -g 25 -c:a pcm_s16le`);
+  const bytes = await readFile(path);
+  // The `chan` box becomes a `chnl` box that labels the channels left and right in turn.
+  const offset = bytes.lastIndexOf("chan");
+  const body = Buffer.from([0, 0, 0, 0, 1, 0, 0, 1, 0, 1, 0, 1]);
+  bytes.writeUInt32BE(8 + body.length, offset - 4);
+  Buffer.concat([Buffer.from("chnl"), body, Buffer.alloc(4)]).copy(bytes, offset);
+  await writeFile(path, bytes);
+  assert.match(await uploadFilm(page, path), /channels 3, 4, 5, 6 are left out/);
+  const { link } = await cluster.runCommand("grant", (await findTitle("mixes")).title_id);
+  await cluster.runCommand("download", link, "--output", getPath("mixes.mp4"));
+  const options = ["-i", getPath("mixes.mp4"), ..."-vn -f u8 -".split(" ")];
+  const { stdout } = await runProgram("ffmpeg", options, { encoding: "buffer" });
+  assert.ok(stdout.length > 0 && stdout.every((sample) => Math.abs(sample - 128) <= 1));
+});
+
 test("Chromium and Firefox play the 5.1 sound that Studio encoded", async () => {
   const { link } = await cluster.runCommand("grant", (await findTitle("FLAC")).title_id);
   for (const product of ["chromium", "firefox"]) {

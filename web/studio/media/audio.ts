@@ -103,8 +103,13 @@ export async function addAudioTrack(
     cause = describeCopyFailure(error);
   }
   const layout = await findLayout(context, input, scan);
-  const { gains, channel_indices: indices } =
-    typeof layout === "object" ? layout.Custom : { channel_indices: STANDARD_CHANNEL_INDICES };
+  const custom = typeof layout === "object" ? layout.Custom : undefined;
+  const indices = custom ? custom.channel_indices : STANDARD_CHANNEL_INDICES;
+  const omittedIndices =
+    context.packagingVersion >= INVENTORY_VERSION ? custom?.omitted_indices : [];
+  const gains = custom?.gains.map((pair, index): [number, number] =>
+    omittedIndices?.includes(index) ? [0, 0] : pair,
+  );
   // Earlier versions mixed 5.1 down, which their repairs must repeat.
   const keepsSurround = context.packagingVersion >= 5 && scan.channelCount === 6 && indices;
   const routing = keepsSurround ? { channelIndices: indices } : { gains };
@@ -128,6 +133,10 @@ export async function addAudioTrack(
   notes.push(
     `${subject}: re-encoded as Opus${keepsSurround ? " in 5.1" : downmix}, because ${cause}.`,
   );
+  if (omittedIndices?.length) {
+    const numbers = omittedIndices.map((index) => index + 1).join(", ");
+    notes.push(`${subject}: channels ${numbers} are left out, because they are of another mix.`);
+  }
   if (layout === "Unlabeled") {
     notes.push(
       `${subject}: its 6 unlabeled channels were taken for 5.1, and the fourth for the low-frequency channel.`,

@@ -260,7 +260,13 @@ export async function createPublisher(context: ViewContext, film: ListedFilm): P
               scope in changes && (changes[scope] || scope in published || isReleased(scope)),
           )
           .map((scope) => `${scope}=${changes[scope] ? parseDecimal(changes[scope]) : "none"}`),
-        ...schedule.getChanges("time_zone" in values),
+        ...schedule.getChanges(
+          "time_zone" in values
+            ? "current"
+            : "time_zone" in draft.getOutdatedValues()
+              ? "outdated"
+              : "none",
+        ),
         poster: poster && new Uint8Array(await poster.arrayBuffer()),
       });
     } catch (cause) {

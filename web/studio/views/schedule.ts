@@ -116,7 +116,9 @@ export class ScheduleFields {
   }
 
   /** Returns what differs from the published listing. Another time zone alone moves no time. */
-  getChanges(isZoneChosen: boolean): Pick<ListingForm, "showing" | "window"> {
+  getChanges(
+    draftedZone: "none" | "current" | "outdated",
+  ): Pick<ListingForm, "showing" | "window"> {
     const { timeZone, showing, seats, opens, closes } = this.controls;
     const published = describeSchedule(this.listing, timeZone.value);
     const isChanged = (...controls: HTMLInputElement[]) =>
@@ -125,8 +127,8 @@ export class ScheduleFields {
       isChanged(input) ? parseLocalTime(input.value, timeZone.value) : (publishedS ?? undefined);
     const [current, window] = [this.listing?.showing, findWindow(this.listing)];
     const startsAt = readTime(showing, current?.starts_at);
-    const announcedZone =
-      current && !isZoneChosen && !isChanged(showing) ? current.time_zone : timeZone.value;
+    const keepsZone = draftedZone === "outdated" || (draftedZone === "none" && !isChanged(showing));
+    const announcedZone = current && keepsZone ? current.time_zone : timeZone.value;
     if (startsAt === undefined && current) {
       throw new Error("enter the premiere's time, or choose “Cancel the premiere”");
     }

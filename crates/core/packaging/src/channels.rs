@@ -43,6 +43,8 @@ pub enum ChannelLayout {
         gains: Vec<[f32; 2]>,
         /// If the speakers are those of 5.1, the index of each one's channel, in the standard order.
         channel_indices: Option<Vec<usize>>,
+        /// The channels outside the main mix, which versions before `INVENTORY_VERSION` added to it.
+        omitted_indices: Vec<usize>,
     },
 }
 
@@ -88,32 +90,27 @@ impl Speaker {
 }
 
 impl ChannelLayout {
-    fn from_speakers(speakers: impl IntoIterator<Item = Option<Speaker>>) -> Self {
-        match speakers.into_iter().collect::<Option<Vec<_>>>().as_deref() {
+    fn from_labels(labels: &[u32]) -> Self {
+        let speakers = labels.iter().map(|label| Speaker::from_label(*label));
+        let mix = select_mix(labels);
+        match speakers.collect::<Option<Vec<_>>>().as_deref() {
+            // Editors label the channels that have no speaker as unused, mono or discrete.
+            _ if mix.is_empty() => Self::Unlabeled,
             Some(speakers) if speakers == STANDARD_SPEAKERS => Self::Standard,
             Some(speakers) if speakers.len() == 6 => Self::Custom {
                 gains: speakers.iter().map(|speaker| speaker.get_gains()).collect(),
                 channel_indices: (STANDARD_SPEAKERS.iter())
                     .map(|standard| speakers.iter().position(|speaker| speaker == standard))
                     .collect(),
+                omitted_indices: (0..labels.len()).filter(|index| !mix.contains(index)).collect(),
             },
             Some(_) => Self::Unlabeled,
             None => Self::Unsupported,
         }
     }
 
-    fn from_labels(labels: impl IntoIterator<Item = u32>) -> Self {
-        let speakers: Vec<_> = labels.into_iter().map(Speaker::from_label).collect();
-        // Editors label the channels that have no speaker as unused, mono or discrete.
-        if speakers.iter().all(Option::is_none) {
-            Self::Unlabeled
-        } else {
-            Self::from_speakers(speakers)
-        }
-    }
-
     fn from_mask(mask: u32) -> Self {
-        Self::from_labels(iter_mask_labels(mask))
+        Self::from_labels(&Vec::from_iter(iter_mask_labels(mask)))
     }
 }
 
@@ -248,7 +245,7 @@ fn read_entry_labels(entry: &[u8]) -> Option<Result<Vec<u32>, u32>> {
 
 fn read_sample_entry_layout(entry: &[u8]) -> Option<ChannelLayout> {
     Some(match read_entry_labels(entry)? {
-        Ok(labels) => ChannelLayout::from_labels(labels),
+        Ok(labels) => ChannelLayout::from_labels(&labels),
         Err(tag) if matches!(tag >> 16, 147 | 0xffff) || tag & 0xffff != 6 => {
             ChannelLayout::Unlabeled
         }

@@ -102,7 +102,8 @@ pub fn list_disabled_tracks(file: &InputFile) -> StudioResult<Ts<DisabledTracks>
 #[derive(Serialize, Tsify)]
 pub struct ChannelLayoutView(
     #[tsify(type = r#""Standard" | "Unlabeled" | "Unsupported" | {
-        Custom: { gains: [number, number][]; channel_indices: number[] | undefined } }"#)]
+        Custom: { gains: [number, number][]; channel_indices: number[] | undefined;
+            omitted_indices: number[] } }"#)]
     ChannelLayout,
 );
 
