@@ -16,6 +16,7 @@ use blindcast_protocol::{
 use crate::{
     Archive, CatalogTime, Cluster, DeletedTitle, LivePack, LiveSerials, Member, PackStatus,
     RetentionHold, RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals,
+    allowances::read_free_manifest_length,
     checkpoints::{lacks_checkpoint, read_checkpoint},
     conflicts::{is_deletion_suspended, is_service_suspended},
     credentials::{CredentialStatus, read_credential_status},
@@ -23,8 +24,8 @@ use crate::{
     rentals::{has_revoked_rental, list_revoked_rentals},
     scan_live_serials,
     schema::{
-        Archives, Bookings, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials,
-        FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
+        Archives, Bookings, Clock, Clusters, Counters, CurrentTerm, DeletedTitles, DenialCount,
+        Denials, FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
         RedundantArchives, RepairSources, Reservations, RetainedPacks, RetentionHolds,
         RevisionNumber, RevisionNumbers, Revisions, Revocations, RevokedTokens, Routers, Takedowns,
         TicketNotes, TitleVersions, Titles, Tombstones, UncomparedArchives,
@@ -76,6 +77,8 @@ pub trait CatalogView: Send + Sync {
     fn list_routers(&self) -> Vec<RouterRecord>;
     fn get_member(&self, key: PublicKey) -> Option<Member>;
     fn list_members(&self) -> Vec<(PublicKey, Member)>;
+    /// Returns the `Revision::get_catalog_length` that `owner` may still add to all of its titles.
+    fn get_free_manifest_length(&self, owner: PublicKey) -> Result<u64, AccessError>;
     fn get_title(&self, title: TitleId) -> Option<Title>;
     /// Returns the titles of `owner`, or all titles, in ID order.
     fn list_titles(&self, owner: Option<PublicKey>) -> Vec<(TitleId, Title)>;
@@ -116,6 +119,8 @@ pub trait CatalogView: Send + Sync {
     /// Returns whether a lease or a deleted title waits for the clock.
     fn has_deadline(&self) -> bool;
     fn count_denials(&self) -> u64;
+    /// Returns the ID in the latest `Command::BeginTerm`.
+    fn get_term_id(&self) -> Option<u64>;
     /// `history` is that of this catalog's log.
     fn get_checkpoint(&self, history: u64) -> Option<Checkpoint>;
     /// Returns whether this catalog, of `history`, neither has nor gives up `checkpoint`, and true
@@ -249,6 +254,10 @@ impl<S: TableSource> CatalogView for S {
         self.read(|tables| tables.list_all::<Members>()).unwrap_or_default()
     }
 
+    fn get_free_manifest_length(&self, owner: PublicKey) -> Result<u64, AccessError> {
+        self.read(|tables| read_free_manifest_length(tables, owner)).ok_or(AccessError::Unavailable)
+    }
+
     fn get_title(&self, title: TitleId) -> Option<Title> {
         self.read(|tables| tables.get::<Titles>(&title))?
     }
@@ -380,6 +389,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn count_denials(&self) -> u64 {
         self.read(|tables| tables.get::<DenialCount>(&())).flatten().unwrap_or(0)
+    }
+
+    fn get_term_id(&self) -> Option<u64> {
+        self.read(|tables| tables.get::<CurrentTerm>(&()))?
     }
 
     fn get_checkpoint(&self, history: u64) -> Option<Checkpoint> {
