@@ -158,7 +158,7 @@ test("input that another export cannot take over is named", async () => {
   const path = await generateFilm(cluster.directory, { chapterDurationS: 2, videoKbitS: 120 });
   await cluster.runCommand("upload", path, "--revision-of", upload.title_id);
   await openTab(page, "Screeners");
-  await page.getByText("Shows: “2. Two” is not restored").waitFor();
+  await page.getByText("Shows: “2. The storm” is not restored").waitFor();
   await openTab(page, "Edit");
   await page.getByText("Chapter 2: “Typed” is not restored").waitFor();
 });

@@ -102,7 +102,9 @@ impl ChannelLayout {
                 channel_indices: (STANDARD_SPEAKERS.iter())
                     .map(|standard| speakers.iter().position(|speaker| speaker == standard))
                     .collect(),
-                omitted_indices: (0..labels.len()).filter(|index| !mix.contains(index)).collect(),
+                omitted_indices: (0..labels.len())
+                    .filter(|index| !mix.contains(index) && route_channels(labels).is_some())
+                    .collect(),
             },
             Some(_) => Self::Unlabeled,
             None => Self::Unsupported,
@@ -262,8 +264,11 @@ pub fn read_reordered_channels(
     knows_layout: bool,
 ) -> Option<[Vec<usize>; 6]> {
     let labels = read_entry_labels(&track.sample_entry)?.ok()?;
-    let is_standard =
-        knows_layout && labels.is_sorted() && select_mix(&labels).len() == labels.len();
+    // ffmpeg takes the surrounds for side speakers, which follow the inner front pair and the rear center.
+    let has_early_surrounds =
+        labels.contains(&5) && labels.iter().any(|label| matches!(label, 7..=9));
+    let is_standard = (knows_layout && labels.is_sorted() && !has_early_surrounds)
+        && select_mix(&labels).len() == labels.len();
     route_channels(&labels).filter(|_| labels.len() == channel_count as usize && !is_standard)
 }
 
@@ -287,15 +292,18 @@ fn select_mix(labels: &[u32]) -> Vec<usize> {
     (0..indices.len()).rev().map(list_run).max_by_key(Vec::len).unwrap_or_default()
 }
 
+/// Returns `None` unless the main mix has a left and a right speaker. Other labels, as those of dual
+/// mono, do not show that a channel can be left out.
 fn route_channels(labels: &[u32]) -> Option<[Vec<usize>; 6]> {
-    let mix = Some(select_mix(labels)).filter(|mix| !mix.is_empty())?;
-    Some(STANDARD_SPEAKERS.map(|speaker| {
+    let mix = select_mix(labels);
+    let channels: [Vec<_>; 6] = STANDARD_SPEAKERS.map(|speaker| {
         let is_routed = |index: &&usize| match REAR_CENTER_LABELS.contains(&labels[**index]) {
             true => matches!(speaker, LeftSurround | RightSurround),
             false => Speaker::from_label(labels[**index]) == Some(speaker),
         };
         mix.iter().filter(is_routed).copied().collect()
-    }))
+    });
+    channels[..2].iter().all(|indices| !indices.is_empty()).then_some(channels)
 }
 
 #[cfg(test)]
@@ -320,6 +328,10 @@ mod tests {
         ];
         for (labels, expected) in cases {
             assert_eq!(route_channels(labels).unwrap(), expected, "{labels:?}");
+        }
+        // Dual mono, and one label beside discrete channels, are no selection of a mix.
+        for labels in [&[3, 3][..], &[1, 1], &[3, 42], &[1, 400], &[3, 400, 400, 400], &[0, 0]] {
+            assert_eq!(route_channels(labels), None, "{labels:?}");
         }
     }
 }

@@ -161,7 +161,8 @@ fn import_after_a_lossy_restore_releases_only_its_own_revision() {
     import_catalog(&cluster, "file,price,subtitles\na.mp4,3,fr=fr.srt", &[]);
     cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
     write_cue(&cluster, "fr", b"corrected");
-    let text = "file,price,subtitles\na.mp4,3,fr=fr.srt\nb.mp4,3\nc.mp4,3\nd.mp4,3";
+    ["de", "edited"].into_iter().for_each(|name| write_cue(&cluster, name, name.as_bytes()));
+    let text = "file,price,subtitles\na.mp4,3,fr=fr.srt;de=de.srt\nb.mp4,3\nc.mp4,3\nd.mp4,3";
     let ids = import_catalog(&cluster, text, &[]);
     cluster.upload_file(&cluster.get_path("catalog/recut.mp4"), &["--revision-of", &ids[1]]);
     cluster.run_command(&["publish", &ids[1], "--latest"]);
@@ -175,11 +176,13 @@ fn import_after_a_lossy_restore_releases_only_its_own_revision() {
     wait_until("the last film is on sale", || fetch_price(&cluster, &ids[3]).is_some());
     assert_eq!([1, 2].map(|index| fetch_price(&cluster, &ids[index])), [None, None]);
     assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 3);
+    cluster.run_command(&["edit", &ids[0], "--subtitle=de=catalog/edited.srt"]);
     for id in &ids[..2] {
         cluster.run_command(&["publish", id, "--latest"]);
     }
     assert_eq!(import_catalog(&cluster, text, &[]).len(), 3);
-    assert_eq!(download_cue(&cluster, &ids[0], "subtitle:fr"), "corrected");
+    let cues = ["subtitle:fr", "subtitle:de"].map(|name| download_cue(&cluster, &ids[0], name));
+    assert_eq!(cues, ["corrected", "edited"]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use blindcast_client::{
     ClientConfig, SubtitleDownloader, fetch_title,
     importing::{
         EncodingCheck, ExpectedTitle, add_subtitles, find_status, has_deletion_record,
-        identify_film, save_or_repair_film,
+        has_other_subtitles, identify_film, save_or_repair_film,
     },
 };
 use blindcast_format::{MerkleRoot, TitleId};
@@ -220,7 +220,7 @@ impl Importer {
         for (column, time_s) in &record.publication_times {
             // An interval starts in the second of the backup, whose last change is not lost.
             if let Some(interval) = list_intervals().find(|interval| interval.contains(time_s))
-                && *time_s != changed_s
+                && [*time_s, changed_s] != [*interval.start(); 2]
             {
                 lost_columns.insert(column.clone());
                 is_changed_since |= changed_s > *interval.start();
@@ -332,13 +332,43 @@ impl Importer {
         self.progress.save_record(title.id, record)
     }
 
+    /// Removes the files whose revision a restore of the catalog has lost from `record`, unless the
+    /// owner has changed their track since.
+    fn remove_lost_subtitles(
+        &self,
+        title: &ImportedTitle,
+        record: &mut TitleRecord,
+        (roots, published_root): (&[MerkleRoot], Option<MerkleRoot>),
+    ) -> anyhow::Result<()> {
+        for (language, saved_roots) in record.subtitle_roots.clone() {
+            let restored_root = saved_roots.iter().rfind(|root| roots.contains(root));
+            if restored_root == saved_roots.last() {
+                continue;
+            }
+            // `undelete` replaces all roots and keeps the tracks. A restore loses only the last ones.
+            if let Some(&restored_root) = restored_root {
+                let roots = [restored_root, get_base_root(title, record, published_root)?];
+                if has_other_subtitles(&self.config, title.id, roots, &language)? {
+                    eprintln!(
+                        "subtitle:{language}: keeps the text that was saved after the restore"
+                    );
+                } else {
+                    record.subtitles.remove(&language);
+                }
+            }
+            record.subtitle_roots.remove(&language);
+        }
+        Ok(())
+    }
+
     /// Saves the subtitle files and encodings that differ from `record`.
     fn save_subtitles(
         &mut self,
         title: &ImportedTitle,
         record: &mut TitleRecord,
-        (first_root, published_root): (MerkleRoot, Option<MerkleRoot>),
+        (roots, published_root): (&[MerkleRoot], Option<MerkleRoot>),
     ) -> anyhow::Result<()> {
+        self.remove_lost_subtitles(title, record, (roots, published_root))?;
         if record.stream_encodings != title.encodings {
             self.correct_encodings(title, record, published_root)?;
         }
@@ -351,7 +381,8 @@ impl Importer {
             let root = add_subtitles(&self.config, title.id, base_root, package.clone())?;
             (record.saved_root, record.is_release_pending) = (Some(root), true);
             let languages = package.subtitles.into_iter().map(|file| file.language);
-            record.subtitle_roots.extend(languages.map(|language| (language, [first_root, root])));
+            let roots = [roots, &[root]].concat();
+            record.subtitle_roots.extend(languages.map(|language| (language, roots.clone())));
         }
         record.subtitles.clone_from(&title.subtitles);
         self.progress.save_record(title.id, record)
@@ -480,7 +511,10 @@ impl Importer {
             },
         };
         record.is_deleted = false;
-        record.remove_lost_revisions(&roots);
+        if record.saved_root.take_if(|root| !roots.contains(root)).is_some() {
+            record.is_release_pending = false;
+            record.stream_encodings.clear();
+        }
         if published_root.is_none() {
             record.cells = None;
         } else {
@@ -498,7 +532,7 @@ impl Importer {
             check_sale(id, published_root, &roots, summary["denial"].as_str())?;
         }
         // A price must not wait for subtitles or a repair.
-        let subtitles = self.save_subtitles(title, &mut record, (roots[0], published_root));
+        let subtitles = self.save_subtitles(title, &mut record, (&roots, published_root));
         self.publish_changes(title, &mut record, &summary["listing"])?;
         repair.and(subtitles.context("its subtitles are not saved")).map(|()| Outcome::OnSale)
     }

@@ -28,9 +28,9 @@ pub(super) struct TitleRecord {
     pub(super) saved_root: Option<MerkleRoot>,
     /// Whether `import` has yet to put that revision on sale.
     pub(super) is_release_pending: bool,
-    /// By language, the title's first revision and the later one in which `import` saved that file.
+    /// By language, the title's revisions up to the edit in which `import` saved that file.
     #[serde(default)]
-    pub(super) subtitle_roots: BTreeMap<String, [MerkleRoot; 2]>,
+    pub(super) subtitle_roots: BTreeMap<String, Vec<MerkleRoot>>,
     /// By column, the storefront's time at which `import` last published it. That of `subtitles`
     /// is of the last release of a revision.
     #[serde(default)]
@@ -38,24 +38,6 @@ pub(super) struct TitleRecord {
     /// Whether the last import found the title deleted.
     #[serde(default)]
     pub(super) is_deleted: bool,
-}
-
-impl TitleRecord {
-    /// Forgets what `import` saved in revisions that are not among the title's `roots`.
-    pub(super) fn remove_lost_revisions(&mut self, roots: &[MerkleRoot]) {
-        for (language, [first_root, _]) in
-            self.subtitle_roots.extract_if(.., |_, [_, root]| !roots.contains(root))
-        {
-            // `undelete` replaces all roots and keeps the tracks. A restore loses only the last ones.
-            if roots.first() == Some(&first_root) {
-                self.subtitles.remove(&language);
-            }
-        }
-        if self.saved_root.take_if(|root| !roots.contains(root)).is_some() {
-            self.is_release_pending = false;
-            self.stream_encodings.clear();
-        }
-    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

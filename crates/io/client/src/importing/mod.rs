@@ -4,7 +4,12 @@ mod encodings;
 
 use std::path::Path;
 
-use blindcast_authoring::{identity::InputKind, summary::create_mismatch_error};
+use anyhow::Context;
+use blindcast_authoring::{
+    identity::InputKind,
+    summary::{create_mismatch_error, read_saved_metadata},
+    tracks::resolve_file_name,
+};
 use blindcast_format::{MerkleRoot, TitleId};
 use blindcast_media::PackageOptions;
 use blindcast_protocol::owner::{Request, RequestError, Response, Status, UploadContext};
@@ -53,6 +58,24 @@ pub fn has_deletion_record(
     let state = config.state.open_title(title)?.value;
     Ok(published_root.is_some_and(|root| state.has_deleted(root))
         || fetch_upload_context(config, title)?.parent.is_some())
+}
+
+/// Returns whether the two revisions `roots` differ in the track of the subtitle file of `language`.
+pub fn has_other_subtitles(
+    config: &ClientConfig,
+    title: TitleId,
+    roots: [MerkleRoot; 2],
+    language: &str,
+) -> anyhow::Result<bool> {
+    let revisions = fetch_upload_context(config, title)?.revisions;
+    let [first, second] = roots.map(|root| {
+        let saved = revisions.iter().find(|saved| saved.get_root() == root);
+        let saved = saved.context("the title has been deleted")?;
+        let metadata = read_saved_metadata(config.get_owner()?, saved.get_header())?;
+        let name = resolve_file_name(&format!("subtitle:{language}"), &metadata.tracks, &[]);
+        anyhow::Ok(metadata.find_track(&name).map(|track| saved.manifest.get_track_segments(track)))
+    });
+    Ok(first? != second?)
 }
 
 fn fetch_upload_context(config: &ClientConfig, title: TitleId) -> anyhow::Result<UploadContext> {

@@ -297,12 +297,13 @@ fn routes_each_channel_of_a_quicktime_master_to_its_declared_speaker() {
     let saved_film = workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
     let options = PackageOptions { packaging_version: Some(5), ..Default::default() };
     let saved = package_once(&saved_film, &options).unwrap().metadata;
-    // The layouts MPEG_5_1_A to MPEG_5_1_D, MPEG_7_1_B, EAC3_7_1_A and AAC_7_1_B, with the standard index of each channel's speaker.
+    // The layouts MPEG_5_1_A to MPEG_5_1_D, MPEG_7_1_A and B, EAC3_7_1_A and AAC_7_1_B, with the standard index of each channel's speaker.
     for (tag, speakers) in [
         (121, &[0, 1, 2, 3, 4, 5][..]),
         (122, &[0, 1, 4, 5, 2, 3]),
         (123, &[0, 2, 1, 4, 5, 3]),
         (124, &[2, 0, 1, 4, 5, 3]),
+        (126, &[0, 1, 2, 3, 4, 5, 0, 1]),
         (127, &[2, 0, 1, 0, 1, 4, 5, 3]),
         (160, &[0, 2, 1, 4, 5, 3, 4, 5]),
         (183, &[2, 0, 1, 4, 5, 4, 5, 3]),
