@@ -59,7 +59,8 @@ pub(crate) struct DatabaseOptions {
 impl DatabaseOptions {
     /// Not a value parser, whose error would print the URL with its password.
     pub(super) fn parse_url(&self) -> anyhow::Result<Option<DatabaseUrl>> {
-        self.database_url.as_deref().map(str::parse).transpose()
+        let url: Option<DatabaseUrl> = self.database_url.as_deref().map(str::parse).transpose()?;
+        Ok(url.inspect(|url| url.load_timeline(&self.data_dir)))
     }
 }
 
@@ -77,7 +78,7 @@ pub(super) enum Locking {
 }
 
 impl Locking {
-    fn is_write(self) -> bool {
+    pub(super) fn is_write(self) -> bool {
         matches!(self, Self::Optimistic | Self::Exclusive)
     }
 }
@@ -171,6 +172,13 @@ impl Database {
         match options.parse_url()? {
             None => Sqlite::read_snapshot(&options.data_dir, operation),
             Some(url) => Postgres::read_snapshot(&url, operation),
+        }
+    }
+
+    /// Has PostgreSQL's next connection look for a later primary.
+    pub(crate) fn reconsider_host(&self) {
+        if let Backend::Postgres(postgres) = &self.0.backend {
+            postgres.drop_connections();
         }
     }
 
