@@ -67,11 +67,10 @@ fn encodes_hdr_that_it_cannot_copy_as_hevc_with_its_metadata() {
     let export = workspace.export_film(&film);
     let entries =
         "-read_intervals %+#1 -show_entries frame_side_data=red_x,min_luminance,max_content";
-    assert_eq!(
-        workspace.probe_entries(&export, entries),
-        workspace.probe_entries(&source, entries)
-    );
-    assert!(workspace.probe_entries(&export, entries).concat().contains("34000/50000"));
+    // ffprobe 9 prints an empty field for the side data that names the encoder.
+    let [actual, expected] = [&export, &source]
+        .map(|path| workspace.probe_entries(path, entries).concat().trim_matches(',').to_owned());
+    assert!(actual == expected && actual.contains("34000/50000"), "{actual}, expected {expected}");
     let [actual, expected] = [&export, &source].map(|path| {
         workspace.run_program(
             "ffmpeg",
