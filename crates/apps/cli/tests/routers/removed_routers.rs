@@ -6,6 +6,7 @@ use crate::{
     archived_catalog::{CONFLICT_REASON, lose_routers},
     diverged_routers::{raise_term, roll_back_and_confirm_majority},
     fixture::Fixture,
+    rollbacks::CHECKPOINT_REASON,
     router::Router,
     support::wait_until,
 };
@@ -63,7 +64,7 @@ fn rollback_of_a_router_s_readmission_is_a_conflict_that_a_restore_ends() {
     let revoked_link = fixture.revoke_new_link();
     readmitted.stop(Signal::KILL);
     fixture.reboot_routers(&disks);
-    fixture.wait_for_routers();
+    fixture.routers[0].wait_for_response("/ready", CHECKPOINT_REASON);
     readmitted.start();
     readmitted.wait_for_exit();
     fixture.routers[0].wait_for_response("/ready", &format!("router 1 {CONFLICT_REASON}"));

@@ -18,7 +18,7 @@ use crate::{
 
 const FORK_REASON: &str = "each have commands that the other lacks";
 
-const CHECKPOINT_REASON: &str = "a tab has seen a withdrawal of access";
+pub(crate) const CHECKPOINT_REASON: &str = "a tab has seen a withdrawal of access";
 
 /// An archive node, which stops when `process` is dropped.
 pub(crate) struct Archive {
