@@ -204,6 +204,7 @@ async fn serve_requests(
         Err(error) = storefront.monitor_authority() => return Err(error),
         () = run_maintenance(storefront.clone()) => {}
     }
+    storefront.finish_screener_reports().await;
     let result = tokio::time::timeout(FINAL_SAVE_TIMEOUT, storefront.save_audience_counts()).await;
     if result != Ok(Ok(())) {
         tracing::warn!(?result, "cannot save the latest audience counts");

@@ -1,6 +1,6 @@
 //! Players' reports of their progress. They are added up in memory, so a premiere writes few rows.
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::{net::IpAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -13,20 +13,20 @@ use lru::LruCache;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, RwLock},
     time::{Instant, sleep_until, timeout},
 };
 
 use super::{
     extract::{SharedState, parse_id},
-    session::identify_viewer,
+    session::{ClientAddress, identify_viewer},
 };
 use crate::{
     clock::get_unix_seconds,
     cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult},
     state::Storefront,
-    store::{ClientQueues, Progress},
+    store::{ClientQueues, Progress, run_for_client},
 };
 
 /// Anyone can sign a ticket, and each question opens a session, of which routers admit few.
@@ -67,12 +67,18 @@ pub(crate) struct ScreenerOpenings {
     known_titles: OpeningQueue,
     /// By the hash of the encoded ticket.
     answers: Mutex<LruCache<blake3::Hash, (Answer, Instant)>>,
+    /// Each report holds a read lock.
+    running_reports: Arc<RwLock<()>>,
 }
 
 impl Default for ScreenerOpenings {
     fn default() -> Self {
-        let answers = Mutex::new(LruCache::new(CACHED_ANSWER_COUNT));
-        Self { unknown_titles: Default::default(), known_titles: Default::default(), answers }
+        Self {
+            unknown_titles: Default::default(),
+            known_titles: Default::default(),
+            answers: Mutex::new(LruCache::new(CACHED_ANSWER_COUNT)),
+            running_reports: Arc::default(),
+        }
     }
 }
 
@@ -186,31 +192,57 @@ async fn verify_screener(
 pub(super) async fn report_progress(
     State(storefront): SharedState,
     Path(title_id): Path<String>,
+    ClientAddress(address): ClientAddress,
     jar: CookieJar,
     report: Result<Json<ProgressReport>, JsonRejection>,
 ) -> ApiResult<Json<Value>> {
     let title_id = parse_id(&title_id, "title")?;
     let Json(ProgressReport { ticket, progress }) = report.map_err(ApiError::invalid)?;
-    let ticket_id = match ticket {
-        Some(text) => verify_screener(&storefront, title_id, &text).await?,
-        None => {
-            let (viewer, _) = identify_viewer(&storefront, jar);
-            let rentals = storefront
-                .database
-                .read_rows(move |store| store.list_viewer_rentals(viewer, Some(title_id)));
-            rentals.await?.first().map(|_| String::new()).ok_or(ApiError::NotFound("rental"))?
-        }
-    };
-    storefront.lock_status().audience_counts.add_progress(
-        title_id,
-        &ticket_id,
-        progress,
-        get_unix_seconds(),
-    );
+    if let Some(ticket) = ticket {
+        storefront.count_screener_report(address, title_id, ticket, progress).await?;
+    } else {
+        let (viewer, _) = identify_viewer(&storefront, jar);
+        let rentals = storefront
+            .database
+            .read_rows(move |store| store.list_viewer_rentals(viewer, Some(title_id)));
+        rentals.await?.first().ok_or(ApiError::NotFound("rental"))?;
+        storefront.add_progress(title_id, "", progress);
+    }
     Ok(Json(json!({})))
 }
 
 impl Storefront {
+    fn add_progress(&self, title_id: TitleId, ticket_id: &str, progress: Progress) {
+        self.lock_status().audience_counts.add_progress(
+            title_id,
+            ticket_id,
+            progress,
+            get_unix_seconds(),
+        );
+    }
+
+    /// Continues if the request is dropped, because a browser that quits does not repeat its report.
+    pub(crate) async fn count_screener_report(
+        self: Arc<Self>,
+        address: IpAddr,
+        title_id: TitleId,
+        ticket: String,
+        progress: Progress,
+    ) -> ApiResult<()> {
+        let guard = self.screener_openings.running_reports.clone().read_owned().await;
+        let count = run_for_client(Some(address.into()), async move {
+            let (_guard, ticket_id) = (guard, verify_screener(&self, title_id, &ticket).await?);
+            self.add_progress(title_id, &ticket_id, progress);
+            Ok(())
+        });
+        tokio::spawn(count).await.map_err(ApiError::internal)?
+    }
+
+    /// Waits for the running reports, for longer than one about a known title can take.
+    pub(crate) async fn finish_screener_reports(&self) {
+        _ = timeout(2 * RENEWAL_TIMEOUT, self.screener_openings.running_reports.write()).await;
+    }
+
     /// Moves the counts from memory to the database. A crash loses those since the last call.
     pub(crate) async fn save_audience_counts(&self) -> ApiResult<()> {
         let counts = std::mem::take(&mut self.lock_status().audience_counts);

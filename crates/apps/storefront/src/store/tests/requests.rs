@@ -147,3 +147,28 @@ fn lists_tell_a_viewer_outside_the_territories_so() {
         assert_eq!(fetch_text("/api/passes").contains(&pass_id), !is_blocked);
     }
 }
+
+#[test]
+fn screeners_report_counts_if_its_request_is_dropped_and_no_router_answers() {
+    let (fixture, runtime) = (Fixture::new(), create_runtime());
+    let member = RootSecret::from_bytes([9; 32]).derive_signing_key().get_public_key();
+    let link = fixture.transact(|store| {
+        store.set_co_producer(TITLE_ID, member, None, Some(Share(0)))?;
+        store.create_screener(TITLE_ID, member, "Jury", None, None)?;
+        Ok(store.list_screeners(TITLE_ID)?.remove(0).link)
+    });
+    let stripe_url = start_stripe_mock(&runtime, axum::Router::new());
+    let storefront = std::sync::Arc::new(create_storefront(fixture.database.clone(), stripe_url));
+    let progress = serde_json::from_str(r#"{"is_start":true,"is_completion":false,"parts":0}"#);
+    let (address, ticket) = ([192, 0, 2, 1].into(), blindcast_keys::encode_ticket(&link.ticket));
+    runtime.block_on(async {
+        let report =
+            storefront.clone().count_screener_report(address, TITLE_ID, ticket, progress.unwrap());
+        assert_eq!(futures_util::FutureExt::now_or_never(report), None);
+        // Each wait has a timeout, which a loaded machine can exceed.
+        for _ in 0..8 {
+            storefront.finish_screener_reports().await;
+        }
+    });
+    assert!(!storefront.lock_status().audience_counts.is_empty());
+}
