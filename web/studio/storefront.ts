@@ -125,6 +125,8 @@ export interface Pass {
     filmmaker: string;
     share: string;
     has_consent: boolean;
+    /** It is still in the published collection, so another pass can have it. */
+    is_published: boolean;
   }[];
 }
 

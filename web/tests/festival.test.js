@@ -334,17 +334,16 @@ test("a pass needs each owner's consent, opens its films, and refunds the share 
   await page.getByRole("link", { name: "Watch now" }).waitFor();
 
   await studio
-    .getByRole("row", { name: "Dunes" })
+    .getByRole("row", { name: "Ferry" })
     .getByRole("button", { name: "Leave out" })
     .click();
   await studio.getByRole("dialog").getByRole("button", { name: "Propose" }).click();
   await studio.getByText("Proposed. Ask the other owners").waitFor();
-  const { passes } = await runAsGuest("pass", "list", ids.ferry);
-  const { films, price } = passes.find(({ id }) => id !== pass.id);
-  assert.deepEqual(
-    [films.map((film) => film.title_id), price],
-    [[ids.harbour, ids.ferry], pass.price],
-  );
+  // The deleted film is left out too.
+  const { passes } = await cluster.runCommand("pass", "list", ids.harbour);
+  const { id, films, price } = passes.find((each) => each.id !== pass.id);
+  assert.deepEqual([films.map((film) => film.title_id), price], [[ids.harbour], pass.price]);
+  await cluster.runCommand("pass", "withdraw", ids.harbour, id);
 });
 
 test("a paid chapter counts toward the film's price", async () => {

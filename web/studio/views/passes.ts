@@ -65,10 +65,12 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
     await refreshView(`Unused codes in vouchers.txt: ${codes.length}.`);
   };
   const href = `${session.storefrontUrl.href}?pass=${pass.id}`;
-  const removeFilm = async (id: string, name: string) => {
+  const removeFilm = async (id: string) => {
+    const keptFilms = pass.films.filter((each) => each.title_id !== id && each.is_published);
+    const names = pass.films.filter((each) => !keptFilms.includes(each)).map((each) => each.name);
     const consequence =
       "You withdraw from this pass, and propose one with the same terms and the other films. Their owners must agree again.";
-    if (!(await confirmAction(`Propose it without ${name}?`, consequence, "Propose"))) {
+    if (!(await confirmAction(`Propose it without ${names.join(", ")}?`, consequence, "Propose"))) {
       return;
     }
     const [price = "", currency = ""] = pass.price.split(" ");
@@ -80,7 +82,10 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
       starts_at: pass.starts_at,
       ends_at: pass.ends_at,
       voucher_count: pass.voucher_count,
-      title_ids: pass.films.map((each) => each.title_id).filter((each) => each !== id),
+      title_ids: [
+        film.id,
+        ...keptFilms.map((each) => each.title_id).filter((each) => each !== film.id),
+      ],
     });
     const command = { kind: "SetPassConsent", pass_id: pass.id, is_given: false } as const;
     await sendCommand(session, film.id, command);
@@ -93,7 +98,7 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
       "row",
       each.has_consent ? createBadge("Agreed", "ok") : createBadge("Not agreed", "warning"),
       pass.is_proposer && hasConsent && each.title_id !== film.id
-        ? createButton("Leave out", () => removeFilm(each.title_id, each.name))
+        ? createButton("Leave out", () => removeFilm(each.title_id))
         : "",
     ),
   ]);

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     error::{ApiError, ApiResult, Conflict},
-    store::{Pass, PassFilm, Store},
+    store::{Pass, PassFilm, Store, StoredTitle},
 };
 
 pub(super) fn parse_pass_id(text: &str) -> ApiResult<String> {
@@ -104,13 +104,15 @@ pub(super) async fn get_pass(
 fn describe_agreement(store: &Store, title_id: TitleId, pass: &Pass) -> ApiResult<Value> {
     let (films, mut entry) = (store.list_pass_films(&pass.id)?, describe_pass(pass));
     let describe_film = |film: &PassFilm| {
-        let listing = store.get_title(film.title_id)?.listing;
+        let StoredTitle { listing, is_listed, denial, .. } = store.get_title(film.title_id)?;
+        let is_in_collection = listing.details.collections.contains(&pass.terms.collection);
         Ok(json!({
             "title_id": film.title_id,
             "name": listing.name,
             "filmmaker": listing.filmmaker,
             "share": film.share.format_price(&pass.terms.currency),
             "has_consent": film.has_consent,
+            "is_published": is_listed && denial.is_none() && is_in_collection,
         }))
     };
     entry["films"] = films.iter().map(describe_film).collect::<ApiResult<_>>()?;

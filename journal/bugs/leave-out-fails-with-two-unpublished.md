@@ -1,0 +1,13 @@
+# "Leave out" failed once two films of a pass were unpublished
+
+**Found by** an independent model-run test.
+
+**Symptom.** Each attempt was refused with the other film's ID.
+
+**Cause.** Studio named all other films in the new proposal.
+
+**Fix.** It also leaves out those that have left the collection, and names them in its question.
+
+**Cost.** None.
+
+**Test.** `festival.test.js`.
