@@ -8,6 +8,6 @@
 
 **Fix.** The link names the buyer beside its sender, and joins both again.
 
-**Cost.** Such a code has 32 more bytes.
+**Cost.** Such a code has 33 more bytes.
 
-**Test.** `link_joins_its_buyer_again_after_a_restore`.
+**Test.** `link_joins_its_buyer_again_as_before_the_restore_until_another_address`.

@@ -20,14 +20,16 @@ pub(crate) struct ReceiptLink {
     /// at least the Unix time in milliseconds, which orders it after those that a restore has lost.
     version: u64,
     /// Another token of the viewer that has made the purchase. A restore may lose its join.
-    buyer: Option<ViewerId>,
+    /// The flag says that it has joined through a receipt.
+    buyer: Option<(ViewerId, bool)>,
     mac: [u8; 16],
 }
 
 impl ReceiptLink {
     fn encode_claims(self) -> Vec<u8> {
-        let buyer = self.buyer.as_ref().map_or(&[][..], |buyer| &buyer.0);
-        [&self.sender.0[..], &self.address_hash, &self.version.to_le_bytes(), buyer].concat()
+        let buyer = self.buyer.map(|(token, flag)| [&token.0[..], &[flag.into()]].concat());
+        let version = self.version.to_le_bytes();
+        [&self.sender.0[..], &self.address_hash, &version, &buyer.unwrap_or_default()].concat()
     }
 
     pub(crate) fn to_code(self) -> String {
@@ -44,7 +46,13 @@ impl ReceiptLink {
             sender: ViewerId(*sender),
             address_hash: *address_hash,
             version: u64::from_le_bytes(*version),
-            buyer: if buyer.is_empty() { None } else { Some(ViewerId(buyer.try_into().ok()?)) },
+            buyer: match buyer.split_last() {
+                Some((flag @ (0 | 1), token)) => {
+                    Some((ViewerId(token.try_into().ok()?), *flag == 1))
+                }
+                Some(_) => return None,
+                None => None,
+            },
             mac: *mac,
         })
     }
@@ -68,7 +76,7 @@ impl Store<'_> {
         sender: ViewerId,
         address_hash: AddressHash,
         given_at: u64,
-        buyer: Option<ViewerId>,
+        buyer: Option<(ViewerId, bool)>,
     ) -> ApiResult<ReceiptLink> {
         let sql = "INSERT INTO receipt_senders VALUES (?, ?, ?, 0) ON CONFLICT DO NOTHING";
         self.execute(sql, (sender.0, address_hash, given_at * 1000))?;
@@ -104,12 +112,32 @@ impl Store<'_> {
                 let sql = "DELETE FROM receipt_addresses WHERE viewer = ?";
                 self.execute(sql, [self.resolve_viewer(sender)?.0])?;
             }
-            match buyer.map(|buyer| self.join_viewer(buyer, sender, Some(address_hash))) {
-                Some(Err(ApiError::Invalid(_))) | None => {}
-                Some(result) => result?,
+            // A later address may have separated the buyer.
+            let sql = "SELECT count(*) = 0 FROM receipt_senders WHERE sender = ? AND version > ?";
+            if let Some((buyer, is_recipient)) = buyer
+                && self.query_value(sql, (sender.0, version))?
+            {
+                self.repeat_join(buyer, sender, is_recipient.then_some(address_hash))?;
             }
         }
         self.join_viewer(guest, sender, Some(address_hash))
+    }
+
+    /// The time of the lost join is unknown, so all of the guest's rentals count as later ones.
+    fn repeat_join(
+        &self,
+        guest: ViewerId,
+        host: ViewerId,
+        address_hash: Option<AddressHash>,
+    ) -> ApiResult<()> {
+        if self.resolve_viewer(guest)? == self.resolve_viewer(host)? {
+            return Ok(());
+        }
+        let sql = "UPDATE viewer_joins SET joined_at = 0 WHERE guest = ? AND host = ?";
+        match self.join_viewer(guest, host, address_hash) {
+            Err(ApiError::Invalid(_)) => Ok(()),
+            result => result.and_then(|()| self.send_write(sql, (guest.0, host.0))),
+        }
     }
 
     /// Ends the links for other addresses that `requester` decides about, with the access that they

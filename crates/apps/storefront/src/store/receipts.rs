@@ -152,6 +152,9 @@ impl Store<'_> {
         let own_tokens = self.list_own_tokens(sender, address_hash)?;
         buyers.retain(|buyer| *buyer != sender && own_tokens.contains(buyer));
         let buyer = buyers.pop().filter(|buyer| self.refuse_television(*buyer).is_ok());
+        // No address has this hash, so these tokens have joined without a receipt.
+        let peers = self.list_own_tokens(sender, [0; 16])?;
+        let buyer = buyer.map(|buyer| (buyer, !peers.contains(&buyer)));
         let rental_ids = rentals.iter().map(|rental| rental.id).collect();
         let mut pass_ids = BTreeSet::new();
         rentals.retain(|rental| rental.pass_id.clone().is_none_or(|id| pass_ids.insert(id)));

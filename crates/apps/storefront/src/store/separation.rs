@@ -104,23 +104,28 @@ impl Store<'_> {
             return Ok(());
         }
         let sql = format!(
-            "SELECT id, created_at, coalesce({BUYER_SQL}, viewer) FROM rentals
+            "SELECT id, created_at, coalesce({BUYER_SQL}, viewer),
+                EXISTS (SELECT 1 FROM orders WHERE rental_id = rentals.id AND (buyer IS NULL OR replayed_at IS NOT NULL))
+            FROM rentals
             WHERE viewer = ? AND source != 'free' AND NOT is_revoked AND expires_at + ? > ?"
         );
-        let rentals: Vec<(u64, u64, _)> =
+        let rentals: Vec<(u64, u64, _, bool)> =
             self.query_rows(&sql, (viewer.0, RESUMPTION_PERIOD_S, self.now_s), |row| {
-                Ok((row.get(0)?, row.get(1)?, ViewerId(row.get(2)?)))
+                Ok((row.get(0)?, row.get(1)?, ViewerId(row.get(2)?), row.get(3)?))
             })?;
         for &Join { guest, host, joined_at, is_migrated, .. } in &ended {
             let sql = "DELETE FROM viewer_joins WHERE guest = ? AND host = ?";
             self.send_write(sql, (guest.0, host.0))?;
             let part = list_connected(&kept, guest, |_, _| true);
             let share_sql = "INSERT INTO rental_shares VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
-            for &(id, created_at, buyer) in &rentals {
+            for &(id, created_at, buyer, may_be_migrated) in &rentals {
                 if part.contains(&buyer) && created_at >= joined_at {
                     self.send_write("UPDATE rentals SET keeper = ? WHERE id = ?", (host.0, id))?;
                     self.send_write(share_sql, (buyer.0, id, viewer.0))?;
-                } else if is_migrated && buyer == host && created_at <= joined_at {
+                } else if is_migrated
+                    && buyer == host
+                    && (created_at <= joined_at || may_be_migrated)
+                {
                     self.send_write(share_sql, (guest.0, id, viewer.0))?;
                 }
             }

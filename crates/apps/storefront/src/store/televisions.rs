@@ -128,12 +128,20 @@ impl Store<'_> {
     /// Routers keep each revocation, so one rental causes no more than a viewer can have TVs, and a
     /// free one none.
     fn revoke_television_links(&self, television: ViewerId) -> ApiResult<()> {
-        let sql = "UPDATE rentals SET disconnection_count = disconnection_count + 1
-            WHERE viewer = ? AND source != 'free' AND NOT is_revoked AND expires_at + ? > ?
-            AND disconnection_count < ? RETURNING title_id";
-        let viewer = self.resolve_viewer(television)?;
-        let parameters = (viewer.0, REVOCATION_MARGIN_S, self.now_s, MAX_COUNT_PER_VIEWER);
-        let title_ids = self.query_rows(sql, parameters, |row| parse_column(row, "title_id"))?;
+        let (viewer, mut title_ids) = (self.resolve_viewer(television)?, Vec::new());
+        let sql =
+            "SELECT id FROM rentals WHERE viewer = ? AND source != 'free' AND expires_at + ? > ?";
+        let mut ids: Vec<u64> =
+            self.query_rows(sql, (viewer.0, REVOCATION_MARGIN_S, self.now_s), |row| row.get(0))?;
+        ids.extend(self.list_shared_rentals(viewer)?.iter().map(|rental| rental.id));
+        for id in ids {
+            let sql = "UPDATE rentals SET disconnection_count = disconnection_count + 1
+                WHERE id = ? AND NOT is_revoked AND disconnection_count < ? RETURNING title_id";
+            let parameters = (id, MAX_COUNT_PER_VIEWER);
+            title_ids.extend(
+                self.query_rows(sql, parameters, |row| parse_column::<TitleId>(row, "title_id"))?,
+            );
+        }
         (BTreeSet::from_iter(title_ids).into_iter())
             .try_for_each(|id| self.queue_revocation(id, self.derive_television_id(television, id)))
     }

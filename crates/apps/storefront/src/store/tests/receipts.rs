@@ -203,18 +203,93 @@ fn change_of_address_leaves_both_devices_what_the_second_has_bought_meanwhile() 
 }
 
 #[test]
-fn link_joins_its_buyer_again_after_a_restore() {
+fn link_joins_its_buyer_again_as_before_the_restore_until_another_address() {
+    for (is_recipient, expected) in [(true, "subtitle:fr"), (false, "subtitle:fr film")] {
+        let (fixture, phone) = (Fixture::new(), ViewerId([8; 32]));
+        fixture.pay_offer("film");
+        let first = fixture.mail_link(VIEWER, "ana@example.org");
+        fixture.save_backup();
+        match is_recipient {
+            true => fixture.open_link(phone, first).unwrap(),
+            false => fixture.transact(|store| store.merge_viewers(phone, VIEWER)),
+        }
+        fixture.buy_offer(0, phone, "subtitle:fr");
+        let second = fixture.mail_link(VIEWER, "ana@example.org");
+        let fixture = fixture.restore_backup();
+        fixture.buy_offer(0, phone, "subtitle:fr");
+        fixture
+            .database
+            .transact_at(5, |store| store.open_receipt_link(OTHER_VIEWER, second))
+            .unwrap();
+        assert_eq!(fixture.list_scopes(OTHER_VIEWER), "subtitle:fr film");
+        fixture.give_address(VIEWER, "ana@example.com");
+        fixture.give_address(VIEWER, "ana@example.org");
+        fixture.open_link(OTHER_VIEWER, second).unwrap();
+        assert_eq!(
+            [VIEWER, phone].map(|each| fixture.list_scopes(each)),
+            ["subtitle:fr film", expected]
+        );
+    }
+}
+
+/// Returns a phone that has joined the viewer through a receipt, and its pending order.
+fn order_on_second_device(fixture: &Fixture) -> (ViewerId, Payment) {
+    let phone = ViewerId([8; 32]);
+    fixture.rent_subtitles(0);
+    fixture.open_link(phone, fixture.mail_link(VIEWER, "ana@example.org")).unwrap();
+    (phone, fixture.transact(|store| store.create_order(phone, &parse_offer("film"))))
+}
+
+#[test]
+fn disconnection_revokes_the_link_to_a_shared_rental() {
+    let (fixture, television) = (Fixture::new(), ViewerId([9; 32]));
+    let (phone, payment) = order_on_second_device(&fixture);
+    fixture.transact(|store| store.settle_order(&payment));
+    fixture.give_address(VIEWER, "ana@example.com");
+    let id = fixture.transact(|store| {
+        let code = store.create_television(television)?.code;
+        store.connect_television(phone, &code)?;
+        let id = store.find_television_id(television, TITLE_ID)?;
+        store.disconnect_television(phone, &code).map(|()| id)
+    });
+    assert!(fixture.is_link_revoked(&[id.unwrap()]));
+}
+
+#[test]
+fn migrated_browser_keeps_the_rental_of_an_order_that_was_pending_at_the_migration() {
     let (fixture, phone) = (Fixture::new(), ViewerId([8; 32]));
-    fixture.pay_offer("film");
-    let first = fixture.mail_link(VIEWER, "ana@example.org");
-    fixture.save_backup();
-    fixture.open_link(phone, first).unwrap();
-    fixture.buy_offer(0, phone, "subtitle:fr");
-    let second = fixture.mail_link(VIEWER, "ana@example.org");
-    let fixture = fixture.restore_backup();
-    fixture.buy_offer(0, phone, "subtitle:fr");
-    fixture.open_link(OTHER_VIEWER, second).unwrap();
-    assert_eq!(fixture.list_scopes(OTHER_VIEWER), "subtitle:fr film");
+    fixture.rent_subtitles(0);
+    fixture.mail_link(VIEWER, "ana@example.org");
+    fixture.transact(|store| store.merge_viewers(phone, VIEWER));
+    let payment = fixture.create_order("film").unwrap();
+    for sql in ["UPDATE orders SET buyer = NULL", "DELETE FROM viewer_joins"] {
+        fixture.transact(|store| store.execute(sql, ()));
+    }
+    fixture.repeat_migration_statement("INSERT INTO viewer_joins");
+    fixture.database.transact_at(5, |store| store.settle_order(&payment)).unwrap();
+    fixture.give_address(VIEWER, "ana@example.com");
+    assert_eq!(fixture.list_scopes(phone), "film subtitle:fr");
+}
+
+#[test]
+#[should_panic = "the sender lacks the rental"]
+fn known_bug_order_that_is_pending_at_a_separation_leaves_the_sender() {
+    let fixture = Fixture::new();
+    let (phone, payment) = order_on_second_device(&fixture);
+    fixture.give_address(VIEWER, "ana@example.com");
+    fixture.transact(|store| store.settle_order(&payment));
+    assert_eq!(fixture.list_scopes(phone), "film");
+    assert_eq!(fixture.list_scopes(VIEWER), "film subtitle:fr", "the sender lacks the rental");
+}
+
+#[test]
+#[should_panic = "expected one receipt"]
+fn known_bug_shared_rental_gets_no_receipt() {
+    let fixture = Fixture::new();
+    let (phone, payment) = order_on_second_device(&fixture);
+    fixture.transact(|store| store.settle_order(&payment));
+    fixture.mail_link(VIEWER, "ana@example.com");
+    fixture.mail_link(phone, "bo@example.org");
 }
 
 #[test]
