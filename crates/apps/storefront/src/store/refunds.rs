@@ -282,16 +282,15 @@ impl Store<'_> {
         let sql = "SELECT coalesce(payment_intent, '') FROM orders WHERE id = ?";
         let (disputes, won_at) =
             self.book_disputes(&self.query_value::<String>(sql, [order_id])?)?;
-        let (earlier_list, failed_at) = self.take_replayed_failures(list)?;
-        if let Some(earlier_list) = earlier_list {
-            self.book_refund_list(
-                order_id,
-                &[earlier_list, disputes.clone()].concat(),
-                self.now_s,
-                won_at.is_some(),
-            )?;
+        let mut failed_at = None;
+        for (time_s, mut earlier_list) in self.take_replayed_failures(list)? {
+            earlier_list.extend(
+                disputes.iter().filter(|dispute| dispute.refund.created_at < time_s).cloned(),
+            );
+            let previous_s = failed_at.replace(time_s).or(won_at).unwrap_or(self.now_s);
+            self.book_refund_list(order_id, &earlier_list, previous_s, won_at.is_some())?;
         }
-        let failed_at = failed_at.max(won_at).unwrap_or(self.now_s);
+        let failed_at = failed_at.or(won_at).unwrap_or(self.now_s);
         self.book_refund_list(order_id, &[list, &disputes].concat(), failed_at, won_at.is_some())
     }
 

@@ -7,6 +7,8 @@
 //! Only an order that was pending at the restore, or that the database lacked, has a `replayed_at`.
 //! The clock at the restore decides nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
 use blindcast_listing::Scope;
@@ -45,35 +47,54 @@ impl Store<'_> {
                 DO UPDATE SET succeeded_at = coalesce(delayed_refunds.succeeded_at, ?2)",
                 (&refund.id, changed_at),
             ),
+            // A refund without a row has never been pending.
             RefundState::Failed => self.execute(
-                "INSERT INTO delayed_refunds (refund_id, failed_at, has_succeeded) VALUES (?1, ?2, ?3)
+                "INSERT INTO delayed_refunds (refund_id, failed_at, has_succeeded, succeeded_at) VALUES (?1, ?2, ?3, ?4)
                 ON CONFLICT (refund_id) DO UPDATE SET failed_at = ?2, has_succeeded = ?3",
-                (&refund.id, changed_at, had_succeeded),
+                (&refund.id, changed_at, had_succeeded, had_succeeded.then_some(refund.refund.created_at)),
             ),
         }
         .map(drop)
     }
 
-    /// Marks the failures in `list` as booked. Of those that a restore has lost, returns the list before
-    /// them if one has followed a success, and the latest time.
+    /// Marks the failures in `list` as booked. For each that has followed a success and that a restore
+    /// has lost, returns its time and the refunds that had succeeded just before it, earliest first.
     pub(super) fn take_replayed_failures(
         &self,
         list: &[ListedRefund],
-    ) -> ApiResult<(Option<Vec<ListedRefund>>, Option<u64>)> {
-        let (mut earlier_list, mut has_lost_success, mut failed_at) = (list.to_vec(), false, None);
-        for listed in earlier_list.iter_mut().filter(|listed| listed.state == RefundState::Failed) {
+    ) -> ApiResult<Vec<(u64, Vec<ListedRefund>)>> {
+        let mut failures = BTreeMap::<&str, u64>::new();
+        for listed in list.iter().filter(|listed| listed.state == RefundState::Failed) {
             let sql = "INSERT INTO delayed_refunds (refund_id, is_reversed) VALUES (?, TRUE)
                 ON CONFLICT (refund_id) DO UPDATE SET is_reversed = TRUE WHERE NOT delayed_refunds.is_reversed
-                RETURNING failed_at, has_succeeded";
-            let mut rows =
-                self.query_rows(sql, [&listed.id], |row| Ok((row.get(0)?, row.get(1)?)))?;
-            let (time_s, has_succeeded) = rows.pop().unwrap_or((None, false));
-            failed_at = failed_at.max(time_s);
-            if has_succeeded {
-                (listed.state, has_lost_success) = (RefundState::Succeeded, true);
-            }
+                RETURNING iif(has_succeeded, failed_at, NULL)";
+            let failed_at: Option<u64> =
+                self.query_rows(sql, [&listed.id], |row| row.get(0))?.pop().flatten();
+            failures.extend(failed_at.map(|time_s| (&*listed.id, time_s)));
         }
-        Ok((has_lost_success.then_some(earlier_list), failed_at))
+        let list_refunds_before = |time_s: u64| {
+            let mut earlier_list = Vec::new();
+            for listed in list {
+                let sql = "SELECT coalesce(max(succeeded_at), ?) FROM delayed_refunds WHERE refund_id = ?";
+                let succeeded_at: u64 =
+                    self.query_value(sql, (listed.refund.created_at, &listed.id))?;
+                // A repetition can have the second of the failure that it follows.
+                let has_succeeded = match failures.get(&*listed.id) {
+                    Some(&failed_at) => {
+                        failed_at == time_s || (succeeded_at + 1..failed_at).contains(&time_s)
+                    }
+                    None => listed.state == RefundState::Succeeded && succeeded_at < time_s,
+                };
+                let state =
+                    if has_succeeded { RefundState::Succeeded } else { RefundState::Failed };
+                earlier_list.push(ListedRefund { state, ..listed.clone() });
+            }
+            Ok((time_s, earlier_list))
+        };
+        BTreeSet::from_iter(failures.values().copied())
+            .into_iter()
+            .map(list_refunds_before)
+            .collect()
     }
 
     /// Marks the orders that were pending in a database which has all changes up to `backup_s`.

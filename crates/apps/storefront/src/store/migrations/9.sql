@@ -22,6 +22,11 @@ CREATE TEMPORARY TABLE waiting_rentals AS SELECT rentals.id
     FROM rentals JOIN revisions ON revisions.id = revision_id
     WHERE is_interrupted AND NOT is_revoked AND NOT is_denial_final AND NOT is_deleted
     AND (expires_at > unixepoch() OR pass_id IS NOT NULL AND denial IS NULL AND denied_at IS NOT NULL);
+-- They keep their claim if they end before the next check. The leader has confirmed each stored denial.
+INSERT INTO confirmed_losses SELECT DISTINCT revision_id, scope, unixepoch(), unixepoch(), 0
+    FROM rentals JOIN revisions ON revisions.id = revision_id
+    WHERE is_interrupted AND NOT is_revoked AND expires_at > unixepoch() AND (denial IS NOT NULL
+        OR (revision_id, scope) IN (SELECT revision_id, scope FROM scope_losses));
 UPDATE orders SET refund_reason = NULL WHERE rental_id IN (SELECT id FROM waiting_rentals);
 UPDATE vouchers SET is_returned = FALSE WHERE rental_id IN (SELECT id FROM waiting_rentals);
 UPDATE rentals SET is_interrupted = FALSE WHERE id IN (SELECT id FROM waiting_rentals);

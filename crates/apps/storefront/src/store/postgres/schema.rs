@@ -79,7 +79,13 @@ impl Session {
             version @ FIRST_VERSION..SCHEMA_VERSION => {
                 // Waits for the transactions of instances of the previous release.
                 self.run_batch("LOCK identity IN EXCLUSIVE MODE")?;
-                self.run_migrations(&POSTGRES_MIGRATIONS[version + 1 - FIRST_VERSION..])?;
+                let migrations = &POSTGRES_MIGRATIONS[version + 1 - FIRST_VERSION..];
+                let is_restored = self.drop_leftover_tables(migrations)?;
+                self.run_migrations(migrations)?;
+                if is_restored {
+                    // See `rollback.rs`.
+                    self.run_batch("UPDATE schema_version SET origin = 'dump'")?;
+                }
                 tracing::info!(version, SCHEMA_VERSION, "migrating the PostgreSQL database");
             }
             version => check_version(version)?,
@@ -92,9 +98,35 @@ impl Session {
         self.run_batch(&format!("INSERT INTO schema_version VALUES ({SCHEMA_VERSION})")).map(drop)
     }
 
+    /// `pg_restore --clean` of an earlier release's dump leaves the tables that it lacks. A migration
+    /// has run if all of its tables exist; any other table of such a name is not the storefront's.
+    /// Returns whether there were any.
+    fn drop_leftover_tables(&self, migrations: &[&str]) -> ApiResult<bool> {
+        let mut has_leftovers = false;
+        for sql in migrations {
+            let definitions = sql.split("CREATE TABLE ").skip(1);
+            let names =
+                Vec::from_iter(definitions.filter_map(|text| text.split(' ').next())).join(",");
+            let sql = format!(
+                "SELECT 1 FROM pg_tables WHERE schemaname = current_schema()
+                HAVING array_agg(tablename::text) @> '{{{names}}}'"
+            );
+            if !names.is_empty() && self.run_batch(&sql)?.is_some() {
+                self.run_batch(&format!("DROP TABLE {names}"))?;
+                has_leftovers = true;
+            }
+        }
+        Ok(has_leftovers)
+    }
+
     fn run_migrations(&self, migrations: &[&str]) -> ApiResult<()> {
         let timeout = self.query_timeout.replace(MIGRATION_TIMEOUT);
-        migrations.iter().try_for_each(|sql| self.run_batch(sql).map(drop))?;
+        match migrations.iter().try_for_each(|sql| self.run_batch(sql).map(drop)) {
+            Err(ApiError::Internal(cause)) => {
+                return Err(ApiError::Storage(format!("its migration has failed: {cause}")));
+            }
+            result => result?,
+        }
         self.query_timeout.set(timeout);
         self.run_batch(&format!("UPDATE schema_version SET version = {SCHEMA_VERSION}")).map(drop)
     }

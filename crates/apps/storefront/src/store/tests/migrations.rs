@@ -100,6 +100,42 @@ fn backup_of_the_previous_release_keeps_its_version_and_restores() {
     assert_eq!(rentals[0].public_id, RentalId([7; 16]));
 }
 
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn dump_of_the_previous_release_migrates_beside_the_tables_that_its_restore_has_left() {
+    let (schema, directory) = (create_version_7(), tempfile::tempdir().unwrap());
+    let open_database = || Database::open(&get_options(&schema, directory.path().into()));
+    schema.run_batch("CREATE TABLE disputes (id TEXT)");
+    let error = format!("{:#}", open_database().err().unwrap());
+    assert!(error.contains("\"disputes\" already exists"), "{error}");
+    let later = Fixture::create_empty(Some(TestSchema::require()));
+    let sql = "SELECT tablename::text FROM pg_tables WHERE schemaname = current_schema()";
+    for name in later.transact(|store| store.query_rows(sql, (), |row| row.get::<String>(0))) {
+        schema.run_batch(&format!("CREATE TABLE IF NOT EXISTS {name} (id TEXT)"));
+    }
+    let count_rows = |store: &Store| {
+        Ok([store.list_title_rentals(TITLE_ID)?.len(), store.list_lost_intervals()?.len()])
+    };
+    assert_eq!(open_database().unwrap().transact_at(0, count_rows), Ok([1, 1]));
+}
+
+#[test]
+fn upgrade_keeps_the_claim_of_a_rental_that_ends_in_a_takedown_before_the_next_check() {
+    let (fixture, now_s) = (Fixture::new(), crate::clock::get_unix_seconds());
+    let payment = fixture.create_order("film").unwrap();
+    fixture.database.transact_at(now_s - 10, |store| store.settle_order(&payment)).unwrap();
+    fixture.record_check(now_s - 5, None);
+    fixture.record_check(now_s - 4, Some(false));
+    fixture.transact(|store| {
+        store.execute("DELETE FROM confirmed_losses", ())?;
+        store.execute("UPDATE rentals SET is_interrupted = TRUE", ())
+    });
+    fixture.repeat_migration_statement("INSERT INTO confirmed_losses");
+    fixture.transact(|store| store.execute("UPDATE rentals SET is_interrupted = FALSE", ()));
+    fixture.record_check(now_s + 2 * PERIOD_S, Some(true));
+    assert_eq!(fixture.list_evidence(), ["deletion"]);
+}
+
 impl Fixture {
     /// Applies the statement of a migration after 7 that begins with `prefix` to the present rows.
     pub(super) fn repeat_migration_statement(&self, prefix: &str) {

@@ -514,3 +514,26 @@ fn refund_of_a_due_share_counts_in_full_before_and_after_a_later_partial_refund(
         assert_eq!(earnings.map(|[_, refunded]| refunded), ["3.33", "0.99", "1.01"]);
     }
 }
+
+#[test]
+fn replay_of_a_failed_and_repeated_refund_of_one_share_spares_the_others() {
+    let (fixture, id) = create_pass();
+    fixture.set_consent(&id, true);
+    let (payment, _) = fixture.transact(|store| store.start_pass_order(VIEWER, &id));
+    fixture.transact(|store| store.settle_order(&payment));
+    fixture.record_check(0, Some(true));
+    let share = fixture.transact(|store| store.list_due_refunds(None)).remove(0).payment;
+    let (refund, state) = (Refund { created_at: 1, amount: share.amount }, RefundState::Succeeded);
+    let listed = ListedRefund { id: "re".into(), refund, state, share_id: Some(share.order_id) };
+    fixture.transact(|store| {
+        store.record_refund_list(&payment.order_id, std::slice::from_ref(&listed))
+    });
+    let replay = |store: &Store| {
+        super::refunds::replay_failed_refund(store, &payment.order_id, &listed, 5, true)
+    };
+    fixture.database.transact_at(9, replay).unwrap();
+    let earnings = fixture.transact(|store| sum_earnings(store, None));
+    assert_eq!(earnings.map(|[_, refunded]| refunded), ["3.33", "0.00", "0.00"]);
+    assert_eq!(fixture.list_playable_films(VIEWER, START_S), [false, true, true]);
+    assert!(fixture.transact(|store| store.list_due_refunds(None)).is_empty());
+}

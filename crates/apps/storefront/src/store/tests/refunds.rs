@@ -526,3 +526,54 @@ fn first_reconciliation_after_the_upgrade_books_the_disputes_of_the_open_month()
         |store: &Store| Ok((store.sum_refunds(&order_id)?, store.find_unlisted_dispute_time()?));
     assert_eq!(fixture.transact(read_state), (Amount(2500), None));
 }
+
+/// Replays the failure at `failed_at` of a refund that succeeded at once, and its repetition if there is one.
+pub(super) fn replay_failed_refund(
+    store: &Store,
+    order_id: &str,
+    failed: &ListedRefund,
+    failed_at: u64,
+    is_repeated: bool,
+) -> ApiResult<bool> {
+    let refund = ListedRefund { state: RefundState::Failed, ..failed.clone() };
+    store.record_refund_change(&RefundChange {
+        refund: refund.clone(),
+        had_succeeded: true,
+        changed_at: failed_at,
+    })?;
+    let repetition = ListedRefund {
+        id: "repetition".into(),
+        refund: Refund { created_at: failed_at, ..failed.refund },
+        ..failed.clone()
+    };
+    store.record_refund_list(
+        order_id,
+        &Vec::from_iter([refund].into_iter().chain(is_repeated.then_some(repetition))),
+    )
+}
+
+#[test]
+fn replayed_failure_of_a_partial_refund_keeps_its_month_and_ends_no_rental() {
+    let [february_s, march_s] = [40, 70].map(|day| day * 86_400);
+    for (is_saved, is_repeated) in [(true, true), (false, true), (true, false), (false, false)] {
+        let fixture = Fixture::new();
+        let order_id = fixture.pay_offer("film").order_id;
+        let (refund, state) =
+            (Refund { created_at: 1, amount: Amount(2000) }, RefundState::Succeeded);
+        let listed = ListedRefund { id: "re".into(), refund, state, share_id: None };
+        fixture.transact(|store| {
+            store.record_refund_list(&order_id, &Vec::from_iter(is_saved.then(|| listed.clone())))
+        });
+        for _ in 0..2 {
+            let replay = |store: &Store| {
+                replay_failed_refund(store, &order_id, &listed, february_s, is_repeated)
+            };
+            fixture.database.transact_at(march_s, replay).unwrap();
+            assert_eq!(
+                fixture.list_monthly_nets(),
+                [if is_repeated { "0.00" } else { "2.00" }, "1.50"]
+            );
+            assert!(fixture.list_refund_reasons().is_empty() && fixture.list_unlocked(0)[0]);
+        }
+    }
+}

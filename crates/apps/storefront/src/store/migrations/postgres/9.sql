@@ -16,6 +16,10 @@ CREATE TEMPORARY TABLE waiting_rentals AS SELECT rentals.id
     FROM rentals JOIN revisions ON revisions.id = revision_id
     WHERE is_interrupted AND NOT is_revoked AND NOT is_denial_final AND NOT is_deleted
     AND (expires_at > extract(epoch FROM now()) OR pass_id IS NOT NULL AND denial IS NULL AND denied_at IS NOT NULL);
+INSERT INTO confirmed_losses SELECT DISTINCT revision_id, scope, floor(extract(epoch FROM now()))::bigint, floor(extract(epoch FROM now()))::bigint, 0
+    FROM rentals JOIN revisions ON revisions.id = revision_id
+    WHERE is_interrupted AND NOT is_revoked AND expires_at > floor(extract(epoch FROM now()))::bigint AND (denial IS NOT NULL
+        OR (revision_id, scope) IN (SELECT revision_id, scope FROM scope_losses));
 UPDATE orders SET refund_reason = NULL WHERE rental_id IN (SELECT id FROM waiting_rentals);
 UPDATE vouchers SET is_returned = FALSE WHERE rental_id IN (SELECT id FROM waiting_rentals);
 UPDATE rentals SET is_interrupted = FALSE WHERE id IN (SELECT id FROM waiting_rentals);
