@@ -23,3 +23,19 @@ If two do act, neither refunds the other's purchases, because a recreated order 
 
 Two copies that each find themselves at their public URL both act, as do two without one. Each instance costs one request and one write every 3 s, and
 a former database learns of its successor up to 5 s late.
+
+## Later amendments
+
+A copy behind a NAT never gets its own reply. Any request for the public host could replace that, but stale DNS caches still send those to a former machine,
+which would then act during each restart of its successor. So it counts only for a restored copy to which the URL has never led.
+
+A database now stores its URL, and probes it once before it adopts another. Probing it for good would let a returning machine stop its successor.
+
+Two PostgreSQL hosts can both accept writes.
+
+| Choice of a host | Result |
+| --- | --- |
+| The first | A rebooted primary split the storefront, and fed its backups |
+| The highest timeline | Built first. A standby that was promoted by mistake displaced the primary that served |
+| The latest heartbeat | Two instances that have split both have a fresh one |
+| **The timeline that an instance has last used, then the latest heartbeat** | Chosen |

@@ -41,3 +41,20 @@ routers send the set to every tab.
 PostgreSQL's last commit could be remembered only in an instance's file, which a new instance lacks. An unlogged table is emptied by a failover, but
 also by every crash. The database therefore stores its system identifier, its timeline and its table's OID. A failover without any loss then counts as a
 restore, which costs little now that a restore judges nothing.
+
+## The clock at the restore, and losses without a date
+
+Three bugs came from storing one reading of a clock that was ahead, as the end of a lost interval or of a rental.
+
+| Option | Result |
+| --- | --- |
+| Lower every stored time that is ahead of the clock | One start with the clock behind would then do permanent harm instead |
+| Ask the routers for the time | They often share the machine |
+| **Decide by rows, and compare a rental's own expiry with the present clock** | Chosen. A wrong verdict ends with the wrong clock |
+
+The routers do not say when a title was deleted. If that was within the lost interval, a replayed or waiting rental may have played to its end, or never.
+Refunding after 7 days, as for a held payment, would only delay a wrong refund, and silence would lose a purchase, so such a payment is listed as undecided.
+Once the title has been seen to play, the new time counts. Otherwise each failover would exempt every waiting rental from refunds for up to 30 days.
+
+Wrong guesses: the list was first a query, and the property test showed that a publication moves rentals out of it. A replay first refused a payment
+for a deleted title, which refunded a played rental if its event came late. And the first rule forgot that passes and a former machine's rentals are extended.

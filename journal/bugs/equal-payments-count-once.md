@@ -12,3 +12,5 @@ after a restore would make refunds due for money that never came.
 **Cost.** Adapters without the field must still accept one payment for each order.
 
 **Test.** `second_payment_of_the_same_amount_is_due_a_refund_that_ends_no_rental`.
+
+Without the field no fix exists: a second payment and a resent event are the same bytes. See `known_bug_second_equal_payment_without_an_id_is_dropped`.

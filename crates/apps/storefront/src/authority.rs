@@ -157,11 +157,8 @@ impl Storefront {
             let record = move |store: &Store| store.set_superseded(&file, is_superseded);
             self.database.transact_exclusively(record).await?;
         }
-        match is_reached {
-            Some(true) => self.database.transact(|store| store.mark_reached()).await?,
-            // This instance may have stayed with a primary that the others have replaced.
-            Some(false) => self.database.reconsider_host(),
-            None => {}
+        if is_reached == Some(true) {
+            self.database.transact(|store| store.mark_reached()).await?;
         }
         let awaits_request = is_standby && is_reached.is_none();
         Ok(Verdict { url: Some(url.clone()), is_superseded, awaits_request })

@@ -42,6 +42,9 @@ const RECONCILIATION_INTERVAL_S: u64 = 3600;
 /// How long reconciliation fails before the health check reports it.
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// An instance may have stayed with a primary that the others have replaced.
+const HOST_COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
+
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Seconds before a showing from which it is announced. Waiting rooms preload in the last ten minutes.
@@ -340,6 +343,10 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             database.transact(|store| store.prune_television_codes()).await
         }),
         repeat_job("audience", AUDIENCE_INTERVAL, async || storefront.save_audience_counts().await),
+        repeat_job("hosts", HOST_COMPARISON_INTERVAL, async || {
+            let database = database.clone();
+            spawn_blocking(move || database.compare_hosts()).await.map_err(ApiError::internal)?
+        }),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
         repeat_job("failed reads", JOB_INTERVAL, async || repeat_failed_reads(&storefront).await),

@@ -364,7 +364,7 @@ impl Storefront {
             result = result.and(self.apply_refunds(stripe, &intent, None).await);
         }
         let unlisted_s = database.read_rows(|store| store.find_unlisted_dispute_time()).await?;
-        for event in stripe.list_dispute_events(start_s.min(unlisted_s.unwrap_or(start_s))).await? {
+        for event in stripe.list_dispute_events(unlisted_s.unwrap_or(start_s)).await? {
             result = result.and(self.apply_stripe_event(stripe, event).await);
         }
         result?;

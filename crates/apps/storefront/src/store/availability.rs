@@ -200,9 +200,10 @@ impl Store<'_> {
 
     /// The routers do not say when a denial began, so it counts from the last successful check.
     pub(super) fn start_loss(&self, revision_id: RevisionId) -> ApiResult<()> {
-        let sql = "UPDATE revisions SET denied_at = min(available_at, coalesce(denied_at, ?))
+        let sql =
+            "UPDATE revisions SET denied_at = min(available_at, coalesce(denied_at, available_at))
             WHERE id = ? AND denial IS NULL";
-        self.execute(sql, (self.now_s, revision_id)).map(drop)
+        self.execute(sql, [revision_id]).map(drop)
     }
 
     /// Records what a publication has shown: that the routers have deleted `revision_id`, with
@@ -348,7 +349,7 @@ impl Store<'_> {
 
     /// Records that no rental has been usable since `start_s`.
     pub(crate) fn start_outage(&self, start_s: u64) -> ApiResult<()> {
-        let sql = "UPDATE revisions SET denied_at = ?1 WHERE denied_at IS NULL OR denied_at > ?1";
+        let sql = "UPDATE revisions SET denied_at = ?1 WHERE denied_at IS NULL OR denied_at > ?1 AND denial IS NULL";
         self.execute(sql, [start_s])?;
         let sql = "UPDATE clock SET outage_at = ?1 WHERE outage_at IS NULL OR outage_at > ?1";
         self.execute(sql, [start_s]).map(drop)

@@ -60,7 +60,7 @@ impl DatabaseOptions {
     /// Not a value parser, whose error would print the URL with its password.
     pub(super) fn parse_url(&self) -> anyhow::Result<Option<DatabaseUrl>> {
         let url: Option<DatabaseUrl> = self.database_url.as_deref().map(str::parse).transpose()?;
-        Ok(url.inspect(|url| url.load_timeline(&self.data_dir)))
+        Ok(url.inspect(|url| url.load_timeline(&self.data_dir, false)))
     }
 }
 
@@ -144,6 +144,7 @@ impl Database {
                     "--database-url would ignore {path:?}: run `blindcast storefront-move` first"
                 );
                 super::sqlite::create_directory(directory)?;
+                url.load_timeline(directory, true);
                 let postgres = Postgres::open(url, heartbeat_file.clone(), is_new)?;
                 (Backend::Postgres(postgres), MAX_CONNECTION_COUNT)
             }
@@ -175,10 +176,11 @@ impl Database {
         }
     }
 
-    /// Has PostgreSQL's next connection look for a later primary.
-    pub(crate) fn reconsider_host(&self) {
-        if let Backend::Postgres(postgres) = &self.0.backend {
-            postgres.drop_connections();
+    /// Moves to the host of PostgreSQL that the storefront has used last, if that is another. Blocks.
+    pub(crate) fn compare_hosts(&self) -> ApiResult<()> {
+        match &self.0.backend {
+            Backend::Postgres(postgres) => postgres.compare_hosts(),
+            Backend::Sqlite(_) => Ok(()),
         }
     }
 

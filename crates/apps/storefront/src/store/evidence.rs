@@ -129,7 +129,8 @@ impl Store<'_> {
     }
 
     /// Must follow the record of a denial or of lost scopes that the leader has confirmed. Only the
-    /// rentals that ran at the first such answer, or that have never played, can be refunded.
+    /// rentals that ran at the first such answer, or that have never played, can be refunded. One
+    /// that was seen to play to its end is not, whatever the clock says now.
     pub(super) fn confirm_loss(
         &self,
         title_id: TitleId,
@@ -149,16 +150,19 @@ impl Store<'_> {
             "(ended_at IS NULL AND starts_at > ({LOSS_START_SQL}) AND {HAS_COMPLETE_HISTORY_SQL})"
         );
         let is_owed = format_owed_time_sql("started_at");
+        // The gap may have been repaid up to the start of the loss.
         let is_undecided = format!(
             "(NOT ({HAS_COMPLETE_HISTORY_SQL}) AND EXISTS (
                 SELECT 1 FROM revisions LEFT JOIN orders ON rental_id = rentals.id WHERE revisions.id = ?2
                 AND started_at >= CASE
                     WHEN replayed_at IS NOT NULL AND rentals.created_at >= coalesce(unobserved_since, started_at) THEN {REPLAYED_EXPIRY_SQL}
-                    WHEN is_waiting THEN unobserved_since + expires_at - starts_at END))"
+                    WHEN is_waiting THEN unobserved_since + expires_at - starts_at
+                    ELSE max(starts_at, expires_at - max(0, ({LOSS_START_SQL}) - unobserved_since)) END))"
         );
         let sql = format!(
             "SELECT id FROM confirmed_losses JOIN rentals USING (revision_id, scope)
             WHERE title_id = ?1 AND revision_id = ?2 AND (expires_at > started_at OR {is_unplayed})
+            AND expires_at > ({LOSS_START_SQL})
             AND NOT is_revoked AND NOT is_interrupted AND NOT {is_owed} AND NOT {is_undecided}
             AND (?3 OR duration_s - max(0, created_at - started_at) >= ?4
                 OR ended_at IS NULL AND starts_at > started_at AND {HAS_COMPLETE_HISTORY_SQL}

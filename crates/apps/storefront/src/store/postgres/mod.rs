@@ -191,8 +191,15 @@ impl Postgres {
         self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub(super) fn compare_hosts(&self) -> ApiResult<()> {
+        match self.url.0.configs.len() {
+            1 => Ok(()),
+            _ => Session::connect_with(&self.url, true).map(drop),
+        }
+    }
+
     /// The next connection compares the hosts again.
-    pub(super) fn drop_connections(&self) {
+    fn drop_connections(&self) {
         self.url.0.lock_timeline_record().is_compared = false;
         self.lock_idle_connections().clear();
     }

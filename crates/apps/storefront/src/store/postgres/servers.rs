@@ -19,7 +19,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
     session::convert_error,
-    timelines::{TIMELINE_SQL, Timeline, TimelineRecord, is_later},
+    timelines::{HostRank, TIMELINE_SQL, Timeline, TimelineRecord, USE_SQL, is_later},
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -47,7 +47,8 @@ pub(super) struct Backend {
     endpoint: Endpoint,
     process_id: String,
     /// `None` if the URL has one host, which is the operator's choice.
-    pub(super) timeline: Option<Timeline>,
+    timeline: Option<Timeline>,
+    rank: HostRank,
     /// Set whenever the connection sends or receives.
     has_traffic: Arc<AtomicBool>,
 }
@@ -144,6 +145,10 @@ impl Servers {
         self.timeline_record.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub(super) fn is_chosen(&self, backend: &Backend) -> bool {
+        backend.endpoint.host_index == self.host_index.load(Ordering::Relaxed)
+    }
+
     fn lock_failure(&self) -> MutexGuard<'_, Option<(ApiError, Instant)>> {
         self.latest_failure.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -158,9 +163,13 @@ impl Servers {
 
     /// Opens a connection, which the current runtime drives, and runs `settings` on it.
     ///
-    /// At first and after a failure it tries every host, and takes the highest timeline. It stops at
-    /// one that is higher than the previous connection's, so that a dead host delays no failover.
-    pub(super) async fn connect(&self, settings: &str) -> ApiResult<(Client, Backend)> {
+    /// At first and after a failure it tries every host, and takes the highest rank. It stops at
+    /// a higher timeline than the previous connection's, so that a dead host delays no failover.
+    pub(super) async fn connect(
+        &self,
+        settings: &str,
+        tries_all_hosts: bool,
+    ) -> ApiResult<(Client, Backend)> {
         let (first_index, count) = (self.host_index.load(Ordering::Relaxed), self.configs.len());
         let (mut causes, mut best) = (Vec::new(), None::<(Client, Backend)>);
         'hosts: for host_index in (first_index..count).chain(0..first_index) {
@@ -169,20 +178,23 @@ impl Servers {
                 let endpoint = Endpoint { config, host_index };
                 let result = limit_duration(self.open_backend(endpoint, settings)).await;
                 let mut record = self.lock_timeline_record();
+                let result =
+                    result.and_then(|pair| record.check_timeline(pair.1.timeline).map(|()| pair));
                 let (client, backend) = match result {
                     Ok(connection) => connection,
                     Err(error) => {
-                        record.is_compared = false;
+                        record.is_compared &= tries_all_hosts;
                         causes.push(error);
                         continue;
                     }
                 };
                 let timeline = backend.timeline;
-                if best.as_ref().is_none_or(|(_, best)| is_later(timeline, best.timeline)) {
+                if best.as_ref().is_none_or(|(_, best)| backend.rank > best.rank) {
                     best = Some((client, backend));
                 }
                 let is_same = record.is_compared && timeline == record.latest;
-                if timeline.is_none() || is_same || is_later(timeline, record.latest) {
+                let is_promoted = record.has_connected && is_later(timeline, record.latest);
+                if timeline.is_none() || !tries_all_hosts && (is_same || is_promoted) {
                     break 'hosts;
                 }
             }
@@ -221,7 +233,12 @@ impl Servers {
         let mut values = list_rows(&messages).last().unwrap_or_default().into_iter();
         let process_id = values.next().unwrap_or_default();
         let timeline = values.next().and_then(|text| Timeline::from_text(&text));
-        Ok((client, Backend { endpoint, process_id, timeline, has_traffic }))
+        let mut rank = HostRank::default();
+        if let Some(timeline) = timeline {
+            let messages = client.simple_query(USE_SQL).await.unwrap_or_default();
+            rank = HostRank::from_row(&list_rows(&messages).last().unwrap_or_default(), timeline);
+        }
+        Ok((client, Backend { endpoint, process_id, timeline, rank, has_traffic }))
     }
 
     async fn list_backends(&self, endpoint: &Endpoint) -> ApiResult<Backends> {

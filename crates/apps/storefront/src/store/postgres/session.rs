@@ -152,10 +152,18 @@ impl Drop for Session {
 }
 
 impl Session {
-    pub(in crate::store) fn connect(DatabaseUrl(servers): &DatabaseUrl) -> ApiResult<Self> {
+    pub(in crate::store) fn connect(url: &DatabaseUrl) -> ApiResult<Self> {
+        Self::connect_with(url, false)
+    }
+
+    pub(super) fn connect_with(
+        DatabaseUrl(servers): &DatabaseUrl,
+        tries_all_hosts: bool,
+    ) -> ApiResult<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| ApiError::Storage(error.to_string()))?;
-        let (client, backend) = runtime.block_on(servers.connect(SESSION_SETTINGS))?;
+        let (client, backend) =
+            runtime.block_on(servers.connect(SESSION_SETTINGS, tries_all_hosts))?;
         Ok(Self {
             client,
             servers: servers.clone(),
@@ -167,9 +175,9 @@ impl Session {
         })
     }
 
-    /// Returns whether another connection has found a later primary since.
+    /// Returns whether another connection has chosen another host since.
     pub(super) fn is_outdated(&self) -> bool {
-        self.servers.lock_timeline_record().check_timeline(self.backend.timeline).is_err()
+        !self.servers.is_chosen(&self.backend)
     }
 
     /// Returns when the running statement must be given up. A commit that waits for a standby never

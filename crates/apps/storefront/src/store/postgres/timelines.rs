@@ -1,8 +1,10 @@
 //! Tells a promoted standby from a former primary that has returned (journal/one-acting-database.md).
 //!
-//! Both accept writes, but each promotion starts a higher timeline.
+//! Both accept writes, but each promotion starts a higher timeline. That counts only once a storefront
+//! has used it, because a standby can also be promoted beside a primary that keeps serving.
 
 use std::{
+    cmp::Reverse,
     fs::Permissions,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -27,13 +29,38 @@ pub(super) struct Timeline {
 }
 
 impl Timeline {
-    /// `text` is a value of [`TIMELINE_SQL`].
+    /// `text` starts with a value of [`TIMELINE_SQL`].
     pub(super) fn from_text(text: &str) -> Option<Self> {
-        let (system_id, number) = text.split_once(' ')?;
+        let mut words = text.split(' ');
+        let (system_id, number) = (words.next()?, words.next()?);
         Some(Self {
             system_id: system_id.parse().ok()?,
             number: u32::from_str_radix(number, 16).ok()?,
         })
+    }
+}
+
+/// The timeline and the time of a storefront's latest use of the database. Fails without tables.
+pub(super) const USE_SQL: &str = "SET LOCAL lock_timeout = '1s';
+    SELECT to_jsonb(schema_version) ->> 'origin', greatest(heartbeat_at, (SELECT max(renewed_at) FROM leases))
+    FROM schema_version, clock";
+
+/// Orders hosts by their latest use. Of two that nobody has used since a promotion, the primary has all data.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct HostRank {
+    used_number: Option<u32>,
+    used_at: Option<u64>,
+    number: Reverse<Option<u32>>,
+}
+
+impl HostRank {
+    /// `row` is the result of [`USE_SQL`], or empty.
+    pub(super) fn from_row(row: &[String], timeline: Timeline) -> Self {
+        Self {
+            used_number: row.first().and_then(|text| Some(Timeline::from_text(text)?.number)),
+            used_at: row.get(1).and_then(|text| text.parse().ok()),
+            number: Reverse(Some(timeline.number)),
+        }
     }
 }
 
@@ -50,21 +77,24 @@ pub(super) struct TimelineRecord {
     pub(super) latest: Option<Timeline>,
     /// No connection has failed since the hosts were compared.
     pub(super) is_compared: bool,
+    /// `latest` is not only the file's.
+    pub(super) has_connected: bool,
+    /// `None` in a command, whose choice must not bind the storefront.
     path: Option<PathBuf>,
 }
 
 impl TimelineRecord {
-    pub(super) fn load_from(directory: &Path) -> Self {
+    pub(super) fn load_from(directory: &Path, is_instance: bool) -> Self {
         let path = directory.join(FILE_NAME);
-        Self { latest: read_json(&path).ok(), is_compared: false, path: Some(path) }
+        Self { latest: read_json(&path).ok(), path: is_instance.then_some(path), ..Self::default() }
     }
 
     pub(super) fn check_timeline(&self, timeline: Option<Timeline>) -> ApiResult<()> {
         match timeline.zip(self.latest).filter(|_| is_later(self.latest, timeline)) {
             None => Ok(()),
             Some((own, latest)) => Err(ApiError::Storage(format!(
-                "a host is a former primary, with timeline {} instead of {}: make it a standby, or to \
-                 return to its data, delete {FILE_NAME} in --data-dir and restart",
+                "a host is a former primary, with timeline {} instead of {}: start the current one, or to \
+                 use this one's data, delete {FILE_NAME} in --data-dir and restart",
                 own.number, latest.number
             ))),
         }
@@ -73,12 +103,12 @@ impl TimelineRecord {
     /// Records the choice of a host with `timeline`, unless that has become outdated meanwhile.
     pub(super) fn adopt_timeline(&mut self, timeline: Option<Timeline>) -> ApiResult<()> {
         self.check_timeline(timeline)?;
-        self.is_compared = true;
+        (self.is_compared, self.has_connected) = (true, true);
         let Some(timeline) = timeline.filter(|_| timeline != self.latest) else { return Ok(()) };
         self.latest = Some(timeline);
         let save = |path| {
             write_file_with(path, |file| {
-                // Another user, such as root, may run the command that writes it.
+                // Another user may run the commands that read it.
                 file.as_file().set_permissions(Permissions::from_mode(0o644))?;
                 Ok(serde_json::to_writer(file, &timeline)?)
             })

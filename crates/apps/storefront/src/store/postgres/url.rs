@@ -19,8 +19,9 @@ pub(in crate::store) struct DatabaseUrl(pub(super) Arc<Servers>);
 
 impl DatabaseUrl {
     /// Excludes the hosts that an earlier process with the data directory `directory` has left behind.
-    pub(in crate::store) fn load_timeline(&self, directory: &std::path::Path) {
-        *self.0.lock_timeline_record() = super::timelines::TimelineRecord::load_from(directory);
+    pub(in crate::store) fn load_timeline(&self, directory: &std::path::Path, is_instance: bool) {
+        *self.0.lock_timeline_record() =
+            super::timelines::TimelineRecord::load_from(directory, is_instance);
     }
 }
 

@@ -286,7 +286,8 @@ impl History {
             let is_justified = entry.is_none_or(|entry| entry.has_evidence)
                 || self.restored_at > 0 && self.transact(can_refuse_replay).unwrap();
             let describe = |store: &Store| {
-                let sql = "SELECT refund_evidence FROM orders WHERE id = ?";
+                let sql =
+                    "SELECT refund_evidence || ', ' || refund_reason FROM orders WHERE id = ?";
                 let name: String = store.query_value(sql, [&order.payment.order_id])?;
                 Ok((
                     name,
@@ -904,6 +905,13 @@ impl History {
         let undecided = store.list_undecided_payments(None)?;
         if undecided.iter().any(|order| order.rental_id == Some(rental.id)) {
             assert!(entry.paid_at <= self.restored_at, "{rental:?} has no reason to be undecided");
+            let sql = "SELECT count(*) > 0 FROM confirmed_losses WHERE revision_id = ? AND scope = ? AND started_at < ?";
+            let parameters =
+                (rental.revision_id, rental.scope.to_string(), entry.paid_at + PERIOD_S);
+            assert!(
+                !store.query_value::<bool>(sql, parameters)?,
+                "{rental:?} cannot have ended before its loss"
+            );
             return Ok(PERIOD_S);
         }
         let is_deleted =

@@ -1,21 +1,22 @@
 //! The choice between a promoted PostgreSQL standby and its former primary.
 
 use std::{
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
     process::{Command, Stdio},
 };
 
-use super::{super::postgres::Session, *};
+use super::*;
 
-/// Runs a promoted copy of the server on the port 5433, until its input ends.
+/// After a line of input, runs a promoted copy of the server on the port 5433, until its input ends.
 const PROMOTION_SCRIPT: &str = r#"set -e
     directory=${BLINDCAST_TEST_DATABASE_URL#*host=}; directory=${directory%%&*}
     copy="$BLINDCAST_TEST_PG_CTL --pgdata=$directory/copy"
+    echo "directory $directory"; read -r line
     $BLINDCAST_TEST_PG_CTL stop; cp -a "$directory/data" "$directory/copy"; $BLINDCAST_TEST_PG_CTL start
     cp -a "$directory/copy/PG_VERSION" "$directory/copy/standby.signal"
     trap '$copy stop --mode=immediate' EXIT
     $copy --options=-p5433 start; $copy promote
-    echo "directory $directory"; cat"#;
+    echo promoted; cat"#;
 
 #[test]
 #[ignore = "needs PostgreSQL"]
@@ -35,28 +36,34 @@ fn instances_and_commands_avoid_a_former_primary_that_accepts_writes() {
     };
     let read_port =
         |store: &Store| store.query_value::<String>("SELECT current_setting('port')", ());
-    Database::open(&get_options("former", "5432,5432")).unwrap();
-    let options = get_options("data", "5432,5433");
-    assert_eq!(Database::open(&options).unwrap().transact_at(0, read_port), Ok("5433".into()));
-    assert_eq!(
-        Database::read_snapshot(&get_options("new", "5432,5433"), read_port).unwrap(),
-        "5433"
-    );
+    let open_database = |name, ports| Database::open(&get_options(name, ports)).unwrap();
+    let read_snapshot = |name, ports| Database::read_snapshot(&get_options(name, ports), read_port);
+
+    open_database("first", "5432,5432").record_heartbeat(5, Ok(()));
+    writeln!(servers.stdin.as_ref().unwrap()).unwrap();
+    lines.find(|line| line == "promoted").unwrap();
+
+    // The copy has been promoted, but the storefront still uses the primary.
+    let former = open_database("former", "5433,5432");
+    former.record_heartbeat(10, Ok(()));
+    assert_eq!(former.transact_at(0, read_port), Ok("5432".into()));
+    assert_eq!(read_snapshot("former", "5433,5432").unwrap(), "5432");
+    // A command's choice binds no instance.
+    assert_eq!(read_snapshot("former", "5434,5433").unwrap(), "5433");
+    assert_eq!(open_database("former", "5432,5434").transact_at(0, read_port), Ok("5432".into()));
+
+    // Another instance fails over, which all others and the commands follow.
+    assert_eq!(open_database("data", "5434,5433").transact_at(0, read_port), Ok("5433".into()));
+    former.record_heartbeat(20, Ok(()));
+    assert_eq!(open_database("new", "5432,5433").transact_at(0, read_port), Ok("5433".into()));
+    assert_eq!(read_snapshot("none", "5432,5433").unwrap(), "5433");
+    former.compare_hosts().unwrap();
+    assert_eq!(former.transact_at(0, read_port), Ok("5433".into()));
 
     // The promoted one is down at the next start.
-    let options = get_options("data", "5432,5434");
-    let error = Database::open(&options).unwrap().transact_at(0, read_port).unwrap_err();
+    let error = open_database("data", "5432,5434").transact_at(0, read_port).unwrap_err();
     assert!(error.to_string().contains("former primary"), "{error}");
-    assert!(Database::read_snapshot(&options, read_port).is_err());
-
-    // An instance that has missed the promotion follows once it learns of another database.
-    let promoted = Session::connect(&format_url("5433,5433").parse().unwrap()).unwrap();
-    promoted.run_batch("ALTER ROLE blindcast SET default_transaction_read_only = on").unwrap();
-    let database = Database::open(&get_options("late", "5432,5433")).unwrap();
-    promoted.run_batch("ALTER ROLE blindcast RESET ALL").unwrap();
-    assert_eq!(database.transact_at(0, read_port), Ok("5432".into()));
-    database.reconsider_host();
-    assert_eq!(database.transact_at(0, read_port), Ok("5433".into()));
+    assert!(read_snapshot("data", "5432,5434").is_err());
     drop(servers.stdin.take());
     servers.wait().unwrap();
 }

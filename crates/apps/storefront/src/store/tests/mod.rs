@@ -13,6 +13,7 @@ mod discovery;
 mod evidence;
 mod failovers;
 mod faults;
+mod known_bugs;
 mod migrations;
 mod outages;
 mod passes;

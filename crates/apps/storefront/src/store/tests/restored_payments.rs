@@ -233,3 +233,42 @@ fn backup_of_a_read_only_database_is_as_old_as_its_last_service() {
         3
     );
 }
+
+#[test]
+fn clock_that_is_behind_refunds_no_rental_that_ended_before_a_deletion() {
+    for is_restored in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.pay_offer("film");
+        fixture.record_heartbeat(5, Ok(()));
+        fixture.save_backup();
+        fixture.claim_offer(50, OTHER_VIEWER, "chapter:2", None).unwrap();
+        fixture.record_check(PERIOD_S + 5, None);
+        fixture.record_check(PERIOD_S + 6, Some(true));
+        fixture.record_heartbeat(PERIOD_S + 7, Ok(()));
+        if is_restored {
+            fixture = fixture.restore_backup();
+        }
+        for now_s in [10, 30, 2 * PERIOD_S] {
+            fixture.resume_with_deleted_title(now_s);
+            fixture.record_heartbeat(now_s, Ok(()));
+            assert_eq!(fixture.count_unsettled_payments(), (0, 0), "{is_restored}, {now_s}");
+        }
+    }
+}
+
+#[test]
+fn time_that_has_repaid_a_gap_makes_no_refund_of_a_deletion_within_it() {
+    // The rental's own period ends at 101 s, and the downtime has added 40 s.
+    for (deleted_at, expected) in [(60, (1, 0)), (PERIOD_S + 10, (0, 1))] {
+        let fixture = Fixture::new();
+        fixture.pay_offer("film");
+        fixture.record_check(10, None);
+        fixture.record_heartbeat(10, Ok(()));
+        fixture.database.transact_at(10, |store| store.mark_reached()).unwrap();
+        fixture.resume_service(50);
+        let file = fixture.database.get_heartbeat_file();
+        fixture.database.transact_at(50, |store| store.set_superseded(&file, true)).unwrap();
+        fixture.record_check(deleted_at, Some(true));
+        assert_eq!(fixture.count_unsettled_payments(), expected);
+    }
+}
