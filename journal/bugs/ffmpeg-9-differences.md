@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `decodes_an_mp4_text_track_that_is_not_utf8`, `starts_matroska_without_trimmed_sound_and_with_chapters_at_their_frames` and `names_every_stream_that_is_left_out`, with that ffmpeg on `PATH`. Five tests of HDR could not run, because that build lacks libzimg.
+**Test.** `decodes_an_mp4_text_track_that_is_not_utf8`, `starts_matroska_without_trimmed_sound_and_with_chapters_at_their_frames` and `names_every_stream_that_is_left_out`, with that ffmpeg on `PATH`. The tests of HDR need libzimg, which conda-forge's build lacks. With Debian's build of 9.0.2 they showed no fault of the packaging, but two of their own: ffmpeg 9 ignores `-color_trc` for their sources, and ffprobe 9 prints one more field.

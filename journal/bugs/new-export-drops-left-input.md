@@ -6,7 +6,7 @@
 
 **Cause.** Such a control belongs to one export, because chapter numbers and track names can change. Input without a control was discarded.
 
-**Fix.** The view names each value that it has not restored.
+**Fix.** The view names each value that it has not restored. A form that has lost a choice is not restored at all.
 
 **Cost.** None.
 

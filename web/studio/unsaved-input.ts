@@ -112,7 +112,13 @@ export class UnsavedInput {
     this.view.replaceChildren(...content);
     this.#shownHash = hash;
     const controls = listControls(hash);
-    const unrestored = controls.filter((each) => !findUpdatedInput(each) && !restoreControl(each));
+    // Without its choice, such as a screener's chapter, the rest of a form would apply to the default.
+    const incompleteForms = controls
+      .filter((each) => each instanceof HTMLSelectElement && !document.getElementById(each.id))
+      .flatMap(({ form }) => form ?? []);
+    const isRestored = (control: Control) =>
+      incompleteForms.every((form) => form !== control.form) && restoreControl(control);
+    const unrestored = controls.filter((each) => !findUpdatedInput(each) && !isRestored(each));
     this.view.prepend(...controls.flatMap(createConflictNotices));
     if (hasEarlierInput && listUnsavedControls(this.view).length > 0) {
       this.view.prepend(createDiscardNotice(this.view));

@@ -153,12 +153,14 @@ test("a field keeps the focus and the caret when a track is added", async () => 
 test("input that another export cannot take over is named", async () => {
   await fillFields(page, { "Chapter 2": "Typed" });
   await openTab(page, "Screeners");
+  await page.getByLabel("Who is it for?").fill("Jury");
   await page.getByLabel("Shows").selectOption("2");
   await openTab(page, "Overview");
   const path = await generateFilm(cluster.directory, { chapterDurationS: 2, videoKbitS: 120 });
   await cluster.runCommand("upload", path, "--revision-of", upload.title_id);
   await openTab(page, "Screeners");
   await page.getByText("Shows: “2. The storm” is not restored").waitFor();
+  assert.equal(await page.getByLabel("Who is it for?").inputValue(), "");
   await openTab(page, "Edit");
   await page.getByText("Chapter 2: “Typed” is not restored").waitFor();
 });

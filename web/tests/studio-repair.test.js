@@ -89,6 +89,17 @@ test("a repair restores subtitle streams and 5.1 sound, but not a file that repl
   await cluster.runCommand("download", link, "--output", join(cluster.directory, "restored.mkv"));
 });
 
+test("expected failure: the command line repairs a copied film from Studio", async () => {
+  const path = join(cluster.directory, "copied.mp4");
+  const options = "-v error -f lavfi -i testsrc2=s=160x96:d=2 -g 25 -pix_fmt yuv420p";
+  await runProgram("ffmpeg", [...options.split(" "), path]);
+  await page.getByRole("link", { name: "Films", exact: true }).click();
+  assert.match(await uploadFilm(page, path), /Video: copied/);
+  await replaceTabs("copy-tab");
+  // The known issue `repair-needs-the-saving-program`.
+  await assert.rejects(cluster.runCommand("upload", path), /now yields other bytes for video/);
+});
+
 test("a repair uses the packaging version of its title", async () => {
   const path = join(cluster.directory, "untagged.webm");
   const options = "-v error -f lavfi -i testsrc2=s=160x96:d=2 -deadline realtime";

@@ -9,7 +9,7 @@ import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { BINARY, runProgram, stopProcess } from "./support/fixture.js";
 import { startServer } from "./support/storefront.js";
-import { startVolunteer, waitForState } from "./support/volunteer.js";
+import { damageFile, startVolunteer, waitForState } from "./support/volunteer.js";
 import { waitUntil } from "./support/wait.js";
 
 let cluster;
@@ -142,6 +142,31 @@ test("a second tab says that the first is frozen, and that its erasure waits", a
   await devTools.send("Debugger.resume");
   await second.getByText("Everything that this page stored is erased.").waitFor();
   await second.getByText("close the other tabs").waitFor({ state: "hidden" });
+  await context.close();
+});
+
+test("expected failure: the day's count survives damage to its file", async () => {
+  const context = await launchProfile(cluster, "usage");
+  const page = await startVolunteer(context, cluster.urls.volunteer);
+  const readBytes = async () => {
+    const [number, unit] = (await page.locator("#period-bytes").textContent()).split(" ");
+    return Number(number) * 1000 ** "BKMG".indexOf(unit[0].toUpperCase());
+  };
+  await waitUntil("the speed test has counted", async () => (await readBytes()) > 50_000);
+  await page.getByRole("button", { name: "Pause" }).click();
+  await waitForState(page, "Paused");
+  await page.goto(new URL("config.json", cluster.urls.volunteer).href);
+  // The closed page's worker can still have the file open.
+  const damageUsage = () =>
+    damageFile(page, "usage", { index: -1 }).then(
+      () => true,
+      () => false,
+    );
+  await waitUntil("the file is damaged", damageUsage);
+  await page.goto(cluster.urls.volunteer);
+  await page.locator("#figures").waitFor();
+  // The known issue `damaged-usage-resets-day`.
+  assert.ok((await readBytes()) < 50_000);
   await context.close();
 });
 

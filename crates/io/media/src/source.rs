@@ -225,10 +225,13 @@ impl Source {
         Ok(joinable)
     }
 
-    /// Returns the duration of the primary stream's packets.
+    /// Returns the time from the primary stream's first packet to the end of it and of the audio.
     pub(crate) fn get_scanned_duration(&self) -> i64 {
         let scan = &self.scans[self.primary_index];
-        scan.end_time.saturating_sub(scan.first_time.max(0))
+        let audio = self.probe.list_streams("audio").into_iter();
+        let end_time =
+            audio.map(|stream| self.scans[stream.index].end_time).fold(scan.end_time, i64::max);
+        end_time.saturating_sub(scan.first_time.max(0))
     }
 
     /// Returns the default video stream, if it has packets and a known size.

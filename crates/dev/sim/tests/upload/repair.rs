@@ -239,6 +239,19 @@ fn source_with_another_picture_fails_without_a_wait_and_replaces_it_in_one_run()
     cluster.assert_readable(&revision.unwrap().revision, &repackaged);
 }
 
+/// The known issue `older-films-cannot-be-repaired`.
+#[test]
+#[should_panic(expected = "Unrestored")]
+fn source_is_repaired_after_a_change_of_its_encoder() {
+    let mut cluster = Cluster::start(6);
+    cluster.save_revisions([&Film::default()]);
+    let fingerprint = cluster.create_upload_config(&Film::default()).source_fingerprint;
+    let repackaged = Film { track_names: vec!["picture"], ..Film::default() };
+    let outcome =
+        cluster.upload_with(&repackaged, |config| config.source_fingerprint = fingerprint);
+    outcome.result.unwrap();
+}
+
 #[test]
 fn source_that_no_longer_reproduces_a_lost_track_is_saved_as_a_revision() {
     let mut cluster = Cluster::start(6);

@@ -362,7 +362,11 @@ fn refuses_a_dub_that_is_shorter_than_its_header_declares() {
     package_tracks(&metadata, &options).unwrap();
     package_once(&source, &options).unwrap();
     let options = trim_copy(duration_s - 2);
-    for result in [package_tracks(&metadata, &options), package_once(&source, &options)] {
+    // This film lasts as long as its sound.
+    let short_picture = VIDEO.replace("d=7", "d=3");
+    let other = workspace.generate_source("b.mp4", &format!("{short_picture} {AUDIO} {H264}"));
+    let results = [&source, &other].map(|path| package_once(path, &options));
+    for result in results.into_iter().chain([package_tracks(&metadata, &options)]) {
         let message = result.err().expect("the short file was accepted").to_string();
         assert!(message.contains("-c:a flac"), "{message}");
     }
