@@ -43,6 +43,8 @@ pub enum ChannelLayout {
         gains: Vec<[f32; 2]>,
         /// If the speakers are those of 5.1, the index of each one's channel, in the standard order.
         channel_indices: Option<Vec<usize>>,
+        /// The channels outside the main mix, which versions before `INVENTORY_VERSION` added to it.
+        omitted_indices: Vec<usize>,
     },
 }
 
@@ -88,13 +90,20 @@ impl Speaker {
 }
 
 impl ChannelLayout {
-    fn from_speakers(speakers: impl IntoIterator<Item = Option<Speaker>>) -> Self {
-        match speakers.into_iter().collect::<Option<Vec<_>>>().as_deref() {
+    fn from_labels(labels: &[u32]) -> Self {
+        let speakers = labels.iter().map(|label| Speaker::from_label(*label));
+        let mix = select_mix(labels);
+        match speakers.collect::<Option<Vec<_>>>().as_deref() {
+            // Editors label the channels that have no speaker as unused, mono or discrete.
+            _ if mix.is_empty() => Self::Unlabeled,
             Some(speakers) if speakers == STANDARD_SPEAKERS => Self::Standard,
             Some(speakers) if speakers.len() == 6 => Self::Custom {
                 gains: speakers.iter().map(|speaker| speaker.get_gains()).collect(),
                 channel_indices: (STANDARD_SPEAKERS.iter())
                     .map(|standard| speakers.iter().position(|speaker| speaker == standard))
+                    .collect(),
+                omitted_indices: (0..labels.len())
+                    .filter(|index| !mix.contains(index) && route_channels(labels).is_some())
                     .collect(),
             },
             Some(_) => Self::Unlabeled,
@@ -102,18 +111,8 @@ impl ChannelLayout {
         }
     }
 
-    fn from_labels(labels: impl IntoIterator<Item = u32>) -> Self {
-        let speakers: Vec<_> = labels.into_iter().map(Speaker::from_label).collect();
-        // Editors label the channels that have no speaker as unused, mono or discrete.
-        if speakers.iter().all(Option::is_none) {
-            Self::Unlabeled
-        } else {
-            Self::from_speakers(speakers)
-        }
-    }
-
     fn from_mask(mask: u32) -> Self {
-        Self::from_labels(iter_mask_labels(mask))
+        Self::from_labels(&Vec::from_iter(iter_mask_labels(mask)))
     }
 }
 
@@ -248,7 +247,7 @@ fn read_entry_labels(entry: &[u8]) -> Option<Result<Vec<u32>, u32>> {
 
 fn read_sample_entry_layout(entry: &[u8]) -> Option<ChannelLayout> {
     Some(match read_entry_labels(entry)? {
-        Ok(labels) => ChannelLayout::from_labels(labels),
+        Ok(labels) => ChannelLayout::from_labels(&labels),
         Err(tag) if matches!(tag >> 16, 147 | 0xffff) || tag & 0xffff != 6 => {
             ChannelLayout::Unlabeled
         }
@@ -265,8 +264,11 @@ pub fn read_reordered_channels(
     knows_layout: bool,
 ) -> Option<[Vec<usize>; 6]> {
     let labels = read_entry_labels(&track.sample_entry)?.ok()?;
-    let is_standard =
-        knows_layout && labels.is_sorted() && select_mix(&labels).len() == labels.len();
+    // ffmpeg takes the surrounds for side speakers, which follow the inner front pair and the rear center.
+    let has_early_surrounds =
+        labels.contains(&5) && labels.iter().any(|label| matches!(label, 7..=9));
+    let is_standard = (knows_layout && labels.is_sorted() && !has_early_surrounds)
+        && select_mix(&labels).len() == labels.len();
     route_channels(&labels).filter(|_| labels.len() == channel_count as usize && !is_standard)
 }
 
@@ -290,15 +292,18 @@ fn select_mix(labels: &[u32]) -> Vec<usize> {
     (0..indices.len()).rev().map(list_run).max_by_key(Vec::len).unwrap_or_default()
 }
 
+/// Returns `None` unless the main mix has a left and a right speaker. Other labels, as those of dual
+/// mono, do not show that a channel can be left out.
 fn route_channels(labels: &[u32]) -> Option<[Vec<usize>; 6]> {
-    let mix = Some(select_mix(labels)).filter(|mix| !mix.is_empty())?;
-    Some(STANDARD_SPEAKERS.map(|speaker| {
+    let mix = select_mix(labels);
+    let channels: [Vec<_>; 6] = STANDARD_SPEAKERS.map(|speaker| {
         let is_routed = |index: &&usize| match REAR_CENTER_LABELS.contains(&labels[**index]) {
             true => matches!(speaker, LeftSurround | RightSurround),
             false => Speaker::from_label(labels[**index]) == Some(speaker),
         };
         mix.iter().filter(is_routed).copied().collect()
-    }))
+    });
+    channels[..2].iter().all(|indices| !indices.is_empty()).then_some(channels)
 }
 
 #[cfg(test)]
@@ -323,6 +328,10 @@ mod tests {
         ];
         for (labels, expected) in cases {
             assert_eq!(route_channels(labels).unwrap(), expected, "{labels:?}");
+        }
+        // Dual mono, and one label beside discrete channels, are no selection of a mix.
+        for labels in [&[3, 3][..], &[1, 1], &[3, 42], &[1, 400], &[3, 400, 400, 400], &[0, 0]] {
+            assert_eq!(route_channels(labels), None, "{labels:?}");
         }
     }
 }

@@ -161,7 +161,8 @@ fn import_after_a_lossy_restore_releases_only_its_own_revision() {
     import_catalog(&cluster, "file,price,subtitles\na.mp4,3,fr=fr.srt", &[]);
     cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
     write_cue(&cluster, "fr", b"corrected");
-    let text = "file,price,subtitles\na.mp4,3,fr=fr.srt\nb.mp4,3\nc.mp4,3\nd.mp4,3";
+    ["de", "edited"].into_iter().for_each(|name| write_cue(&cluster, name, name.as_bytes()));
+    let text = "file,price,subtitles\na.mp4,3,fr=fr.srt;de=de.srt\nb.mp4,3\nc.mp4,3\nd.mp4,3";
     let ids = import_catalog(&cluster, text, &[]);
     cluster.upload_file(&cluster.get_path("catalog/recut.mp4"), &["--revision-of", &ids[1]]);
     cluster.run_command(&["publish", &ids[1], "--latest"]);
@@ -175,11 +176,41 @@ fn import_after_a_lossy_restore_releases_only_its_own_revision() {
     wait_until("the last film is on sale", || fetch_price(&cluster, &ids[3]).is_some());
     assert_eq!([1, 2].map(|index| fetch_price(&cluster, &ids[index])), [None, None]);
     assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 3);
+    cluster.run_command(&["edit", &ids[0], "--subtitle=de=catalog/edited.srt"]);
     for id in &ids[..2] {
         cluster.run_command(&["publish", id, "--latest"]);
     }
     assert_eq!(import_catalog(&cluster, text, &[]).len(), 3);
-    assert_eq!(download_cue(&cluster, &ids[0], "subtitle:fr"), "corrected");
+    let cues = ["subtitle:fr", "subtitle:de"].map(|name| download_cue(&cluster, &ids[0], name));
+    assert_eq!(cues, ["corrected", "edited"]);
+}
+
+#[test]
+fn import_repeats_the_changes_that_a_restore_of_the_storefront_has_lost() {
+    let cluster = Cluster::start(1, 3);
+    ["a", "b"].into_iter().for_each(|name| generate_film(&cluster, name, 1));
+    write_cue(&cluster, "fr", b"fr");
+    let ids = import_catalog(&cluster, "file,price,name\na.mp4,3,A\nb.mp4,3,B", &[]);
+    cluster.run_command(&["publish", &ids[0], "--name=Renamed"]);
+    let data_dir = cluster.storefront.data_dir.to_str().unwrap();
+    cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output=backup.sqlite"]);
+    let text = "file,price,name,subtitles\na.mp4,4,A,fr=fr.srt\nb.mp4,4,B";
+    import_catalog(&cluster, text, &[]);
+    cluster.storefront.send_signal(Signal::KILL);
+    let url = cluster.storefront.url.as_deref().unwrap();
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    wait_until("the storefront has stopped", || client.get(url).send().is_err());
+    cluster.restore_storefront(&cluster.get_path("backup.sqlite"));
+    let _storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
+    wait_until("the storefront has started", || client.get(url).send().is_ok());
+    cluster.run_command(&["publish", &ids[1], "--offer=film=9"]);
+
+    cluster.assert_failure(&IMPORT, "row 3: a restore of the storefront has lost its [price]");
+    let prices = Vec::from_iter(ids.iter().map(|id| fetch_price(&cluster, id).unwrap()));
+    assert_eq!(prices, ["4.00 EUR", "9.00 EUR"]);
+    let listing = fetch_listing(&cluster, &ids[0]);
+    assert_eq!([&listing["name"], &listing["subtitle_labels"][0]], ["Renamed", "French"]);
+    import_catalog(&cluster, &text.replace("4,B", "9,B"), &[]);
 }
 
 #[test]
