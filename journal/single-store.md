@@ -41,7 +41,9 @@ failed only a quarter of the samples. The survey then ran out of packs, and clea
 | Further rounds of single blocks, until 256 pass in a row | Rejected by calculation: repaired packs dilute the failures, so about 4% stay damaged, and one bad block in 128 never reaches the threshold |
 | Whole packs only after corruption, or for a directory | Rejected: a bucket's read counts only after it has failed twice, so the special case saved little |
 | Whole packs after any fault | Chosen. An exhausted list then proves that every fault is known. One bad block in each pack is found too |
-| Store the flag for a restart | Rejected: a failing store may not keep it. A start samples one block of 64 packs instead, which finds damage in an eighth of the blocks |
+| Store the flag for a restart | Rejected: a failing store may not keep it |
+| At a start, sample one block of 64 packs | Failed: [a restart cleared](bugs/restart-forgets-damaged-archive.md) a store with little damage in each object. A start now reads whole packs too |
+| Eight reads of 1 MiB at a time | Failed: [seeks took 3.7 s](bugs/survey-delays-seeks.md) at 20 Mbit/s. Only the first block of a sample is now read concurrently |
 
 Probation and the flag had also contradicted each other: the flag lets an archive take copies, and two challenges of cold packs took that away. A reported fault now leaves
 the archive to its survey. A node that lies needs the token, and could already call each challenged pack corrupt.

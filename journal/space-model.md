@@ -49,7 +49,7 @@ The guess that those five were bad luck was wrong. A coordinator prefers a gatew
 | Move another replica of the upload to a tab with space | Chosen. It needs no prediction, and reuses the handling of an excess, so the replica is deleted only after three others pass |
 
 A move exists whenever placement is the cause: the tab with space lacks some pack of the upload, and one of that pack's three holders lacks the waiting one. Saved packs never move for an upload.
-Five of the six seeds passed with it. In the sixth, the challenges for evictions used up a tab's last volume, and the upload failed when its quota left the headroom. Such a quota now leaves it when the tab stops taking copies.
+Five of the six seeds passed with it, and in the sixth [a tab paused](bugs/upload-pauses-limited-tab.md). A later seed showed that a slow move outlasted the upload's wait for space, so a move's bytes count as evictable.
 
 Further seeds showed two older faults that kept a pack at one replica: [starved tasks](bugs/holders-gap-starves-last-replica.md), once in 1,500 seeds, and
 [evictions that cancel each other](bugs/concurrent-evictions-cancel-each-other.md), once in the next 3,000.
@@ -72,3 +72,17 @@ The second of three unarchived replicas can give way in place of the third, so t
 
 Routers cannot tell which of three tabs is honest, so making space on one always leaves some pack with the other two. The rule stays, but only where
 the third already has the endangered pack. Nothing that a tab states or refuses lets it be skipped. A dishonest third can thus expose a pack only in exchange for the space that one of its own sole packs needs.
+
+**No rule can do both.** Take three full tabs, of which one is large and has every pack, and two share a quarter of the packs. Each other pack needs a second replica, and only the small tabs can
+make space for it. If no pack may stay at one replica beside one with three, every shared pack must leave a small tab. Let the large tab and either small one be dishonest. Both worlds send the routers the same
+messages, so in one of them the honest tab gives up at least half of the shared packs. The secret order alone gives up a third, and leaves another third at three replicas beside packs with one.
+
+These further options were examined on paper:
+
+| Option | Result |
+| --- | --- |
+| Evict only the last, and [move](#small-tabs-fill-first) another pack to its tab | No pack can move to a tab that has all |
+| Let a holder that has refused an eviction never be skipped, to reach that half | No gain: it can go offline instead, and a read-only tab's packs would get no space |
+| Evict only once the honest tab has downloaded the endangered pack | No gain: a gateway already evicts nothing from a tab whose gap could hold that pack |
+
+The last row also bounds the harm. Each eviction from an honest tab is followed by a copy to it, so the number of packs that it protects does not fall. The pair changes which packs it can destroy, and not how many.

@@ -6,8 +6,8 @@
 
 **Cause:** Only the admission checked the requirement. The next attempt found its own revision in the catalog, which looks like a repair.
 
-**Fix:** Routers refuse a commit with unsaved packs, and the upload's context carries that refusal. An upload that finds its revision saved fails with it, unless it has restored a pack or is an undeletion. The rule needs no memory, so it also holds for a repeated command and a second device.
+**Fix:** Routers refuse a commit with unsaved packs, and the upload's context carries that refusal. An upload that has already committed its revision fails with it.
 
-**Cost:** Without the required archive, uploading an intact, saved film again fails too.
+**Cost:** That revision stays in effect, and [a later run](repeated-upload-is-called-unconfirmed.md) treats it as saved.
 
 **Test:** `upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive` (simulated).

@@ -13,6 +13,6 @@ Its confirmation then waits 25 s for evictions. The uploader gives up only on a 
 With [one model of space](../space-model.md), a confirmation knows whether any tab can make space, and no longer waits for evictions. The slowest simulated refusal takes 21 s.
 
 An upload of nearly all of the headroom on a few tabs was still refused in 6 of 1,500 seeds. In five, the smaller tabs had filled first, so its replicas now [move](../space-model.md#small-tabs-fill-first). In one, a tab
-paused at its daily limit, so the headroom no longer counts the quota of a tab that is about to.
+paused at its daily limit, which [remains](upload-pauses-limited-tab.md).
 
 **Tests.** `upload_of_nearly_all_of_the_headroom_is_saved_on_few_tabs` and `admitted_upload_that_does_not_fit_waits_for_evictions_only_once` (simulated), and `tests/known-bugs/storage/space-refusal-is-late.py`, which failed in 2 of 7 runs before.

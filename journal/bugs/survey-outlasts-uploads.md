@@ -6,7 +6,7 @@
 
 **Cause:** Two challenges of cold packs put the archive on probation, in which it got no copies. The survey had one read in progress.
 
-**Fix:** A fault that an archive has reported counts toward no probation, because its survey has begun. The survey has up to eight reads in progress. The upload takes 1 s.
+**Fix:** A fault that an archive has reported counts toward no probation, because its survey has begun. The survey has up to eight probes in progress. The upload takes 1 s.
 
 **Cost:** An unreadable pack without another copy counts until the survey, a copy or a viewer reads it. That takes up to 20 ms for each pack of the archive.
 

@@ -10,6 +10,8 @@ use blindcast_transfer::FetchId;
 use crate::{
     ReadError, Tab, TabEvent, WriteError,
     download::{Download, FetchResult},
+    event::ReadPurpose,
+    receipts::BLOCK_COUNT_PER_READ,
 };
 
 pub(crate) struct PendingCopy {
@@ -177,13 +179,17 @@ impl Tab {
                 self.report_fault(now, serial, ReadError::Corrupt);
                 self.report_failure(serial, CopyFailure::Sources);
             }
-            (&Stage::Writing { is_reconstructed }, Ok(())) => {
-                self.copies.remove(&serial);
-                self.inventory.insert(pack);
-                self.deletion_nonces.invalidate_nonces(now, serial);
-                self.statistics.reconstructed_pack_count += u64::from(is_reconstructed);
-                self.statistics.copied_pack_count += u64::from(!is_reconstructed);
-                self.send_to_gateway(TabMessage::Stored { serial, capacity: self.get_capacity() });
+            (Stage::Writing { .. }, Ok(())) => {
+                // A bucket may accept a write to a key that it still refuses to read.
+                let fault = self.inventory.get_fault(serial).filter(|_| self.archive.is_some());
+                match fault.and_then(|fault| fault.blocks.split(BLOCK_COUNT_PER_READ).next()) {
+                    Some(blocks) => self.events.push_back(TabEvent::read_slice(
+                        ReadPurpose::Rewrite,
+                        pack,
+                        blocks,
+                    )),
+                    None => self.finish_copy(now, serial, true),
+                }
             }
             (_, Err(WriteError::Full)) => self.report_failure(serial, CopyFailure::Refused),
             (_, Err(WriteError::Invalid(_))) => {
@@ -191,6 +197,24 @@ impl Tab {
             }
             (_, Err(WriteError::Io(_))) => self.report_failure(serial, CopyFailure::Store),
         }
+    }
+
+    /// Ends a copy whose pack the store has written.
+    pub(crate) fn finish_copy(&mut self, now: Timestamp, serial: PackSerial, is_readable: bool) {
+        let Some(&PendingCopy { pack, stage: Stage::Writing { is_reconstructed } }) =
+            self.copies.get(&serial)
+        else {
+            return;
+        };
+        if !is_readable {
+            return self.report_failure(serial, CopyFailure::Unreadable);
+        }
+        self.copies.remove(&serial);
+        self.inventory.insert(pack);
+        self.deletion_nonces.invalidate_nonces(now, serial);
+        self.statistics.reconstructed_pack_count += u64::from(is_reconstructed);
+        self.statistics.copied_pack_count += u64::from(!is_reconstructed);
+        self.send_to_gateway(TabMessage::Stored { serial, capacity: self.get_capacity() });
     }
 
     /// Returns whether a copy of `pack` may start. Otherwise the order has been or will be answered.

@@ -13,10 +13,13 @@ pub struct StoreToken {
 }
 
 impl StoreToken {
-    /// Returns `None` for a read of the tab's own.
+    /// Returns `None` for the tab's own reads, apart from those of a survey.
     pub fn get_priority(&self) -> Option<Priority> {
-        let ReadPurpose::Peer(token) = self.purpose else { return None };
-        Some(token.get_priority())
+        match self.purpose {
+            ReadPurpose::Peer(token) => Some(token.get_priority()),
+            ReadPurpose::Probe | ReadPurpose::Survey => Some(Priority::Bulk),
+            _ => None,
+        }
     }
 }
 
@@ -26,8 +29,11 @@ pub(crate) enum ReadPurpose {
     /// Precedes a receipt.
     Verification,
     Scrub,
-    /// Tests how far an archive's damage extends.
+    /// Tests how far an archive's damage extends: one block of a pack, and then all.
+    Probe,
     Survey,
+    /// Tests whether a copy has ended its pack's fault.
+    Rewrite,
     /// Tests whether an unavailable pack is readable again.
     Retry,
     /// Tests whether a damaged replica has a block that the others lack.

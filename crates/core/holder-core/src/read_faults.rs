@@ -71,7 +71,7 @@ impl Tab {
         if self.inventory.record_fault(serial, fault) {
             self.send_to_gateway(TabMessage::Unreadable { serial, error: fault.error });
             self.retries.next_read.get_or_insert(now + RETRY_DELAY);
-            self.start_survey(now, true);
+            self.start_survey(now);
         }
     }
 

@@ -1,12 +1,12 @@
-//! The survey: at its start and after a fault, an archive checks further packs in a random order.
+//! The survey: at its start and after a fault, an archive reads further packs in a random order.
 //!
 //! Routers keep fewer replicas beside an archive, so they must not wait for the scrub to learn that
 //! much of its store is damaged. While many packs fail, the archive reports that its store is failing.
-//! One block says little about the rest of its pack, so a sample is a whole pack after any fault.
+//! A pack passes only when it has been read whole. A probe of one block finds most failures sooner.
 
 use std::{collections::VecDeque, time::Duration};
 
-use blindcast_format::{BlockRange, PackSerial};
+use blindcast_format::{BlockRange, PackRef, PackSerial};
 use blindcast_protocol::{Timestamp, storage::TabMessage};
 
 use crate::{Tab, TabEvent, event::ReadPurpose, receipts::BLOCK_COUNT_PER_READ};
@@ -14,8 +14,8 @@ use crate::{Tab, TabEvent, event::ReadPurpose, receipts::BLOCK_COUNT_PER_READ};
 /// Least time between the starts of two reads. It finds 4 million unreadable packs within a day.
 const READ_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Reads in progress, which keep that rate at a bucket's latency.
-const MAX_READ_COUNT: usize = 8;
+/// Packs in progress, whose concurrent probes keep that rate at a bucket's latency.
+const MAX_PACK_COUNT: usize = 8;
 
 /// Consecutive passes that end a survey. A store with 10% of damage yields them once in 850 tries.
 const MIN_PASS_COUNT: u32 = 64;
@@ -31,12 +31,13 @@ const FAILING_SHARE_DIVISOR: u32 = 8;
 pub(crate) struct Survey {
     /// The packs that have not been sampled, or `None` before the first read.
     unread: Option<Vec<PackSerial>>,
-    /// The packs whose reading has begun, each with its next block.
-    continuations: VecDeque<(PackSerial, u32)>,
-    /// A sample is a whole pack instead of one block.
-    reads_whole_packs: bool,
+    probe_count: usize,
+    /// The packs whose probes have passed, each with its next block. Only the first is being read.
+    probed: VecDeque<(PackSerial, u32)>,
+    /// The start of the read of that pack that is in progress.
+    read_start: Option<Timestamp>,
+    next_probe: Timestamp,
     next_read: Timestamp,
-    read_count: usize,
     sample_count: u32,
     failure_count: u32,
     consecutive_pass_count: u32,
@@ -45,15 +46,24 @@ pub(crate) struct Survey {
 
 impl Survey {
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        let has_work = self.needs_sample() || !self.continuations.is_empty();
-        (self.read_count == 0 || (has_work && self.read_count < MAX_READ_COUNT))
-            .then_some(self.next_read)
+        let probe_time = (self.can_probe() || self.is_idle()).then_some(self.next_probe);
+        probe_time.into_iter().chain(self.get_read_time()).min()
     }
 
-    fn needs_sample(&self) -> bool {
+    fn get_read_time(&self) -> Option<Timestamp> {
+        (self.read_start.is_none() && !self.probed.is_empty()).then_some(self.next_read)
+    }
+
+    fn can_probe(&self) -> bool {
         let required_count = if self.is_failing { RECOVERY_PASS_COUNT } else { MIN_PASS_COUNT };
-        self.consecutive_pass_count < required_count
+        let pack_count = self.probe_count + self.probed.len();
+        pack_count < MAX_PACK_COUNT
+            && self.consecutive_pass_count + (pack_count as u32) < required_count
             && self.unread.as_ref().is_none_or(|unread| !unread.is_empty())
+    }
+
+    fn is_idle(&self) -> bool {
+        self.probe_count == 0 && self.probed.is_empty()
     }
 }
 
@@ -70,77 +80,97 @@ impl Tab {
     }
 
     /// Does nothing on a volunteer's tab, whose scrub is short and whose replicas replace no others.
-    /// A restart forgets a survey, so an archive also begins with one, for which `has_fault` is false.
-    pub(crate) fn start_survey(&mut self, now: Timestamp, has_fault: bool) {
-        if self.archive.is_none() {
-            return;
-        }
-        let survey =
-            self.survey.get_or_insert_with(|| Survey { next_read: now, ..Survey::default() });
-        if has_fault && !survey.reads_whole_packs {
-            let Survey { next_read, read_count, .. } = *survey;
-            *survey =
-                Survey { reads_whole_packs: true, next_read, read_count, ..Survey::default() };
+    /// A restart forgets a survey, so an archive also begins with one.
+    pub(crate) fn start_survey(&mut self, now: Timestamp) {
+        if self.archive.is_some() {
+            let survey = self.survey.get_or_insert_with(|| Survey {
+                next_probe: now,
+                next_read: now,
+                ..Survey::default()
+            });
+            survey.consecutive_pass_count = 0;
         }
     }
 
-    /// Starts the next read if it is due, or ends the survey.
+    /// Starts the reads that are due, or ends the survey.
     pub(crate) fn continue_survey(&mut self, now: Timestamp) {
-        let is_due = |survey: &&mut Survey| survey.poll_timeout().is_some_and(|time| time <= now);
-        let Some(survey) = self.survey.as_mut().filter(is_due) else { return };
-        survey.unread.get_or_insert_with(|| self.inventory.list_intact());
-        loop {
-            let continuation = survey.continuations.pop_front();
-            let needs_sample = survey.needs_sample();
-            let unread = survey.unread.get_or_insert_default();
-            let bits = hash_words([now.0, unread.len() as u64]);
-            let (serial, start) = match continuation {
-                Some(continuation) => continuation,
-                None if needs_sample => {
-                    (unread.swap_remove((bits % unread.len() as u64) as usize), 0)
-                }
-                None => break,
+        let Some(survey) = &mut self.survey else { return };
+        let get_pack =
+            |serial| self.inventory.get(serial).filter(|pack| self.inventory.is_intact(pack));
+        while survey.get_read_time().is_some_and(|time| time <= now) {
+            let (serial, start) = survey.probed[0];
+            let Some(pack) = get_pack(serial) else {
+                survey.probed.pop_front();
+                continue;
             };
-            let pack = self.inventory.get(serial).filter(|pack| self.inventory.is_intact(pack));
-            let Some(pack) = pack else { continue };
-            let end = pack.get_all_blocks().end;
-            let blocks = if survey.reads_whole_packs {
-                BlockRange { start, end: end.min(start + BLOCK_COUNT_PER_READ) }
-            } else {
-                let start = (bits >> 32) as u32 % end.max(1);
-                BlockRange { start, end: start + 1 }
-            };
-            (survey.read_count, survey.next_read) = (survey.read_count + 1, now + READ_INTERVAL);
-            return self.events.push_back(TabEvent::read_slice(ReadPurpose::Survey, pack, blocks));
+            let end = pack.get_all_blocks().end.min(start + BLOCK_COUNT_PER_READ);
+            survey.read_start = Some(now);
+            let blocks = BlockRange { start, end };
+            self.events.push_back(TabEvent::read_slice(ReadPurpose::Survey, pack, blocks));
         }
-        if self.survey.take_if(|survey| survey.read_count == 0).is_some_and(|end| end.is_failing) {
+        while survey.next_probe <= now && survey.can_probe() {
+            let unread = survey.unread.get_or_insert_with(|| self.inventory.list_intact());
+            let bits = hash_words([now.0, unread.len() as u64]);
+            let Some(index) = bits.checked_rem(unread.len() as u64) else { break };
+            if let Some(pack) = get_pack(unread.swap_remove(index as usize)) {
+                (survey.probe_count, survey.next_probe) =
+                    (survey.probe_count + 1, now + READ_INTERVAL);
+                self.events.push_back(create_probe(pack, (bits >> 32) as u32));
+            }
+        }
+        let ended = self.survey.take_if(|survey| survey.is_idle() && !survey.can_probe());
+        if ended.is_some_and(|survey| survey.is_failing) {
             self.report_archive_health();
         }
     }
 
-    /// `has_passed` is `None` if the store refused the read, which is then repeated.
-    pub(crate) fn complete_survey_read(
+    /// `has_passed` is `None` if the store refused the read.
+    pub(crate) fn complete_probe(
         &mut self,
         now: Timestamp,
         serial: PackSerial,
-        blocks: BlockRange,
         has_passed: Option<bool>,
     ) {
         let Some(survey) = &mut self.survey else { return };
-        (survey.read_count, survey.next_read) = (survey.read_count - 1, survey.next_read.max(now));
-        let end = self.inventory.get(serial).map_or(0, |pack| pack.get_all_blocks().end);
+        survey.probe_count -= 1;
+        (survey.next_probe, survey.next_read) =
+            (survey.next_probe.max(now), survey.next_read.max(now));
         match has_passed {
-            None => return survey.continuations.push_back((serial, blocks.start)),
-            Some(true) if survey.reads_whole_packs && blocks.end < end => {
-                return survey.continuations.push_back((serial, blocks.end));
-            }
-            Some(true) => survey.consecutive_pass_count += 1,
-            Some(false) => {
-                (survey.failure_count, survey.consecutive_pass_count) =
-                    (survey.failure_count + 1, 0);
+            Some(false) => self.record_sample(false),
+            _ => survey.probed.push_back((serial, 0)),
+        }
+    }
+
+    /// `has_passed` is `None` if the store refused the read of the blocks before `end`, which is then repeated.
+    pub(crate) fn complete_survey_read(
+        &mut self,
+        now: Timestamp,
+        end: u32,
+        has_passed: Option<bool>,
+    ) {
+        let Some(survey) = &mut self.survey else { return };
+        let Some(start) = survey.read_start.take() else { return };
+        // The store's link is idle for as long as the read took, so viewers keep most of it.
+        survey.next_read = (now + (now - start)).max(start + READ_INTERVAL);
+        survey.next_probe = survey.next_probe.max(now);
+        let (serial, next_block) = &mut survey.probed[0];
+        let block_count = self.inventory.get(*serial).map_or(0, |pack| pack.get_all_blocks().end);
+        match has_passed {
+            None => {}
+            Some(true) if end < block_count => *next_block = end,
+            Some(has_passed) => {
+                survey.probed.pop_front();
+                self.record_sample(has_passed);
             }
         }
+    }
+
+    fn record_sample(&mut self, has_passed: bool) {
+        let Some(survey) = &mut self.survey else { return };
         survey.sample_count += 1;
+        survey.failure_count += u32::from(!has_passed);
+        survey.consecutive_pass_count =
+            if has_passed { survey.consecutive_pass_count + 1 } else { 0 };
         if survey.failure_count >= MIN_FAILURE_COUNT
             && survey.failure_count >= survey.sample_count / FAILING_SHARE_DIVISOR
             && !std::mem::replace(&mut survey.is_failing, true)
@@ -150,6 +180,11 @@ impl Tab {
     }
 }
 
+fn create_probe(pack: PackRef, bits: u32) -> TabEvent {
+    let start = bits % pack.get_all_blocks().end.max(1);
+    TabEvent::read_slice(ReadPurpose::Probe, pack, BlockRange { start, end: start + 1 })
+}
+
 pub(crate) fn hash_words(words: [u64; 2]) -> u64 {
     let hash = blake3::hash(words.map(u64::to_le_bytes).as_flattened());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
@@ -157,8 +192,10 @@ pub(crate) fn hash_words(words: [u64; 2]) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use blindcast_format::{PackId, PackRef, SigningKey};
-    use blindcast_protocol::{Node, storage::ReadError};
+    use std::cell::Cell;
+
+    use blindcast_format::{PackId, PackTree, Payload, SigningKey};
+    use blindcast_protocol::{Node, Priority, storage::ReadError};
 
     use super::*;
     use crate::{ArchiveConfig, StoreToken, TabConfig};
@@ -193,9 +230,33 @@ mod tests {
         tab.complete_read(now, token, Err(ReadError::Corrupt));
     }
 
+    /// The tab does not verify a slice, because its store has.
+    fn pass_read(tab: &mut Tab, now: Timestamp, token: StoreToken) {
+        let slice = PackTree::build(&[0])
+            .create_slice(BlockRange { start: 0, end: 1 }, Payload::Bytes(vec![0].into()));
+        tab.complete_read(now, token, Ok(slice));
+    }
+
     #[test]
-    fn restarted_archive_finds_its_damage_before_the_first_scrub() {
-        assert!(run_archive(Duration::from_secs(1), fail_read).is_store_failing());
+    fn restarted_archive_finds_one_damaged_block_in_each_pack_before_the_first_scrub() {
+        let tab = run_archive(Duration::from_secs(3), |tab, now, token| {
+            match token.blocks.iter().contains(&7) {
+                true => fail_read(tab, now, token),
+                false => pass_read(tab, now, token),
+            }
+        });
+        assert!(tab.is_store_failing());
+    }
+
+    #[test]
+    fn long_reads_yield_to_seeks_and_leave_the_store_idle_half_of_the_time() {
+        let read_count = Cell::new(0);
+        run_archive(Duration::from_secs(16), |tab, now, token| {
+            assert_eq!(token.get_priority(), Some(Priority::Bulk));
+            read_count.set(read_count.get() + u32::from(token.blocks.len() > 1));
+            pass_read(tab, now, token);
+        });
+        assert!((45..=50).contains(&read_count.get()), "read_count={}", read_count.get());
     }
 
     #[test]

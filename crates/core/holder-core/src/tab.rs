@@ -127,7 +127,7 @@ impl Tab {
             last_replicas_counted_at: None,
             events: VecDeque::new(),
         };
-        tab.start_survey(now, false);
+        tab.start_survey(now);
         faults.for_each(|(pack, error)| tab.report_fault(now, pack.serial, error));
         config.uplink_kbit_s.into_iter().for_each(|kbit_s| tab.start_pacing(kbit_s));
         if tab.archive.is_some() {
@@ -207,6 +207,7 @@ impl Tab {
     ) {
         let StoreToken { purpose, serial, blocks } = token;
         let error = result.as_ref().and_then(|result| result.as_ref().err().copied());
+        let has_passed = result.as_ref().map(Result::is_ok);
         let slice = result.and_then(Result::ok);
         match purpose {
             ReadPurpose::Eviction => self.complete_eviction_read(now, blocks.end, error),
@@ -217,10 +218,9 @@ impl Tab {
             ReadPurpose::Verification => {
                 self.continue_verification(now, blocks.end, slice.is_some());
             }
-            ReadPurpose::Survey => {
-                let has_passed = (slice.is_some() || error.is_some()).then_some(slice.is_some());
-                self.complete_survey_read(now, serial, blocks, has_passed);
-            }
+            ReadPurpose::Probe => self.complete_probe(now, serial, has_passed),
+            ReadPurpose::Survey => self.complete_survey_read(now, blocks.end, has_passed),
+            ReadPurpose::Rewrite => self.finish_copy(now, serial, slice.is_some()),
             ReadPurpose::Scrub => {
                 self.events.extend(self.scrub.complete_read(now, &self.inventory, slice.is_some()));
             }

@@ -484,6 +484,8 @@ pub enum PlacementOutcome {
     TooSlow,
     /// Such a copy continues, because no fast tab has space. Each scan repeats this until the copy ends.
     NoFastSpace,
+    /// See `CopyFailure::Unreadable`.
+    Unreadable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

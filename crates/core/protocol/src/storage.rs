@@ -357,6 +357,8 @@ pub enum CopyFailure {
     Store,
     /// The bytes hash to the pack ID but not to the chunk IDs in the pack's header.
     InvalidPack,
+    /// An archive has rewritten the pack, and still cannot read it.
+    Unreadable,
 }
 
 /// A tab's statement that it holds a pack whose IDs it recomputed.

@@ -234,6 +234,11 @@ impl World {
         self.inspect(host, |tab: &mut TabApplication| tab.scrub_sample_interval = Some(interval));
     }
 
+    /// Makes every read of these packs fail, whatever is written.
+    pub fn set_unreadable_packs(&mut self, host: ActorId, serials: Vec<PackSerial>) {
+        self.inspect(host, |tab: &mut TabApplication| tab.unreadable_serials = serials);
+    }
+
     /// Sets `ArchiveConfig::daily_refill_bytes` for the archive node's next start.
     pub fn limit_refills(&mut self, host: ActorId, byte_count: u64) {
         self.inspect(host, |tab: &mut TabApplication| tab.daily_refill_bytes = Some(byte_count));

@@ -238,6 +238,15 @@ impl Inventory {
         }
     }
 
+    /// Returns the bytes that the moves of `start_move` will free.
+    pub fn measure_requested_moves(&self, scope: &Scope) -> u64 {
+        let lengths = self
+            .requested_moves
+            .keys()
+            .map(|serial| scope.directory.get_pack(*serial).get_length());
+        lengths.flatten().map(u64::from).sum()
+    }
+
     /// Stops counting some replicas of a tab above its quota, so that repair replaces and then deletes
     /// them. Such a replica counts again if its pack needs it, or if the quota suffices again.
     pub fn move_excess_replicas(&mut self, scope: &mut Scope, mut excess_bytes: u64) {

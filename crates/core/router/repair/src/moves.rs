@@ -69,7 +69,9 @@ impl Moves {
             let moves = (packs.iter())
                 .filter(|pack| self.0.iter().all(|active| active.serial != pack.serial))
                 .filter_map(|pack| Some((*pack, find_blocking_holder(scope, *pack, waiting)?)));
-            let chosen = moves.min_by_key(|(pack, _)| waiting.length.saturating_sub(pack.length));
+            let chosen = moves.min_by_key(|(pack, _)| {
+                (waiting.length.saturating_sub(pack.length), !has_free_space(scope, *pack))
+            });
             let Some((PackRef { serial, .. }, TabRecord { address, .. })) = chosen else {
                 continue;
             };
@@ -88,4 +90,11 @@ fn find_blocking_holder(scope: &Scope, pack: PackRef, waiting: PackRef) -> Optio
             && !scope.directory.is_holder(holder.address.id, waiting.serial)
     });
     holders.copied().next().filter(|_| has_upload_space(scope, pack))
+}
+
+/// Returns whether a copy of `pack` needs no eviction.
+fn has_free_space(scope: &Scope, pack: PackRef) -> bool {
+    scope.list_loads().flat_map(|load| load.emptiest_tabs).flatten().any(|space| {
+        space.free_bytes >= pack.length.into() && !scope.directory.is_holder(space.tab, pack.serial)
+    })
 }

@@ -146,6 +146,8 @@ pub(crate) struct TabApplication {
     last_sample: TabStatistics,
     /// Every read fails with an I/O error.
     pub(crate) are_reads_failing: bool,
+    /// The same for these packs, also after they have been written again.
+    pub(crate) unreadable_serials: Vec<PackSerial>,
     pub(crate) is_read_only: bool,
     /// The result of a read of a damaged block.
     pub(crate) damage_error: ReadError,
@@ -177,6 +179,7 @@ impl TabApplication {
             writes: VecDeque::new(),
             last_sample: TabStatistics::default(),
             are_reads_failing: false,
+            unreadable_serials: Vec::new(),
             is_read_only: false,
             damage_error: ReadError::Corrupt,
             last_egress_sample: Default::default(),
@@ -370,7 +373,9 @@ impl Application for TabApplication {
                 });
                 tab.complete_read(now, token, Err(self.damage_error));
             }
-            TabEvent::ReadSlice { token, .. } if self.are_reads_failing => {
+            TabEvent::ReadSlice { token, pack, .. }
+                if self.are_reads_failing || self.unreadable_serials.contains(&pack.serial) =>
+            {
                 tab.complete_read(now, token, Err(ReadError::Unavailable));
             }
             TabEvent::ReadSlice { token, pack, blocks } => {

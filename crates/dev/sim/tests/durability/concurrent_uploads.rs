@@ -9,7 +9,10 @@ use blindcast_protocol::{
 };
 use blindcast_sim::{ActorId, Control};
 
-use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_owner, seconds};
+use crate::{
+    deletion::remove_free_space,
+    fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_owner, seconds},
+};
 
 /// Returns a cluster with space for three replicas of 200 packs.
 fn start_small_cluster() -> Cluster {
@@ -41,6 +44,40 @@ fn interrupted_upload_resumes_in_its_booked_space_or_loses_it_within_a_minute() 
         cluster.world.run_for(seconds(delay_s));
         cluster.save_title(next_title, 120);
     }
+}
+
+#[test]
+fn repeated_uploads_whose_evicted_packs_do_not_fit_together_do_not_block_each_other() {
+    for archive_count in [1, 2] {
+        let mut cluster =
+            Cluster::start(3, 6, if archive_count == 1 { 30 } else { 24 } * PACK_LENGTH);
+        (0..archive_count).for_each(|index| _ = cluster.start_enrolled_archive(200 + index));
+        for title in 1..=3 {
+            cluster.world.run_for(seconds(10));
+            cluster.save_title(title, 28);
+        }
+        cluster.world.run_for(seconds(10));
+        let uploaders = [1, 2].map(|title| cluster.start_upload(title, 28));
+        let results = uploaders.map(|uploader| cluster.finish_upload(uploader));
+        let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+        // The later one is refused, unless the other ends while it retries.
+        assert!(errors.len() < 2, "{errors:?}");
+        assert!(errors.iter().all(|error| error.to_string().contains("no space")), "{errors:?}");
+        for title in [1, 2] {
+            cluster.world.run_for(seconds(10));
+            cluster.save_title(title, 28);
+        }
+    }
+}
+
+#[test]
+fn repeated_upload_whose_packs_have_their_replicas_needs_no_headroom() {
+    let mut cluster = Cluster::start_with_title(1, 3);
+    cluster.start_enrolled_archive(200);
+    cluster.world.run_for(seconds(20));
+    remove_free_space(&mut cluster);
+    cluster.world.run_for(seconds(5));
+    cluster.save_title(1, 20);
 }
 
 fn start_limited_archive(cluster: &mut Cluster, limits: TabLimits) -> ActorId {

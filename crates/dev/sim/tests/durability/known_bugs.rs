@@ -1,7 +1,7 @@
 //! Expected failures: each test asserts a promise about space that an open bug of `docs/known-issues.md` breaks.
 
 use blindcast_format::StripeGeometry;
-use blindcast_sim::{Options, generate_scenario, list_problems, simulate};
+use blindcast_sim::{Options, generate_scenario, list_problems, run_sweep, simulate};
 
 use crate::{
     fixture::{Cluster, PACK_LENGTH, get_link, seconds},
@@ -67,4 +67,14 @@ fn nodes_that_the_token_enrolls_replace_no_last_replica() {
     let uploader = cluster.start_upload(1, 100);
     _ = cluster.finish_upload(uploader);
     assert!(!cluster.list_replica_counts().contains(&0), "only the token's nodes have a pack");
+}
+
+/// upload-pauses-limited-tab. The challenges for the upload's evictions use up the tab's last volume.
+/// In the last two seeds, a repair takes three replicas from such a tab that it does not replace.
+#[test]
+#[should_panic(expected = "(DailyLimits)")]
+fn upload_of_nearly_all_of_the_headroom_is_saved_beside_a_tab_near_its_daily_limit() {
+    let offsets = [512, 12_117, 22_337, 22_692, 22_842, 20_957, 31_922];
+    let report = run_sweep(offsets.map(|offset| 4_280_000_000 + offset));
+    assert!(report.failures.is_empty(), "{report}");
 }

@@ -8,7 +8,7 @@ use blindcast_router_core::ReplicationMode;
 use blindcast_sim::{ActorId, Control, WorldConfig};
 
 use crate::{
-    fixture::{Cluster, LARGE_QUOTA_BYTES, derive_archive_key, get_link, seconds},
+    fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, derive_archive_key, get_link, seconds},
     night::start_full_cluster,
 };
 
@@ -175,4 +175,29 @@ fn silent_archive_is_not_counted_as_a_tab() {
     cluster.world.run_for(seconds(5));
     let tabs = cluster.get_statistics(0).tabs;
     assert_eq!([tabs.archive_count, tabs.unresponsive_count, tabs.counted_count], [0, 0, 3]);
+}
+
+#[test]
+fn packs_that_stay_unreadable_after_a_rewrite_are_neither_counted_nor_copied_without_end() {
+    let mut cluster = Cluster::start_with_title(1, 3);
+    let archive = cluster.start_enrolled_archive(200);
+    cluster.world.run_for(seconds(10));
+    let serials = Vec::from_iter(cluster.serials.iter().copied().step_by(2));
+    cluster.world.set_unreadable_packs(archive, serials.clone());
+    cluster.world.run_for(seconds(40));
+    let count_received_packs = |cluster: &mut Cluster| {
+        let statistics = cluster.world.call_tab(archive, |tab, _| tab.get_statistics());
+        statistics.unwrap().received_bytes / PACK_LENGTH
+    };
+    let initial_count = count_received_packs(&mut cluster);
+    for _ in 0..600 {
+        cluster.world.run_for(seconds(1));
+        assert_eq!(cluster.get_statistics(0).tabs.unarchived_pack_count, serials.len() as u64);
+    }
+    let pack_count = count_received_packs(&mut cluster) - initial_count;
+    assert!(pack_count <= 3 * serials.len() as u64, "pack_count={pack_count}");
+    cluster.save_title(2, 4);
+    cluster.world.set_unreadable_packs(archive, Vec::new());
+    cluster.world.run_for(seconds(30));
+    assert_eq!(cluster.get_statistics(0).tabs.unarchived_pack_count, 0);
 }

@@ -158,10 +158,11 @@ fn upload_that_fits_beside_two_large_tabs_is_saved() {
     cluster.save_title(2, 10);
 }
 
-/// In these seeds the smallest of four to seven tabs fill first, or one pauses at its daily limit.
+/// In these seeds the smallest of four to seven tabs fill first, or one stops taking copies near its daily limit.
 #[test]
 fn upload_of_nearly_all_of_the_headroom_is_saved_on_few_tabs() {
-    let report = run_sweep([465, 512, 915, 968, 1063, 1273].map(|offset| 4_280_000_000 + offset));
+    let offsets = [465, 915, 968, 1063, 1273, 10_072, 11_442, 12_303];
+    let report = run_sweep(offsets.map(|offset| 4_280_000_000 + offset));
     assert!(report.failures.is_empty(), "{report}");
 }
 

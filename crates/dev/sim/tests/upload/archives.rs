@@ -95,10 +95,11 @@ fn upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive(
         };
         cluster.world.run_until(Duration::from_secs(60), is_due).unwrap();
         cluster.world.commit(Command::RetireArchive { key: get_archive_key() }).unwrap();
-        for outcome in [cluster.finish_upload(uploader), cluster.upload_with(&film, |_| {})] {
-            let error = outcome.result.unwrap_err().to_string();
-            assert!(error.contains("no archive node"), "{error}");
-        }
+        let error = cluster.finish_upload(uploader).result.unwrap_err().to_string();
+        assert!(error.contains("no archive node"), "{error}");
+        // A saved film can still be checked.
+        let result = cluster.upload_with(&film, |_| {}).result;
+        assert_eq!(result.ok().map(|saved| saved.is_archived), is_committed.then_some(false));
         assert_eq!(cluster.list_roots().len(), usize::from(is_committed));
 
         let archive = enroll_archive_with(&mut cluster, [10; 32], 100.0);

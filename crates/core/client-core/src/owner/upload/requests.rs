@@ -26,7 +26,7 @@ pub(super) enum Purpose {
     Placement {
         pack: PackRef,
     },
-    /// Adds saved packs to the lease.
+    /// Adds saved packs to the lease, or books their space.
     Leasing,
     /// `queue_index` is 0 outside a round of receipts. Without `nonce`, a holder is enough.
     Confirmation {
@@ -185,10 +185,11 @@ impl Uploader {
                 Ok(Response::Committed { has_archive, .. }),
                 Stage::Affirming(revision),
             ) => {
-                // Routers cannot tell whether the run that committed the revision was confirmed.
-                let is_restoration = self.has_repaired || self.config.restored_root.is_some();
+                // The revision of an earlier run is only checked and repaired, which needs no archive.
+                let is_own = self.last_commit.is_some_and(|(root, _)| root == revision.get_root());
                 if let Some(refusal) = self.archive_refusal.take()
-                    && !(has_archive || is_restoration)
+                    && is_own
+                    && !has_archive
                 {
                     return Err(refusal.into());
                 }

@@ -28,7 +28,10 @@ pub(crate) use self::space::{SpaceRequest, WaitingCopy};
 use self::{
     assessment::{assess_task, is_task_possible, update_task},
     destination::choose_spare_holder,
-    retry::{Obstacle, defer_task, record_failure, record_rejection, record_slow_copy},
+    retry::{
+        Obstacle, defer_task, record_failure, record_futile_rewrite, record_rejection,
+        record_slow_copy,
+    },
     scan::PackScan,
     space::SpaceDemand,
 };
@@ -205,6 +208,7 @@ impl Coordinator {
                 }
                 record_failure(&mut task, is_fallback)
             }
+            PlacementOutcome::Unreadable => record_futile_rewrite(&mut task),
             PlacementOutcome::TooSlow | PlacementOutcome::NoFastSpace => {
                 record_slow_copy(&mut task)
             }

@@ -22,6 +22,10 @@ const MAX_REJECTION_DELAY: Duration = Duration::from_millis(300);
 /// Delay of an archived pack that finds no connectable tab while space is short.
 const UNCONNECTABLE_DELAY: Duration = Duration::from_secs(60);
 
+/// The first delay after a copy that left an archive's pack unreadable, and how often it doubles.
+const MIN_REWRITE_DELAY: Duration = Duration::from_secs(120);
+const MAX_REWRITE_EXPONENT: u8 = 9;
+
 /// Why a task did not start.
 pub(super) enum Obstacle {
     /// No copy to a tab can start in this tick.
@@ -65,6 +69,13 @@ pub(super) fn record_failure(task: &mut Task, is_fallback: bool) -> Duration {
         &mut task.failure_count,
         if is_fallback { MAX_FALLBACK_DELAY } else { MAX_RETRY_DELAY },
     )
+}
+
+/// Counts a copy that an archive has stored and cannot read, and returns the delay.
+pub(super) fn record_futile_rewrite(task: &mut Task) -> Duration {
+    let exponent = task.failure_count.min(MAX_REWRITE_EXPONENT);
+    task.failure_count = task.failure_count.saturating_add(1);
+    MIN_REWRITE_DELAY * (1 << exponent)
 }
 
 /// Counts a copy that a gateway ended because its tab was too slow, and returns the delay.

@@ -124,14 +124,12 @@ impl Destinations {
                 .get_quota_bytes()
                 .min(free_bytes + pack_count as u64 * u64::from(MAX_PACK_LENGTH));
             load.returned_tab_count += u32::from(tab.record.has_returned);
-            // A tab that is about to pause at its daily limit leaves its packs to the others.
-            if !tab.record.is_volume_low {
-                space.quota_bytes += quota_bytes;
-                load.largest_quotas = merge_largest(load.largest_quotas, [quota_bytes]);
-            }
+            space.quota_bytes += quota_bytes;
             space.free_bytes += free_bytes;
+            load.largest_quotas = merge_largest(load.largest_quotas, [quota_bytes]);
             let capacity = &tab.status.capacity;
-            let evictable_bytes = (evictable_bytes.saturating_sub(capacity.excess_bytes))
+            let evictable_bytes = (evictable_bytes + tab.inventory.measure_requested_moves(scope))
+                .saturating_sub(capacity.excess_bytes)
                 .min(capacity.get_reclaimable_bytes())
                 .min(quota_bytes.saturating_sub(free_bytes));
             load.evictable_bytes += evictable_bytes;

@@ -407,6 +407,13 @@ impl Orders {
         let Some(index) = self.find_index(serial) else { return };
         tracing::debug!(peer = ?self.session.peer, serial = serial.0, ?reason, "copy failed");
         scope.statistics.failed_copy_count += 1;
+        // A suspension would keep the archive from taking other packs.
+        let placement = self.orders[index].placement.as_ref();
+        if reason == CopyFailure::Unreadable
+            && placement.is_some_and(|(_, placement)| placement.task.archive.is_some())
+        {
+            return self.finish_order(scope, serial, PlacementOutcome::Unreadable);
+        }
         // Sources that do not count explain the failure, so it says nothing about this tab.
         if reason == CopyFailure::Sources
             && self.orders[index].match_holders(|holder| holder.is_fallback).is_some()

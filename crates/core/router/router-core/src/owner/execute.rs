@@ -120,9 +120,27 @@ pub(super) fn plan_action(
                 create_command(max_total_bytes)
             }
         }
+        Request::BookSpace { lease, title, duration, ref serials } => {
+            authorize_member(context, key)?;
+            let (planned_bytes, max_total_bytes) =
+                context.storage.plan_booking(context.catalog, serials);
+            let (owner, lease, packs) = (key, LeaseId(lease), Vec::new());
+            Command::AdmitUpload {
+                owner,
+                lease,
+                title,
+                duration,
+                packs,
+                planned_bytes,
+                max_total_bytes,
+            }
+        }
         Request::CommitRevision { lease, ref revision, is_parent_live, title_version } => {
             authorize_member(context, key)?;
-            let is_unsaved = |pack: &PackRef| matches!(context.catalog.get_pack(pack.serial), PackStatus::Live(live) if !live.is_saved);
+            let is_unsaved = |pack: &PackRef| {
+                let status = context.catalog.get_pack(pack.serial);
+                matches!(status, PackStatus::Live(live) if !live.is_saved)
+            };
             if let Err(refusal) = query::check_required_archive(context)
                 && revision.list_all_packs().any(is_unsaved)
             {

@@ -1,0 +1,13 @@
+# Without the required archive, repeating an upload always failed
+
+**Found by** an independent model-run test, on real processes.
+
+**How it showed:** A confirmed, `safe` film was called "in effect, but not confirmed" on every run, in any upgraded cluster with TLS and no archive.
+
+**Cause:** The first fix of [retirement-saves-unarchived-upload](retirement-saves-unarchived-upload.md) refused every run that restored nothing, because routers cannot tell whether a revision was ever confirmed.
+
+**Fix:** Only the run that committed the revision fails.
+
+**Cost:** Repeating that failed run succeeds with `is_archived: false`, like a check of any saved film.
+
+**Test:** `upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive` (simulated).
