@@ -350,21 +350,26 @@ pub(crate) fn is_unlabeled(layout_name: &str) -> bool {
     layout_name == "unknown" || layout_name.ends_with(" channels")
 }
 
+/// All channels get one gain, which keeps their balance, and the fullest speaker from clipping.
+fn format_pan_outputs(speakers: &[Vec<usize>; 6]) -> String {
+    let gain = 1.0 / speakers.iter().map(Vec::len).fold(1, usize::max) as f64;
+    let outputs = speakers.iter().enumerate().filter(|(_, channels)| !channels.is_empty());
+    String::from_iter(outputs.map(|(index, channels)| {
+        let terms = Vec::from_iter(channels.iter().map(|channel| format!("{gain:.3}*c{channel}")));
+        format!("|c{index}={}", terms.join("+"))
+    }))
+}
+
 /// Returns a filter that sends each channel to its declared speaker. ffmpeg 5 keeps only the set of
 /// speakers, and takes the channels to be in the standard order.
 fn create_routing_filter(audio: &AudioStream) -> Option<String> {
     let speakers = audio.decoded.speaker_channels.as_ref()?;
     // A downmix from 5.1 leaves room for all six channels, which would make a stereo mix quieter.
     let layout = if speakers[2..].iter().all(Vec::is_empty) { "stereo" } else { "5.1" };
-    let speakers = speakers.iter().enumerate();
-    let outputs = speakers.filter(|(_, channels)| !channels.is_empty()).map(|(index, channels)| {
-        let terms = Vec::from_iter(channels.iter().map(|channel| format!("c{channel}")));
-        format!("|c{index}<{}", terms.join("+"))
-    });
     // ffmpeg 7 refuses a layout in such an order, and ffmpeg 9 would reorder it a second time.
     let channel_count = audio.stream.channels;
     let indices = Vec::from_iter((0..channel_count).map(|index| index.to_string())).join("|");
-    let outputs = String::from_iter(outputs);
+    let outputs = format_pan_outputs(speakers);
     Some(format!("channelmap=map={indices}:channel_layout={channel_count}c,pan={layout}{outputs},"))
 }
 
@@ -445,4 +450,16 @@ fn create_downmix_filter(audio: &AudioStream) -> Option<String> {
         terms.collect::<Vec<_>>().join("+")
     });
     Some(format!("pan=stereo|c0={left}|c1={right},"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn routed_channels_keep_their_balance() {
+        let speakers = [vec![0, 3], vec![1, 4], vec![2], vec![], vec![], vec![]];
+        let expected = "|c0=0.500*c0+0.500*c3|c1=0.500*c1+0.500*c4|c2=0.500*c2";
+        assert_eq!(format_pan_outputs(&speakers), expected);
+    }
 }

@@ -239,7 +239,7 @@ impl Importer {
         );
         ensure!(
             columns.is_empty() || !is_changed_since,
-            "a restore of the storefront has lost its [{}], and its listing has been changed since: \
+            "a restore of the storefront may have lost its [{}], and its listing has been changed since: \
              copy the listing's values into the row, or apply the row's with `publish {}`, and for \
              subtitles with --latest",
             columns.join(", "),
@@ -348,7 +348,13 @@ impl Importer {
             // `undelete` replaces all roots and keeps the tracks. A restore loses only the last ones.
             if let Some(&restored_root) = restored_root {
                 let roots = [restored_root, get_base_root(title, record, published_root)?];
-                if has_other_subtitles(&self.config, title.id, roots, &language)? {
+                if has_other_subtitles(
+                    &self.config,
+                    title.id,
+                    roots,
+                    &language,
+                    self.download_subtitles,
+                )? {
                     eprintln!(
                         "subtitle:{language}: keeps the text that was saved after the restore"
                     );

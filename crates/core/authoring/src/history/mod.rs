@@ -449,11 +449,14 @@ impl TitleHistory {
                     Some(find_track(metadata)?.language.filter(|_| !is_embedded(track)))
                 };
                 let is_by_owner = |pair: &RevisionPair| is_track_edit(pair, name);
-                // The owner removed a rendition beside a main track that every device could play.
+                // The owner removed a rendition beside a main track that every device could play,
+                // or beside another rendition that this film lacks.
+                let has_rendition = |tracks: &[Track]| tracks.iter().skip(1).any(Track::is_video);
                 let is_new_fallback = track.is_video()
                     && has_limited_support(&packaged.tracks)
-                    && !has_limited_support(&latest.tracks)
-                    && !added.iter().skip(1).any(Track::is_video);
+                    && (!has_limited_support(&latest.tracks)
+                        || (has_rendition(&latest.tracks) && !has_rendition(&tracks)))
+                    && !has_rendition(&added);
                 if !(is_named || is_new_fallback)
                     && ((is_same_file && self.has_had_track(name))
                         || self.is_removed_by_option(name)

@@ -239,6 +239,22 @@ fn source_with_another_picture_fails_without_a_wait_and_replaces_it_in_one_run()
     cluster.assert_readable(&revision.unwrap().revision, &repackaged);
 }
 
+#[test]
+fn source_with_another_picture_restores_the_track_that_a_later_export_shares() {
+    let mut cluster = Cluster::start(6);
+    let [first, later, repackaged] = ["video", "later", "picture"]
+        .map(|name| Film { track_names: vec![name, "audio"], ..Film::default() });
+    cluster.save_revisions([&first, &later]);
+    let fingerprint = cluster.create_upload_config(&first).source_fingerprint;
+    let outcome =
+        cluster.upload_with(&repackaged, |config| config.source_fingerprint = fingerprint);
+    let result = outcome.result;
+    assert!(
+        matches!(result, Err(UploadError::Unrestored { healed_pack_count: 1.., .. })),
+        "{result:?}"
+    );
+}
+
 /// The known issue `older-films-cannot-be-repaired`.
 #[test]
 #[should_panic(expected = "Unrestored")]

@@ -12,6 +12,7 @@ use blindcast_authoring::{
 };
 use blindcast_format::{MerkleRoot, TitleId};
 use blindcast_media::PackageOptions;
+use blindcast_packaging::subtitles::parse_segment;
 use blindcast_protocol::owner::{Request, RequestError, Response, Status, UploadContext};
 
 pub use self::encodings::{EncodingCheck, MisreadSubtitles};
@@ -21,7 +22,7 @@ use crate::{
     input::InputFile,
     progress::ProgressDisplay,
     request::{execute_request, fetch_summary},
-    upload::{UploadOptions, save_file},
+    upload::{UploadOptions, download_subtitle_track, save_file},
 };
 
 /// Returns the ID of the title whose first file is the film at `path`.
@@ -66,6 +67,7 @@ pub fn has_other_subtitles(
     title: TitleId,
     roots: [MerkleRoot; 2],
     language: &str,
+    download_subtitles: SubtitleDownloader,
 ) -> anyhow::Result<bool> {
     let revisions = fetch_upload_context(config, title)?.revisions;
     let [first, second] = roots.map(|root| {
@@ -73,7 +75,13 @@ pub fn has_other_subtitles(
         let saved = saved.context("the title has been deleted")?;
         let metadata = read_saved_metadata(config.get_owner()?, saved.get_header())?;
         let name = resolve_file_name(&format!("subtitle:{language}"), &metadata.tracks, &[]);
-        anyhow::Ok(metadata.find_track(&name).map(|track| saved.manifest.get_track_segments(track)))
+        // An export with other keyframes copies the cues into other chunks.
+        let fetch_cues = |_| {
+            let document =
+                download_subtitle_track(config, saved.get_header(), &name, download_subtitles)?;
+            anyhow::Ok(parse_segment(document.as_bytes())?)
+        };
+        metadata.find_track(&name).map(fetch_cues).transpose()
     });
     Ok(first? != second?)
 }

@@ -126,7 +126,7 @@ impl Repair {
 
     /// Compares the lost chunks of `healed` with the `chunk_ids` of `source`, which has its tracks.
     /// Returns false if the source has other bytes for the main track and all of its renditions. No
-    /// link could then play the chunks that it does reproduce, so they are not worth a relocation.
+    /// link to `healed` could then play the chunks that it does reproduce.
     pub(super) fn compare_lost_chunks(
         &mut self,
         healed: &Revision,

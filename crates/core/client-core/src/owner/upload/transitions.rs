@@ -242,7 +242,13 @@ impl Uploader {
         let new_leaves = if let Some(healed) = &target.healed {
             let source = &self.sources[&Some(healed.get_root())];
             let mut revisions = Vec::new();
-            if self.repair.compare_lost_chunks(healed, source, &plan.chunk_ids, &self.losses) {
+            // Another export has its own picture, and may share the other tracks.
+            let picture = healed.manifest.get_track_segments(TrackIndex(0));
+            let has_other_export = (history.list_revisions(get_epoch(healed)))
+                .any(|saved| saved.manifest.get_track_segments(TrackIndex(0)) != picture);
+            if self.repair.compare_lost_chunks(healed, source, &plan.chunk_ids, &self.losses)
+                || has_other_export
+            {
                 self.repair.shared_packs.append(&mut plan.shared_packs);
                 revisions.extend(&history.0.revisions);
             }

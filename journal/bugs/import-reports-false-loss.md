@@ -1,0 +1,13 @@
+# An import can report a lost listing value that the owner replaced
+
+**Found by** an independent model-run test.
+
+**Symptom.** The storefront's backup is from the same second as an import. After a restore the owner changes that listing, and each later import of the row fails.
+
+**Cause.** Timestamps have a resolution of one second, so the import cannot tell whether the backup contains its write.
+
+**Fix.** None. The message says that the value may be lost. The storefront could record each title's `changed_at` at the restore, which removes the ambiguity.
+
+**Cost.** The owner copies the listing's value into the row.
+
+**Test.** The script `import-reports-false-loss`, which is expected to fail.
