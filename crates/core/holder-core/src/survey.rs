@@ -11,8 +11,8 @@ use blindcast_protocol::{Timestamp, storage::TabMessage};
 
 use crate::{Tab, TabEvent, event::ReadPurpose, receipts::BLOCK_COUNT_PER_READ};
 
-/// Least time between the starts of two reads. It finds 4 million unreadable packs within a day.
-const READ_INTERVAL: Duration = Duration::from_millis(20);
+/// Least time between the starts of two probes. It finds 4 million unreadable packs within a day.
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Packs in progress, whose concurrent probes keep that rate at a bucket's latency.
 const MAX_PACK_COUNT: usize = 8;
@@ -114,7 +114,7 @@ impl Tab {
             let Some(index) = bits.checked_rem(unread.len() as u64) else { break };
             if let Some(pack) = get_pack(unread.swap_remove(index as usize)) {
                 (survey.probe_count, survey.next_probe) =
-                    (survey.probe_count + 1, now + READ_INTERVAL);
+                    (survey.probe_count + 1, now + PROBE_INTERVAL);
                 self.events.push_back(create_probe(pack, (bits >> 32) as u32));
             }
         }
@@ -151,12 +151,12 @@ impl Tab {
         let Some(survey) = &mut self.survey else { return };
         let Some(start) = survey.read_start.take() else { return };
         // The store's link is idle for as long as the read took, so viewers keep most of it.
-        survey.next_read = (now + (now - start)).max(start + READ_INTERVAL);
+        survey.next_read = now + (now - start);
         survey.next_probe = survey.next_probe.max(now);
         let (serial, next_block) = &mut survey.probed[0];
         let block_count = self.inventory.get(*serial).map_or(0, |pack| pack.get_all_blocks().end);
         match has_passed {
-            None => {}
+            None => survey.next_read += PROBE_INTERVAL,
             Some(true) if end < block_count => *next_block = end,
             Some(has_passed) => {
                 survey.probed.pop_front();
@@ -262,7 +262,7 @@ mod tests {
     #[test]
     fn latency_does_not_slow_the_survey() {
         let tab =
-            run_archive(READ_INTERVAL * PACK_COUNT as u32 + Duration::from_secs(1), fail_read);
+            run_archive(PROBE_INTERVAL * PACK_COUNT as u32 + Duration::from_secs(1), fail_read);
         assert_eq!(tab.get_unreadable_pack_count() as u64, PACK_COUNT);
     }
 
