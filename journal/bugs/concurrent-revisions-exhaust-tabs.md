@@ -1,4 +1,4 @@
-# Two revisions of evicted films blocked each other
+# Two revisions of evicted films block each other (open)
 
 **Found by** an independent model-run test, on real processes.
 
@@ -6,8 +6,9 @@
 
 **Cause:** An upload leases the saved packs that it reuses, which then need three replicas and never give way. Admission counted only new packs.
 
-**Fix:** `BookSpace` admits and books those replicas through the existing command, less those that the headroom already excludes. An upload that needs no copy, or that has a lost pack to restore, is always admitted.
+**Attempt:** A request admitted and booked those replicas through the existing command (21f07409). The later upload was refused at once, and the script held. It was undone, because an independent model-run test found two regressions:
 
-**Cost:** One more Raft command for such an upload. It is refused only after its new packs have been sent, and a booking never exceeds its member's free quota.
+- It charged replicas that already existed against a headroom that does not credit them on unequal tabs, so repeating the upload of a `safe` film failed. Refusing only because of other bookings would avoid that.
+- A booking belongs to a title and not to a lease. Beside the lease of a killed run, the whole film stayed booked for a minute after each finished revision. That needs the lease in the booking's row.
 
-**Test:** `repeated_uploads_whose_evicted_packs_do_not_fit_together_do_not_block_each_other` and `repeated_upload_whose_packs_have_their_replicas_needs_no_headroom` (simulated).
+**Expected failure:** `repeated_uploads_whose_evicted_packs_do_not_fit_together_do_not_block_each_other` (simulated).

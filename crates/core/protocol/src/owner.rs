@@ -6,9 +6,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use blindcast_format::{
-    ClusterId, Delegation, Epoch, Fingerprint, MerkleRoot, PackId, PackRef, PackSerial, PeerId,
-    PublicKey, RentalId, Revision, SegmentRange, Signable, Signed, SignedHeader, StripeGeometry,
-    Ticket, TicketId, TitleId, deserialize_until_invalid,
+    ClusterId, Delegation, Epoch, Fingerprint, MerkleRoot, PackId, PackRef, PeerId, PublicKey,
+    RentalId, Revision, SegmentRange, Signable, Signed, SignedHeader, StripeGeometry, Ticket,
+    TicketId, TitleId, deserialize_until_invalid,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
@@ -29,9 +29,6 @@ pub const MAX_RESPONSE_LENGTH: usize = 512 << 20;
 
 /// Revisions per title. A reservation reads all of them.
 pub const MAX_REVISION_COUNT: usize = 256;
-
-/// Packs of a `Request::BookSpace`, each of which takes a lookup on a router's core thread.
-pub const MAX_BOOKED_PACK_COUNT: usize = 16_384;
 
 /// Time after a `Request::Reserve` in which the upload's space stays booked and its saved packs are not
 /// evicted. It keeps an interrupted upload from blocking others, or repair, until its lease ends.
@@ -227,14 +224,6 @@ pub enum Request {
     RemoveDuplicates {
         title: TitleId,
         reservations: Vec<Reservation>,
-    },
-    /// Admits an upload that leases saved packs, which then need three replicas like its new ones.
-    /// `serials` has both kinds. Answered by `Reserved`.
-    BookSpace {
-        lease: u128,
-        title: TitleId,
-        duration: Duration,
-        serials: Vec<PackSerial>,
     },
 }
 

@@ -8,7 +8,7 @@ use blindcast_protocol::{
     storage::REPLICA_COUNT,
 };
 use blindcast_router_audit::Deletions;
-use blindcast_router_directory::{CapacityStatistics, LengthTotals, PackHealth, PackState, Scope};
+use blindcast_router_directory::{CapacityStatistics, LengthTotals, PackState, Scope};
 
 use crate::{evictable::SpaceModel, lost_packs::LostPacks};
 
@@ -94,14 +94,6 @@ impl Capacity {
     pub(crate) fn create_model<'a>(&self, deletions: &'a Deletions) -> SpaceModel<'a> {
         let Self { backing_archive_count, mean_pack_length, .. } = *self;
         SpaceModel { deletions, backing_archive_count, mean_pack_length }
-    }
-
-    /// Returns the replicas of a saved pack whose space the headroom already excludes.
-    pub(crate) fn count_kept_replicas(&self, health: PackHealth) -> usize {
-        match health.archive_count {
-            0 => REPLICA_COUNT,
-            _ => usize::from(!(health.is_backed && self.backing_archive_count.is_some())),
-        }
     }
 
     pub(crate) fn update(&mut self, scope: &Scope, is_view_complete: bool) {

@@ -30,7 +30,6 @@ use crate::{
     coordinator::Coordinator,
     eviction::Evictor,
     gateway::Gateway,
-    sources::is_lost,
 };
 
 /// Sum of the holders' uplinks below which viewers also play from archives
@@ -234,25 +233,6 @@ impl Storage {
     /// Returns the total length of the catalog's packs up to which uploads are admitted.
     pub fn get_max_total_bytes(&self) -> u64 {
         self.capacity.max_total_bytes
-    }
-
-    /// Returns the `planned_bytes` and `max_total_bytes` that admit three replicas of each of `serials`.
-    /// An upload that needs no copy, or that may restore a lost pack, is always admitted.
-    pub fn plan_booking(&self, catalog: &dyn CatalogView, serials: &[PackSerial]) -> (u64, u64) {
-        let (mut replica_bytes, mut needs_copy, mut has_lost_pack) = (0, false, false);
-        for &serial in serials {
-            let PackStatus::Live(live) = catalog.get_pack(serial) else { continue };
-            let health = self.get_pack_health(serial);
-            // The catalog itself subtracts the unsaved packs.
-            let kept_count =
-                if live.is_saved { self.capacity.count_kept_replicas(health) } else { 0 };
-            replica_bytes += u64::from(live.pack.length) * (REPLICA_COUNT - kept_count) as u64;
-            needs_copy |= usize::from(health.replica_count) < REPLICA_COUNT;
-            has_lost_pack |= is_lost(&self.shared.directory, serial);
-        }
-        let is_limited = needs_copy && !has_lost_pack;
-        let max_total_bytes = if is_limited { self.capacity.max_total_bytes } else { u64::MAX };
-        (replica_bytes / REPLICA_COUNT as u64, max_total_bytes)
     }
 
     /// Returns whether a shortage of tabs or space is real, and not an effect of failed routers or stores.

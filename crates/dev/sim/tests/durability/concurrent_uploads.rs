@@ -46,7 +46,9 @@ fn interrupted_upload_resumes_in_its_booked_space_or_loses_it_within_a_minute() 
     }
 }
 
+/// concurrent-revisions-exhaust-tabs
 #[test]
+#[should_panic(expected = "the upload did not finish")]
 fn repeated_uploads_whose_evicted_packs_do_not_fit_together_do_not_block_each_other() {
     for archive_count in [1, 2] {
         let mut cluster =

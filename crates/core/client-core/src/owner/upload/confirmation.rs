@@ -13,10 +13,7 @@ use std::{
 use blindcast_format::{PackRef, PackSerial, Revision};
 use blindcast_protocol::{
     Timestamp,
-    owner::{
-        CatalogRecord, Holders, MAX_BOOKED_PACK_COUNT, NewPack, Request, RequestError,
-        UploadContext,
-    },
+    owner::{CatalogRecord, Holders, NewPack, Request, RequestError, UploadContext},
 };
 
 use super::{
@@ -187,8 +184,7 @@ impl Uploader {
         self.start_first_round(now, ConfirmationKind::AlreadySaved, packs, awaited, &saved_packs);
     }
 
-    /// Adds `saved_packs` to the lease first, so that routers evict no replica that has signed, and
-    /// books their space, so that two uploads do not each keep a part of it.
+    /// Adds `saved_packs` to the lease first, so that routers evict no replica that has signed.
     fn start_first_round(
         &mut self,
         now: Timestamp,
@@ -202,16 +198,7 @@ impl Uploader {
             .map(|&(PackRef { id, length, .. }, is_parity, _)| NewPack { id, length, is_parity })
             .collect();
         let batches = evictable.chunks(MAX_LEASED_PACK_COUNT);
-        let leasing_count = batches.len() + usize::from(!evictable.is_empty());
-        if !evictable.is_empty() {
-            let on_tabs = packs.iter().filter(|(.., holders)| *holders == Holders::Tabs);
-            let serials =
-                on_tabs.map(|(pack, ..)| pack.serial).take(MAX_BOOKED_PACK_COUNT).collect();
-            let (lease, title, duration) =
-                (self.lease, self.config.title_id, self.config.lease_duration);
-            let request = Request::BookSpace { lease, title, duration, serials };
-            self.send_request(now, Purpose::Leasing, request);
-        }
+        let leasing_count = batches.len();
         batches.for_each(|batch| self.reserve_packs(now, Purpose::Leasing, batch.into(), 0));
         self.losses.log_awaited_packs(&awaited_packs);
         let packs = packs.into_iter().map(|(pack, _, holders)| (pack, holders)).collect();

@@ -26,7 +26,7 @@ pub(super) enum Purpose {
     Placement {
         pack: PackRef,
     },
-    /// Adds saved packs to the lease, or books their space.
+    /// Adds saved packs to the lease.
     Leasing,
     /// `queue_index` is 0 outside a round of receipts. Without `nonce`, a holder is enough.
     Confirmation {

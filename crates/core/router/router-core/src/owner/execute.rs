@@ -120,21 +120,6 @@ pub(super) fn plan_action(
                 create_command(max_total_bytes)
             }
         }
-        Request::BookSpace { lease, title, duration, ref serials } => {
-            authorize_member(context, key)?;
-            let (planned_bytes, max_total_bytes) =
-                context.storage.plan_booking(context.catalog, serials);
-            let (owner, lease, packs) = (key, LeaseId(lease), Vec::new());
-            Command::AdmitUpload {
-                owner,
-                lease,
-                title,
-                duration,
-                packs,
-                planned_bytes,
-                max_total_bytes,
-            }
-        }
         Request::CommitRevision { lease, ref revision, is_parent_live, title_version } => {
             authorize_member(context, key)?;
             let is_unsaved = |pack: &PackRef| {

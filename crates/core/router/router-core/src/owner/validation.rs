@@ -3,8 +3,7 @@
 use blindcast_catalog::MAX_RESERVATION_PACK_COUNT;
 use blindcast_format::VerifiedHeader;
 use blindcast_protocol::owner::{
-    MAX_BOOKED_PACK_COUNT, MAX_REVISION_COUNT, MAX_UNDELETE_RANGE_COUNT, Request,
-    are_headers_excessive, decode_value,
+    MAX_REVISION_COUNT, MAX_UNDELETE_RANGE_COUNT, Request, are_headers_excessive, decode_value,
 };
 
 pub(super) fn decode_request(encoding: &[u8]) -> Result<Request, String> {
@@ -24,12 +23,6 @@ pub(super) fn decode_request(encoding: &[u8]) -> Result<Request, String> {
                 > MAX_RESERVATION_PACK_COUNT =>
         {
             return Err(format!("the packs exceed the limit of {MAX_RESERVATION_PACK_COUNT}"));
-        }
-        Request::BookSpace { serials, .. } if serials.len() > MAX_BOOKED_PACK_COUNT => {
-            return Err(format!(
-                "booked pack count {} exceeds the limit of {MAX_BOOKED_PACK_COUNT}",
-                serials.len()
-            ));
         }
         Request::Undelete { headers, .. } if are_headers_excessive(headers) => {
             return Err(format!(
