@@ -15,4 +15,9 @@ routers' clocks, were rejected as evidence: a clock step or a healed split would
 
 **Limit.** A hypervisor that freezes every clock of the guest still prolongs them. No real suspension was tested.
 
+**Open.** A router takes a reading that the network has delayed for a frozen sender, and sets that clock back. If it updates its
+sessions then, they may keep the error for up to 60 s, because corrections of at most 2 s cause no update. This probably explains a
+read that edges served for 32.8 s, after a partition of 3 s. Never setting a clock back would refuse a frozen router's capabilities for ever.
+The expected failure is `reading_that_the_network_has_delayed_does_not_set_a_clock_back`.
+
 **Tests.** `suspension_of_the_machine_counts_toward_a_capability_s_lifetime` and `delayed_reports_do_not_set_a_clock_back`.

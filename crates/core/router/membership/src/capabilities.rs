@@ -240,6 +240,23 @@ mod tests {
         assert_eq!(later, earlier.advance(LIFETIME));
     }
 
+    /// Expected failure: journal/bugs/revocation-exceeds-30-s.md.
+    #[test]
+    #[should_panic(expected = "the clock was set back")]
+    fn reading_that_the_network_has_delayed_does_not_set_a_clock_back() {
+        let config = RouterConfig::new(RouterId(0), [1; 32], 1);
+        let mut issuer = CapabilityIssuer::new(&config, Timestamp(0));
+        let first = ClockReading { clock: ClockId([2; 8]), time: Timestamp(0) };
+        let now = Timestamp(0) + Duration::from_secs(4);
+        for (arrival, reading) in [(first.time, first), (now, first.advance(MESH_INTERVAL))] {
+            let capability_key = issuer.key.get_public_key();
+            let clocks = RouterClocks { capability_key, readings: vec![reading] };
+            let max_delay = Suspensions::default().get_max_input_delay(arrival);
+            issuer.handle_clocks(arrival, RouterId(1), &clocks, max_delay);
+        }
+        assert_eq!(issuer.read_clock(now, first.clock), Some(now), "the clock was set back");
+    }
+
     #[test]
     fn reading_that_a_stall_has_delayed_does_not_set_a_clock_back() {
         let to_timestamp = |seconds| Timestamp(0) + Duration::from_secs(seconds);
