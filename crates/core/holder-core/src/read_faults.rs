@@ -75,6 +75,22 @@ impl Tab {
         }
     }
 
+    /// Makes a corrupt pack that has been rewritten merely unavailable, so that a retry can end its fault.
+    pub(crate) fn replace_corruption(
+        &mut self,
+        now: Timestamp,
+        serial: PackSerial,
+        blocks: BlockRange,
+    ) {
+        let fault = self.inventory.get_fault(serial);
+        if let Some(pack) = self.inventory.get(serial)
+            && fault.is_some_and(|fault| fault.error == ReadError::Corrupt)
+        {
+            self.inventory.insert(pack);
+            self.record_fault(now, serial, Fault { error: ReadError::Unavailable, blocks });
+        }
+    }
+
     pub(crate) fn start_due_retry(&mut self, now: Timestamp) {
         if self.retries.poll_timeout().is_none_or(|deadline| deadline > now) {
             return;

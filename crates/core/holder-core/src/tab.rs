@@ -220,7 +220,12 @@ impl Tab {
             }
             ReadPurpose::Probe => self.complete_probe(now, serial, has_passed),
             ReadPurpose::Survey => self.complete_survey_read(now, blocks.end, has_passed),
-            ReadPurpose::Rewrite => self.finish_copy(now, serial, slice.is_some()),
+            ReadPurpose::Rewrite => {
+                if slice.is_none() && error != Some(ReadError::Corrupt) {
+                    self.replace_corruption(now, serial, blocks);
+                }
+                self.finish_copy(now, serial, slice.is_some());
+            }
             ReadPurpose::Scrub => {
                 self.events.extend(self.scrub.complete_read(now, &self.inventory, slice.is_some()));
             }

@@ -201,3 +201,18 @@ fn packs_that_stay_unreadable_after_a_rewrite_are_neither_counted_nor_copied_wit
     cluster.world.run_for(seconds(30));
     assert_eq!(cluster.get_statistics(0).tabs.unarchived_pack_count, 0);
 }
+
+#[test]
+fn rewritten_corrupt_pack_counts_once_its_reads_recover() {
+    let mut cluster = Cluster::start_with_title(1, 3);
+    let archive = cluster.start_enrolled_archive(200);
+    cluster.world.run_for(seconds(10));
+    let serial = *cluster.serials.first().unwrap();
+    cluster.world.set_unreadable_packs(archive, vec![serial]);
+    cluster.world.call_tab(archive, |tab, now| tab.report_fault(now, serial, ReadError::Corrupt));
+    cluster.world.run_for(seconds(5));
+    assert_eq!(cluster.get_statistics(0).tabs.unarchived_pack_count, 1);
+    cluster.world.set_unreadable_packs(archive, Vec::new());
+    cluster.world.run_for(seconds(20));
+    assert_eq!(cluster.get_statistics(0).tabs.unarchived_pack_count, 0);
+}
