@@ -37,5 +37,5 @@ Two PostgreSQL hosts can both accept writes.
 | --- | --- |
 | The first | A rebooted primary split the storefront, and fed its backups |
 | The highest timeline | Built first. A standby that was promoted by mistake displaced the primary that served |
-| The latest heartbeat | Two instances that have split both have a fresh one |
-| **The timeline that an instance has last used, then the latest heartbeat** | Chosen |
+| The timeline that an instance has last used, compared every 10 s | Built second. A rehearsal, one refused connection or a returning server each moved a healthy instance to stale data |
+| **At a start, the latest use by a database that is not read-only** | Chosen. A running instance leaves only a host that fails, so two that have split stay so |

@@ -8,6 +8,6 @@
 
 **Fix.** A rental that ends before the last successful check is never refunded, and no clock lowers the start of a denial.
 
-**Cost.** A denial that begins while the clock is corrected from being ahead counts from the wrong time.
+**Cost.** See [clock-ahead-cancels-deletion-refund](clock-ahead-cancels-deletion-refund.md).
 
 **Test.** `clock_that_is_behind_refunds_no_rental_that_ended_before_a_deletion`.

@@ -6,8 +6,8 @@
 
 **Cause.** Hosts were compared only after a failure.
 
-**Fix.** They are compared every 10 s. Until then the instance can use the wrong one.
+**Fix.** Open. A comparison every 10 s fixed it, but moved healthy instances to stale data in three other ways, and was removed.
 
 **Cost.** None beyond that bug's.
 
-**Test.** `instances_and_commands_avoid_a_former_primary_that_accepts_writes`.
+**Test.** Its script.

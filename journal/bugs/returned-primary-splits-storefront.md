@@ -6,8 +6,8 @@
 
 **Cause.** A process took the first host that accepted writes.
 
-**Fix.** It takes the one that the storefront has used last, by timeline and then by time, and records the timeline in its data directory.
+**Fix.** It takes the one that the storefront has used last, and records the timeline in its data directory.
 
-**Cost.** With several hosts, a start waits up to 3 s for each silent one, and an instance connects to each every 10 s.
+**Cost.** With several hosts, a start waits up to 3 s for each silent one.
 
 **Test.** `instances_and_commands_avoid_a_former_primary_that_accepts_writes`.

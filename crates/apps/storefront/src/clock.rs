@@ -40,7 +40,7 @@ pub(crate) struct ClockMonitor {
 }
 
 impl ClockMonitor {
-    pub(crate) fn record_sample(&mut self, sample: ClockSample) -> Option<ClockLag> {
+    fn record_sample(&mut self, sample: ClockSample) -> Option<ClockLag> {
         let previous = self.latest.replace(sample)?;
         let step_s = sample.get_offset_s() - previous.get_offset_s();
         if step_s.abs() <= STEP_TOLERANCE_S {
@@ -58,6 +58,16 @@ impl ClockMonitor {
             loss_sequence: reversed?.loss_sequence,
             end_s: sample.wall_s + 1 - lag_s,
         })
+    }
+
+    /// Like `record_sample`. If that ends a period in which the clock was ahead, also returns its start.
+    pub(crate) fn record_correction(
+        &mut self,
+        sample: ClockSample,
+    ) -> (Option<ClockLag>, Option<u64>) {
+        let (before, lag) = (self.before_step, self.record_sample(sample));
+        let ended_lead = before.filter(|_| self.before_step.is_none() && lag.is_none());
+        (lag, ended_lead.map(|before| before.wall_s))
     }
 
     /// Returns the seconds of a recent step that has not been reversed.
@@ -120,6 +130,17 @@ mod tests {
         let count_days = |text| parse_month(text).map(|times_s| times_s.count() / 86_400).ok();
         let day_counts = ["2027-02", "2028-02", "2027-04", "2027-12", "2027-13"].map(count_days);
         assert_eq!(day_counts, [Some(28), Some(29), Some(30), Some(31), None]);
+    }
+
+    #[test]
+    fn only_a_reversed_step_forward_ends_a_lead() {
+        let mut monitor = ClockMonitor::default();
+        let starts_s = [5000, 9000, 9000, 5000, 2000, 5000].map(|wall_s| {
+            let sample =
+                ClockSample { wall_s, monotonic_s: 0, latest_rental_id: 0, loss_sequence: 0 };
+            monitor.record_correction(sample).1
+        });
+        assert_eq!(starts_s, [None, None, None, Some(5000), None, None]);
     }
 
     #[test]

@@ -42,9 +42,6 @@ const RECONCILIATION_INTERVAL_S: u64 = 3600;
 /// How long reconciliation fails before the health check reports it.
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// An instance may have stayed with a primary that the others have replaced.
-const HOST_COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
-
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Seconds before a showing from which it is announced. Waiting rooms preload in the last ten minutes.
@@ -89,7 +86,10 @@ async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()>
         })
     });
     let sample = read_sample.await?;
-    let lag = storefront.lock_status().clock.record_sample(sample);
+    let (lag, lead_start_s) = storefront.lock_status().clock.record_correction(sample);
+    if let Some(start_s) = lead_start_s {
+        return storefront.database.transact(move |store| store.rewind_checks(start_s)).await;
+    }
     let Some(ClockLag { lag_s, previous_rental_id, loss_sequence, end_s }) = lag else {
         return Ok(());
     };
@@ -343,10 +343,6 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             database.transact(|store| store.prune_television_codes()).await
         }),
         repeat_job("audience", AUDIENCE_INTERVAL, async || storefront.save_audience_counts().await),
-        repeat_job("hosts", HOST_COMPARISON_INTERVAL, async || {
-            let database = database.clone();
-            spawn_blocking(move || database.compare_hosts()).await.map_err(ApiError::internal)?
-        }),
         register_delegations(&storefront),
         repeat_reconciliation(&storefront),
         repeat_job("failed reads", JOB_INTERVAL, async || repeat_failed_reads(&storefront).await),

@@ -347,6 +347,19 @@ impl Store<'_> {
         self.execute(&sql, (title_id.to_string(), self.now_s, start_s, sequence)).map(drop)
     }
 
+    /// Moves back the checks of a clock that has been ahead since `start_s`, and has just been corrected.
+    pub(crate) fn rewind_checks(&self, start_s: u64) -> ApiResult<()> {
+        for (table, column) in [
+            ("revisions", "available_at"),
+            ("revisions", "denied_at"),
+            ("scope_losses", "denied_at"),
+        ] {
+            let sql = format!("UPDATE {table} SET {column} = ? WHERE {column} > ?");
+            self.execute(&sql, (start_s, self.now_s))?;
+        }
+        Ok(())
+    }
+
     /// Records that no rental has been usable since `start_s`.
     pub(crate) fn start_outage(&self, start_s: u64) -> ApiResult<()> {
         let sql = "UPDATE revisions SET denied_at = ?1 WHERE denied_at IS NULL OR denied_at > ?1 AND denial IS NULL";

@@ -176,14 +176,6 @@ impl Database {
         }
     }
 
-    /// Moves to the host of PostgreSQL that the storefront has used last, if that is another. Blocks.
-    pub(crate) fn compare_hosts(&self) -> ApiResult<()> {
-        match &self.0.backend {
-            Backend::Postgres(postgres) => postgres.compare_hosts(),
-            Backend::Sqlite(_) => Ok(()),
-        }
-    }
-
     /// Returns whether other instances can use the database too.
     pub(crate) fn is_shared(&self) -> bool {
         matches!(self.0.backend, Backend::Postgres(_))

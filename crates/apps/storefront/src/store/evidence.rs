@@ -157,7 +157,7 @@ impl Store<'_> {
                 AND started_at >= CASE
                     WHEN replayed_at IS NOT NULL AND rentals.created_at >= coalesce(unobserved_since, started_at) THEN {REPLAYED_EXPIRY_SQL}
                     WHEN is_waiting THEN unobserved_since + expires_at - starts_at
-                    ELSE max(starts_at, expires_at - max(0, ({LOSS_START_SQL}) - unobserved_since)) END))"
+                    WHEN expires_at > unobserved_since THEN max(starts_at, expires_at - max(0, ({LOSS_START_SQL}) - unobserved_since)) END))"
         );
         let sql = format!(
             "SELECT id FROM confirmed_losses JOIN rentals USING (revision_id, scope)

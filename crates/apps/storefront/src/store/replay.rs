@@ -98,11 +98,13 @@ impl Store<'_> {
     }
 
     /// Marks the orders that were pending in a database which has all changes up to `backup_s`.
+    /// A recent Stripe session can be paid even if its order was canceled while it was created.
     pub(super) fn mark_pending_orders(&self, backup_s: u64) -> ApiResult<()> {
         let sql = "UPDATE orders SET replayed_at = ?2 WHERE paid_at IS NULL AND replayed_at IS NULL
             AND coalesce(parent_id, id) IN (SELECT id FROM orders
-                WHERE paid_at IS NULL AND parent_id IS NULL AND is_canceled != 1
-                AND (session_id IS NOT NULL OR created_at + ?1 > ?2))";
+                WHERE paid_at IS NULL AND parent_id IS NULL
+                AND iif(created_at + ?1 > ?2, session_id IS NOT NULL OR is_canceled = 0,
+                    session_id IS NOT NULL AND is_canceled != 1))";
         self.execute(sql, (PENDING_DURATION_S, backup_s)).map(drop)
     }
 

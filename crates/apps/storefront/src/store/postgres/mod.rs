@@ -191,19 +191,6 @@ impl Postgres {
         self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(super) fn compare_hosts(&self) -> ApiResult<()> {
-        match self.url.0.configs.len() {
-            1 => Ok(()),
-            _ => Session::connect_with(&self.url, true).map(drop),
-        }
-    }
-
-    /// The next connection compares the hosts again.
-    fn drop_connections(&self) {
-        self.url.0.lock_timeline_record().is_compared = false;
-        self.lock_idle_connections().clear();
-    }
-
     /// Each new connection checks for PostgreSQL's own restores and failovers.
     fn connect(&self) -> ApiResult<Instance> {
         let session = Session::connect(&self.url)?;
@@ -263,7 +250,7 @@ impl Postgres {
                 Ok(start) if start.table_id == connection.table_id => {
                     return Ok((connection, start));
                 }
-                Ok(_) => self.drop_connections(),
+                Ok(_) => self.lock_idle_connections().clear(),
                 Err(ApiError::Busy) => {
                     connection.session.roll_back()?;
                     self.lock_idle_connections().push(connection);
@@ -280,7 +267,7 @@ impl Postgres {
                 }
                 Err(error) if is_new => return Err(error),
                 // The server may have restarted since the connections' last use.
-                Err(_) => self.drop_connections(),
+                Err(_) => self.lock_idle_connections().clear(),
             }
         }
     }
@@ -316,7 +303,7 @@ impl Postgres {
             match is_reusable {
                 true => self.lock_idle_connections().push(connection),
                 // Each of the others would take as long to find its server dead.
-                false => self.drop_connections(),
+                false => self.lock_idle_connections().clear(),
             }
             match result {
                 Err(ApiError::Serialization(cause)) if locking != Locking::Exclusive => {

@@ -14,12 +14,12 @@ use std::{
 
 use futures_util::FutureExt;
 use tokio::{sync::watch, time::timeout};
-use tokio_postgres::{Client, Config, SimpleQueryMessage, config::Host};
+use tokio_postgres::{Client, Config, SimpleQueryMessage, config::Host, error::SqlState};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
     session::convert_error,
-    timelines::{HostRank, TIMELINE_SQL, Timeline, TimelineRecord, USE_SQL, is_later},
+    timelines::{HostRank, TIMELINE_SQL, Timeline, TimelineRecord, USE_SQL},
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -163,13 +163,9 @@ impl Servers {
 
     /// Opens a connection, which the current runtime drives, and runs `settings` on it.
     ///
-    /// At first and after a failure it tries every host, and takes the highest rank. It stops at
-    /// a higher timeline than the previous connection's, so that a dead host delays no failover.
-    pub(super) async fn connect(
-        &self,
-        settings: &str,
-        tries_all_hosts: bool,
-    ) -> ApiResult<(Client, Backend)> {
+    /// The first connection tries every host, and takes the highest rank. Later ones stay with that
+    /// host until it fails.
+    pub(super) async fn connect(&self, settings: &str) -> ApiResult<(Client, Backend)> {
         let (first_index, count) = (self.host_index.load(Ordering::Relaxed), self.configs.len());
         let (mut causes, mut best) = (Vec::new(), None::<(Client, Backend)>);
         'hosts: for host_index in (first_index..count).chain(0..first_index) {
@@ -177,13 +173,12 @@ impl Servers {
             for config in configs.map_err(|error| causes.push(error)).unwrap_or_default() {
                 let endpoint = Endpoint { config, host_index };
                 let result = limit_duration(self.open_backend(endpoint, settings)).await;
-                let mut record = self.lock_timeline_record();
+                let record = self.lock_timeline_record();
                 let result =
                     result.and_then(|pair| record.check_timeline(pair.1.timeline).map(|()| pair));
                 let (client, backend) = match result {
                     Ok(connection) => connection,
                     Err(error) => {
-                        record.is_compared &= tries_all_hosts;
                         causes.push(error);
                         continue;
                     }
@@ -192,9 +187,7 @@ impl Servers {
                 if best.as_ref().is_none_or(|(_, best)| backend.rank > best.rank) {
                     best = Some((client, backend));
                 }
-                let is_same = record.is_compared && timeline == record.latest;
-                let is_promoted = record.has_connected && is_later(timeline, record.latest);
-                if timeline.is_none() || !tries_all_hosts && (is_same || is_promoted) {
+                if timeline.is_none() || record.has_connected {
                     break 'hosts;
                 }
             }
@@ -235,8 +228,16 @@ impl Servers {
         let timeline = values.next().and_then(|text| Timeline::from_text(&text));
         let mut rank = HostRank::default();
         if let Some(timeline) = timeline {
-            let messages = client.simple_query(USE_SQL).await.unwrap_or_default();
-            rank = HostRank::from_row(&list_rows(&messages).last().unwrap_or_default(), timeline);
+            rank = match client.simple_query(USE_SQL).await {
+                Ok(messages) => {
+                    HostRank::from_row(&list_rows(&messages).last().unwrap_or_default(), timeline)
+                }
+                Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => rank,
+                Err(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {
+                    HostRank::LOCKED
+                }
+                Err(error) => return Err(convert_error(error)),
+            };
         }
         Ok((client, Backend { endpoint, process_id, timeline, rank, has_traffic }))
     }

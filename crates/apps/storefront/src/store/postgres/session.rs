@@ -152,18 +152,10 @@ impl Drop for Session {
 }
 
 impl Session {
-    pub(in crate::store) fn connect(url: &DatabaseUrl) -> ApiResult<Self> {
-        Self::connect_with(url, false)
-    }
-
-    pub(super) fn connect_with(
-        DatabaseUrl(servers): &DatabaseUrl,
-        tries_all_hosts: bool,
-    ) -> ApiResult<Self> {
+    pub(in crate::store) fn connect(DatabaseUrl(servers): &DatabaseUrl) -> ApiResult<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| ApiError::Storage(error.to_string()))?;
-        let (client, backend) =
-            runtime.block_on(servers.connect(SESSION_SETTINGS, tries_all_hosts))?;
+        let (client, backend) = runtime.block_on(servers.connect(SESSION_SETTINGS))?;
         Ok(Self {
             client,
             servers: servers.clone(),

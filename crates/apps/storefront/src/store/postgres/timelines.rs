@@ -1,7 +1,7 @@
 //! Tells a promoted standby from a former primary that has returned (journal/one-acting-database.md).
 //!
-//! Both accept writes, but each promotion starts a higher timeline. That counts only once a storefront
-//! has used it, because a standby can also be promoted beside a primary that keeps serving.
+//! Both accept writes. A process starts with the one that a storefront has used last, and never takes
+//! a lower timeline than it has had. Each promotion starts a higher one.
 
 use std::{
     cmp::Reverse,
@@ -40,31 +40,33 @@ impl Timeline {
     }
 }
 
-/// The timeline and the time of a storefront's latest use of the database. Fails without tables.
+/// The time of a storefront's latest use of the database, or no row for a read-only copy. Schema version 7
+/// has no `superseded_at`.
 pub(super) const USE_SQL: &str = "SET LOCAL lock_timeout = '1s';
-    SELECT to_jsonb(schema_version) ->> 'origin', greatest(heartbeat_at, (SELECT max(renewed_at) FROM leases))
-    FROM schema_version, clock";
+    SELECT greatest(heartbeat_at, (SELECT max(renewed_at) FROM leases), 0)
+    FROM clock WHERE to_jsonb(clock) ->> 'superseded_at' IS NULL";
 
 /// Orders hosts by their latest use. Of two that nobody has used since a promotion, the primary has all data.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct HostRank {
-    used_number: Option<u32>,
     used_at: Option<u64>,
-    number: Reverse<Option<u32>>,
+    number: Reverse<u32>,
 }
 
 impl HostRank {
+    /// A host whose tables are locked is in use now.
+    pub(super) const LOCKED: Self = Self { used_at: Some(u64::MAX), number: Reverse(0) };
+
     /// `row` is the result of [`USE_SQL`], or empty.
     pub(super) fn from_row(row: &[String], timeline: Timeline) -> Self {
         Self {
-            used_number: row.first().and_then(|text| Some(Timeline::from_text(text)?.number)),
-            used_at: row.get(1).and_then(|text| text.parse().ok()),
-            number: Reverse(Some(timeline.number)),
+            used_at: row.first().and_then(|text| text.parse().ok()),
+            number: Reverse(timeline.number),
         }
     }
 }
 
-pub(super) fn is_later(timeline: Option<Timeline>, other: Option<Timeline>) -> bool {
+fn is_later(timeline: Option<Timeline>, other: Option<Timeline>) -> bool {
     (timeline.zip(other)).is_some_and(|(first, second)| {
         first.system_id == second.system_id && first.number > second.number
     })
@@ -74,9 +76,7 @@ pub(super) fn is_later(timeline: Option<Timeline>, other: Option<Timeline>) -> b
 /// while only a former primary answers.
 #[derive(Default)]
 pub(super) struct TimelineRecord {
-    pub(super) latest: Option<Timeline>,
-    /// No connection has failed since the hosts were compared.
-    pub(super) is_compared: bool,
+    latest: Option<Timeline>,
     /// `latest` is not only the file's.
     pub(super) has_connected: bool,
     /// `None` in a command, whose choice must not bind the storefront.
@@ -103,7 +103,7 @@ impl TimelineRecord {
     /// Records the choice of a host with `timeline`, unless that has become outdated meanwhile.
     pub(super) fn adopt_timeline(&mut self, timeline: Option<Timeline>) -> ApiResult<()> {
         self.check_timeline(timeline)?;
-        (self.is_compared, self.has_connected) = (true, true);
+        self.has_connected = true;
         let Some(timeline) = timeline.filter(|_| timeline != self.latest) else { return Ok(()) };
         self.latest = Some(timeline);
         let save = |path| {

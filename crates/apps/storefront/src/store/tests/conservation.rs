@@ -382,6 +382,8 @@ impl History {
         };
         let Ok(((payment, terms), Some(revision))) = self.transact(create_order) else { return };
         let content = get_content(&revision, &offer.scope);
+        let session_id = self.has_stripe.then_some("cs");
+        self.transact(|store| store.set_provider_ids(&payment.order_id, session_id, None)).unwrap();
         if self.rng.random_bool(0.1) {
             self.transact(|store| store.cancel_order(&payment.order_id)).unwrap();
         }

@@ -52,13 +52,25 @@ fn instances_and_commands_avoid_a_former_primary_that_accepts_writes() {
     assert_eq!(read_snapshot("former", "5434,5433").unwrap(), "5433");
     assert_eq!(open_database("former", "5432,5434").transact_at(0, read_port), Ok("5432".into()));
 
-    // Another instance fails over, which all others and the commands follow.
-    assert_eq!(open_database("data", "5434,5433").transact_at(0, read_port), Ok("5433".into()));
-    former.record_heartbeat(20, Ok(()));
+    // Nor does a rehearsal on the copy, however recent.
+    let copy = open_database("data", "5434,5433");
+    let set_superseded = |value| {
+        copy.transact_at(30, |store| store.set_superseded(&copy.get_heartbeat_file(), value))
+            .unwrap()
+    };
+    copy.record_heartbeat(30, Ok(()));
+    set_superseded(true);
+    assert_eq!(read_snapshot("former", "5433,5432").unwrap(), "5432");
+
+    // Once the copy serves, new processes follow it. A running instance stays with a host that works.
+    set_superseded(false);
     assert_eq!(open_database("new", "5432,5433").transact_at(0, read_port), Ok("5433".into()));
     assert_eq!(read_snapshot("none", "5432,5433").unwrap(), "5433");
-    former.compare_hosts().unwrap();
-    assert_eq!(former.transact_at(0, read_port), Ok("5433".into()));
+    assert_eq!(former.transact_at(0, read_port), Ok("5432".into()));
+
+    // A restore on the lower timeline wins over a server that returns.
+    former.record_heartbeat(40, Ok(()));
+    assert_eq!(read_snapshot("former", "5433,5432").unwrap(), "5432");
 
     // The promoted one is down at the next start.
     let error = open_database("data", "5432,5434").transact_at(0, read_port).unwrap_err();

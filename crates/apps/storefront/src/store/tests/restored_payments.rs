@@ -272,3 +272,40 @@ fn time_that_has_repaid_a_gap_makes_no_refund_of_a_deletion_within_it() {
         assert_eq!(fixture.count_unsettled_payments(), expected);
     }
 }
+
+#[test]
+fn replay_keeps_the_payment_of_a_session_whose_order_was_canceled() {
+    let fixture = Fixture::new();
+    let checkout = fixture.open_session(0, "film");
+    fixture.transact(|store| store.cancel_order(&checkout.0.order_id));
+    fixture.save_backup();
+    let fixture = fixture.restore_backup();
+    fixture.record_check(10, Some(false));
+    fixture.apply_payment(10, &checkout, 5);
+    fixture.assert_no_refund();
+}
+
+#[test]
+fn deletion_while_the_clock_is_ahead_is_refunded_after_its_correction() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.record_check(DAY_S, None);
+    fixture.record_check(DAY_S + 1, Some(true));
+    fixture.database.transact_at(20, |store| store.rewind_checks(10)).unwrap();
+    fixture.record_check(20, Some(true));
+    assert_eq!(fixture.count_unsettled_payments(), (1, 0));
+}
+
+#[test]
+fn rental_that_has_ended_before_the_backup_is_not_undecided() {
+    let (fixture, backup_s) = (Fixture::new(), 2 * PERIOD_S);
+    fixture.pay_offer("film");
+    let checkout = fixture.open_session(backup_s, "film");
+    fixture.apply_payment(backup_s, &checkout, backup_s);
+    fixture.record_check(backup_s, None);
+    fixture.record_heartbeat(backup_s, Ok(()));
+    fixture.save_backup();
+    let fixture = fixture.restore_on_new_machine();
+    fixture.resume_with_deleted_title(backup_s + 20);
+    assert_eq!(fixture.count_unsettled_payments(), (1, 0));
+}
