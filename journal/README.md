@@ -9,6 +9,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The starting design: what was kept and what changed](starting-design.md)
 - [Check of the promises under faults](promise-check.md)
 - [One history checker](one-history-checker.md)
+- [A review of the manual's contradictions and weakened promises](manual-review.md)
 - [Values that the product assumed and the harness satisfied](harness-assumptions.md)
 - [What the fixes of 0.3.0 cost a seek](cost-of-fixes.md)
 
@@ -146,6 +147,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [One comparison decides which copy of the catalog survives](catalog-recovery.md)
 - [Wall clocks in the catalog's log](log-time.md)
 - [Owners' requests that arrive late](late-requests.md)
+- [Tabs as witnesses of withdrawals](tabs-as-witnesses.md)
+- [What a member may add to the catalog](catalog-allowances.md)
 
 ## The storefront
 

@@ -1,5 +1,10 @@
 // Runs one check of a page against a one-router cluster. Run it from the checkout's root.
+import { spawnSync } from "node:child_process";
 import { resolve } from "node:path";
+
+if (!process.env.BLINDCAST_IS_ISOLATED) {
+  process.exit(spawnSync("web/tests/isolate", process.argv, { stdio: "inherit" }).status ?? 2);
+}
 
 const MODULE_NAMES = ["browser", "cluster", "default-browser", "film", "mail", "player", "storefront", "studio", "volunteer"];
 const modules = await Promise.all(MODULE_NAMES.map((name) => import(resolve(`web/tests/support/${name}.js`))));

@@ -1,0 +1,1 @@
+../operations/loopback_bucket.py

@@ -1,0 +1,1 @@
+../commands/client_harness.py

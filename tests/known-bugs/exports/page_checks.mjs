@@ -1,0 +1,1 @@
+../pages/page_checks.mjs

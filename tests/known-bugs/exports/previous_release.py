@@ -1,0 +1,1 @@
+../films/previous_release.py

@@ -1,0 +1,1 @@
+../suspects/dispute_mock.py

@@ -1,0 +1,1 @@
+../ledger/money_harness.py

@@ -1,0 +1,1 @@
+../clients/month_harness.py

@@ -1,0 +1,1 @@
+../operations/postgres_server.py

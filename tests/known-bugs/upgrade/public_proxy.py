@@ -1,0 +1,1 @@
+../refunds/public_proxy.py

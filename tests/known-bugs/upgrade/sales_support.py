@@ -1,0 +1,1 @@
+../sales/sales_support.py

@@ -1,0 +1,1 @@
+../films/storefront_support.py
