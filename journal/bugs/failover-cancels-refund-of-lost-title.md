@@ -13,3 +13,5 @@ because the files do not say whether the leader had confirmed that loss.
 **Cost.** None. With a backup that predates the loss, the rentals that ended in it are still not refunded.
 
 **Test.** `restore_during_a_loss_keeps_the_refund_of_a_rental_that_has_ended_in_it`.
+
+The script `restore-cancels-refund-of-lost-title` shows the same for a restore beside the heartbeat files.

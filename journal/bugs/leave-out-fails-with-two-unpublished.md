@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `festival.test.js`.
+
+The first fix took the published films from the card, which can be one poll old. Its browser test then failed whenever no poll had followed the deletion. Studio now lists the passes again when the button is pressed.

@@ -66,8 +66,11 @@ function createPassCard(context: ViewContext, film: OwnedTitle, pass: Pass): HTM
   };
   const href = `${session.storefrontUrl.href}?pass=${pass.id}`;
   const removeFilm = async (id: string) => {
-    const keptFilms = pass.films.filter((each) => each.title_id !== id && each.is_published);
-    const names = pass.films.filter((each) => !keptFilms.includes(each)).map((each) => each.name);
+    // The card can be one poll old, and a proposal with an unpublished film is refused.
+    const { passes } = await sendCommand(session, film.id, { kind: "ListPasses" });
+    const { films } = passes.find((each) => each.id === pass.id) ?? pass;
+    const keptFilms = films.filter((each) => each.title_id !== id && each.is_published);
+    const names = films.filter((each) => !keptFilms.includes(each)).map((each) => each.name);
     const consequence =
       "You withdraw from this pass, and propose one with the same terms and the other films. Their owners must agree again.";
     if (!(await confirmAction(`Propose it without ${names.join(", ")}?`, consequence, "Propose"))) {
