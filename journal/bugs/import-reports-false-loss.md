@@ -12,4 +12,4 @@
 
 **Test.** The script `import-reports-false-loss`, which is expected to fail.
 
-**The opposite case.** If an earlier change of the listing, the backup and the import share a second, the import takes its lost write for the one in the backup, and skips it. `import_repeats_the_changes_that_a_restore_of_the_storefront_has_lost` failed that way in one of two full runs. It now imports a second after the backup, with the same assertions.
+**The opposite case.** If an earlier change of the listing, the backup and the import share a second, the import takes its lost write for the one in the backup, and skips it. `import_repeats_the_changes_that_a_restore_of_the_storefront_has_lost` failed that way in one of two full runs. It now imports a second after the backup, with the same assertions, and the script `import-skips-loss-in-backup-second` is the expected failure for that case.
