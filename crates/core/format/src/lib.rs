@@ -14,6 +14,7 @@ mod pack;
 mod parity;
 mod payload;
 mod plan;
+mod proof_run;
 mod reconstruction;
 mod revision;
 mod sequence;

@@ -3,6 +3,8 @@
 //! Each level pairs adjacent nodes, and an unpaired last node moves up unchanged. The revision
 //! header binds the leaf count, which determines the shape.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 pub(crate) type Hash = [u8; 32];
@@ -47,6 +49,52 @@ pub(crate) fn fold_proof(
         (index, width) = (index / 2, width.div_ceil(2));
     }
     siblings.next().is_none().then_some(hash)
+}
+
+/// Returns the part of `last_proof`, the proof of the last of the leaves `indices`, that `prove_run` needs.
+pub(crate) fn list_right_siblings(
+    indices: RangeInclusive<usize>,
+    leaf_count: usize,
+    last_proof: &Proof,
+) -> Proof {
+    let ((mut first, mut last), mut width) = (indices.into_inner(), leaf_count);
+    let (mut siblings, mut right_siblings) = (last_proof.0.iter(), Vec::new());
+    while first < last {
+        let sibling = (last ^ 1 < width).then(|| siblings.next()).flatten();
+        right_siblings.extend(sibling.filter(|_| last % 2 == 0));
+        (first, last, width) = (first / 2, last / 2, width.div_ceil(2));
+    }
+    Proof(right_siblings)
+}
+
+/// Returns the proof of each of the consecutive leaves from `first_index` on, or `None` if a hash is missing.
+/// `right_siblings` is from `list_right_siblings`.
+pub(crate) fn prove_run(
+    leaf_hashes: Vec<Hash>,
+    first_index: usize,
+    leaf_count: usize,
+    [first_proof, right_siblings]: [&Proof; 2],
+) -> Option<Vec<Proof>> {
+    let mut proofs = vec![Proof::default(); leaf_hashes.len()];
+    let (mut first_siblings, mut right_siblings) = (first_proof.0.iter(), right_siblings.0.iter());
+    let (mut nodes, mut width, mut height) = (leaf_hashes, leaf_count, 0);
+    while width > 1 {
+        let first = first_index >> height;
+        let last = first + nodes.len().checked_sub(1)?;
+        let first_sibling = (first ^ 1 < width).then(|| first_siblings.next()).flatten();
+        if first % 2 == 1 {
+            nodes.insert(0, *first_sibling?);
+        }
+        if last % 2 == 0 && last + 1 < width {
+            nodes.push(*if first == last { first_sibling } else { right_siblings.next() }?);
+        }
+        for (leaf_index, proof) in (first_index..).zip(&mut proofs) {
+            proof.0.extend(nodes.get(((leaf_index >> height) ^ 1) - (first & !1)));
+        }
+        (nodes, width) = (nodes.chunks(2).map(hash_node).collect(), width.div_ceil(2));
+        height += 1;
+    }
+    Some(proofs)
 }
 
 /// The levels of a tree from the group level up to the root.

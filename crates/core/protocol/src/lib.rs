@@ -5,6 +5,7 @@ pub mod capability;
 pub mod health;
 pub mod invitation;
 pub mod locate;
+mod located_chunks;
 pub mod mesh;
 pub mod message;
 pub mod nat;

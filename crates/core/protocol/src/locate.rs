@@ -305,9 +305,12 @@ impl Locate {
 pub struct Located {
     pub request: RequestId,
     /// In the order of the request.
+    #[serde(with = "crate::located_chunks")]
     pub chunks: Vec<LocatedChunk>,
     /// For the playback of a large audience, and its seeks at an overloaded router: the same tracks of the following segments, segment
     /// by segment. For `LOCATION_LIFETIME` the reader may play them without a further request.
+    /// They are sent after `VerifiedHeader::omit_proofs`.
+    #[serde(with = "crate::located_chunks")]
     pub later_chunks: Vec<LocatedChunk>,
     /// Those of `chunks` first.
     pub packs: Vec<PackSources>,

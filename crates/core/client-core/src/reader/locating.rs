@@ -213,6 +213,7 @@ impl Reader {
         for (lane, replacement) in title.lanes.iter_mut().zip(&located.lanes) {
             *lane = replacement.or(*lane);
         }
+        header.restore_proofs(&located.chunks, &mut located.later_chunks);
         title.later_segments = LaterSegments::new(now, router, &active.positions, located);
         (active.locate_at, active.renew_at) = (None, Some(now + RENEWAL_INTERVAL));
         // During a failover the holders register again within a few round trips.

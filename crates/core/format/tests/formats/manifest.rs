@@ -1,7 +1,7 @@
 //! Merkle proofs, signed headers and revision layouts.
 
 use blindcast_format::{
-    ChunkLocation, HeaderError, Leaf, Manifest, ManifestError, Payload, Proof, ProofError,
+    ChunkLocation, HeaderError, Leaf, LocatedChunk, Manifest, ManifestError, Payload, Proof, ProofError,
     Revision, RevisionError, SegmentIndex, Stripe, TrackIndex, VerifiedHeader, encode_pack,
     get_parity_pack_length,
 };
@@ -52,6 +52,52 @@ fn rejects_the_valid_proof_of_another_segment_and_altered_leaves() {
     }
     for siblings in [Vec::new(), proof.0[1..].to_vec(), [&proof.0[..], &[[0; 32]]].concat()] {
         assert!(verify(leaf, &Proof(siblings)).is_err());
+    }
+}
+
+/// Returns both tracks of each of `segments` in turn.
+fn locate_segments(manifest: &Manifest, segments: std::ops::Range<u32>) -> Vec<LocatedChunk> {
+    let pack = create_pack_ref(1, &encode_pack(&[[0]]));
+    let proofs = segments.flat_map(|segment| {
+        [0, 1].map(|track| manifest.prove(TrackIndex(track), SegmentIndex(segment)).unwrap())
+    });
+    proofs.map(|(leaf, proof)| LocatedChunk { leaf, proof, pack, offset: 0 }).collect()
+}
+
+#[test]
+fn restores_the_omitted_proofs_of_every_run_of_segments() {
+    for count in 1..24 {
+        let manifest = create_manifest(&[count, count]);
+        for (start, end) in (0..count).flat_map(|start| (start..count).map(move |end| (start, end))) {
+            let expected = locate_segments(&manifest, start..end + 1);
+            let mut actual = expected.clone();
+            let (chunks, later_chunks) = actual.split_at_mut(2);
+            manifest.get_header().omit_proofs(chunks, later_chunks);
+            let count_hashes = |chunks: &[LocatedChunk]| -> usize {
+                chunks.iter().map(|chunk| chunk.proof.0.len()).sum()
+            };
+            assert!(count_hashes(later_chunks) <= 2 * (2 * count).ilog2() as usize);
+            manifest.get_header().restore_proofs(chunks, later_chunks);
+            assert_eq!(actual, expected, "{start}..={end} of {count}");
+        }
+    }
+}
+
+#[test]
+fn restored_proofs_reject_an_altered_leaf_and_a_run_beyond_the_tree() {
+    let manifest = create_manifest(&[21, 21]);
+    let (header, mut original) = (manifest.get_header(), locate_segments(&manifest, 13..21));
+    let mut later_chunks = original.split_off(2);
+    header.omit_proofs(&original, &mut later_chunks);
+    for index in 0..=later_chunks.len() {
+        let mut altered = later_chunks.clone();
+        if index == altered.len() {
+            altered.extend(later_chunks.iter().cloned().cycle().take(100));
+        }
+        altered[index].leaf.length += 1;
+        header.restore_proofs(&original, &mut altered);
+        let LocatedChunk { leaf, proof, .. } = &altered[index];
+        assert!(header.verify_leaf(leaf.track, leaf.segment, *leaf, proof).is_err(), "{index}");
     }
 }
 

@@ -139,10 +139,11 @@ impl Delivery {
             && chunks
                 .iter()
                 .all(|chunk| self.demand.has_large_audience(context.now, chunk.pack.serial));
-        let later_chunks = match is_located_ahead {
+        let mut later_chunks = match is_located_ahead {
             true => list_later_chunks(locate, |position| locate_chunk(position).ok()),
             false => Vec::new(),
         };
+        revision.get_header().omit_proofs(&chunks, &mut later_chunks);
         if let Some(last_segment) = later_chunks.rchunks(chunks.len()).next() {
             title.playhead.record_later_segment(last_segment);
         }

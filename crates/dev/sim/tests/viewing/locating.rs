@@ -53,6 +53,8 @@ fn count_requests(
     cluster.world.intercept_received(viewers[0].host, move |_, message| {
         if let Message::Locate(LocateMessage::Located(located)) = message {
             located.load.is_overloaded = is_overloaded;
+            let later_proofs = located.later_chunks.iter().map(|chunk| chunk.proof.0.len());
+            assert!(later_proofs.sum::<usize>() <= located.chunks[0].proof.0.len());
         }
         true
     });
