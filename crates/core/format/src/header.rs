@@ -14,7 +14,7 @@ use crate::{
 /// Leaves per revision: 1 TiB of raw data, or days of a film with many tracks.
 pub const MAX_LEAF_COUNT: u32 = 1 << 20;
 pub const MAX_TRACK_COUNT: usize = 256;
-/// Bytes of an encoded header. A feature film needs a few thousand.
+/// Bytes of an encoded header. A feature film needs about 20,000.
 pub const MAX_HEADER_LENGTH: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,7 @@ pub struct VerifiedHeader(Arc<HeaderState>);
 struct HeaderState {
     signed: SignedHeader,
     root: MerkleRoot,
+    length: usize,
     /// Index of each track's first leaf, then the leaf count.
     track_offsets: Vec<u32>,
 }
@@ -100,7 +101,7 @@ impl VerifiedHeader {
         }
         let root = MerkleRoot(blake3::derive_key(RevisionHeader::DOMAIN, &encoding));
         let track_offsets = list_track_offsets(tracks);
-        Ok(Self(Arc::new(HeaderState { signed, root, track_offsets })))
+        Ok(Self(Arc::new(HeaderState { signed, root, length: encoding.len(), track_offsets })))
     }
 
     pub fn get_signed(&self) -> &SignedHeader {
@@ -109,6 +110,11 @@ impl VerifiedHeader {
 
     pub fn get_root(&self) -> MerkleRoot {
         self.0.root
+    }
+
+    /// Returns the bytes of the encoding, without the signature.
+    pub fn get_length(&self) -> usize {
+        self.0.length
     }
 
     pub fn get_owner(&self) -> PublicKey {

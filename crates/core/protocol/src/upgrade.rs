@@ -18,7 +18,7 @@ const EARLY_OPEN_PREFIX: &str = "open.";
 const MAX_PROTOCOL_LENGTH: usize = 4096;
 
 /// Asks for the header of the ticket's revision. A router that accepts the ticket at once sends
-/// `LocateMessage::Opened` before its challenge, and otherwise nothing. The title is not open on that connection.
+/// `LocateMessage::Opened` before its challenge, unless it is busy and the header is long. The title is not open on that connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlyOpen {
     pub request: RequestId,

@@ -53,11 +53,32 @@ pub(crate) enum LaneStage {
 
 #[derive(Debug)]
 struct PendingOpen {
+    /// The routers that were asked for the header in their current session.
+    header_routers: Vec<RouterId>,
+    /// One of them is late or has failed. Until then only one is asked, because a film's header has about 20 kB.
+    is_hedged: bool,
     /// When to ping the routers. `None` while no reply is expected.
     check_at: Option<Timestamp>,
     retry_at: Timestamp,
     fails_at: Timestamp,
     error: Option<ReadError>,
+}
+
+impl PendingOpen {
+    /// Returns whether to ask `router`, one of `routers`, for the header. `is_new` is set if it lacks the ticket.
+    fn select_header_router(
+        &mut self,
+        router: RouterId,
+        is_new: bool,
+        routers: &[RouterId],
+    ) -> bool {
+        self.header_routers
+            .retain(|asked| routers.contains(asked) && !(is_new && *asked == router));
+        let is_selected = self.header_routers.is_empty()
+            || (self.is_hedged && !self.header_routers.contains(&router));
+        self.header_routers.extend(is_selected.then_some(router));
+        is_selected
+    }
 }
 
 impl Title {
@@ -94,6 +115,8 @@ impl Reader {
             .remove(&root)
             .map_or((None, vec![None; LANE_COUNT]), |title| (title.header, title.lanes));
         let pending = PendingOpen {
+            header_routers: Vec::new(),
+            is_hedged: false,
             check_at: None,
             retry_at: now + OPEN_RETRY_INTERVAL,
             fails_at: now + OPEN_TIMEOUT,
@@ -121,9 +144,15 @@ impl Reader {
             now + 2 * self.endpoint.get_gateway_rtt().unwrap_or_default() + OPEN_REPLY_MARGIN;
         let routers = self.endpoint.list_request_routers();
         for title in self.titles.values_mut() {
-            for &router in routers.iter().filter(|router| !title.routers.contains(router)) {
-                let (ticket, needs_header) =
-                    (Box::new(title.ticket.clone()), title.header.is_none());
+            for &router in &routers {
+                let pending = title.pending.as_mut().filter(|_| title.header.is_none());
+                let is_new = !title.routers.contains(&router);
+                let needs_header = pending
+                    .is_some_and(|pending| pending.select_header_router(router, is_new, &routers));
+                if !is_new && !needs_header {
+                    continue;
+                }
+                let ticket = Box::new(title.ticket.clone());
                 let open = LocateMessage::Open { request: title.request, ticket, needs_header };
                 self.endpoint.send_to_router(router, Priority::Control, open);
                 if let Some(pending) = &mut title.pending {
@@ -165,6 +194,7 @@ impl Reader {
             (Ok(_), Some(header)) => Ok(header),
             (Ok(Some(signed)), None) => VerifiedHeader::verify(signed, root)
                 .map_err(|error| ReadError::from_reply(router, error)),
+            (Ok(None), None) if !pending.header_routers.contains(&router) => return,
             (Ok(None), None) => Err(ReadError::from_reply(router, ReplyError::MissingHeader)),
         };
         match result {
@@ -172,7 +202,10 @@ impl Reader {
             // The other router, or a later attempt, may succeed.
             Err(
                 error @ (ReadError::InvalidReply { .. } | ReadError::Denied(Denial::Unavailable)),
-            ) => pending.error = Some(error),
+            ) => {
+                (pending.error, pending.is_hedged) = (Some(error), true);
+                self.open_titles_on_new_routers(now);
+            }
             Err(error) => self.fail_open(root, error),
         }
     }
@@ -220,10 +253,15 @@ impl Reader {
     }
 
     pub(crate) fn handle_open_timeouts(&mut self, now: Timestamp) {
+        let mut is_late = false;
         for pending in self.titles.values_mut().filter_map(|title| title.pending.as_mut()) {
             if pending.check_at.take_if(|check_at| *check_at <= now).is_some() {
-                self.endpoint.check_routers(now);
+                (pending.is_hedged, is_late) = (true, true);
             }
+        }
+        if is_late {
+            self.endpoint.check_routers(now);
+            self.open_titles_on_new_routers(now);
         }
         while let Some((&root, title)) = self
             .titles

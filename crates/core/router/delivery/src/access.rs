@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Delivery,
+    budget::MAX_IDLE_BACKLOG,
     context::{BarrierId, Context},
     playhead::Playhead,
 };
@@ -26,6 +27,11 @@ const MAX_PENDING_COUNT: usize = 4096;
 
 /// Time for which a request counts its viewer. It exceeds the duration of a segment.
 const VIEWING_DURATION: Duration = Duration::from_secs(30);
+
+/// Bytes, about those of a new viewer's other control messages. Each router that it races gets its `EarlyOpen`, so
+/// a busy one sends a longer header only behind the hello, where the viewer asks one of them
+/// (journal/router-uplink-bytes.md).
+const MAX_BUSY_EARLY_HEADER_LENGTH: usize = 8 * 1024;
 
 pub(crate) struct OpenTitle {
     pub(crate) title: TitleId,
@@ -193,7 +199,10 @@ impl Delivery {
         connection: ConnectionId,
         open: &EarlyOpen,
     ) {
-        if let Ok((revision, _)) = accept_ticket(context, &open.ticket) {
+        let is_busy = self.relay.budget.uplink.get_backlog(context.now) > MAX_IDLE_BACKLOG;
+        if let Ok((revision, _)) = accept_ticket(context, &open.ticket)
+            && !(is_busy && revision.get_header().get_length() > MAX_BUSY_EARLY_HEADER_LENGTH)
+        {
             self.suggest_edges(context, connection, revision.get_root());
             let header = Some(Box::new(revision.get_header().get_signed().clone()));
             let load = Box::new(self.get_load(context.now));

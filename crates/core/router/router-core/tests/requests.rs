@@ -32,8 +32,8 @@ use blindcast_protocol::{
 };
 use blindcast_router_core::{Router, RouterEvent};
 use support::{
-    START, create_catalog, create_config, create_revision, create_ticket, derive_session_key,
-    open_session, take_messages,
+    START, create_catalog, create_config, create_revision_with_metadata, create_ticket,
+    derive_session_key, open_session, take_messages,
 };
 
 /// Its encoding is longer than one part of a request.
@@ -76,9 +76,13 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
+        Self::start_with_metadata(Vec::new())
+    }
+
+    fn start_with_metadata(metadata: Vec<u8>) -> Self {
         let owner = SigningKey::from_seed(&[2; 32]);
-        let (tables, revision) =
-            (create_catalog(1, owner.get_public_key()), create_revision(&owner, LEAF_COUNT));
+        let tables = create_catalog(1, owner.get_public_key());
+        let revision = create_revision_with_metadata(&owner, LEAF_COUNT, metadata);
         let member =
             Command::SetMember { key: owner.get_public_key(), name: String::new(), quota_bytes: 1 };
         tables.apply(WallTime(START.0), &member).result.unwrap();
@@ -463,6 +467,37 @@ fn replayed_early_open_gets_only_the_header() {
             "{actual:?}"
         );
         assert_eq!(fixture.router.get_statistics().network.session_count, 1);
+    }
+}
+
+#[test]
+fn busy_router_sends_a_long_header_only_behind_the_hello() {
+    for (length, is_busy, is_early) in
+        [(20_000, false, true), (20_000, true, false), (2000, true, true)]
+    {
+        let mut fixture = Fixture::start_with_metadata(vec![0; length]);
+        fixture.catalog.is_loaded.store(true, Ordering::Relaxed);
+        let owner = fixture.owner.clone();
+        let ticket = Box::new(create_ticket(&owner, &fixture.revision, TicketId(1)));
+        let open = LocateMessage::Open { request: RequestId(1), ticket, needs_header: true };
+        fixture.send(SESSION, open.clone());
+        if is_busy {
+            // A push starts a backlog, which control messages then prolong.
+            let LocateMessage::Locate(locate) = create_locate(&fixture) else { unreachable!() };
+            let seek = Locate { mode: ReadMode::Seek, urgent_percent: Some(100), ..*locate };
+            fixture.send(SESSION, LocateMessage::Locate(Box::new(seek)));
+            fixture.router.set_sent_control_bytes(1 << 30);
+        }
+        take_messages(&mut fixture.router);
+        let has_header = |messages: Vec<(ConnectionId, Message)>| {
+            messages.iter().any(|(_, message)| {
+                matches!(message, Message::Locate(LocateMessage::Opened { header: Some(_), .. }))
+            })
+        };
+        let early_reply = open_early(&mut fixture, ConnectionId(SESSION.0 + 1), &owner);
+        assert_eq!(has_header(early_reply), is_early, "{length} bytes, busy: {is_busy}");
+        fixture.send(SESSION, open);
+        assert!(has_header(take_messages(&mut fixture.router)));
     }
 }
 

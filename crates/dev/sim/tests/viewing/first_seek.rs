@@ -173,6 +173,41 @@ fn page_reaches_its_own_site_and_has_offers_and_the_nat_a_round_trip_after_the_h
     assert_eq!((request.locate.offers.len(), request.nat), (12, NatBehavior::Symmetric));
 }
 
+/// Returns the headers that a viewer's two routers send when it opens a title. The first `lost_count` do not arrive.
+fn count_headers(lost_count: usize) -> usize {
+    let mut cluster = Cluster::start_with_routers(2);
+    let mut config = cluster.create_endpoint_config(Role::Client, true);
+    config.raced_count = 2;
+    let link = AccessLink::new(100.0, RTT_MS);
+    let reader = cluster.world.spawn(
+        link,
+        move |now| Reader::new(config.clone(), now),
+        |_, _, event| Some(event),
+    );
+    cluster.world.run_for(Duration::from_secs(1));
+    let (sender, headers) = mpsc::channel();
+    let mut header_count = 0;
+    cluster.world.intercept_received(reader.host, move |_, message| {
+        let Message::Locate(LocateMessage::Opened { header: Some(_), .. }) = message else {
+            return true;
+        };
+        header_count += 1;
+        sender.send(()).is_ok() && header_count > lost_count
+    });
+    cluster.world.run_for(Duration::from_millis(100));
+    let ticket = cluster.title.link.ticket.clone();
+    cluster.world.call(reader, |reader, now| reader.open_title(now, ticket));
+    cluster.world.run_for(Duration::from_millis(800));
+    let events = cluster.world.take_events(reader);
+    assert!(matches!(events[..], [(_, ReaderEvent::TitleOpened { .. })]), "{events:?}");
+    headers.try_iter().count()
+}
+
+#[test]
+fn second_router_sends_the_header_only_if_the_first_is_late() {
+    assert_eq!([0, 1].map(count_headers), [1, 2]);
+}
+
 #[test]
 fn page_without_udp_asks_for_no_lanes() {
     let link = AccessLink { is_relay_only: true, ..AccessLink::new(100.0, RTT_MS) };

@@ -122,6 +122,14 @@ pub(crate) fn open_session_as(
 }
 
 pub(crate) fn create_revision(owner: &SigningKey, leaf_count: u32) -> Arc<Revision> {
+    create_revision_with_metadata(owner, leaf_count, Vec::new())
+}
+
+pub(crate) fn create_revision_with_metadata(
+    owner: &SigningKey,
+    leaf_count: u32,
+    metadata: Vec<u8>,
+) -> Arc<Revision> {
     let description = RevisionDescription {
         title_id: TitleId([1; 16]),
         parent: None,
@@ -133,7 +141,7 @@ pub(crate) fn create_revision(owner: &SigningKey, leaf_count: u32) -> Arc<Revisi
             range_lengths: vec![leaf_count],
             initialization: Default::default(),
         }],
-        metadata: Default::default(),
+        metadata: metadata.into(),
     };
     let segment = Segment { start_ms: 0, duration_ms: 1, length: 1, chunk_id: ChunkId([1; 32]) };
     Arc::new(Revision {
