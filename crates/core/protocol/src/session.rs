@@ -88,7 +88,7 @@ pub enum SessionMessage {
     },
     /// The peer's reply. Its ID is derived from the signer.
     Hello(Box<Signed<Hello>>),
-    /// Accepts the session. The router sends it again whenever its content changes.
+    /// Accepts the session. The router sends it again when the list of routers changes.
     Welcome(ClusterView),
     /// The router's last message before it closes the link.
     Refuse {
@@ -124,6 +124,8 @@ pub enum SessionMessage {
     Failover,
     /// A tab keeps the latest from any router, and presents it to each new or degraded one.
     Checkpoint(Box<Signed<Checkpoint>>),
+    /// From a router, for any other change of the view in its latest `Welcome`.
+    ViewUpdate(ViewUpdate),
 }
 
 /// The latest withdrawal of access in one catalog. The signing key derives from the cluster secret.
@@ -249,6 +251,31 @@ pub struct ClusterView {
     /// The sender is draining, unsynchronized or outdated, or reaches no more than half of the routers.
     /// Peers prefer any other router and ignore its `is_live` values.
     pub is_degraded: bool,
+}
+
+/// A `ClusterView` without the routers' addresses. Every session gets one when a router fails, which is when the
+/// other routers' uplinks have the least to spare (journal/router-uplink-bytes.md).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewUpdate {
+    /// `RouterInfo::is_live` and `RouterInfo::rtt_ms`, in the order of `ClusterView::routers`.
+    pub routers: Vec<(bool, u16)>,
+    pub is_degraded: bool,
+}
+
+impl ViewUpdate {
+    pub fn apply_to(self, mut routers: Vec<RouterInfo>) -> ClusterView {
+        for (info, state) in routers.iter_mut().zip(self.routers) {
+            (info.is_live, info.rtt_ms) = state;
+        }
+        ClusterView { routers, is_degraded: self.is_degraded }
+    }
+}
+
+impl From<&ClusterView> for ViewUpdate {
+    fn from(view: &ClusterView) -> Self {
+        let routers = view.routers.iter().map(|info| (info.is_live, info.rtt_ms)).collect();
+        Self { routers, is_degraded: view.is_degraded }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,6 +91,7 @@ impl Network {
             })
             .collect();
         if routers != self.routers.view.routers {
+            self.is_router_list_outdated = true;
             self.routers.view.routers = routers;
             self.routers.refresh_view(now, self.peer_connections.len());
             self.announce_view();

@@ -60,6 +60,7 @@ impl Network {
             routers: RouterTable::new(config),
             outdated_connections: Vec::new(),
             remaining_view_count: 0,
+            is_router_list_outdated: false,
             stun_delay: Duration::ZERO,
             last_tick: now,
             suspensions: Suspensions::default(),

@@ -32,7 +32,7 @@ const BURST_DURATION_S: f64 = 4.0;
 /// Multiple of the client request rate that a tab may send, since it signals for many viewers.
 const TAB_RATE_FACTOR: u32 = 4;
 
-/// Sessions that are told of a changed view in one tick: about 40 Mbit/s with 12 routers.
+/// Sessions that are told of a changed view in one tick: about 13 Mbit/s with 12 routers.
 pub(crate) const VIEW_COUNT_PER_TICK: usize = 700;
 
 /// Idle time after which a gateway pings a tab, per 1,000 sessions, rounded up. A tab notices that
@@ -312,12 +312,20 @@ impl Network {
     /// Small clusters are told at once. In a large one, the views are paced so that they do not
     /// delay the heartbeats, which would change the view again.
     pub(crate) fn send_views(&mut self) {
+        if self.outdated_connections.is_empty() {
+            return self.is_router_list_outdated = false;
+        }
+        let view = self.routers.create_view();
+        let message = match self.is_router_list_outdated {
+            true => SessionMessage::Welcome(view),
+            false => SessionMessage::ViewUpdate((&view).into()),
+        };
         let is_small = self.peer_connections.len() <= VIEW_COUNT_PER_TICK;
         while (is_small || self.remaining_view_count > 0)
             && let Some(connection) = self.outdated_connections.pop()
         {
             self.remaining_view_count = self.remaining_view_count.saturating_sub(1);
-            self.send_control(connection, SessionMessage::Welcome(self.routers.create_view()));
+            self.send_control(connection, message.clone());
         }
     }
 

@@ -75,6 +75,8 @@ pub struct Network {
     /// Sessions that have not been sent the current view, and how many this tick may still send.
     pub(crate) outdated_connections: Vec<ConnectionId>,
     pub(crate) remaining_view_count: usize,
+    /// Some of those sessions have not been sent the current list of routers either.
+    pub(crate) is_router_list_outdated: bool,
     pub(crate) stun_delay: Duration,
     pub(crate) last_tick: Timestamp,
     pub suspensions: Suspensions,

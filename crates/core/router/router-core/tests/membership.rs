@@ -7,7 +7,7 @@ use std::{collections::VecDeque, net::Ipv4Addr, sync::Arc, time::Duration};
 use blindcast_catalog::{Command, MemoryCatalog, Outcome, preload_revision};
 use blindcast_format::{PublicKey, SigningKey, TicketId};
 use blindcast_protocol::{
-    ConnectionId, Input, Message, Node, Output, RequestId, Timestamp, WallTime,
+    ConnectionId, Input, Message, Node, Output, RequestId, RouterId, Timestamp, WallTime,
     capability::LIFETIME,
     locate::{Denial, LocateMessage},
     mesh::{Batch, CatalogProgress, MeshMessage},
@@ -38,6 +38,7 @@ fn to_accepted_connection(dialer: usize, connection: ConnectionId) -> Connection
 
 struct Cluster {
     now: Timestamp,
+    catalog: Arc<MemoryCatalog>,
     routers: Vec<Router>,
     queues: Vec<VecDeque<Output>>,
     /// Both directions of every mesh connection: a router and its connection, then the other end.
@@ -49,6 +50,8 @@ struct Cluster {
     cut_link: Option<[usize; 2]>,
     /// The number of clocks in the latest report of router 0 to a session.
     reported_clock_count: usize,
+    /// The views and their updates that router 0 has sent to that session.
+    sent_views: Vec<SessionMessage>,
     /// Models a backlog of directory updates ahead of every heartbeat.
     replaces_heartbeats_with_batches: bool,
 }
@@ -64,12 +67,14 @@ impl Cluster {
         let mut cluster = Self {
             now: START,
             routers: (0..ROUTER_COUNT as u16).map(create_router).collect(),
+            catalog: catalog.clone(),
             queues: (0..ROUTER_COUNT).map(|_| VecDeque::new()).collect(),
             connections: Vec::new(),
             batch_counts: Vec::new(),
             paused_router: None,
             cut_link: None,
             reported_clock_count: 0,
+            sent_views: Vec::new(),
             replaces_heartbeats_with_batches: false,
         };
         cluster.run_for(Duration::from_secs(2));
@@ -130,6 +135,9 @@ impl Cluster {
                         self.routers[sender]
                             .handle_input(self.now, Input::Received { connection, message });
                     }
+                    Message::Session(
+                        view @ (SessionMessage::Welcome(_) | SessionMessage::ViewUpdate(_)),
+                    ) if sender == 0 => self.sent_views.push(view),
                     Message::Clocks(clocks) if sender == 0 => {
                         self.reported_clock_count = clocks.readings.len()
                     }
@@ -190,6 +198,28 @@ impl Cluster {
             assert_eq!((network.live_routers.len(), network.is_degraded), (ROUTER_COUNT, false));
         }
     }
+}
+
+#[test]
+fn session_gets_the_addresses_of_routers_again_only_when_their_list_changes() {
+    let mut cluster = Cluster::start(1);
+    cluster.paused_router = Some(2);
+    cluster.run_for(Duration::from_secs(1));
+    let [SessionMessage::ViewUpdate(update)] = &cluster.sent_views[..] else {
+        panic!("expected one update, actual {:?}", cluster.sent_views);
+    };
+    assert_eq!(Vec::from_iter(update.routers.iter().map(|state| state.0)), [true, true, false]);
+    let changes = cluster
+        .catalog
+        .apply(WallTime(START.0), &Command::RemoveRouter { id: RouterId(2) })
+        .changes;
+    cluster.routers[0].handle_catalog_changes(cluster.now, &changes);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(
+        matches!(&cluster.sent_views[1], SessionMessage::Welcome(view) if view.routers.len() == 2),
+        "{:?}",
+        cluster.sent_views
+    );
 }
 
 #[test]

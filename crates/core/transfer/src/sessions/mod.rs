@@ -225,10 +225,11 @@ impl Sessions {
                     outbox.send_control(connection, SessionMessage::Nat(self.nat));
                 }
             }
-            SessionMessage::Welcome(view) => {
-                if view.is_degraded {
-                    self.present_checkpoint(connection, outbox);
-                }
+            SessionMessage::Welcome(view) => self.handle_welcome(now, connection, view, outbox),
+            SessionMessage::ViewUpdate(update) => {
+                let session =
+                    self.sessions.iter().find(|session| session.connection == connection)?;
+                let view = update.apply_to(session.routers.clone());
                 self.handle_welcome(now, connection, view, outbox)
             }
             SessionMessage::Checkpoint(signed) => {
@@ -311,6 +312,9 @@ impl Sessions {
         view: ClusterView,
         outbox: &mut Outbox,
     ) {
+        if view.is_degraded {
+            self.present_checkpoint(connection, outbox);
+        }
         let is_new_session = self.sessions.iter().all(|session| session.connection != connection);
         if let Some(index) =
             self.attempts.iter().position(|attempt| attempt.connection == connection)
@@ -345,6 +349,7 @@ impl Sessions {
             view.is_degraded.then(|| session.degraded_check_at.unwrap_or(now + DEGRADED_TIMEOUT));
         session.partition_urls = list_partition_urls(&view);
         session.distances = Distances::from_view(&view);
+        session.routers.clone_from(&view.routers);
         let dead_routers = view.routers.iter().filter(|info| !info.is_live);
         session.dead_routers = dead_routers.map(|info| info.id).collect();
         // Two routers that fail together are probably on the smaller side of a split. Both

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    ConnectionId, Outbox, RouterId, Timestamp, locate::RouterLoad, session::SessionMessage,
+    ConnectionId, Outbox, RouterId, Timestamp, locate::RouterLoad, session::{RouterInfo, SessionMessage},
 };
 
 use super::sites::Distances;
@@ -99,6 +99,8 @@ pub(crate) struct Session {
     pub(super) distances: Distances,
     /// The routers that this one does not reach.
     pub(crate) dead_routers: Vec<RouterId>,
+    /// Of the router's latest view, to which its next `ViewUpdate` applies.
+    pub(super) routers: Vec<RouterInfo>,
 }
 
 impl Session {
@@ -126,6 +128,7 @@ impl Session {
             load: None,
             distances: Distances::default(),
             dead_routers: Vec::new(),
+            routers: Vec::new(),
         }
     }
 

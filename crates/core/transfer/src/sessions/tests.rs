@@ -90,6 +90,26 @@ fn tab_announces_a_failover_before_it_closes_a_gateway_that_is_reported_dead() {
     assert!(matches!(message, blindcast_protocol::Message::Session(SessionMessage::Failover)));
 }
 
+#[test]
+fn view_update_applies_to_the_routers_of_its_session_s_welcome() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    let standby = sessions.sessions[1].connection;
+    let routers = [1, 0].map(|index| RouterInfo {
+        id: RouterId(index),
+        url: format!("ws://router{index}"),
+        is_live: true,
+        stun_address: None,
+        rtt_ms: 0,
+    });
+    let mut view = ClusterView { routers: routers.into(), is_degraded: false };
+    sessions.handle_message(START, standby, SessionMessage::Welcome(view.clone()), outbox);
+    assert_eq!(sessions.list().len(), 2);
+    view.routers[1].is_live = false;
+    sessions.handle_message(START, standby, SessionMessage::ViewUpdate((&view).into()), outbox);
+    assert_eq!(Vec::from_iter(sessions.list().iter().map(|session| session.connection)), [standby]);
+}
+
 /// Returns the attempts that are running 1.5 s after the first router's challenge.
 fn count_attempts_after_challenge(challenge_ms: u64) -> usize {
     let outbox = &mut Outbox::default();
