@@ -231,6 +231,7 @@ impl Consensus {
             RouterFaultKind::Kill => Control::Stop { is_silent: false },
             RouterFaultKind::Wipe => Control::Wipe,
             RouterFaultKind::Pause => Control::Pause,
+            RouterFaultKind::Slow(cycle) => Control::SetDutyCycle(Some(cycle)),
             RouterFaultKind::Partition(direction) => Control::Partition(direction),
             RouterFaultKind::LagCatalog => {
                 self.replicas[router].is_lagging = true;
@@ -246,6 +247,7 @@ impl Consensus {
         let control = match kind {
             RouterFaultKind::Kill | RouterFaultKind::Wipe => Control::Start,
             RouterFaultKind::Pause => Control::Resume,
+            RouterFaultKind::Slow(_) => Control::SetDutyCycle(None),
             RouterFaultKind::Partition(_) => Control::Heal,
             RouterFaultKind::LagCatalog => {
                 self.replicas[router].is_lagging = false;
@@ -273,6 +275,8 @@ impl Consensus {
             Control::SetWallClockOffset { seconds } => replica.wall_clock_offset_s = seconds,
             Control::DamageDisk
             | Control::Sample
+            | Control::SetDutyCycle(_)
+            | Control::StartRunPhase
             | Control::MoveToHousehold(_)
             | Control::SetReadsFailing(_) => {}
         }
@@ -398,8 +402,14 @@ impl Actor<Signal> for Consensus {
                 }
             }
             ConsensusSignal::StartFault { fault, plan } => {
-                let routers =
-                    plan.select_routers(self.leader, |router| self.replicas[router].is_healthy());
+                let is_slow = |router| {
+                    self.faults.values().any(|(kind, routers)| {
+                        matches!(kind, RouterFaultKind::Slow(_)) && routers.contains(&router)
+                    })
+                };
+                let routers = plan.select_routers(self.leader, |router| {
+                    self.replicas[router].is_healthy() && !is_slow(router)
+                });
                 routers.iter().for_each(|router| self.start_fault(context, *router, plan.kind));
                 if let RouterFaultKind::Split { boundary } = plan.kind {
                     self.set_split(context, boundary, true);

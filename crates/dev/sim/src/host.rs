@@ -7,7 +7,10 @@ use std::{
 };
 
 use blindcast_protocol::{ConnectionId, Input, Node, Output, Timestamp, time::WallTime};
-use blindcast_testkit::{network::Internet, scenario::Direction};
+use blindcast_testkit::{
+    network::Internet,
+    scenario::{Direction, DutyCycle},
+};
 
 use crate::{
     core_thread::CoreThread,
@@ -108,6 +111,9 @@ struct Process<N> {
     /// The time of the last timeout, and how many there were at that time.
     last_timeout: (Timestamp, u32),
     is_paused: bool,
+    duty_cycle: Option<DutyCycle>,
+    /// The process waits for `Control::StartRunPhase`.
+    is_descheduled: bool,
     is_inbound_blocked: bool,
     /// Signals that wait for the end of a pause or a partition.
     held_signals: Vec<Signal>,
@@ -178,7 +184,7 @@ impl<A: Application> Host<A> {
 
     /// Drains the node's outputs and events, and arms its timers.
     fn drive_node(&mut self, context: &mut Context<'_>) {
-        let Some(process) = self.process.as_mut().filter(|process| !process.is_paused) else {
+        let Some(process) = self.process.as_mut().filter(|process| process.is_running()) else {
             return;
         };
         let Process { node, interface, timer, .. } = &mut **process;
@@ -281,6 +287,11 @@ impl<A: Application> Host<A> {
                 process.is_paused = false;
                 self.release_held_signals(context);
             }
+            (Control::SetDutyCycle(cycle), Some(process)) => process.duty_cycle = cycle,
+            (Control::StartRunPhase, Some(process)) => {
+                process.is_descheduled = false;
+                self.release_held_signals(context);
+            }
             (Control::Partition(direction), Some(process)) => {
                 process.is_inbound_blocked |= direction != Direction::Outbound;
                 if direction != Direction::Inbound {
@@ -308,6 +319,8 @@ impl<A: Application> Host<A> {
             timer: Timer::default(),
             last_timeout: Default::default(),
             is_paused: false,
+            duty_cycle: None,
+            is_descheduled: false,
             is_inbound_blocked: false,
             held_signals: Vec::new(),
         }));
@@ -352,7 +365,12 @@ impl<A: Application> Host<A> {
         let is_inbound = matches!(signal, Signal::Packet(_) | Signal::Consensus(_));
         let is_split_off = !self.unreachable_hosts.is_empty()
             && matches!(&signal, Signal::Packet(packet) if process.interface.is_from(packet, &self.unreachable_hosts));
-        if process.is_paused || is_split_off || (is_inbound && process.is_inbound_blocked) {
+        if let Some((true, end)) = process.duty_cycle.map(|cycle| cycle.get_phase(context.now))
+            && !std::mem::replace(&mut process.is_descheduled, true)
+        {
+            context.schedule(end, Signal::Control(Control::StartRunPhase));
+        }
+        if !process.is_running() || is_split_off || (is_inbound && process.is_inbound_blocked) {
             return process.held_signals.push(signal);
         }
         let now = context.now;
@@ -404,6 +422,10 @@ impl<A: Application> Host<A> {
 }
 
 impl<N: Node> Process<N> {
+    fn is_running(&self) -> bool {
+        !self.is_paused && !self.is_descheduled
+    }
+
     fn handle_timeout(&mut self, now: Timestamp, core_thread: Option<&mut CoreThread>) {
         if self.node.poll_timeout().is_none_or(|time| time > now) {
             return;

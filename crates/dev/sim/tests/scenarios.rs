@@ -81,6 +81,17 @@ fn seeks_wait_for_the_routers_cpu_time() {
 }
 
 #[test]
+fn seeks_wait_for_the_run_phase_of_a_slow_router() {
+    let fault = "faults=[{kind='slow_router',at_s=0,duty_cycle={run_ms=20,stop_ms=80}}]";
+    let [expected_ms, actual_ms] = ["faults=[]", fault].map(|faults| {
+        let report = run_on_threads(&parse_scenario(SMOKE, &["routers.count=1", faults]), 1);
+        assert!(report.violations.is_empty(), "{report}");
+        report.seek.figures.p50_ms
+    });
+    assert!(actual_ms > expected_ms + 40.0, "p50 of {actual_ms} ms against {expected_ms} ms");
+}
+
+#[test]
 fn closing_every_tab_loses_the_catalog_unless_an_archive_runs() {
     let overrides = [
         "duration_s=60",

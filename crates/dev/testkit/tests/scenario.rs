@@ -78,6 +78,8 @@ fn errors_name_the_key() {
         ("faults=[{kind='kill_router',at_s=1,target='region'}]", "faults[0].region_index"),
         ("faults=[{kind='kill_router',at_s=1,region_index=0}]", "faults[0].region_index"),
         ("faults=[{kind='kill_router',at_s=1,target='region',region_index=1}]", "from 0 to 0"),
+        ("faults=[{kind='slow_router',at_s=1}]", "faults[0].duty_cycle"),
+        ("faults=[{kind='slow_router',at_s=1,duty_cycle={run_ms=0,stop_ms=1}}]", "cycle.run_ms"),
         ("seed", "KEY=VALUE"),
     ] {
         let error = parse_scenario(FAULTS, &[assignment]).unwrap_err();

@@ -167,10 +167,12 @@ impl Coordinator {
         for router in self.list_local_routers(&routers) {
             let name = ProcessName::Router(router);
             self.processes.history.append(EntryKind::RouterFaultStarted { fault, router });
-            self.processes.observations.leader.take_if(|leader| *leader == router);
+            let is_slow = matches!(plan.kind, RouterFaultKind::Slow(_));
+            self.processes.observations.leader.take_if(|leader| *leader == router && !is_slow);
             match plan.kind {
                 RouterFaultKind::Kill => self.processes.kill(name),
                 RouterFaultKind::Pause => self.processes.send_signal(name, Signal::STOP),
+                RouterFaultKind::Slow(cycle) => self.processes.set_duty_cycle(name, Some(cycle)),
                 RouterFaultKind::Partition(direction) => {
                     for signal in list_partition_signals(direction) {
                         self.processes.send_signal(name, *signal);
@@ -199,6 +201,7 @@ impl Coordinator {
                     self.processes.start(Role::Router { router })?
                 }
                 RouterFaultKind::Pause => self.processes.send_signal(name, Signal::CONT),
+                RouterFaultKind::Slow(_) => self.processes.set_duty_cycle(name, None),
                 RouterFaultKind::Partition(_) => self.processes.send_signal(name, HEAL_SIGNAL),
                 RouterFaultKind::LagCatalog | RouterFaultKind::CutLinks => {
                     unreachable!("run_machine rejects this fault")

@@ -10,7 +10,7 @@ use anyhow::bail;
 use blindcast_native::get_time;
 use blindcast_process::process_group::{Process, ProcessGroup};
 use blindcast_protocol::Timestamp;
-use blindcast_testkit::EventKind;
+use blindcast_testkit::{EventKind, scenario::DutyCycle};
 use rustix::process::Signal;
 
 use super::addresses::UdpAddresses;
@@ -59,6 +59,7 @@ pub(super) struct Processes {
     running: BTreeMap<ProcessName, Process>,
     /// Killed and not yet reaped.
     killed: BTreeMap<ProcessName, Process>,
+    duty_cycles: BTreeMap<ProcessName, DutyCycle>,
     /// Declared after the processes, so that they end before the directory is deleted.
     group: ProcessGroup,
     directory: RunDirectory,
@@ -82,6 +83,7 @@ impl Processes {
         Ok(Self {
             running: BTreeMap::new(),
             killed: BTreeMap::new(),
+            duty_cycles: BTreeMap::new(),
             group,
             directory,
             udp_addresses,
@@ -114,6 +116,24 @@ impl Processes {
         if let Some(process) = self.running.get_mut(&name) {
             process.send_signal(signal);
         }
+    }
+
+    /// The process is stopped and continued during [`Self::wait_until`].
+    pub(super) fn set_duty_cycle(&mut self, name: ProcessName, cycle: Option<DutyCycle>) {
+        self.duty_cycles.remove(&name);
+        self.duty_cycles.extend(cycle.map(|cycle| (name, cycle)));
+        self.send_signal(name, Signal::CONT);
+    }
+
+    /// Returns the time of the next change of a phase.
+    fn apply_duty_cycles(&mut self) -> Option<Timestamp> {
+        let phase_ends = self.duty_cycles.iter().filter_map(|(name, cycle)| {
+            let (is_stopped, end) = cycle.get_phase(get_time());
+            let signal = if is_stopped { Signal::STOP } else { Signal::CONT };
+            self.running.get_mut(name)?.send_signal(signal);
+            Some(end)
+        });
+        phase_ends.min()
     }
 
     /// Sends SIGKILL without waiting for the process to end.
@@ -173,7 +193,8 @@ impl Processes {
                     self.running.iter().map(|(name, child)| (name.get_kind(), child.get_pid()));
                 self.history.append(EntryKind::Usage(Box::new(self.sampler.take_sample(pids)?)));
             }
-            sleep_until(deadline.min(get_time() + POLL_INTERVAL)).await;
+            let phase_end = self.apply_duty_cycles().unwrap_or(deadline);
+            sleep_until(deadline.min(phase_end).min(get_time() + POLL_INTERVAL)).await;
         }
     }
 

@@ -1,6 +1,6 @@
 //! Faults and commands for a host.
 
-use blindcast_testkit::scenario::Direction;
+use blindcast_testkit::scenario::{Direction, DutyCycle};
 
 /// What the outside world does to a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +19,10 @@ pub enum Control {
     SetReadsFailing(bool),
     Pause,
     Resume,
+    /// Runs the process only during a part of each period, or all the time again.
+    SetDutyCycle(Option<DutyCycle>),
+    /// A host sends it to itself at the end of a stopped phase of its duty cycle.
+    StartRunPhase,
     Partition(Direction),
     Heal,
     /// Gives a running host the public address of a household. Its connections stay open.

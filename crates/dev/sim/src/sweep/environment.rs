@@ -108,6 +108,7 @@ pub(super) fn add_undeletion(scenario: &mut Scenario, rng: &mut StdRng) {
         count: 1,
         target: RouterTarget::Random,
         region_index: None,
+        duty_cycle: None,
         direction: Direction::default(),
         duration_s: Some(rng.random_range(3.0..40.0)),
     }));
@@ -132,6 +133,7 @@ pub(super) fn add_cut_link(scenario: &mut Scenario, rng: &mut StdRng) {
         count: 2,
         target: if rng.random_bool(0.75) { RouterTarget::Leader } else { RouterTarget::Random },
         region_index: None,
+        duty_cycle: None,
         direction: Direction::default(),
         duration_s: Some(rng.random_range(5.0..200.0)),
     }));

@@ -110,6 +110,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
                 count: rng.random_range(1..=(scenario.routers.count - 1) / 2),
                 target: RouterTarget::Random,
                 region_index: None,
+                duty_cycle: None,
                 direction: Direction::default(),
                 duration_s: Some(rng.random_range(3.0..60.0)),
             }));
@@ -303,6 +304,7 @@ fn add_router_faults(
             count,
             target: if rng.random() { RouterTarget::Leader } else { RouterTarget::Random },
             region_index: None,
+            duty_cycle: None,
             direction: [Direction::Both, Direction::Inbound, Direction::Outbound]
                 [rng.random_range(0..3)],
             duration_s: Some(duration_s),

@@ -20,6 +20,9 @@ pub(super) fn plan_faults(scenario: &Scenario, plan: &mut Plan) {
         let (kind, fault) = match fault {
             Fault::KillRouter(fault) => (RouterFaultKind::Kill, fault),
             Fault::PauseRouter(fault) => (RouterFaultKind::Pause, fault),
+            Fault::SlowRouter(fault) => {
+                (RouterFaultKind::Slow(fault.duty_cycle.expect("the scenario is valid")), fault)
+            }
             Fault::WipeRouter(fault) => (RouterFaultKind::Wipe, fault),
             Fault::PartitionRouter(fault) => (RouterFaultKind::Partition(fault.direction), fault),
             Fault::LagCatalog(fault) => (RouterFaultKind::LagCatalog, fault),
@@ -37,6 +40,7 @@ pub(super) fn plan_faults(scenario: &Scenario, plan: &mut Plan) {
                     target: RouterTarget::default(),
                     region_index: None,
                     direction: Direction::default(),
+                    duty_cycle: None,
                     duration_s: fault.duration_s,
                 },
             ),

@@ -18,7 +18,7 @@ use self::arrival_curve::ArrivalCurve;
 use crate::{
     TitleContent,
     random::sample_index,
-    scenario::{Direction, Fault, RouterTarget, Scenario},
+    scenario::{Direction, DutyCycle, Fault, RouterTarget, Scenario},
 };
 
 /// Time that repair and collection get after the measured period, with no churn and no fault.
@@ -197,6 +197,7 @@ pub struct DevicePlan {
 pub enum RouterFaultKind {
     Kill,
     Pause,
+    Slow(DutyCycle),
     Partition(Direction),
     /// Kills the router and erases its disk.
     Wipe,

@@ -4,6 +4,7 @@ mod network;
 mod parse;
 mod validate;
 
+use blindcast_protocol::Timestamp;
 pub use blindcast_router_core::ReplicationMode as Replication;
 use serde::{Deserialize, Serialize};
 
@@ -281,6 +282,7 @@ pub struct UploadLoad {
 pub enum Fault {
     KillRouter(RouterFault),
     PauseRouter(RouterFault),
+    SlowRouter(RouterFault),
     PartitionRouter(RouterFault),
     WipeRouter(RouterFault),
     LagCatalog(RouterFault),
@@ -360,8 +362,28 @@ pub struct RouterFault {
     /// The traffic that a partition drops.
     #[serde(default)]
     pub direction: Direction,
+    /// Set if and only if the fault is `SlowRouter`.
+    pub duty_cycle: Option<DutyCycle>,
     /// Without it, the fault lasts until the end of the measured period.
     pub duration_s: Option<f64>,
+}
+
+/// A process alternates between these two states, as on a machine whose hypervisor is overcommitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DutyCycle {
+    pub run_ms: usize,
+    pub stop_ms: usize,
+}
+
+impl DutyCycle {
+    /// Returns whether the process is stopped at `now`, and when that changes.
+    pub fn get_phase(self, now: Timestamp) -> (bool, Timestamp) {
+        let [run_us, stop_us] = [self.run_ms, self.stop_ms].map(|time_ms| time_ms as u64 * 1000);
+        let offset_us = now.0 % (run_us + stop_us);
+        let is_stopped = offset_us >= run_us;
+        (is_stopped, Timestamp(now.0 - offset_us + run_us + u64::from(is_stopped) * stop_us))
+    }
 }
 
 fn get_default_node_count() -> usize {

@@ -281,9 +281,11 @@ impl Scenario {
         let mut intact_archive_count = self.storage.get_archive_count();
         for (index, fault) in self.faults.iter().enumerate() {
             let section = Section(format!("faults[{index}]."));
+            let is_slow = matches!(fault, Fault::SlowRouter(_));
             match fault {
                 Fault::KillRouter(fault)
                 | Fault::PauseRouter(fault)
+                | Fault::SlowRouter(fault)
                 | Fault::PartitionRouter(fault)
                 | Fault::WipeRouter(fault)
                 | Fault::CutRouterLinks(fault)
@@ -293,6 +295,15 @@ impl Scenario {
                         count: 1.0..=self.routers.count as f64,
                     });
                     self.validate_target(&section, fault)?;
+                    if fault.duty_cycle.is_some() != is_slow {
+                        let reason = "required if and only if kind is \"slow_router\"";
+                        return section.reject("duty_cycle", reason.to_owned());
+                    }
+                    if let Some(cycle) = fault.duty_cycle {
+                        check_fields!(Section(format!("{}duty_cycle.", section.0)), cycle, {
+                            run_ms: 1.0..=1e4, stop_ms: 1.0..=1e4,
+                        });
+                    }
                 }
                 Fault::DestroyArchive(fault) => {
                     if intact_archive_count == 0 {
