@@ -61,7 +61,7 @@ pub(crate) fn list_right_siblings(
     let (mut siblings, mut right_siblings) = (last_proof.0.iter(), Vec::new());
     while first < last {
         let sibling = (last ^ 1 < width).then(|| siblings.next()).flatten();
-        right_siblings.extend(sibling.filter(|_| last % 2 == 0));
+        right_siblings.extend(sibling.filter(|_| last.is_multiple_of(2)));
         (first, last, width) = (first / 2, last / 2, width.div_ceil(2));
     }
     Proof(right_siblings)
@@ -85,7 +85,7 @@ pub(crate) fn prove_run(
         if first % 2 == 1 {
             nodes.insert(0, *first_sibling?);
         }
-        if last % 2 == 0 && last + 1 < width {
+        if last.is_multiple_of(2) && last + 1 < width {
             nodes.push(*if first == last { first_sibling } else { right_siblings.next() }?);
         }
         for (leaf_index, proof) in (first_index..).zip(&mut proofs) {

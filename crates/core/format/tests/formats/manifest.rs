@@ -1,9 +1,9 @@
 //! Merkle proofs, signed headers and revision layouts.
 
 use blindcast_format::{
-    ChunkLocation, HeaderError, Leaf, LocatedChunk, Manifest, ManifestError, Payload, Proof, ProofError,
-    Revision, RevisionError, SegmentIndex, Stripe, TrackIndex, VerifiedHeader, encode_pack,
-    get_parity_pack_length,
+    ChunkLocation, HeaderError, Leaf, LocatedChunk, Manifest, ManifestError, Payload, Proof,
+    ProofError, Revision, RevisionError, SegmentIndex, Stripe, TrackIndex, VerifiedHeader,
+    encode_pack, get_parity_pack_length,
 };
 use proptest::prelude::*;
 
@@ -68,7 +68,8 @@ fn locate_segments(manifest: &Manifest, segments: std::ops::Range<u32>) -> Vec<L
 fn restores_the_omitted_proofs_of_every_run_of_segments() {
     for count in 1..24 {
         let manifest = create_manifest(&[count, count]);
-        for (start, end) in (0..count).flat_map(|start| (start..count).map(move |end| (start, end))) {
+        for (start, end) in (0..count).flat_map(|start| (start..count).map(move |end| (start, end)))
+        {
             let expected = locate_segments(&manifest, start..end + 1);
             let mut actual = expected.clone();
             let (chunks, later_chunks) = actual.split_at_mut(2);

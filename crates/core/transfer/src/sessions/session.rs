@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    ConnectionId, Outbox, RouterId, Timestamp, locate::RouterLoad, session::{RouterInfo, SessionMessage},
+    ConnectionId, Outbox, RouterId, Timestamp,
+    locate::RouterLoad,
+    session::{RouterInfo, SessionMessage},
 };
 
 use super::sites::Distances;
