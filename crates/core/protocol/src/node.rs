@@ -48,7 +48,7 @@ pub trait Node {
     /// Passes the time for which the next input has waited for the node. Only a router needs it.
     fn set_input_delay(&mut self, _delay: Duration) {}
 
-    /// Returns whether an accepted connection is exempt, from now on, from the native driver's limits
+    /// Returns whether an accepted WebSocket is exempt, from now on, from the native driver's limits
     /// on the time and the memory that one client may use.
     fn is_connection_trusted(&self, _connection: ConnectionId) -> bool {
         true

@@ -6,6 +6,10 @@ use crate::{ConnectionKind, FrameError};
 
 const MIB: usize = 1024 * 1024;
 
+/// The deadline of a seek. A burst that the egress can send within it is no overload, however slowly each of its
+/// readers receives.
+const MAX_QUEUE_DURATION_S: u64 = 2;
+
 /// Limits in bytes. A connection that exceeds a maximum fails.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -25,6 +29,7 @@ pub struct Limits {
     /// of a lower priority than the read do not count.
     pub busy_trusted_payload_length: usize,
     /// Unsent messages of all untrusted connections. Beyond it, the connection that has the most fails.
+    /// A server's limit is at least what its egress sends in 2 s.
     pub max_untrusted_queued_length: usize,
     /// Unsent messages of all untrusted connections, from which reads on data channels are refused as
     /// busy. No connection fails, and a tab reads its store no faster than it sends.
@@ -46,6 +51,12 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// Returns the larger of `max_untrusted_queued_length` and what the egress sends in `MAX_QUEUE_DURATION_S`.
+    pub(crate) fn get_max_untrusted_queued_length(&self, wire_bytes_per_s: u64) -> usize {
+        let length = wire_bytes_per_s.saturating_mul(MAX_QUEUE_DURATION_S);
+        self.max_untrusted_queued_length.max(length.try_into().unwrap_or(usize::MAX))
+    }
+
     pub(crate) fn get_max_message_length(&self, kind: ConnectionKind) -> usize {
         match kind {
             ConnectionKind::WebSocket => self.max_websocket_message_length,

@@ -275,12 +275,13 @@ impl<F: Frame> Multiplexer<F> {
             false => self.limits.get_max_message_length(state.kind),
         };
         if state.get_queued_length(is_data) > limit {
-            if is_data && state.can_shed_data() {
+            if is_data && state.is_trusted {
                 return self.shed_excess_data(connection);
             }
             self.fail_connection(connection, ConnectionError::QueueLimit { limit });
         }
-        let limit = self.limits.max_untrusted_queued_length;
+        let bytes_per_s = self.pacer.as_ref().and_then(Pacer::get_server_rate).unwrap_or(0);
+        let limit = self.limits.get_max_untrusted_queued_length(bytes_per_s);
         while self.untrusted_queued_length > limit {
             let largest =
                 self.connections.iter().max_by_key(|(_, state)| state.get_untrusted_length());

@@ -45,6 +45,11 @@ impl Pacer {
         self.repair_credit = previous.repair_credit.min(self.get_repair_rate() * MAX_CREDIT_S);
     }
 
+    /// Returns the bytes per second of [`EgressRate::for_server`]. A peer's rate may be a guess, or unlimited.
+    pub(crate) fn get_server_rate(&self) -> Option<u64> {
+        (self.rate.first_paced_priority == Priority::Control).then_some(self.rate.wire_bytes_per_s)
+    }
+
     fn get_repair_rate(&self) -> f64 {
         self.rate.repair_bytes_per_s.max(1) as f64
     }

@@ -296,6 +296,23 @@ fn queues_of_untrusted_connections_share_a_limit() {
 }
 
 #[test]
+fn common_limit_of_a_server_admits_what_it_sends_in_2_s() {
+    let mut sender =
+        create_multiplexer(Limits { max_untrusted_queued_length: 1000, ..Limits::default() });
+    sender.set_egress_rate(START, EgressRate::for_server(5000));
+    for connection in CONNECTIONS {
+        sender.send(connection, Priority::Seek, create_data(1, 3000));
+    }
+    assert!(sender.poll_failure().is_none());
+    sender.send(CONNECTIONS[1], Priority::Seek, create_data(2, 1100));
+    assert_eq!(sender.poll_failure().map(|(connection, _)| connection), Some(CONNECTIONS[1]));
+    assert!(sender.poll_failure().is_none());
+    sender.set_egress_rate(START, EgressRate::limit_all(EgressRate::UNLIMITED_BYTES_PER_S));
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(3, 1));
+    assert!(sender.poll_failure().is_some(), "a peer's rate raised the limit");
+}
+
+#[test]
 fn control_messages_of_trusted_connections_precede_those_of_untrusted_ones() {
     let mut sender = create_multiplexer(Limits::default());
     sender.set_trusted(CONNECTIONS[2], true);

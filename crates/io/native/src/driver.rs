@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_protocol::{Input, Node, Timestamp};
+use blindcast_protocol::{Node, Timestamp};
 use tokio::{
     sync::{mpsc, watch},
     task::{coop::unconstrained, yield_now},
@@ -193,10 +193,6 @@ impl<N: Node> Driver<N> {
             {
                 node.set_input_delay(delay);
                 self.report_activity(Activity::Input(&input));
-                if let Input::RangeAccepted { connection, .. } = input {
-                    let is_trusted = node.is_connection_trusted(connection);
-                    self.network.context.multiplexer.set_trusted(connection, is_trusted);
-                }
                 node.handle_input(now, input);
             } else if let Some(connection) = last_turn.take() {
                 self.report_activity(Activity::Receive);

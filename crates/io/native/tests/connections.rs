@@ -288,3 +288,23 @@ async fn idle_channel_stays_open_and_silent_peer_is_detected() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     idle.download(idle_connection, 1).await;
 }
+
+#[tokio::test]
+async fn range_connections_of_a_trusting_node_share_one_limit() {
+    let (mut server, mut clients, mut connections) =
+        (Peer::start(DriverConfig::default()), Vec::new(), Vec::new());
+    for _ in 0..7 {
+        clients.push(server.handle.accept_range([127, 0, 0, 1].into()));
+        connections.push(server.receive_input().await.get_connection());
+    }
+    // Each is within the limit of one connection, and together they have 420 MiB.
+    let bytes = Bytes::from(vec![0; 60 << 20]);
+    server.push_all(connections.into_iter().map(|connection| Output::Send {
+        connection,
+        priority: Priority::Seek,
+        deadline: None,
+        message: create_data(1, bytes.clone()),
+    }));
+    let reason = server.expect_closed().await;
+    assert!(reason.ends_with(&format!("limit of {} bytes", 384 << 20)), "{reason}");
+}

@@ -12,11 +12,6 @@ use super::{Connection, ConnectionKind, Multiplexer};
 use crate::frame::{Fragmenter, Frame};
 
 impl<F: Frame> Connection<F> {
-    /// A range connection cannot carry a refusal.
-    pub(super) fn can_shed_data(&self) -> bool {
-        self.is_trusted && !self.is_range
-    }
-
     /// Returns the unsent pack bytes that a reply at `priority` could wait for.
     fn count_preceding_bytes(&self, priority: Priority) -> usize {
         let fragmenters = self.fragmenters[..=priority as usize].iter();
@@ -39,7 +34,7 @@ impl<F: Frame> Multiplexer<F> {
 
     fn is_busy(&self, connection: ConnectionId, read: &Read) -> bool {
         self.connections.get(&connection).is_some_and(|state| {
-            if state.can_shed_data() {
+            if state.is_trusted {
                 !read.can_be_challenge()
                     && state.count_preceding_bytes(read.priority)
                         >= self.limits.busy_trusted_payload_length

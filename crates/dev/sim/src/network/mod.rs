@@ -209,12 +209,13 @@ impl Interface {
         }
     }
 
-    /// Lifts the multiplexer's limits from an accepted connection, as `Node::is_connection_trusted` allows.
+    /// Lifts the multiplexer's limits from an accepted WebSocket, as `Node::is_connection_trusted` allows.
     pub(crate) fn trust_connection(&mut self, connection: ConnectionId) {
-        if let Some(state) = self.connections.get_mut(&connection) {
-            state.served_kind.take_if(|kind| *kind == ServedKind::Session);
+        if let Some(state) = self.connections.get_mut(&connection)
+            && state.served_kind.take_if(|kind| *kind == ServedKind::Session).is_some()
+        {
+            self.multiplexer.set_trusted(connection, true);
         }
-        self.multiplexer.set_trusted(connection, true);
     }
 
     /// Returns the driver's own estimate of its egress.

@@ -131,7 +131,12 @@ impl Peer {
     }
 
     pub fn push(&self, output: Output) {
-        self.handle.call(|node, _| node.outbox.push(output));
+        self.push_all([output]);
+    }
+
+    /// The driver applies all of `outputs` before it transmits.
+    pub fn push_all(&self, outputs: impl IntoIterator<Item = Output>) {
+        self.handle.call(|node, _| outputs.into_iter().for_each(|output| node.outbox.push(output)));
     }
 
     pub fn send(&self, connection: ConnectionId, priority: Priority, message: impl Into<Message>) {
