@@ -1,6 +1,6 @@
 //! The caches of one lane: their load, the tree that fills them, and the choice of one for a viewer.
 
-use std::time::Duration;
+use std::{ops::Deref, time::Duration};
 
 use blindcast_format::{BlockRange, MerkleRoot, PackRef, PeerId, TitleId};
 use blindcast_protocol::{
@@ -70,6 +70,13 @@ impl LaneRequest<'_> {
         id != self.viewer && self.nat.can_connect(cache.nat) && !self.failed_peers.contains(&id)
     }
 
+    /// Returns how many viewers like this one `cache` can take.
+    pub(crate) fn count_slots(&self, cache: &Source) -> usize {
+        let lane_bytes_per_s = self.playback_bytes_per_s as f64 / LANE_COUNT as f64;
+        let capacity = UPLINK_SHARE * cache.get_payload_bytes_per_s() as f64 / lane_bytes_per_s;
+        (capacity as usize).min(MAX_VIEWER_COUNT)
+    }
+
     fn allows_cache(&self, cache: &Cache) -> bool {
         self.allows(&cache.source) && (self.is_sharing || !cache.is_viewer)
     }
@@ -81,6 +88,8 @@ pub(crate) struct Cache {
     pub(crate) is_viewer: bool,
     /// Each with the time of its latest request, or the time until which that reply applies.
     pub(crate) viewers: Vec<(ConnectionId, Timestamp)>,
+    /// The viewers of this title that its uplink sustains.
+    slot_count: usize,
     /// When the cache would finish the seeks that were sent to it, and all reads at its share of the
     /// uplink.
     seeks_until: Timestamp,
@@ -96,13 +105,14 @@ pub(crate) struct Cache {
 }
 
 impl Cache {
-    pub(crate) fn new(now: Timestamp, source: Source, is_viewer: bool) -> Self {
+    pub(crate) fn new(now: Timestamp, source: Source, is_viewer: bool, slot_count: usize) -> Self {
         // The cache may remember a parent from an earlier title, so it needs a message in any case.
         let parent = Some(source.get_id());
         Self {
             source,
             is_viewer,
             viewers: Vec::new(),
+            slot_count,
             seeks_until: now,
             busy_until: now,
             ready_at: Timestamp::default(),
@@ -112,12 +122,12 @@ impl Cache {
         }
     }
 
-    /// Returns how many further viewers like that of `request` the cache can take.
-    pub(crate) fn count_free_slots(&self, request: &LaneRequest) -> usize {
-        let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
-        let capacity =
-            UPLINK_SHARE * self.source.get_payload_bytes_per_s() as f64 / lane_bytes_per_s;
-        (capacity as usize).min(MAX_VIEWER_COUNT).saturating_sub(self.viewers.len())
+    pub(crate) fn set_source(&mut self, request: &LaneRequest, source: Source) {
+        (self.source, self.slot_count) = (source, request.count_slots(&source));
+    }
+
+    fn count_free_slots(&self) -> usize {
+        self.slot_count.saturating_sub(self.viewers.len())
     }
 
     fn get_send_duration(&self, byte_count: f64) -> Duration {
@@ -147,22 +157,99 @@ impl Cache {
     }
 }
 
+/// A lane's caches in the order of their allocation. A large premiere has hundreds, so the lane keeps their indices and
+/// sums, and only a viewer who needs a new cache causes a pass over them.
+#[derive(Default)]
+pub(crate) struct Lane {
+    caches: Vec<Cache>,
+    indices: FxHashMap<PeerId, usize>,
+    totals: LaneTotals,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LaneTotals {
+    pub(crate) payload_bytes_per_s: u64,
+    pub(crate) viewer_count: usize,
+    pub(crate) free_slot_count: usize,
+}
+
+impl LaneTotals {
+    fn add_cache(&mut self, cache: &Cache) {
+        self.payload_bytes_per_s += cache.source.get_payload_bytes_per_s();
+        self.viewer_count += cache.viewers.len();
+        self.free_slot_count += cache.count_free_slots();
+    }
+
+    fn subtract_cache(&mut self, cache: &Cache) {
+        self.payload_bytes_per_s -= cache.source.get_payload_bytes_per_s();
+        self.viewer_count -= cache.viewers.len();
+        self.free_slot_count -= cache.count_free_slots();
+    }
+}
+
+impl Deref for Lane {
+    type Target = [Cache];
+
+    fn deref(&self) -> &[Cache] {
+        &self.caches
+    }
+}
+
+impl Lane {
+    pub(crate) fn get_totals(&self) -> LaneTotals {
+        self.totals
+    }
+
+    pub(crate) fn find_index(&self, cache: PeerId) -> Option<usize> {
+        self.indices.get(&cache).copied()
+    }
+
+    pub(crate) fn push_cache(&mut self, cache: Cache) {
+        self.indices.insert(cache.source.get_id(), self.caches.len());
+        self.totals.add_cache(&cache);
+        self.caches.push(cache);
+    }
+
+    /// Lets `update` change each cache, except for its ID, and removes those for which it returns false.
+    pub(crate) fn retain_caches(&mut self, mut update: impl FnMut(&mut Cache) -> bool) {
+        self.totals = LaneTotals::default();
+        self.caches.retain_mut(|cache| {
+            let is_kept = update(cache);
+            if is_kept {
+                self.totals.add_cache(cache);
+            }
+            is_kept
+        });
+        if self.caches.len() != self.indices.len() {
+            self.indices = self.caches.iter().map(|cache| cache.source.get_id()).zip(0..).collect();
+        }
+    }
+
+    /// Lets `update` change the cache at `index`, except for its ID.
+    pub(crate) fn update_cache(&mut self, index: usize, update: impl FnOnce(&mut Cache)) {
+        let cache = &mut self.caches[index];
+        self.totals.subtract_cache(cache);
+        update(cache);
+        self.totals.add_cache(cache);
+    }
+}
+
 /// Gives each cache without a valid parent an earlier cache as its parent, which excludes cycles.
 ///
 /// `is_renewal` also names the unchanged parents, which keeps the channels to them open.
-pub(crate) fn assign_parents(context: &mut Context, caches: &mut [Cache], is_renewal: bool) {
-    let indices: FxHashMap<_, _> =
-        caches.iter().enumerate().map(|(index, cache)| (cache.source.get_id(), index)).collect();
-    let find_index = |id: Option<PeerId>| indices.get(&id?).copied();
+pub(crate) fn assign_parents(context: &mut Context, lane: &mut Lane, is_renewal: bool) {
+    let Lane { caches, indices, .. } = lane;
+    let parent_indices =
+        Vec::from_iter(caches.iter().map(|cache| indices.get(&cache.parent?).copied()));
     let mut child_counts = vec![0; caches.len()];
-    for parent_index in caches.iter().filter_map(|cache| find_index(cache.parent)) {
+    for &parent_index in parent_indices.iter().flatten() {
         child_counts[parent_index] += 1;
     }
-    for index in 0..caches.len() {
+    for (index, previous_index) in parent_indices.into_iter().enumerate() {
         let Cache { source, parent: previous, remote_parent, .. } = caches[index];
         let is_valid =
             |other: &usize| *other < index && caches[*other].source.nat.can_connect(source.nat);
-        let previous_index = find_index(previous).inspect(|other| child_counts[*other] -= 1);
+        let previous_index = previous_index.inspect(|other| child_counts[*other] -= 1);
         let parent = (previous_index.filter(is_valid))
             .or_else(|| {
                 (0..index).find(|other| child_counts[*other] < MAX_CHILD_COUNT && is_valid(other))
@@ -193,12 +280,15 @@ pub(crate) fn find_least_loaded_cache(caches: &[Cache], request: &LaneRequest) -
 /// limit by at most `slack`.
 pub(crate) fn find_cache(
     now: Timestamp,
-    caches: &[Cache],
+    lane: &Lane,
     request: &LaneRequest,
     slack: Option<Duration>,
 ) -> Option<usize> {
+    if lane.totals.free_slot_count == 0 {
+        return None;
+    }
     let has_room = |cache: &Cache| {
-        cache.count_free_slots(request) > 0
+        cache.count_free_slots() > 0
             && slack.is_none_or(|slack| cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack)
             && request.allows_cache(cache)
     };
@@ -210,7 +300,7 @@ pub(crate) fn find_cache(
             cache.viewers.len(),
         )
     };
-    find_minimum(caches, get_load, has_room)
+    find_minimum(lane, get_load, has_room)
 }
 
 /// Returns the first of the usable caches with the least load. A lane has hundreds of caches, so it calls
@@ -228,4 +318,48 @@ fn find_minimum<Load: PartialOrd>(
         }
     }
     best.map(|(_, index)| index)
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_protocol::{PeerAddress, RouterId};
+
+    use super::*;
+
+    fn create_cache(id: u8) -> Cache {
+        let address = PeerAddress { id: PeerId([id; 16]), gateway: RouterId(0), standby: None };
+        let source = Source {
+            address,
+            uplink_kbit_s: 1000 * u32::from(id),
+            rtt_ms: 20,
+            is_direct: true,
+            nat: NatProfile::default(),
+            is_fallback: false,
+        };
+        Cache::new(Timestamp(0), source, false, usize::from(id))
+    }
+
+    #[test]
+    fn indices_and_totals_follow_every_change() {
+        let check_lane = |lane: &Lane| {
+            let mut expected = LaneTotals::default();
+            for (index, cache) in lane.iter().enumerate() {
+                assert_eq!(lane.find_index(cache.source.get_id()), Some(index));
+                expected.add_cache(cache);
+            }
+            assert_eq!((lane.get_totals(), lane.indices.len()), (expected, lane.len()));
+        };
+        let mut lane = Lane::default();
+        (1..=4).for_each(|id| lane.push_cache(create_cache(id)));
+        check_lane(&lane);
+        lane.update_cache(1, |cache| cache.viewers.extend([(ConnectionId(1), Timestamp(0)); 3]));
+        check_lane(&lane);
+        assert_eq!((lane.totals.viewer_count, lane.totals.free_slot_count), (3, 8));
+        lane.retain_caches(|cache| {
+            cache.viewers.pop();
+            cache.slot_count != 1
+        });
+        check_lane(&lane);
+        assert_eq!((lane.totals.viewer_count, lane.totals.free_slot_count), (2, 7));
+    }
 }

@@ -21,7 +21,7 @@ use crate::{
     budget::MAX_IDLE_BACKLOG,
     context::Context,
     fill_forecast::FillForecast,
-    lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
+    lane::{Cache, Lane, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
     lane_roots::RemoteRoots,
     scenes::RecentScenes,
 };
@@ -54,7 +54,7 @@ const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 
 struct TitleLanes {
     title_id: TitleId,
-    lanes: [Vec<Cache>; LANE_COUNT],
+    lanes: [Lane; LANE_COUNT],
     refresh_at: Timestamp,
     recruit_at: Timestamp,
     /// Until when the caches have viewers that are only connected.
@@ -103,12 +103,11 @@ impl TitleLanes {
         for share in shares {
             let Some(index) = share.cache_index else { continue };
             let caches = &self.lanes[share.lane];
-            let rates = caches.iter().map(|cache| cache.source.get_payload_bytes_per_s() as f64);
+            let totals = caches.get_totals();
             let load_ratio = share.lane_count as f64 / LANE_COUNT as f64;
-            let viewer_count: usize = caches.iter().map(|cache| cache.viewers.len()).sum();
-            let playback_bytes_per_s = viewer_count as f64 * request.playback_bytes_per_s as f64;
+            let playback_bytes_per_s = totals.viewer_count as f64 * request.playback_bytes_per_s as f64;
             if !request.is_seek
-                && rates.sum::<f64>()
+                && (totals.payload_bytes_per_s as f64)
                     < load_ratio * request.holder_bytes_per_s.min(playback_bytes_per_s)
             {
                 return true;
@@ -253,8 +252,7 @@ impl Lanes {
 
         for (lane, caches) in title.lanes.iter_mut().enumerate() {
             let current = request.current_lanes.get(lane).copied().flatten();
-            let current_index =
-                caches.iter().position(|cache| Some(cache.source.get_id()) == current);
+            let current_index = current.and_then(|cache| caches.find_index(cache));
             let byte_count = request.lane_bytes[lane] as f64;
             let share = CacheShare { lane, cache_index: None, lane_count: 1, byte_count };
             if current_index.is_none()
@@ -272,7 +270,7 @@ impl Lanes {
                     if let Some(index) = find_cache(now, caches, request, Some(slack)) {
                         return Some(index);
                     }
-                    caches.push(self.allocate_cache(context, request, &mut title.idle_peers)?);
+                    caches.push_cache(self.allocate_cache(context, request, &mut title.idle_peers)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
                     assign_parents(context, caches, false);
@@ -346,7 +344,7 @@ impl Lanes {
         for CacheShare { lane, cache_index, byte_count, .. } in shares {
             if let Some(index) = cache_index {
                 let byte_count = if uses_lanes { byte_count } else { 0.0 };
-                title.lanes[lane][index].record_read(now, request, byte_count);
+                title.lanes[lane].update_cache(index, |cache| cache.record_read(now, request, byte_count));
             }
         }
         self.titles.insert(request.root, title);
@@ -370,14 +368,13 @@ impl Lanes {
         title.recruit_at = context.now + RECRUIT_INTERVAL;
         let mut spares = Vec::new();
         for (lane, caches) in title.lanes.iter_mut().enumerate() {
-            let slot_counts = caches.iter().map(|cache| cache.count_free_slots(request));
-            if slot_counts.sum::<usize>() < viewer_count
+            if caches.get_totals().free_slot_count < viewer_count
                 && let Some(mut cache) =
                     self.allocate_cache(context, request, &mut title.idle_peers)
             {
                 cache.ready_at = ready_at;
                 spares.push((lane, cache.source.get_id()));
-                caches.push(cache);
+                caches.push_cache(cache);
                 assign_parents(context, caches, false);
             }
         }
@@ -390,9 +387,9 @@ impl Lanes {
         let router = context.network.get_router_id();
         for (&root, title) in &mut self.titles {
             for (lane, caches) in title.lanes.iter_mut().enumerate() {
-                if let Some(first) = caches.first_mut() {
-                    first.remote_parent =
-                        self.remote_roots.find_parent(router, root, lane, &first.source);
+                if let Some(first) = caches.first() {
+                    let parent = self.remote_roots.find_parent(router, root, lane, &first.source);
+                    caches.update_cache(0, |first| first.remote_parent = parent);
                 }
                 assign_parents(context, caches, true);
             }
@@ -436,7 +433,7 @@ impl Lanes {
         let IdlePeer { source, is_viewer } = peers.remove(index);
         self.unavailable.insert(source.get_id(), None);
         tracing::debug!(cache = ?source.get_id(), source.uplink_kbit_s, source.rtt_ms, "allocated a cache");
-        Some(Cache::new(context.now, source, is_viewer))
+        Some(Cache::new(context.now, source, is_viewer, request.count_slots(&source)))
     }
 
     /// Updates the caches' addresses and rates, and retires those that left this router.
@@ -444,16 +441,16 @@ impl Lanes {
         &mut self,
         context: &Context,
         request: &LaneRequest,
-        caches: &mut Vec<Cache>,
+        caches: &mut Lane,
     ) {
-        caches.retain_mut(|cache| {
+        caches.retain_caches(|cache| {
             let id = cache.source.get_id();
             let tab = context.directory.get_cache_tab(id);
             let sharer = || self.sharers.get(&id).filter(|_| has_open_title(context, request, id));
             let source = tab.or_else(|| sharer().copied());
             cache.is_viewer = tab.is_none();
             match source {
-                Some(source) => cache.source = source,
+                Some(source) => cache.set_source(request, source),
                 None => drop(self.unavailable.insert(id, Some(context.now + RETIREMENT_DURATION))),
             }
             source.is_some()
@@ -507,10 +504,10 @@ impl Lanes {
 
     /// Returns whether `read` has a unit of the lane of the cache `peer`, or of a lane without a cache.
     pub(crate) fn is_assigned(&self, peer: PeerId, read: &Read) -> bool {
-        let is_peer = |cache: &Cache| cache.source.get_id() == peer;
-        let serves_lane = |title: &TitleLanes, lane: u32| match &title.lanes[lane as usize][..] {
-            [] => title.lanes.iter().flatten().any(is_peer),
-            caches => caches.iter().any(is_peer),
+        let has_peer = |caches: &Lane| caches.find_index(peer).is_some();
+        let serves_lane = |title: &TitleLanes, lane: u32| match &title.lanes[lane as usize] {
+            caches if caches.is_empty() => title.lanes.iter().any(has_peer),
+            caches => has_peer(caches),
         };
         let mut lanes =
             read.slices.iter().map(|unit| Affinity::get_residue(*unit, LANE_COUNT as u32));
@@ -529,11 +526,10 @@ impl Lanes {
             return;
         }
         for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
-            let is_confirmed = |cache: &mut Cache| {
-                cache.source.get_id() == suspect
-                    && *cache.reporter.get_or_insert(reporter) != reporter
-            };
-            if caches.extract_if(.., is_confirmed).next().is_some() {
+            let Some(index) = caches.find_index(suspect) else { continue };
+            caches.update_cache(index, |cache| _ = cache.reporter.get_or_insert(reporter));
+            if caches[index].reporter != Some(reporter) {
+                caches.retain_caches(|cache| cache.source.get_id() != suspect);
                 self.unavailable.insert(suspect, Some(now + RETIREMENT_DURATION));
             }
         }
@@ -544,7 +540,7 @@ impl Lanes {
         self.all_fills.remove_expired(now, VIEWER_TIMEOUT);
         self.unavailable.retain(|_, until| until.is_none_or(|until| until > now));
         for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
-            caches.retain_mut(|cache| {
+            caches.retain_caches(|cache| {
                 cache.viewers.retain(|(_, located_at)| now - *located_at < VIEWER_TIMEOUT);
                 let is_idle = cache.viewers.is_empty() && now - cache.ready_at >= VIEWER_TIMEOUT;
                 if is_idle {
@@ -562,7 +558,7 @@ impl Lanes {
 
     /// Returns the title and the number of caches of each revision that has lanes.
     pub(crate) fn count_caches(&self) -> impl Iterator<Item = (TitleId, usize)> {
-        self.titles.values().map(|title| (title.title_id, title.lanes.iter().map(Vec::len).sum()))
+        self.titles.values().map(|title| (title.title_id, title.lanes.iter().map(|caches| caches.len()).sum()))
     }
 }
 
