@@ -6,6 +6,7 @@ mod description;
 mod field;
 mod header;
 mod ids;
+mod key_pair;
 mod leaf;
 mod manifest;
 mod member_key;

@@ -3,11 +3,11 @@
 use std::fmt;
 
 pub use ed25519_dalek::Signature;
-use ed25519_dalek::{Signer, VerifyingKey};
+use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
 pub use crate::ids::PublicKey;
-use crate::{PeerId, signature_cache::SignatureCacheKey};
+use crate::{PeerId, key_pair::KeyPair, signature_cache::SignatureCacheKey};
 
 /// A type whose values can be signed.
 pub trait Signable: Serialize {
@@ -24,21 +24,21 @@ pub struct SignatureError {
 
 /// Ed25519 private key, zeroized on drop.
 #[derive(Clone)]
-pub struct SigningKey(ed25519_dalek::SigningKey);
+pub struct SigningKey(KeyPair);
 
 impl SigningKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(ed25519_dalek::SigningKey::from_bytes(seed))
+        Self(KeyPair::from_seed(seed))
     }
 
     pub fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(self.0.get_public_key())
     }
 
     pub fn sign<T: Signable>(&self, value: T) -> Signed<T> {
         let digest = compute_digest(&value);
         let signed =
-            Signed { value, signer: self.get_public_key(), signature: self.0.sign(&digest) };
+            Signed { value, signer: self.get_public_key(), signature: self.0.sign_digest(&digest) };
         signed.get_cache_key(&digest).into_iter().for_each(SignatureCacheKey::record_valid);
         signed
     }

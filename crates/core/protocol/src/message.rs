@@ -137,8 +137,9 @@ impl Message {
 
     /// Panics on a modeled payload, which exists only in the simulator.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(INITIAL_ENCODING_CAPACITY);
-        postcard::to_extend(&(WIRE_VERSION, self), &mut bytes)
+        // `to_extend` would make a call for each byte of a hash.
+        let buffer = Vec::with_capacity(INITIAL_ENCODING_CAPACITY);
+        let mut bytes = postcard::serialize_with_flavor(&(WIRE_VERSION, self), buffer)
             .expect("messages with real payloads have an encoding");
         // The limits of send queues count only the length.
         bytes.shrink_to_fit();
