@@ -42,6 +42,10 @@ const RESERVATION_DURATION: Duration = Duration::from_secs(10);
 const SPACE_SAMPLE_COUNT: usize = 2048;
 const MIN_TAB_SAMPLE_COUNT: usize = 8;
 
+/// A tab's sample takes a pass over all of its replicas, so the scan examines at least one in this many of them, and
+/// fewer tabs.
+const MAX_SAMPLE_STEP: usize = 32;
+
 #[derive(Default)]
 pub(super) struct Destinations {
     /// Tabs with a free slot: the direct ones, then the relay-only ones.
@@ -241,7 +245,8 @@ impl Destinations {
                     .all(|(_, risk)| 2 * placement.risk.0 > risk.0)
                 && (filter.allows_shared_domain
                     || !directory.has_replica_in(serial, tab.record.domain))
-                && !directory.is_holder(tab.session.peer, serial)
+                // The pack's entry is in the processor's cache, unlike the tab's tree of packs.
+                && !directory.list_holders(serial).any(|holder| holder.address.id == tab.session.peer)
                 && tab.orders.find_pack(serial).is_none()
         };
         let now = scope.now;
@@ -292,11 +297,12 @@ impl Destinations {
 /// Returns the bytes on each of `tabs` that give way to an upload. Of many tabs only some are
 /// examined, and the others get their mean per replica.
 fn estimate_evictable_sizes(scope: &Scope, tabs: &[&LocalTab], model: SpaceModel) -> Vec<u64> {
-    let sample_count = (SPACE_SAMPLE_COUNT / tabs.len().max(1)).max(MIN_TAB_SAMPLE_COUNT);
-    let step = (tabs.len() * sample_count).div_ceil(SPACE_SAMPLE_COUNT);
+    let entries = Vec::from_iter(tabs.iter().map(|tab| scope.directory.get_tab(tab.session.peer)));
+    let replica_count = entries.iter().flatten().map(|entry| entry.packs.len()).sum();
+    let (sample_count, step) = plan_sample(tabs.len(), replica_count);
     let (mut sampled_bytes, mut sampled_count) = (0, 0);
-    let estimates = Vec::from_iter(tabs.iter().enumerate().map(|(index, tab)| {
-        let entry = scope.directory.get_tab(tab.session.peer)?;
+    let estimates = Vec::from_iter(entries.into_iter().enumerate().map(|(index, entry)| {
+        let entry = entry?;
         let held_count = (entry.packs.len() + entry.excluded_packs.len()) as u64;
         let byte_count =
             (index % step == 0).then(|| model.estimate_evictable_bytes(scope, entry, sample_count));
@@ -309,6 +315,13 @@ fn estimate_evictable_sizes(scope: &Scope, tabs: &[&LocalTab], model: SpaceModel
         byte_count.unwrap_or(mean_bytes * held_count)
     };
     estimates.into_iter().map(|estimate| estimate.map_or(0, get_size)).collect()
+}
+
+/// Returns the replicas to examine on a tab, and the interval between the examined tabs.
+fn plan_sample(tab_count: usize, replica_count: usize) -> (usize, usize) {
+    let total_count = SPACE_SAMPLE_COUNT.max(replica_count / MAX_SAMPLE_STEP);
+    let sample_count = (total_count / tab_count.max(1)).max(MIN_TAB_SAMPLE_COUNT);
+    (sample_count, (tab_count * sample_count).div_ceil(SPACE_SAMPLE_COUNT))
 }
 
 /// Returns whether `tab` has a free transfer for one more pack from an uploader. It becomes that
@@ -368,5 +381,20 @@ fn record_receiver<K: Ord>(
     if best[index].is_none_or(|other| get_key(&receiver) < get_key(&other)) {
         best[index] = Some(receiver);
         best.sort_by_key(|tab| (tab.is_none(), tab.as_ref().map(&get_key)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_passes_over_a_bounded_number_of_replicas() {
+        assert_eq!(plan_sample(10, 2000), (204, 1));
+        for replicas_per_tab in [300, 1800, 20_000] {
+            let (_, step) = plan_sample(3333, 3333 * replicas_per_tab);
+            let passed_count = 3333_usize.div_ceil(step) * replicas_per_tab;
+            assert!(passed_count < 100_000, "{passed_count} with {replicas_per_tab} per tab");
+        }
     }
 }
