@@ -5,6 +5,7 @@ mod catalog_files;
 mod catalog_follower;
 mod catalog_keys;
 mod command;
+mod disk_queue;
 mod flat_directory;
 mod health;
 mod location;

@@ -6,6 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     error::Error,
     fs, io,
+    ops::Range,
     os::unix::fs::{FileExt, PermissionsExt},
     pin::pin,
     sync::{
@@ -15,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_format::{
     BlockRange, ClusterId, PackRef, PackSerial, SigningKey, Slice, VerifiedSlice,
 };
@@ -26,6 +27,7 @@ use blindcast_holder_core::store::{
     parse_record_name, verify_record,
 };
 use blindcast_holder_core::{TabConfig, TabLimits, Usage};
+use blindcast_protocol::Priority;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload, path::Path};
@@ -39,6 +41,7 @@ use tokio::{
 use crate::{
     Location, Store, StoreError,
     bucket_client::{Connection, MAX_WRITE_COUNT, MIN_BYTES_PER_S},
+    disk_queue::DiskQueue,
     range_cache::RangeCache,
     store::STORE_TIMEOUT,
 };
@@ -79,6 +82,26 @@ pub struct Inventory {
     pub unavailable_packs: Vec<PackRef>,
     /// See `TabConfig::proofs`.
     pub proofs: Vec<u8>,
+}
+
+fn assemble_slice(plan: &SlicePlan, prefix: &[u8], payload: Bytes) -> Result<Slice, StoreError> {
+    plan.assemble(prefix, payload).map_err(|error| StoreError::Damaged(error.to_string()))
+}
+
+/// Reads and verifies a slice of the record at `path`. It blocks.
+fn read_record(path: &std::path::Path, plan: &SlicePlan) -> Result<Slice, StoreError> {
+    let read_ranges = || {
+        let file = fs::File::open(path)?;
+        let read_range = |range: Range<u64>| {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
+        };
+        io::Result::Ok((read_range(plan.get_prefix_range())?, read_range(plan.get_payload_range())?))
+    };
+    let (prefix, payload) = read_ranges().map_err(|error| {
+        StoreError::Unavailable(anyhow!("cannot read {}: {error}", path.display()))
+    })?;
+    assemble_slice(plan, &prefix, payload.into())
 }
 
 async fn read_file(location: &Location, name: &str) -> Result<Option<Bytes>, StoreError> {
@@ -128,6 +151,8 @@ pub struct PackStore {
     read_failure: Mutex<ReadFailure>,
     recomputed_prefixes: Mutex<RecomputedPrefixes>,
     is_read_only: AtomicBool,
+    /// Used only for a directory.
+    disk_queue: DiskQueue,
     /// Used only for a bucket.
     range_cache: RangeCache,
     /// Used only for a bucket.
@@ -193,6 +218,7 @@ impl PackStore {
             read_failure: Mutex::default(),
             recomputed_prefixes: Mutex::default(),
             is_read_only: AtomicBool::default(),
+            disk_queue: DiskQueue::default(),
             range_cache: RangeCache::default(),
             write_permits: Semaphore::new(MAX_WRITE_COUNT),
             bucket_check: AsyncMutex::default(),
@@ -423,16 +449,17 @@ impl PackStore {
         &self,
         pack: PackRef,
         blocks: BlockRange,
+        priority: Priority,
     ) -> Result<Slice, StoreError> {
         let mut is_repetition = false;
         loop {
-            let result = self.read_with_timeout(pack, blocks).await;
+            let result = self.read_with_timeout(pack, blocks, priority).await;
             if self.get_directory().is_some()
                 || !matches!(result, Err(StoreError::Unavailable(_) | StoreError::TimedOut(_)))
             {
                 return result;
             }
-            self.check_bucket().await?;
+            Box::pin(self.check_bucket()).await?;
             if std::mem::replace(&mut is_repetition, true) {
                 return result;
             }
@@ -445,8 +472,9 @@ impl PackStore {
         &self,
         pack: PackRef,
         blocks: BlockRange,
+        priority: Priority,
     ) -> Result<Slice, StoreError> {
-        let mut read = pin!(self.read_blocks(pack, blocks));
+        let mut read = pin!(self.read_blocks(pack, blocks, priority));
         loop {
             let (start, start_bytes) = (Instant::now(), self.range_cache.get_downloaded_bytes());
             if let Ok(result) = timeout(STORE_TIMEOUT, &mut read).await {
@@ -460,61 +488,78 @@ impl PackStore {
         }
     }
 
-    async fn read_blocks(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
+    /// The futures of buckets and of failures are boxed, because each read of a directory would move their kilobytes.
+    async fn read_blocks(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+        priority: Priority,
+    ) -> Result<Slice, StoreError> {
         let plan = SlicePlan::new(pack, blocks)?;
-        let read_with_restored_prefix = async {
-            let path = Path::from(format_record_name(&pack));
-            let payload =
-                self.location.objects.get_range(&path, plan.get_payload_range()).await.ok()?;
-            plan.assemble(&self.restore_prefix(pack).await?, payload).ok()
-        };
-        match self.read_stored_ranges(pack, &plan).await {
-            // A disk reports a bad sector in the prefix as an I/O error.
-            Err(error)
-                if matches!(error, StoreError::Damaged(_)) || self.get_directory().is_some() =>
-            {
-                read_with_restored_prefix.await.ok_or(error)
+        let result = match self.get_directory() {
+            Some(directory) => {
+                let directory = directory.to_owned();
+                let read = move || read_record(&directory.join(format_record_name(&pack)), &plan);
+                self.disk_queue.run_job(priority, read).await
             }
-            result => result,
+            None => Box::pin(self.read_from_bucket(pack, &plan)).await,
+        };
+        match result {
+            Ok(slice) => Ok(slice),
+            Err(error) => Box::pin(self.recover_from_read_error(pack, &plan, error)).await,
         }
     }
 
-    async fn read_stored_ranges(
+    /// Returns the slice if only the record's prefix is damaged, and otherwise the cause of `error`.
+    async fn recover_from_read_error(
         &self,
         pack: PackRef,
         plan: &SlicePlan,
+        error: StoreError,
     ) -> Result<Slice, StoreError> {
+        let (objects, path) = (&self.location.objects, Path::from(format_record_name(&pack)));
+        let expected = get_record_length(&pack);
+        let error = match error {
+            StoreError::Damaged(_) => error,
+            _ => match objects.head(&path).await.map(|metadata| metadata.size) {
+                Ok(actual) if actual == expected => error,
+                Ok(actual) => {
+                    StoreError::Damaged(format!("expected {expected} bytes, actual {actual}"))
+                }
+                Err(error) => error.into(),
+            },
+        };
+        // A disk reports a bad sector in the prefix as an I/O error.
+        if !matches!(error, StoreError::Damaged(_)) && self.get_directory().is_none() {
+            return Err(error);
+        }
+        let read_with_restored_prefix = async {
+            let payload = objects.get_range(&path, plan.get_payload_range()).await.ok()?;
+            plan.assemble(&self.restore_prefix(pack).await?, payload).ok()
+        };
+        read_with_restored_prefix.await.ok_or(error)
+    }
+
+    async fn read_from_bucket(&self, pack: PackRef, plan: &SlicePlan) -> Result<Slice, StoreError> {
         let path = Path::from(format_record_name(&pack));
         let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
-        if self.get_directory().is_none() {
-            let fetch = |range: std::ops::Range<u64>, connection: Connection| {
-                let (objects, path) = (self.location.objects.clone(), path.clone());
-                let (range, extensions) = (Some(range.into()), connection.to_extensions());
-                let options = GetOptions { range, extensions, ..Default::default() };
-                let response = async move { objects.get_opts(&path, options).await };
-                response.map_ok(|response| response.into_stream()).try_flatten_stream().boxed()
-            };
-            let [prefix, payload] =
-                ranges.clone().map(|range| self.range_cache.read_range(pack, range, fetch));
-            // After a failure, the direct read below finds the cause.
-            if let (Some(prefix), Some(payload)) = tokio::join!(prefix, payload)
-                && let Ok(slice) = plan.assemble(&prefix, payload)
-            {
-                return Ok(slice);
-            }
+        let fetch = |range: Range<u64>, connection: Connection| {
+            let (objects, path) = (self.location.objects.clone(), path.clone());
+            let (range, extensions) = (Some(range.into()), connection.to_extensions());
+            let options = GetOptions { range, extensions, ..Default::default() };
+            let response = async move { objects.get_opts(&path, options).await };
+            response.map_ok(|response| response.into_stream()).try_flatten_stream().boxed()
+        };
+        let [prefix, payload] =
+            ranges.clone().map(|range| self.range_cache.read_range(pack, range, fetch));
+        // After a failure, the direct read below finds the cause.
+        if let (Some(prefix), Some(payload)) = tokio::join!(prefix, payload)
+            && let Ok(slice) = plan.assemble(&prefix, payload)
+        {
+            return Ok(slice);
         }
-        match self.location.objects.get_ranges(&path, &ranges).await {
-            Ok(parts) => (plan.assemble(&parts[0], parts[1].clone()))
-                .map_err(|error| StoreError::Damaged(error.to_string())),
-            Err(error) => {
-                let actual = self.location.objects.head(&path).await?.size;
-                let expected = get_record_length(&pack);
-                if actual == expected {
-                    return Err(error.into());
-                }
-                Err(StoreError::Damaged(format!("expected {expected} bytes, actual {actual}")))
-            }
-        }
+        let parts = self.location.objects.get_ranges(&path, &ranges).await?;
+        assemble_slice(plan, &parts[0], parts[1].clone())
     }
 
     async fn read_file(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
@@ -575,9 +620,9 @@ impl Store for PackStore {
         self.write_record(pack, record.expect("hashing does not panic").into()).await
     }
 
-    async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
+    async fn read_slice(&self, pack: PackRef, blocks: BlockRange, priority: Priority) -> Result<Slice, StoreError> {
         let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
-        let mut read = pin!(self.read_with_outage_check(pack, blocks));
+        let mut read = pin!(self.read_with_outage_check(pack, blocks, priority));
         let result = match timeout(SLOW_READ_DURATION, &mut read).await {
             Ok(result) => result,
             Err(_) => {
@@ -660,9 +705,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn bucket_read_times_out_only_below_the_minimum_rate() {
         let (store, pack) = create_slow_bucket(20_000).await;
-        store.read_slice(pack, pack.get_all_blocks()).await.unwrap();
+        store.read_slice(pack, pack.get_all_blocks(), Priority::Seek).await.unwrap();
         let (store, pack) = create_slow_bucket(1000).await;
-        let result = store.read_slice(pack, pack.get_all_blocks()).await;
+        let result = store.read_slice(pack, pack.get_all_blocks(), Priority::Seek).await;
         assert!(matches!(result, Err(StoreError::TimedOut(_))));
     }
 
@@ -673,11 +718,11 @@ mod tests {
         let [record, identity] = [&format_record_name(&pack), IDENTITY_NAME].map(Path::from);
         let content = objects.get(&record).await.unwrap().bytes().await.unwrap();
         objects.delete(&record).await.unwrap();
-        let result = store.read_slice(pack, blocks).await;
+        let result = store.read_slice(pack, blocks, Priority::Seek).await;
         assert!(matches!(result, Err(StoreError::Unavailable(_))), "{result:?}");
 
         objects.delete(&identity).await.unwrap();
-        let result = store.read_slice(pack, blocks).await;
+        let result = store.read_slice(pack, blocks, Priority::Seek).await;
         assert!(matches!(result, Err(StoreError::Outage(_))), "{result:?}");
 
         // The outage ends after the read has failed, and before the check.
@@ -688,7 +733,7 @@ mod tests {
             store.write_identity().await.unwrap();
             drop(pending_check);
         };
-        tokio::join!(store.read_slice(pack, blocks), end_outage).0.unwrap();
+        tokio::join!(store.read_slice(pack, blocks, Priority::Seek), end_outage).0.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
@@ -697,7 +742,7 @@ mod tests {
         let start = tokio::time::Instant::now();
         let measure_read = async |delay_s, blocks| {
             tokio::time::sleep(Duration::from_secs(delay_s)).await;
-            store.read_slice(pack, blocks).await.unwrap();
+            store.read_slice(pack, blocks, Priority::Seek).await.unwrap();
             start.elapsed().as_secs()
         };
         let (first_block_s, whole_pack_s, retry_s) = tokio::join!(

@@ -85,6 +85,7 @@ pub trait Store: Send + Sync + 'static {
         &self,
         pack: PackRef,
         blocks: BlockRange,
+        priority: Priority,
     ) -> impl Future<Output = Result<Slice, StoreError>> + Send;
 
     /// Returns whether reads cross a network, and resume where an aborted one ended.
@@ -177,7 +178,7 @@ async fn answer_read(
             sleep(CANCELLATION_INTERVAL).await;
         }
     };
-    let start_read = || store.read_slice(pack, blocks);
+    let start_read = || store.read_slice(pack, blocks, token.get_priority().unwrap_or(Priority::Seek));
     let read = async {
         match token.get_priority().filter(|_| store.is_remote()) {
             Some(priority) if priority <= Priority::Seek => preemption.run_seek(start_read()).await,

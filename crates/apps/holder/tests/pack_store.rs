@@ -5,6 +5,7 @@ use std::{fs, path::Path};
 use blindcast_format::{BLOCK_LENGTH, BlockRange, ClusterId, PackRef, PackSerial, encode_pack};
 use blindcast_holder::{Inventory, InventoryCheck, Location, PackStore, Store, StoreError};
 use blindcast_holder_core::store::{CLUSTER_NAME, IDENTITY_NAME, format_record_name};
+use blindcast_protocol::Priority;
 use bytes::Bytes;
 use tempfile::TempDir;
 
@@ -57,7 +58,7 @@ async fn keeps_identity_cluster_and_content_across_restart() {
     assert_eq!(second.cluster, Some(CLUSTER));
     assert_eq!(second.packs, [create_pack(1).0, create_pack(3).0]);
     let (pack, bytes) = create_pack(3);
-    let slice = store.read_slice(pack, pack.get_all_blocks()).await.unwrap();
+    let slice = store.read_slice(pack, pack.get_all_blocks(), Priority::Seek).await.unwrap();
     assert_eq!(slice.payload.as_bytes(), Some(&bytes));
 }
 
@@ -96,12 +97,12 @@ async fn serves_intact_blocks_of_damaged_record_until_it_is_replaced() {
     let (directory, store, _) = create_filled_store().await;
     damage_records(directory.path());
     for (pack, bytes) in [1, 2].map(create_pack) {
-        let result = store.read_slice(pack, BlockRange { start: 4, end: 5 }).await;
+        let result = store.read_slice(pack, BlockRange { start: 4, end: 5 }, Priority::Seek).await;
         assert!(matches!(result, Err(StoreError::Damaged(_))), "{result:?}");
-        let slice = store.read_slice(pack, BlockRange { start: 0, end: 1 }).await.unwrap();
+        let slice = store.read_slice(pack, BlockRange { start: 0, end: 1 }, Priority::Seek).await.unwrap();
         assert_eq!(slice.payload.as_bytes(), Some(&bytes.slice(..BLOCK_LENGTH as usize)));
         store.write_pack(pack, bytes).await.unwrap();
-        store.read_slice(pack, pack.get_all_blocks()).await.unwrap();
+        store.read_slice(pack, pack.get_all_blocks(), Priority::Seek).await.unwrap();
     }
 }
 
@@ -109,8 +110,8 @@ async fn serves_intact_blocks_of_damaged_record_until_it_is_replaced() {
 async fn keeps_record_after_read_beyond_its_end() {
     let (_directory, store, _) = create_filled_store().await;
     let (pack, _) = create_pack(1);
-    assert!(store.read_slice(pack, BlockRange { start: 4, end: 9 }).await.is_err());
-    assert!(store.read_slice(pack, BlockRange { start: 4, end: 5 }).await.is_ok());
+    assert!(store.read_slice(pack, BlockRange { start: 4, end: 9 }, Priority::Seek).await.is_err());
+    assert!(store.read_slice(pack, BlockRange { start: 4, end: 5 }, Priority::Seek).await.is_ok());
 }
 
 #[tokio::test]
@@ -136,7 +137,7 @@ async fn restores_a_damaged_prefix_at_a_read_and_at_start() {
         let mut damaged = expected.clone();
         damaged[offset] ^= 1;
         fs::write(&path, &damaged).unwrap();
-        store.read_slice(pack, BlockRange { start: 0, end: 1 }).await.unwrap();
+        store.read_slice(pack, BlockRange { start: 0, end: 1 }, Priority::Seek).await.unwrap();
         assert!(fs::read(&path).unwrap() == expected, "offset {offset}");
         fs::write(&path, &damaged).unwrap();
         drop(store);

@@ -95,7 +95,7 @@ pub fn recompute_record_prefix(pack: &PackRef, record: &Bytes) -> Result<Vec<u8>
 }
 
 /// The two byte ranges of a record from which a slice is assembled.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct SlicePlan {
     pack: PackRef,
     blocks: BlockRange,

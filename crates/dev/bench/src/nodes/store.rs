@@ -8,6 +8,7 @@ use std::{
 use anyhow::anyhow;
 use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, Slice, VerifiedSlice};
 use blindcast_holder::{PackStore, Store, StoreError};
+use blindcast_protocol::Priority;
 use blindcast_testkit::{
     EventKind, history::count_chunks, misbehavior::apply_behavior, plan::Behavior,
 };
@@ -58,7 +59,7 @@ impl ObservedStore {
     /// A previous process may have been killed between a write and its record.
     pub(super) async fn record_inventory(&self, packs: &[PackRef]) -> Result<(), StoreError> {
         for pack in packs {
-            let slice = self.store.read_slice(*pack, pack.get_all_blocks()).await?;
+            let slice = self.store.read_slice(*pack, pack.get_all_blocks(), Priority::Bulk).await?;
             self.record_pack(*pack, &slice.payload);
         }
         Ok(())
@@ -101,13 +102,13 @@ impl Store for ObservedStore {
         self.store.write_partial_pack(pack, slices).await
     }
 
-    async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
+    async fn read_slice(&self, pack: PackRef, blocks: BlockRange, priority: Priority) -> Result<Slice, StoreError> {
         let behavior = self.get_behavior();
         if behavior == Behavior::Discard {
             // `Missing` would make the tab withdraw the pack.
             return Err(StoreError::Unavailable(anyhow!("this store discards packs")));
         }
-        match apply_behavior(behavior, self.store.read_slice(pack, blocks).await?) {
+        match apply_behavior(behavior, self.store.read_slice(pack, blocks, priority).await?) {
             Some(slice) => Ok(slice),
             None => std::future::pending().await,
         }
