@@ -1,11 +1,10 @@
-// Runs one machine's share of a scenario's tabs or premiere viewers as Chromium pages, against
-// routers that are already running. docs/contributor/testing.md has the procedure.
+// Runs a scenario's routers, or one machine's share of its tabs or premiere viewers as Chromium
+// pages. docs/contributor/testing.md has the procedure.
 //
-// It prints one line of JSON per browser. Volunteers run until the process is terminated.
+// It prints one line of JSON per browser. Routers and volunteers run until SIGTERM.
 
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
 import { resolve } from "node:path";
 import { parseArgs } from "node:util";
 
@@ -15,25 +14,34 @@ import {
   hidePage,
   openDefaultPage,
 } from "../../tests/support/default-browser.js";
-import { Fixture } from "../../tests/support/fixture.js";
+import { Fixture, runProgram } from "../../tests/support/fixture.js";
 import { VOLUNTEER_URL } from "../../tests/support/network.js";
 import { enableForwarding, launchHome } from "./homes.js";
+import { runRouters } from "./routers.js";
 import { prepareViewer, runViewer } from "./viewer.js";
 
-const USAGE = `Usage: npm run benchmark:audience -- volunteers|viewers OPTION...
-  --run-file FILE       run.json of \`blindcast bench --data-dir\`, which has the scenario
+const USAGE = `Usage: npm run benchmark:audience -- routers|volunteers|viewers OPTION...
+  --scenario FILE
+  --ip IP               this machine's address; routers need no further option
   --routers URL,...
-  --ip IP               this machine's address
   --subnet CIDR         the addresses of all machines; browsers reach no other
   --machine-index N --machine-count N    among the machines of this role
   --link URL            viewers: the title
   --start-at SECONDS    viewers: Unix time from which the scenario's times count`;
 
-const COMMON_OPTIONS = ["run-file", "routers", "ip", "subnet", "machine-index", "machine-count"];
+const COMMON_OPTIONS = ["scenario", "routers", "ip", "subnet", "machine-index", "machine-count"];
 const ROLE_OPTIONS = {
+  routers: ["scenario", "ip"],
   volunteers: COMMON_OPTIONS,
   viewers: [...COMMON_OPTIONS, "link", "start-at"],
 };
+
+/** Node.js has no TOML parser. */
+async function readScenario(path) {
+  const script =
+    "import json, sys, tomllib; print(json.dumps(tomllib.load(open(sys.argv[1], 'rb'))))";
+  return JSON.parse((await runProgram("python3", ["-c", script, path])).stdout);
+}
 
 /** Returns a number from 0 to 1 that depends only on `keys`, so every machine draws the same. */
 function drawRatio(...keys) {
@@ -57,7 +65,8 @@ function planBrowsers(role, { seed, tabs, links, network, loads, catalog }) {
     const nat = selectByShare(Object.entries(network.nat), draw("nat"));
     const seekS = load && load.start_s + draw("time") * load.window_s;
     const isSharing = load && draw("sharing") < load.sharing_ratio;
-    return { link: links[linkIndex], linkIndex, nat, load, loadIndex, catalog, seekS, isSharing };
+    const link = { loss_ratio: 0, ...links[linkIndex] };
+    return { link, linkIndex, nat, load, loadIndex, catalog, seekS, isSharing };
   });
 }
 
@@ -96,6 +105,31 @@ async function runViewers(homes, fragment, startMs) {
   await Promise.all(homes.map(runHome));
 }
 
+async function runBrowsers(role, scenario, options) {
+  const plans = planBrowsers(role, scenario).filter(
+    (_, index) => index % Number(options["machine-count"]) === Number(options["machine-index"]),
+  );
+  const fixture = Object.assign(new Fixture(), { routerUrls: options.routers.split(",") });
+  process.setMaxListeners(0);
+  try {
+    await enableForwarding(fixture, options.subnet);
+    const homes = await Promise.all(
+      plans.map(async (plan, index) => ({
+        plan,
+        browser: await launchHome(fixture, index, { ip: options.ip, ...plan }),
+      })),
+    );
+    if (role === "viewers") {
+      await runViewers(homes, options.link.split("#")[1], 1000 * Number(options["start-at"]));
+    } else {
+      // Puppeteer's own handlers would close the browsers before their figures are read.
+      await runVolunteers(homes, once(process.removeAllListeners("SIGTERM"), "SIGTERM"));
+    }
+  } finally {
+    await fixture.stop();
+  }
+}
+
 const {
   values: options,
   positionals: [role],
@@ -107,27 +141,7 @@ if (!ROLE_OPTIONS[role]?.every((name) => name in options)) {
   console.error(USAGE);
   process.exit(2);
 }
-const runPath = resolve(process.env.INIT_CWD ?? ".", options["run-file"]);
-const { scenario } = JSON.parse(await readFile(runPath, "utf8"));
-const plans = planBrowsers(role, scenario).filter(
-  (_, index) => index % Number(options["machine-count"]) === Number(options["machine-index"]),
-);
-const fixture = Object.assign(new Fixture(), { routerUrls: options.routers.split(",") });
-process.setMaxListeners(0);
-try {
-  await enableForwarding(fixture, options.subnet);
-  const homes = await Promise.all(
-    plans.map(async (plan, index) => ({
-      plan,
-      browser: await launchHome(fixture, index, { ip: options.ip, ...plan }),
-    })),
-  );
-  if (role === "viewers") {
-    await runViewers(homes, options.link.split("#")[1], 1000 * Number(options["start-at"]));
-  } else {
-    // Puppeteer's own handlers would close the browsers before their figures are read.
-    await runVolunteers(homes, once(process.removeAllListeners("SIGTERM"), "SIGTERM"));
-  }
-} finally {
-  await fixture.stop();
-}
+const scenario = await readScenario(resolve(process.env.INIT_CWD ?? ".", options.scenario));
+await (role === "routers"
+  ? runRouters(options.ip, scenario, once(process, "SIGTERM"))
+  : runBrowsers(role, scenario, options));
