@@ -12,7 +12,7 @@ const GATHERING_TIMEOUT_MS = 1000;
 const CLOSE_DELAY_MS = 250;
 
 export interface ChannelListener extends SocketListener {
-  /** An answer is reported at once. Every description is reported with each new public address. */
+  /** An answer is reported at once, and a probe once it has a socket. Every description is reported with each new public address. */
   handleDescribed(sdp: string): void;
   handleStunAnswered?(address: string | undefined): void;
 }
@@ -21,6 +21,7 @@ export class Channel implements Socket {
   readonly #connections: Remote<Connections>;
   readonly #id: number;
   readonly #isAnswer: boolean;
+  readonly #isProbe: boolean;
   readonly #handleReleased: () => void;
   #listener?: ChannelListener;
   #socket?: Socket;
@@ -39,6 +40,7 @@ export class Channel implements Socket {
     this.#connections = connections;
     this.#id = id;
     this.#isAnswer = offerSdp !== undefined;
+    this.#isProbe = stunAddresses !== undefined;
     this.#handleReleased = handleReleased;
     const listener: SocketListener = {
       handleOpened: () => this.#listener?.handleOpened(),
@@ -104,7 +106,8 @@ export class Channel implements Socket {
     }
     // An answer also leaves at once, without candidates. Its connectivity checks reveal an address
     // to the offerer, which saves the round trip to the STUN server unless a NAT drops them.
-    if (isSufficient || (isFirst && this.#isAnswer)) {
+    const isEarly = this.#isProbe ? sdp.includes("a=candidate:") : isFirst && this.#isAnswer;
+    if (isSufficient || isEarly) {
       this.#listener?.handleDescribed(sdp);
     }
   }

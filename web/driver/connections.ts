@@ -21,6 +21,9 @@ export interface ConnectionListener {
 export class Connections {
   readonly #active = new Map<number, RTCPeerConnection>();
   readonly #answered = new WeakSet<RTCPeerConnection>();
+  /** Constructed in advance. Without a description, they have no socket and no address. */
+  readonly #unused: RTCPeerConnection[] = [];
+  #constructionTimer?: number;
   #stunAddresses: string[] = [];
   #isChannelTransferable?: boolean;
   #constructedCount = 0;
@@ -32,6 +35,25 @@ export class Connections {
 
   setStunServers(addresses: string[]): void {
     this.#stunAddresses = addresses;
+  }
+
+  /**
+   * Constructs `count` peer connections for the first channels, one per task. Each occupies the
+   * main thread for several milliseconds (journal/new-viewer-in-chromium.md).
+   */
+  constructInAdvance(count: number): void {
+    clearTimeout(this.#constructionTimer);
+    if (this.#constructedCount < count) {
+      this.#constructionTimer = setTimeout(() => {
+        try {
+          this.#isChannelTransferable ??= detectChannelTransfer();
+          this.#unused.push(this.#constructConnection());
+          this.constructInAdvance(count);
+        } catch {
+          // `createChannel` gets the same error, and its caller reports it.
+        }
+      });
+    }
   }
 
   /** Opens the connection that the worker's requests without credentials to `url` then use. */
@@ -47,8 +69,13 @@ export class Connections {
     offerSdp: string | undefined,
     probedAddresses?: string[],
   ): RTCDataChannel | MessagePort {
-    const connection = this.#createConnection(probedAddresses ?? this.#stunAddresses);
+    clearTimeout(this.#constructionTimer);
+    const connection = this.#unused.shift() ?? this.#constructConnection();
     this.#active.set(id, connection);
+    const addresses = probedAddresses ?? this.#stunAddresses;
+    connection.setConfiguration({
+      iceServers: addresses.map((address) => ({ urls: `stun:${address}` })),
+    });
     const channel = connection.createDataChannel("", { negotiated: true, id: 0 });
     connection.onconnectionstatechange = () => {
       if (connection.connectionState === "failed") {
@@ -86,6 +113,8 @@ export class Connections {
   }
 
   closeAll(): void {
+    clearTimeout(this.#constructionTimer);
+    this.#unused.splice(0).forEach((connection) => connection.close());
     [...this.#active.keys()].forEach((id) => {
       this.close(id);
     });
@@ -125,13 +154,12 @@ export class Connections {
     report(false);
   }
 
-  #createConnection(stunAddresses: string[]): RTCPeerConnection {
+  #constructConnection(): RTCPeerConnection {
     if (++this.#constructedCount % CONNECTIONS_PER_COLLECTION === 0) {
       requestGarbageCollection();
     }
     try {
-      const iceServers = stunAddresses.map((address) => ({ urls: `stun:${address}` }));
-      return new RTCPeerConnection({ iceServers });
+      return new RTCPeerConnection();
     } catch (error) {
       // The link fails, so its transfer uses a router's relay until the collection has run.
       requestGarbageCollection();

@@ -321,6 +321,8 @@ export class Player {
     // A viewer that may use peers prepares its channels while it connects.
     if (this.#isActivated) {
       session.setMode(getConnectionMode());
+    } else {
+      session.anticipateMode(getConnectionMode());
     }
     if (this.#link === null) {
       this.#error = undefined;

@@ -12,6 +12,9 @@ import type { ViewerWorker } from "./worker";
 /** Covers the download of the worker on a slow link, and the reader's own timeout. */
 const OPEN_TIMEOUT_MS = 45_000;
 
+/** The first seek's offers, and the probe of the routers. */
+const FIRST_CONNECTION_COUNT = 13;
+
 /** Returns the rate at which the module was downloaded, unless it came from the cache. */
 function measureModuleBitS(): number | undefined {
   const entries = performance.getEntriesByType("resource") as PerformanceResourceTiming[];
@@ -59,6 +62,16 @@ export class Session {
       this.viewer.then((viewer) => viewer.allowPeers(mode === "sharing")).catch(() => undefined);
     }
     return this.#mode === mode;
+  }
+
+  /** Does the work for a later change to `mode` that needs no UDP. */
+  anticipateMode(mode: ConnectionMode): void {
+    if (HAS_WEBRTC && mode !== "relay") {
+      // The main thread is idle once the viewer has started and waits for routers.
+      this.viewer
+        .then(() => this.#worker.connections.constructInAdvance(FIRST_CONNECTION_COUNT))
+        .catch(() => undefined);
+    }
   }
 
   /** Leaves relay mode, but until the next `setMode` uses peers only if the routers are busy. */

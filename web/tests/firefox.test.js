@@ -28,8 +28,7 @@ async function hasChannelCarriedData() {
 
 async function watchFilm(t, cluster, link, product) {
   const browser = await launchDefaultBrowser(cluster, `viewer-${product}`, product);
-  const page = await openDefaultPage(browser, cluster.getPlayerUrl(link));
-  await page.evaluate(recordConnections);
+  const page = await openDefaultPage(browser, cluster.getPlayerUrl(link), recordConnections);
   await page.locator("#overlay-action:not([hidden])").click();
   await waitForPlayback(page);
   await waitUntil("a data channel is open", async () => (await getText(page, "channel-count")) > 0);

@@ -1,6 +1,7 @@
 // What a new viewer sends in a browser before it has a session.
 
 import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
@@ -114,9 +115,13 @@ function recordSocketUrls() {
   };
 }
 
-test("a page tries one router of each site, and uses WebRTC only after the click", async () => {
+test("a page tries one router of each site, and sends UDP only after the click", async (t) => {
   const createDeadSite = (site) => [1, 2, 3].map((index) => `ws://127.0.0.1:99${site}${index}`);
   const sites = [createDeadSite(1), createDeadSite(2), cluster.routerUrls, createDeadSite(3)];
+  let datagramCount = 0;
+  const stunSocket = createSocket("udp4", () => datagramCount++);
+  stunSocket.bind(Number(new URL(sites[0][0]).port), "127.0.0.1");
+  t.after(() => stunSocket.close());
   const context = await launchProfile(cluster, "sites");
   const json = { router_urls: sites.flat(), router_sites: sites };
   await context.route("**/config.json", (route) => route.fulfill({ json }));
@@ -128,11 +133,14 @@ test("a page tries one router of each site, and uses WebRTC only after the click
   const urls = await page.workers()[0].evaluate(() => self.socketUrls.slice(0, 4));
   const findSite = (url) => sites.findIndex((site) => site.includes(url));
   assert.deepEqual(urls.map(findSite), [0, 1, 2, 3]);
+  // The probe's connection and those of the first offers are ready.
+  await page.waitForFunction(() => window.constructedCount > 12);
   assert.equal(await page.evaluate(() => window.connections.length), 0);
+  assert.equal(datagramCount, 0);
   await startButton.click();
   await waitForPlayback(page);
   const countStunServers = () => window.connections[0]?.getConfiguration().iceServers.length;
   await waitUntil("the page probes the routers", async () => {
-    return (await page.evaluate(countStunServers)) > 2;
+    return (await page.evaluate(countStunServers)) > 2 && datagramCount > 0;
   });
 });

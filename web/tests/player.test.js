@@ -269,7 +269,7 @@ test("a browser that cannot transfer data channels forwards them", async () => {
   await seekTo(page, 90);
 });
 
-test("relay-only mode creates no peer connection", async () => {
+test("relay-only mode starts no peer connection", async () => {
   const page = await openPage(context, url);
   await page.getByRole("button", { name: "Start watching" }).waitFor();
   await page.getByLabel("Relay only").check();

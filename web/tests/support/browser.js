@@ -92,13 +92,34 @@ export function disableChannelTransfer() {
   };
 }
 
-/** An initialization script that lists the page's peer connections in `window.connections`. */
+/**
+ * An initialization script that lists in `window.connections` the page's peer connections that may
+ * use the network. That takes a local description or a pool of candidates.
+ */
 export function recordConnections() {
   window.connections = [];
+  window.constructedCount = 0;
   window.RTCPeerConnection = class extends RTCPeerConnection {
     constructor(configuration) {
       super(configuration);
-      window.connections.push(this);
+      window.constructedCount++;
+      this.#recordIf(configuration?.iceCandidatePoolSize > 0);
+    }
+
+    setConfiguration(configuration) {
+      this.#recordIf(configuration?.iceCandidatePoolSize > 0);
+      super.setConfiguration(configuration);
+    }
+
+    setLocalDescription(...parameters) {
+      this.#recordIf(true);
+      return super.setLocalDescription(...parameters);
+    }
+
+    #recordIf(isGathering) {
+      if (isGathering && !window.connections.includes(this)) {
+        window.connections.push(this);
+      }
     }
   };
 }

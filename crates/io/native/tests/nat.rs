@@ -65,6 +65,8 @@ async fn probe_names_the_server_that_answers_first_before_any_websocket_is_open(
         blindcast_native::spawn(Default::default(), DriverConfig::default()).unwrap();
     let mut peer = Peer { handle, inputs };
     peer.create_connection(|connection| Output::ProbeStunServers { connection, addresses });
+    // Once as the requests leave, and once with the first answer.
+    peer.expect_description().await;
     peer.expect_description().await;
     let input = peer.receive_input().await;
     assert!(

@@ -77,6 +77,8 @@ pub(crate) struct Dialer {
     pub(crate) reachability: Reachability,
     pub(crate) nat: NatDetector,
     pub(crate) unreachable_peers: RecentFailures,
+    /// The connection of an `Output::ProbeStunServers`, until the driver describes or closes it.
+    pub(crate) unsent_probe: Option<ConnectionId>,
     measurements: FxHashMap<ConnectionId, ChannelMeasurement>,
     rtt_ratio: RelayRttRatio,
     handshake_ratio: RelayRttRatio,
@@ -89,6 +91,7 @@ impl Dialer {
             reachability: Reachability::new(is_relay_only),
             nat: NatDetector::new(role, is_filter_test_repeated),
             unreachable_peers: RecentFailures::default(),
+            unsent_probe: None,
             measurements: FxHashMap::default(),
             rtt_ratio: RelayRttRatio::default(),
             handshake_ratio: RelayRttRatio::default(),
@@ -170,6 +173,7 @@ impl Dialer {
         sessions: &Sessions,
         outbox: &mut Outbox,
     ) -> Vec<ConnectionId> {
+        self.unsent_probe.take_if(|probe| *probe == connection);
         let has_moved = self.nat.handle_described(now, connection, &description, sessions, outbox);
         self.channels.handle_described(now, connection, description, sessions, outbox);
         if self.nat.profile.ipv4 == NatBehavior::Symmetric {
@@ -226,6 +230,7 @@ impl Dialer {
 
     pub(crate) fn remove_connection(&mut self, now: Timestamp, connection: ConnectionId) {
         self.measurements.remove(&connection);
+        self.unsent_probe.take_if(|probe| *probe == connection);
         let Some(failure) = self.channels.remove(connection) else { return };
         let mut others = self.channels.list_outgoing();
         if !others.any(|(peer, status)| peer == failure.peer && status.connecting_since.is_none()) {

@@ -15,7 +15,7 @@ const MAX_PROBED_ROUTER_COUNT: usize = 12;
 /// Covers the answer of a second router on another continent, and a retransmission.
 const PROBE_DURATION: Duration = Duration::from_secs(2);
 
-/// Time that a driver may need before it sends the requests.
+/// The least wait for an answer, from the time at which the driver has sent the requests.
 const MIN_SILENCE_DURATION: Duration = Duration::from_millis(100);
 
 /// Round trips to a running router after which its answer is overdue.
@@ -33,8 +33,11 @@ pub(super) struct RouterProbe {
     /// Each router's STUN address and URL.
     routers: Vec<(String, String)>,
     is_answered: bool,
-    /// When the answer of a router that runs is overdue. Without any answer, UDP is then presumed to be blocked.
-    answer_deadline: Option<Timestamp>,
+    /// When the driver had sent the requests. A browser may need hundreds of milliseconds for that.
+    sent_at: Option<Timestamp>,
+    /// Time from `sent_at` after which the answer of a router that runs is overdue. Without any answer, UDP is then
+    /// presumed to be blocked.
+    answer_timeout: Option<Duration>,
     /// Until when the second answer, which reveals a symmetric NAT, is likely to follow the first.
     second_answer_deadline: Option<Timestamp>,
     /// When a viewer without a session probes the routers that it has not tried.
@@ -42,8 +45,12 @@ pub(super) struct RouterProbe {
 }
 
 impl RouterProbe {
+    fn get_answer_deadline(&self) -> Option<Timestamp> {
+        Some(self.sent_at? + self.answer_timeout?)
+    }
+
     pub(super) fn get_timeout(&self) -> Timestamp {
-        let deadlines = [self.answer_deadline, self.second_answer_deadline, self.repeat_at];
+        let deadlines = [self.get_answer_deadline(), self.second_answer_deadline, self.repeat_at];
         deadlines.into_iter().flatten().fold(self.started_at + PROBE_DURATION, Timestamp::min)
     }
 }
@@ -52,7 +59,7 @@ impl Endpoint {
     /// Returns whether the NAT's class or further offers are expected within about a round trip.
     pub fn is_gathering_candidates(&self) -> bool {
         self.probe.as_ref().is_some_and(|probe| {
-            probe.answer_deadline.is_some()
+            probe.answer_timeout.is_some()
                 && (!probe.is_answered
                     || probe.second_answer_deadline.is_some()
                     || self.dialer.channels.has_undescribed_offer())
@@ -84,8 +91,7 @@ impl Endpoint {
         }) else {
             return;
         };
-        let deadline = probe.started_at + MIN_SILENCE_DURATION.max(SILENCE_RTT_COUNT * rtt);
-        probe.answer_deadline.get_or_insert(deadline);
+        probe.answer_timeout.get_or_insert(MIN_SILENCE_DURATION.max(SILENCE_RTT_COUNT * rtt));
         if self.sessions.get_stun_address().is_none() {
             self.sessions.set_stun_servers([address].into_iter(), &mut self.outbox);
         }
@@ -97,12 +103,14 @@ impl Endpoint {
         let (routers, connection) = (Vec::from_iter(routers), self.outbox.allocate_connection());
         let addresses = routers.iter().map(|(address, _)| address.clone()).collect();
         self.outbox.push(Output::ProbeStunServers { connection, addresses });
+        self.dialer.unsent_probe = Some(connection);
         let probe = RouterProbe {
             connection,
             started_at: now,
             routers,
             is_answered,
-            answer_deadline: None,
+            sent_at: None,
+            answer_timeout: None,
             second_answer_deadline: None,
             repeat_at: None,
         };
@@ -134,10 +142,14 @@ impl Endpoint {
     pub(super) fn update_probe(&mut self, now: Timestamp) {
         let Some(probe) = &mut self.probe else { return };
         probe.second_answer_deadline.take_if(|deadline| *deadline <= now);
-        if probe.answer_deadline.take_if(|deadline| *deadline <= now).is_some()
-            && !probe.is_answered
-        {
-            self.dialer.reachability.handle_stun_silence(now);
+        if self.dialer.unsent_probe.is_none() {
+            probe.sent_at.get_or_insert(now);
+        }
+        if probe.get_answer_deadline().is_some_and(|deadline| deadline <= now) {
+            probe.answer_timeout = None;
+            if !probe.is_answered {
+                self.dialer.reachability.handle_stun_silence(now);
+            }
         }
         // A further connection at random would probably reach a distant router.
         if probe.repeat_at.take_if(|repeat_at| *repeat_at <= now).is_some()
@@ -166,7 +178,29 @@ fn get_stun_address(url: &str) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use blindcast_format::SigningKey;
+    use blindcast_protocol::{Input, Node, session::Role, signal::SessionDescription};
+
     use super::*;
+    use crate::EndpointConfig;
+
+    #[test]
+    fn silence_counts_from_the_time_at_which_a_slow_driver_sends_the_requests() {
+        let (urls, identity) = (vec!["ws://router:80".to_owned()], SigningKey::from_seed(&[1; 32]));
+        let config = EndpointConfig::new(urls, identity, Role::Client, 1);
+        let mut endpoint = Endpoint::new(config, Timestamp(0));
+        endpoint.set_prepared_offer_count(Timestamp(0), 1);
+        endpoint.expect_stun_answer("router:80".to_owned(), Duration::from_millis(40));
+        let connection = endpoint.probe.as_ref().unwrap().connection;
+        for (time_ms, is_waiting) in [(300, true), (399, true), (400, false)] {
+            let now = Timestamp(time_ms * 1000);
+            endpoint.handle_timeout(now);
+            let state = [endpoint.is_direct(), endpoint.is_gathering_candidates()];
+            assert_eq!(state, [is_waiting; 2], "time_ms {time_ms}");
+            let description = SessionDescription(Default::default());
+            endpoint.handle_input(now, Input::Described { connection, description });
+        }
+    }
 
     #[test]
     fn stun_address_has_the_port_of_the_url_or_of_its_scheme() {

@@ -44,6 +44,9 @@ impl Interface {
     ) {
         self.add_connection(connection, ConnectionKind::DataChannel);
         self.probe = Some((connection, 0));
+        let socket = self.get_socket(context, connection);
+        let description = describe_socket(socket, &self.modem.access_link, 0);
+        self.inputs.push_back(Input::Described { connection, description });
         if self.modem.access_link.is_relay_only {
             return;
         }

@@ -231,12 +231,17 @@ impl Channels {
         self.gatherer.poll(task, context.now, |server, request| {
             outbound.send(context, server, &[], request);
         });
-        if let Some(probe) = &mut self.probe {
-            probe.send_requests(context.now, |server, request| {
+        let sent_probe = self.probe.as_mut().and_then(|probe| {
+            let is_first = probe.send_requests(context.now, |server, request| {
                 outbound.send(context, server, &[], request)
             });
-        }
+            is_first.then_some(probe.connection)
+        });
         socket.flush(task, context, outbound);
+        if let Some(connection) = sent_probe {
+            let candidates = self.list_candidates(context, std::iter::empty());
+            self.describe_connection(context, connection, candidates);
+        }
         if !self.undescribed_connections.is_empty() && !self.gatherer.is_gathering() {
             let candidates = self.list_candidates(context, self.gatherer.list_addresses());
             for connection in std::mem::take(&mut self.undescribed_connections) {

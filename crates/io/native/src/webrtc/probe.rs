@@ -23,6 +23,7 @@ pub(super) struct Probe {
     resolutions: FuturesUnordered<BoxFuture<'static, (String, Vec<SocketAddr>)>>,
     server_names: BTreeMap<SocketAddr, String>,
     unsent_servers: Vec<SocketAddr>,
+    is_sent: bool,
     /// The address for a socket that reaches the servers, if no WebSocket is needed to find one.
     pub(super) bind_ip: Option<IpAddr>,
     request: BindingRequest,
@@ -48,6 +49,7 @@ impl Probe {
             resolutions: names.into_iter().map(resolve).collect(),
             server_names: BTreeMap::new(),
             unsent_servers: Vec::new(),
+            is_sent: false,
             bind_ip: None,
             request: BindingRequest::generate(),
             retry_at: None,
@@ -68,18 +70,22 @@ impl Probe {
         }
     }
 
+    /// Returns whether this call has sent the first request.
     pub(super) fn send_requests(
         &mut self,
         now: Timestamp,
         mut send: impl FnMut(SocketAddr, &[u8]),
-    ) {
+    ) -> bool {
         if self.retry_at.take_if(|time| *time <= now).is_some() {
             self.unsent_servers = self.server_names.keys().copied().collect();
         }
         if !self.unsent_servers.is_empty() && self.reflexive_addresses.is_empty() {
             self.retry_at.get_or_insert(now + RETRY_INTERVAL);
         }
+        let is_first =
+            !self.unsent_servers.is_empty() && !std::mem::replace(&mut self.is_sent, true);
         self.unsent_servers.drain(..).for_each(|server| send(server, &self.request.bytes));
+        is_first
     }
 
     pub(super) fn is_server(&self, address: SocketAddr) -> bool {
