@@ -275,3 +275,13 @@ fn near_holder_takes_the_units_of_a_distant_one_before_they_are_overdue() {
     let connections = drain_requests(&mut outbox).into_iter().map(|request| request.0);
     assert_eq!(Vec::from_iter(connections), [ConnectionId(1), ConnectionId(2)]);
 }
+
+#[test]
+fn seek_outlasts_the_queue_of_a_router_but_not_a_silent_holder() {
+    let actual = [create_router_path(ReadOrigin::Holders), create_channel(1)].map(|path| {
+        let (mut fetcher, fetch, mut outbox) = start_fetch(Priority::Seek, vec![path]);
+        fetcher.handle_timeout(NOW + Duration::from_secs(10), &mut outbox);
+        fetcher.has_path(fetch)
+    });
+    assert_eq!(actual, [true, false]);
+}

@@ -17,7 +17,7 @@ use crate::{
     paths::{Escalation, PathBuilder},
 };
 
-/// Time without progress after which a fetch with a deadline fails, and one without.
+/// Time without progress after which a fetch with a deadline fails, and one without or in a router's queue.
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -469,7 +469,8 @@ impl Endpoint {
         };
         let is_waiting = active.escalation < Escalation::Relocation;
         let idle_duration = idle_duration.min(now - active.queued_at);
-        let timeout = if active.deadline.is_some() { INTERACTIVE_TIMEOUT } else { BULK_TIMEOUT };
+        let is_bulk = active.deadline.is_none() || self.fetcher.is_queued_at_router(fetch);
+        let timeout = if is_bulk { BULK_TIMEOUT } else { INTERACTIVE_TIMEOUT };
         let exhausted = FetchError::SourcesExhausted {
             source_count: active.sources.holders.len(),
             corrupt_count: active.corrupt_count,

@@ -57,6 +57,10 @@ const BULK: FetchConfig = FetchConfig {
     stall_timeout: Duration::from_secs(25),
 };
 
+/// The stall timeout of a router's path. A router refuses a read whose sources have stalled, and a silent router loses
+/// its connection, so any other pause is a queue, which a new request would enter at its end.
+pub(super) const ROUTER_STALL_TIMEOUT: Duration = BULK.stall_timeout;
+
 impl FetchConfig {
     pub(super) fn for_class(priority: Priority, is_interactive: bool) -> &'static Self {
         match (is_interactive, priority <= Priority::Seek) {

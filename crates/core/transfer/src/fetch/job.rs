@@ -13,7 +13,7 @@ use blindcast_protocol::{
 };
 
 use super::{
-    config::FetchConfig,
+    config::{FetchConfig, ROUTER_STALL_TIMEOUT},
     downlink::{Downlink, DownlinkLoad},
     estimator::PathEstimator,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
@@ -147,6 +147,11 @@ impl Job {
 
     pub(super) fn has_path(&self) -> bool {
         self.paths.iter().any(|state| !state.is_failed)
+    }
+
+    pub(super) fn is_queued_at_router(&self) -> bool {
+        self.paths.iter().any(|state| state.path.is_router() && !state.queue.is_empty())
+            && !self.paths.iter().any(|state| state.is_suspect)
     }
 
     pub(super) fn uses_connection(&self, connection: ConnectionId) -> bool {
@@ -480,7 +485,11 @@ impl Job {
         for path_index in 0..self.paths.len() {
             let state = &self.paths[path_index];
             let silence = now - state.progress_at.max(state.busy_at).max(state.held_until);
-            if !state.queue.is_empty() && silence >= self.get_config().stall_timeout {
+            let timeout = match state.path.is_router() {
+                true => ROUTER_STALL_TIMEOUT,
+                false => self.get_config().stall_timeout,
+            };
+            if !state.queue.is_empty() && silence >= timeout {
                 self.fail_path(path_index, Some(SourceFault::Stalled), outbox);
             }
         }

@@ -204,6 +204,11 @@ impl Fetcher {
         self.jobs.get(&fetch).is_some_and(Job::has_path)
     }
 
+    /// Returns whether a router holds a request of `fetch`, and none has reported that it has no source.
+    pub(crate) fn is_queued_at_router(&self, fetch: FetchId) -> bool {
+        self.jobs.get(&fetch).is_some_and(Job::is_queued_at_router)
+    }
+
     pub fn is_connection_used(&self, connection: ConnectionId) -> bool {
         self.jobs.values().any(|job| job.uses_connection(connection))
     }

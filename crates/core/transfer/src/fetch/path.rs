@@ -77,6 +77,10 @@ impl Path {
         self.role == PathRole::Direct && !self.is_persistent
     }
 
+    pub(super) fn is_router(&self) -> bool {
+        self.role != PathRole::Direct && self.peer.is_none()
+    }
+
     /// Returns whether a router or a cache chooses the source.
     pub(super) fn is_server(&self) -> bool {
         matches!(self.origin, ReadOrigin::Holders | ReadOrigin::Upstream)
