@@ -31,6 +31,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(150);
 const BACKOFF_RATIO: f64 = 0.25;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// Time in which an idle router completes a push. A busy one names a later deadline, but that is the price of its
+/// own bytes, and no reason to leave the holders' channels idle.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(400);
+
 #[derive(Debug)]
 pub(super) struct Job {
     pub(super) id: FetchId,
@@ -546,6 +550,7 @@ impl Job {
         {
             self.units.split_unrequested(unit_length, max_bytes);
         }
+        let slack_s = self.deadline.map_or(f64::MAX, |deadline| (deadline - now).as_secs_f64());
         let mut requests = plan_requests(PlanInput {
             now,
             config: self.get_config(),
@@ -554,7 +559,8 @@ impl Job {
             downlink,
             idle_bytes: downlink.bytes_per_s * (now - self.started_at).as_secs_f64()
                 - (self.report.direct_bytes + self.report.relayed_bytes) as f64,
-            slack_s: self.deadline.map_or(f64::MAX, |deadline| (deadline - now).as_secs_f64()),
+            slack_s,
+            push_slack_s: slack_s.min((self.started_at + PUSH_TIMEOUT - now).as_secs_f64()),
             late_at: match self.is_interactive {
                 true => self.get_late_time(),
                 false => Timestamp(u64::MAX),

@@ -369,19 +369,47 @@ impl Fetcher {
 #[cfg(test)]
 mod tests {
     use blindcast_format::{PackId, PackRef, PackSerial};
-    use blindcast_protocol::{Output, RouterId};
+    use blindcast_protocol::{Output, RouterId, signal::OfferId};
     use blindcast_testkit::modeled::model_slice;
 
     use super::*;
+
+    fn create_channel(index: u8) -> Path {
+        Path {
+            connection: ConnectionId(index.into()),
+            origin: ReadOrigin::Store,
+            peer: Some(PeerId([index; 16])),
+            role: PathRole::Direct,
+            rtt: Duration::from_millis(60),
+            bytes_per_s: 3_000_000,
+            expected_open_at: None,
+            start_delay: Duration::ZERO,
+            is_persistent: false,
+            affinity: None,
+        }
+    }
+
+    fn create_spec(pack: PackRef, priority: Priority) -> FetchSpec {
+        FetchSpec {
+            pack,
+            units: pack.get_all_blocks().split_aligned(UNIT_BLOCK_COUNT).collect(),
+            priority,
+            is_interactive: true,
+            deadline: None,
+            bypasses_caches: false,
+            capability: None,
+        }
+    }
 
     /// Starts a seek at 1 s that has a push and an idle channel. Returns the push's first message.
     fn start_pushed_seek(
         (rtt_ms, bytes_per_s): (u64, u64),
         expected_duration_ms: u64,
+        deadline_ms: u64,
     ) -> (Fetcher, TransferMessage) {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
         let units = Vec::from_iter(pack.get_all_blocks().split_aligned(UNIT_BLOCK_COUNT));
-        let (start, deadline) = (Timestamp(1_000_000), Timestamp(1_400_000));
+        let (start, deadline) = (Timestamp(1_000_000), Timestamp(1000 * (1000 + deadline_ms)));
         let (request, slice) = (RequestId(u64::MAX), model_slice(&pack, units[0]));
         let channel = Path {
             connection: ConnectionId(1),
@@ -429,7 +457,7 @@ mod tests {
 
     /// Returns whether an idle channel gets a request `elapsed_ms` into a seek whose push is silent.
     fn is_push_copied(channel: (u64, u64), expected_duration_ms: u64, elapsed_ms: u64) -> bool {
-        let (mut fetcher, _) = start_pushed_seek(channel, expected_duration_ms);
+        let (mut fetcher, _) = start_pushed_seek(channel, expected_duration_ms, 400);
         let mut outbox = Outbox::default();
         fetcher.handle_timeout(Timestamp(1000 * (1000 + elapsed_ms)), &mut outbox);
         matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. }))
@@ -449,8 +477,36 @@ mod tests {
     }
 
     #[test]
+    fn late_deadline_of_a_busy_router_does_not_keep_a_channel_idle() {
+        let ((mut fetcher, _), mut outbox) = (start_pushed_seek((2, 10_000_000), 20, 900), Outbox::default());
+        fetcher.handle_timeout(Timestamp(1_400_000), &mut outbox);
+        assert!(matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. })));
+    }
+
+    #[test]
+    fn open_channel_copies_the_first_block_of_one_that_opens_much_later() {
+        let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 2 * BLOCK_LENGTH };
+        let (units, request) = (Vec::from_iter(pack.get_all_blocks().split(1)), RequestId(u64::MAX));
+        let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());
+        let spec = FetchSpec { units: units.clone(), ..create_spec(pack, Priority::Seek) };
+        let fetch = fetcher.create_job(Timestamp(0), spec, Vec::new());
+        for (index, open_ms) in [(0, 200), (1, 900)] {
+            let expected_open_at = Some(Timestamp(1000 * open_ms));
+            let path = Path { expected_open_at, ..create_channel(index) };
+            let blocks = units[usize::from(index)];
+            let push = ChannelPush { offer: OfferId(index.into()), request, serial: pack.serial, blocks };
+            fetcher.add_pushing_channel(Timestamp(0), fetch, path, &push);
+        }
+        fetcher.add_paths(Timestamp(0), fetch, Vec::new(), &mut outbox);
+        fetcher.handle_connection_opened(Timestamp(200_000), ConnectionId(0), &mut outbox);
+        let data = TransferMessage::Data { request, slice: model_slice(&pack, units[0]) };
+        fetcher.handle_reply(Timestamp(260_000), ConnectionId(0), data, &mut outbox);
+        assert!(matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(0), .. })));
+    }
+
+    #[test]
     fn push_that_arrives_with_its_reply_does_not_show_a_fast_downlink() {
-        let (mut fetcher, data) = start_pushed_seek((50, 3_000_000), 900);
+        let (mut fetcher, data) = start_pushed_seek((50, 3_000_000), 900, 400);
         fetcher.handle_reply(Timestamp(1_000_000), ConnectionId(2), data, &mut Outbox::default());
         let bytes_per_s = fetcher.downlink.unwrap().get_measured_bytes_per_s().unwrap();
         assert!(bytes_per_s < 1e6, "{bytes_per_s}");
@@ -459,29 +515,9 @@ mod tests {
     #[test]
     fn slow_downlink_limits_the_first_requests_of_many_channels() {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
-        let rtt = Duration::from_millis(60);
-        let create_channel = |index: u8| Path {
-            connection: ConnectionId(index.into()),
-            origin: ReadOrigin::Store,
-            peer: Some(PeerId([index; 16])),
-            role: PathRole::Direct,
-            rtt,
-            bytes_per_s: 3_000_000,
-            expected_open_at: None,
-            start_delay: Duration::ZERO,
-            is_persistent: false,
-            affinity: None,
-        };
+        let rtt = create_channel(0).rtt;
         let read_counts = [rtt, 5 * rtt].map(|flight_duration| {
-            let spec = FetchSpec {
-                pack,
-                units: pack.get_all_blocks().split_aligned(UNIT_BLOCK_COUNT).collect(),
-                priority: Priority::Playback,
-                is_interactive: true,
-                deadline: None,
-                bypasses_caches: false,
-                capability: None,
-            };
+            let spec = create_spec(pack, Priority::Playback);
             let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());
             fetcher.downlink.as_mut().unwrap().record_flight(48_000, flight_duration, rtt);
             fetcher.start(Timestamp(0), spec, (0..12).map(create_channel).collect(), &mut outbox);

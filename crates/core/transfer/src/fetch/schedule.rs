@@ -43,6 +43,8 @@ pub(super) struct PlanInput<'a> {
     pub(super) idle_bytes: f64,
     /// The time until the fetch's deadline, which is zero once that has passed.
     pub(super) slack_s: f64,
+    /// The same until a push should be complete.
+    pub(super) push_slack_s: f64,
     /// Time after which a unit is late enough to risk a full downlink for it.
     pub(super) late_at: Timestamp,
     /// Planning stops after the first request that starts beyond this many bytes.
@@ -298,15 +300,15 @@ impl<'a> Planner<'a> {
         wait_s: f64,
         requests: &[Outstanding],
     ) -> Option<(f64, f64)> {
-        let PlanInput { now, config, units, slack_s, .. } = self.input;
+        let PlanInput { now, config, units, push_slack_s, .. } = self.input;
         let Candidate { state, forecast, planned_bytes, reserved_s, .. } = *candidate;
         let (is_owner, is_hedge) = (candidate.is_owner(unit), wait_s.is_finite());
         // A push that pauses usually arrives whole, so a path waits while it could still replace all of it.
-        let can_wait = || forecast.predict_arrival_s(units.count_bytes(|_| true)) < slack_s;
+        let can_wait = || forecast.predict_arrival_s(units.count_bytes(|_| true)) < push_slack_s;
         if (state.is_timed_out && !is_owner)
             || now < state.paused_until
             || (is_hedge && !self.can_hedge(candidate))
-            || requests.iter().any(|request| request.state.request == state.request)
+            || requests.iter().any(|request| std::ptr::eq(request.state, state))
             || (requests.iter().any(|request| request.state.is_pushed) && can_wait())
         {
             return None;
