@@ -285,3 +285,18 @@ fn seek_outlasts_the_queue_of_a_router_but_not_a_silent_holder() {
     });
     assert_eq!(actual, [true, false]);
 }
+
+#[test]
+fn router_copies_the_unit_of_a_working_channel_only_once_the_seek_is_late() {
+    let distant = Path { rtt: Duration::from_millis(900), ..create_channel(1) };
+    let mut spec = FetchSpec { deadline: Some(NOW), ..create_spec(Priority::Seek) };
+    spec.units.truncate(1);
+    let (mut fetcher, mut outbox) = (Fetcher::default(), Outbox::default());
+    let fetch = fetcher.start(NOW, spec, vec![distant], &mut outbox);
+    fetcher.add_paths(NOW, fetch, vec![create_router_path(ReadOrigin::Holders)], &mut outbox);
+    let connections = [400, 500].map(|elapsed_ms| {
+        fetcher.handle_timeout(NOW + Duration::from_millis(elapsed_ms), &mut outbox);
+        Vec::from_iter(drain_requests(&mut outbox).into_iter().map(|request| request.0))
+    });
+    assert_eq!(connections, [[ConnectionId(1)], [ROUTER_CONNECTION]]);
+}

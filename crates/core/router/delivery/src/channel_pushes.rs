@@ -10,7 +10,7 @@ use blindcast_protocol::{
     signal::OfferId,
     transfer::{Read, ReadOrigin},
 };
-use blindcast_transfer::{Affinity, list_seek_units};
+use blindcast_transfer::{Affinity, UNIT_BLOCK_COUNT, list_seek_units};
 
 use crate::hot::create_prefetch;
 
@@ -23,7 +23,6 @@ pub(crate) fn plan_channel_pushes(
     // An edge delivers the first blocks before a channel opens.
     if locate.mode != ReadMode::Seek
         || locate.urgent_percent.is_none()
-        || locate.is_downlink_slow
         || located.forwarded_offers.is_empty()
         || located.range_offers.iter().any(|offer| offer.is_edge)
     {
@@ -39,7 +38,8 @@ pub(crate) fn plan_channel_pushes(
     let router_pushes = located.pushes.iter().filter(|push| push.pack.serial == sources.serial);
     let units = (ranges.into_iter().filter(|(pack, _)| pack.serial == sources.serial))
         .flat_map(|(pack, blocks)| list_seek_units(&located.chunks, locate.layout, pack, blocks))
-        .filter(|unit| router_pushes.clone().all(|push| !push.units.contains(unit)));
+        .flat_map(|unit| unit.split(if sources.is_hot { UNIT_BLOCK_COUNT } else { 1 }))
+        .filter(|unit| router_pushes.clone().all(|push| push.units.iter().all(|pushed| pushed.intersect(*unit).is_empty())));
     let list_offers = |peer: PeerId| {
         let offers = located.forwarded_offers.iter().filter(move |(_, to)| to.id == peer);
         offers.map(|(offer, _)| *offer)
@@ -52,7 +52,7 @@ pub(crate) fn plan_channel_pushes(
     };
     if !sources.is_hot {
         let offers = sources.holders.iter().flat_map(|holder| list_offers(holder.get_id()));
-        return offers.zip(units.flat_map(|unit| unit.split(1))).map(create_push).collect();
+        return offers.zip(units).map(create_push).collect();
     }
     let mut caches = located.lanes.clone();
     let assign_first_block = |unit: BlockRange| {

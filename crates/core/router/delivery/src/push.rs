@@ -146,7 +146,10 @@ impl Delivery {
         let unit_lists: Vec<_> = ranges
             .iter()
             .map(|&(pack, blocks)| {
-                (pack, list_seek_units(&located.chunks, locate.layout, pack, blocks))
+                // A holder's idle session needs two or three round trips for a whole unit.
+                let unit_length = if sources.is_hot { UNIT_BLOCK_COUNT } else { 1 };
+                let units = list_seek_units(&located.chunks, locate.layout, pack, blocks);
+                (pack, Vec::from_iter(units.iter().flat_map(|unit| unit.split(unit_length))))
             })
             .collect();
         let lengths =
@@ -305,7 +308,10 @@ impl Delivery {
         let reply_s = (locate.elapsed.min(MAX_READ_DEADLINE) + viewer.rtt).as_secs_f64();
         let (mut routers, mut prefixes, mut prefix) =
             (Vec::new(), vec![Prefix::default()], Prefix::default());
-        for &length in lengths.iter().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize) {
+        for &length in lengths {
+            if prefix.byte_count + length > f64::from(MAX_READ_BLOCK_COUNT * BLOCK_LENGTH) {
+                break;
+            }
             let arrivals =
                 senders.iter_mut().map(|sender| (sender.predict_arrival_s(now, length), sender));
             let (arrival_s, sender) = (arrivals.min_by(|left, right| left.0.total_cmp(&right.0)))

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use blindcast_protocol::Priority;
 
+use super::downlink::BUFFERED_BYTES;
+
 #[derive(Debug)]
 pub(super) struct FetchConfig {
     /// Delay that is not worth a duplicate request or a reserved path. It is also the interval
@@ -15,6 +17,9 @@ pub(super) struct FetchConfig {
     pub(super) min_queue_length: usize,
     /// Bytes that a path may always have outstanding if there is no other path, or no peer.
     pub(super) single_path_bytes: f64,
+    /// Bytes of first requests up to which channels get units, however slow its downlink seems. Slow sources
+    /// can cause that estimate, and fewer requests would never refute it.
+    pub(super) min_window_bytes: f64,
     /// Least interval between `FetchEvent::Starved` events.
     pub(super) starvation_interval: Duration,
     /// A holder that sent nothing for this long while other paths completed the fetch is reported.
@@ -30,6 +35,7 @@ const SEEK: FetchConfig = FetchConfig {
     pipeline_gain: 2.0,
     min_queue_length: 2,
     single_path_bytes: 4.0 * 1024.0 * 1024.0,
+    min_window_bytes: BUFFERED_BYTES,
     starvation_interval: Duration::from_millis(500),
     max_holder_silence: Duration::from_millis(300),
     max_cache_silence: Duration::from_millis(900),
@@ -38,6 +44,7 @@ const SEEK: FetchConfig = FetchConfig {
 
 const PLAYBACK: FetchConfig = FetchConfig {
     tolerance: Duration::from_millis(200),
+    min_window_bytes: 0.0,
     starvation_interval: Duration::from_secs(1),
     max_holder_silence: SEEK.max_cache_silence,
     stall_timeout: Duration::from_secs(6),
@@ -51,6 +58,7 @@ const BULK: FetchConfig = FetchConfig {
     pipeline_gain: 1.25,
     min_queue_length: 1,
     single_path_bytes: 0.0,
+    min_window_bytes: 0.0,
     starvation_interval: Duration::from_secs(4),
     max_holder_silence: Duration::MAX,
     max_cache_silence: Duration::MAX,

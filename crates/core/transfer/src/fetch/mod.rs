@@ -516,13 +516,14 @@ mod tests {
     fn slow_downlink_limits_the_first_requests_of_many_channels() {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
         let rtt = create_channel(0).rtt;
-        let read_counts = [rtt, 5 * rtt].map(|flight_duration| {
-            let spec = create_spec(pack, Priority::Playback);
+        let cases = [(rtt, Priority::Playback), (5 * rtt, Priority::Playback), (5 * rtt, Priority::Seek)];
+        let read_counts = cases.map(|(flight_duration, priority)| {
+            let spec = create_spec(pack, priority);
             let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());
             fetcher.downlink.as_mut().unwrap().record_flight(48_000, flight_duration, rtt);
             fetcher.start(Timestamp(0), spec, (0..12).map(create_channel).collect(), &mut outbox);
             std::iter::from_fn(|| outbox.pop()).count()
         });
-        assert_eq!(read_counts, [12, 2]);
+        assert_eq!(read_counts, [12, 2, 4]);
     }
 }

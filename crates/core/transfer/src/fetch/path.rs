@@ -77,6 +77,10 @@ impl Path {
         self.role == PathRole::Direct && !self.is_persistent
     }
 
+    pub(super) fn is_holder_channel(&self) -> bool {
+        self.is_channel() && self.origin == ReadOrigin::Store
+    }
+
     pub(super) fn is_router(&self) -> bool {
         self.role != PathRole::Direct && self.peer.is_none()
     }
@@ -198,8 +202,7 @@ impl PathState {
 
     /// Returns whether the queued units can be forecast. Until a server delivers, its source is unknown.
     pub(super) fn has_forecast(&self, now: Timestamp) -> bool {
-        let is_holder = self.path.is_channel() && self.path.origin == ReadOrigin::Store;
-        (is_holder || self.delivered_bytes > 0 || self.get_overdue_s(now) > 0.0)
+        (self.path.is_holder_channel() || self.delivered_bytes > 0 || self.get_overdue_s(now) > 0.0)
             && (self.is_pushed || self.held_until <= now)
     }
 

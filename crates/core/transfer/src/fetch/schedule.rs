@@ -98,9 +98,13 @@ struct Planner<'a> {
     min_reserved_s: f64,
     /// The sum over those candidates.
     planned_bytes: f64,
+    /// Of the requests of all paths, with those of this plan.
+    outstanding_bytes: f64,
     /// Of the units that are outstanding twice.
     copied_bytes: f64,
     has_affinity: bool,
+    /// Whether a channel to a holder is opening, or open and within its probe timeout.
+    has_holder_channel: bool,
 }
 
 /// Returns the requests to send now.
@@ -198,6 +202,8 @@ impl<'a> Planner<'a> {
         let live = candidates.iter().filter(|candidate| !candidate.state.is_timed_out);
         Self {
             min_reserved_s: live.clone().map(|path| path.reserved_s).fold(LAST_RESORT_S, f64::min),
+            has_holder_channel: live.clone().any(|path| path.state.path.is_holder_channel()),
+            outstanding_bytes: paths.iter().map(|state| state.queued_bytes as f64).sum(),
             planned_bytes: live.map(|candidate| candidate.planned_bytes).sum(),
             copied_bytes: input
                 .units
@@ -275,8 +281,10 @@ impl<'a> Planner<'a> {
             .min_by(|left, right| left.0.total_cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
         let (candidate, byte_count) = (&self.candidates[index], f64::from(unit.get_byte_count()));
         // Flows that overfill a slow link lose packets, and delay the seek that cancels them.
+        let PlanInput { downlink, config, .. } = self.input;
+        let is_in_window = requests.is_empty() && candidate.state.path.is_channel() && self.outstanding_bytes < config.min_window_bytes;
         let is_requested = self.can_request(candidate, candidate.is_owner(unit))
-            && !(self.input.downlink.is_slow && self.input.downlink.is_used());
+            && (is_in_window || !(downlink.is_slow && downlink.is_used()));
         let candidate = &mut self.candidates[index];
         candidate.planned_bytes += byte_count;
         candidate.planned_count += 1;
@@ -285,6 +293,7 @@ impl<'a> Planner<'a> {
             let Candidate { state, requested_bytes, .. } = candidate;
             let previous_load = state.predict_load(self.input.now, *requested_bytes);
             *requested_bytes += byte_count;
+            self.outstanding_bytes += byte_count;
             self.input.downlink.used_bytes_per_s +=
                 state.predict_load(self.input.now, *requested_bytes) - previous_load;
             self.copied_bytes += if requests.is_empty() { 0.0 } else { byte_count };
@@ -355,11 +364,14 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// The readers of a hot pack are late together, so a server gets only a few of their hedges.
+    /// The readers of a hot pack are late together, so a server gets only a few of their hedges. A router reads a
+    /// cold pack from the holders that the channels reach sooner, so it hedges only for a fetch that is late anyway.
     fn can_hedge(&self, candidate: &Candidate) -> bool {
         let path = &candidate.state.path;
         let is_hot_server = path.role != PathRole::Direct && path.origin == ReadOrigin::Upstream;
+        let is_detour = path.is_router() && !is_hot_server && self.has_holder_channel;
         self.can_request(candidate, false)
+            && (!is_detour || self.input.late_at <= self.input.now)
             && (!is_hot_server || candidate.planned_count <= self.input.config.min_queue_length)
     }
 

@@ -5,7 +5,7 @@ use std::{sync::mpsc, time::Duration};
 use blindcast_client_core::reader::{ReadMode, ReadReport, Reader, ReaderEvent};
 use blindcast_format::{ChunkTree, Payload};
 use blindcast_protocol::{Message, Priority, locate::LocateMessage, transfer::TransferMessage};
-use blindcast_sim::{AccessLink, NodeHandle};
+use blindcast_sim::{AccessLink, NodeHandle, WorldConfig};
 
 use crate::fixture::Cluster;
 
@@ -113,4 +113,33 @@ fn chunk_is_released_whole_if_its_tree_is_wrong() {
         true
     });
     assert_eq!(trace_seek(&mut cluster, reader).0.len(), 1);
+}
+
+#[test]
+fn slow_router_pushes_single_blocks_and_channels_to_a_slow_downlink_start_with_others() {
+    let mut config = WorldConfig::new(1, 1);
+    config.router_link.uplink_bytes_per_s = 1.25e6;
+    let mut cluster = Cluster::start_world(config, &["catalog.video_mbit_s=4".into()]);
+    let reader = start_viewer(&mut cluster);
+    cluster.world.run_for(Duration::from_secs(40));
+    cluster.world.intercept_sent(reader.host, |_, message| {
+        if let Message::Locate(LocateMessage::Locate(locate)) = message {
+            (locate.is_downlink_slow, locate.downlink_bytes_per_s) = (true, Some(900_000));
+        }
+        true
+    });
+    let (sender, receiver) = mpsc::channel();
+    cluster.world.intercept_received(reader.host, move |_, message| {
+        if let Message::Locate(LocateMessage::Located(located)) = message {
+            sender.send(located.clone()).unwrap();
+        }
+        true
+    });
+    cluster.world.run_for(RTT);
+    trace_seek(&mut cluster, reader);
+    let located = receiver.try_recv().unwrap();
+    let units = Vec::from_iter(located.pushes.iter().flat_map(|push| &push.units));
+    assert!(!units.is_empty() && units.iter().all(|unit| unit.len() == 1), "{units:?}");
+    assert_eq!(located.channel_pushes.len(), located.forwarded_offers.len());
+    assert!(located.channel_pushes.iter().all(|push| !units.contains(&&push.blocks)));
 }
