@@ -14,7 +14,7 @@ use blindcast_protocol::{
 
 use super::{
     config::{FetchConfig, ROUTER_STALL_TIMEOUT},
-    downlink::{Downlink, DownlinkLoad},
+    downlink::{BUFFERED_BYTES, Downlink, DownlinkLoad},
     estimator::PathEstimator,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
     path::{Path, PathRole, PathState},
@@ -524,6 +524,14 @@ impl Job {
         units.into_values().map(u64::from).sum::<u64>() as f64
     }
 
+    /// Returns whether `link` could have carried much more than the fetch has received. A retransmission holds back
+    /// slices while the link stays busy. A delivery releases them, so half of the lag suffices at that time.
+    fn is_lagging(&self, now: Timestamp, link: DownlinkLoad) -> bool {
+        let received_bytes = (self.report.direct_bytes + self.report.relayed_bytes) as f64;
+        let count_idle_bytes = |time: Timestamp| link.bytes_per_s * (time - self.started_at).as_secs_f64() - received_bytes;
+        count_idle_bytes(now) >= BUFFERED_BYTES || count_idle_bytes(self.progress_at) >= BUFFERED_BYTES / 2.0
+    }
+
     /// Returns the planned requests that the pacer allows now.
     fn choose_requests(
         &mut self,
@@ -557,8 +565,7 @@ impl Job {
             units: &self.units,
             paths: &self.paths,
             downlink,
-            idle_bytes: downlink.bytes_per_s * (now - self.started_at).as_secs_f64()
-                - (self.report.direct_bytes + self.report.relayed_bytes) as f64,
+            is_lagging: self.is_lagging(now, downlink),
             slack_s,
             push_slack_s: slack_s.min((self.started_at + PUSH_TIMEOUT - now).as_secs_f64()),
             late_at: match self.is_interactive {

@@ -39,8 +39,8 @@ pub(super) struct PlanInput<'a> {
     pub(super) units: &'a Units,
     pub(super) paths: &'a [PathState],
     pub(super) downlink: DownlinkLoad,
-    /// What the downlink could have carried since the fetch's start, beyond its slices.
-    pub(super) idle_bytes: f64,
+    /// Whether the downlink has evidently been idle for a part of the fetch.
+    pub(super) is_lagging: bool,
     /// The time until the fetch's deadline, which is zero once that has passed.
     pub(super) slack_s: f64,
     /// The same until a push should be complete.
@@ -380,8 +380,7 @@ impl<'a> Planner<'a> {
         let PlanInput { now, downlink, late_at, .. } = self.input;
         let spare_s = byte_count / (downlink.bytes_per_s - downlink.used_bytes_per_s).max(0.0);
         if downlink.is_slow {
-            // A retransmission holds back a connection's slices, although the link stays busy.
-            if self.input.idle_bytes < BUFFERED_BYTES { f64::INFINITY } else { spare_s }
+            if self.input.is_lagging { spare_s } else { f64::INFINITY }
         } else if requests.iter().all(|request| !request.is_committed) {
             // The copy cancels those requests, so it adds no bytes.
             0.0
