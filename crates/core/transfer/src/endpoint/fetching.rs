@@ -263,7 +263,10 @@ impl Endpoint {
         if spec.priority == Priority::Seek {
             let split_unit = |unit: &BlockRange| {
                 let is_split = match sources.is_hot {
-                    true => sources.channel_pushes.iter().any(|push| unit.contains(push.blocks)),
+                    true => (pushes.iter().flat_map(|(_, push)| &push.units))
+                        .filter(|pushed| *pushed != unit)
+                        .chain(sources.channel_pushes.iter().map(|push| &push.blocks))
+                        .any(|pushed| unit.contains(*pushed)),
                     false => pushes.iter().all(|(_, push)| !push.units.contains(unit)),
                 };
                 unit.split_aligned(if is_split { 1 } else { UNIT_BLOCK_COUNT })
