@@ -17,7 +17,7 @@ use crate::{
     paths::{Escalation, PathBuilder},
 };
 
-/// Time without progress after which a fetch with a deadline fails, and one without.
+/// Time without progress after which a fetch with a deadline fails, and one without or in a router's queue.
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -263,7 +263,10 @@ impl Endpoint {
         if spec.priority == Priority::Seek {
             let split_unit = |unit: &BlockRange| {
                 let is_split = match sources.is_hot {
-                    true => sources.channel_pushes.iter().any(|push| unit.contains(push.blocks)),
+                    true => (pushes.iter().flat_map(|(_, push)| &push.units))
+                        .filter(|pushed| *pushed != unit)
+                        .chain(sources.channel_pushes.iter().map(|push| &push.blocks))
+                        .any(|pushed| unit.contains(*pushed)),
                     false => pushes.iter().all(|(_, push)| !push.units.contains(unit)),
                 };
                 unit.split_aligned(if is_split { 1 } else { UNIT_BLOCK_COUNT })
@@ -469,7 +472,8 @@ impl Endpoint {
         };
         let is_waiting = active.escalation < Escalation::Relocation;
         let idle_duration = idle_duration.min(now - active.queued_at);
-        let timeout = if active.deadline.is_some() { INTERACTIVE_TIMEOUT } else { BULK_TIMEOUT };
+        let is_bulk = active.deadline.is_none() || self.fetcher.is_queued_at_router(fetch);
+        let timeout = if is_bulk { BULK_TIMEOUT } else { INTERACTIVE_TIMEOUT };
         let exhausted = FetchError::SourcesExhausted {
             source_count: active.sources.holders.len(),
             corrupt_count: active.corrupt_count,
