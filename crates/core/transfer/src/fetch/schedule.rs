@@ -39,10 +39,12 @@ pub(super) struct PlanInput<'a> {
     pub(super) units: &'a Units,
     pub(super) paths: &'a [PathState],
     pub(super) downlink: DownlinkLoad,
-    /// What the downlink could have carried since the fetch's start, beyond its slices.
-    pub(super) idle_bytes: f64,
+    /// Whether the downlink has evidently been idle for a part of the fetch.
+    pub(super) is_lagging: bool,
     /// The time until the fetch's deadline, which is zero once that has passed.
     pub(super) slack_s: f64,
+    /// The same until a push should be complete.
+    pub(super) push_slack_s: f64,
     /// Time after which a unit is late enough to risk a full downlink for it.
     pub(super) late_at: Timestamp,
     /// Planning stops after the first request that starts beyond this many bytes.
@@ -96,9 +98,13 @@ struct Planner<'a> {
     min_reserved_s: f64,
     /// The sum over those candidates.
     planned_bytes: f64,
+    /// Of the requests of all paths, with those of this plan.
+    outstanding_bytes: f64,
     /// Of the units that are outstanding twice.
     copied_bytes: f64,
     has_affinity: bool,
+    /// Whether a channel to a holder is opening, or open and within its probe timeout.
+    has_holder_channel: bool,
 }
 
 /// Returns the requests to send now.
@@ -196,6 +202,8 @@ impl<'a> Planner<'a> {
         let live = candidates.iter().filter(|candidate| !candidate.state.is_timed_out);
         Self {
             min_reserved_s: live.clone().map(|path| path.reserved_s).fold(LAST_RESORT_S, f64::min),
+            has_holder_channel: live.clone().any(|path| path.state.path.is_holder_channel()),
+            outstanding_bytes: paths.iter().map(|state| state.queued_bytes as f64).sum(),
             planned_bytes: live.map(|candidate| candidate.planned_bytes).sum(),
             copied_bytes: input
                 .units
@@ -273,8 +281,10 @@ impl<'a> Planner<'a> {
             .min_by(|left, right| left.0.total_cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
         let (candidate, byte_count) = (&self.candidates[index], f64::from(unit.get_byte_count()));
         // Flows that overfill a slow link lose packets, and delay the seek that cancels them.
+        let PlanInput { downlink, config, .. } = self.input;
+        let is_in_window = requests.is_empty() && candidate.state.path.is_channel() && self.outstanding_bytes < config.min_window_bytes;
         let is_requested = self.can_request(candidate, candidate.is_owner(unit))
-            && !(self.input.downlink.is_slow && self.input.downlink.is_used());
+            && (is_in_window || !(downlink.is_slow && downlink.is_used()));
         let candidate = &mut self.candidates[index];
         candidate.planned_bytes += byte_count;
         candidate.planned_count += 1;
@@ -283,6 +293,7 @@ impl<'a> Planner<'a> {
             let Candidate { state, requested_bytes, .. } = candidate;
             let previous_load = state.predict_load(self.input.now, *requested_bytes);
             *requested_bytes += byte_count;
+            self.outstanding_bytes += byte_count;
             self.input.downlink.used_bytes_per_s +=
                 state.predict_load(self.input.now, *requested_bytes) - previous_load;
             self.copied_bytes += if requests.is_empty() { 0.0 } else { byte_count };
@@ -298,15 +309,15 @@ impl<'a> Planner<'a> {
         wait_s: f64,
         requests: &[Outstanding],
     ) -> Option<(f64, f64)> {
-        let PlanInput { now, config, units, slack_s, .. } = self.input;
+        let PlanInput { now, config, units, push_slack_s, .. } = self.input;
         let Candidate { state, forecast, planned_bytes, reserved_s, .. } = *candidate;
         let (is_owner, is_hedge) = (candidate.is_owner(unit), wait_s.is_finite());
         // A push that pauses usually arrives whole, so a path waits while it could still replace all of it.
-        let can_wait = || forecast.predict_arrival_s(units.count_bytes(|_| true)) < slack_s;
+        let can_wait = || forecast.predict_arrival_s(units.count_bytes(|_| true)) < push_slack_s;
         if (state.is_timed_out && !is_owner)
             || now < state.paused_until
             || (is_hedge && !self.can_hedge(candidate))
-            || requests.iter().any(|request| request.state.request == state.request)
+            || requests.iter().any(|request| std::ptr::eq(request.state, state))
             || (requests.iter().any(|request| request.state.is_pushed) && can_wait())
         {
             return None;
@@ -353,11 +364,14 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// The readers of a hot pack are late together, so a server gets only a few of their hedges.
+    /// The readers of a hot pack are late together, so a server gets only a few of their hedges. A router reads a
+    /// cold pack from the holders that the channels reach sooner, so it hedges only for a fetch that is late anyway.
     fn can_hedge(&self, candidate: &Candidate) -> bool {
         let path = &candidate.state.path;
         let is_hot_server = path.role != PathRole::Direct && path.origin == ReadOrigin::Upstream;
+        let is_detour = path.is_router() && !is_hot_server && self.has_holder_channel;
         self.can_request(candidate, false)
+            && (!is_detour || self.input.late_at <= self.input.now)
             && (!is_hot_server || candidate.planned_count <= self.input.config.min_queue_length)
     }
 
@@ -366,8 +380,7 @@ impl<'a> Planner<'a> {
         let PlanInput { now, downlink, late_at, .. } = self.input;
         let spare_s = byte_count / (downlink.bytes_per_s - downlink.used_bytes_per_s).max(0.0);
         if downlink.is_slow {
-            // A retransmission holds back a connection's slices, although the link stays busy.
-            if self.input.idle_bytes < BUFFERED_BYTES { f64::INFINITY } else { spare_s }
+            if self.input.is_lagging { spare_s } else { f64::INFINITY }
         } else if requests.iter().all(|request| !request.is_committed) {
             // The copy cancels those requests, so it adds no bytes.
             0.0
