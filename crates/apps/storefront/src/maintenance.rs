@@ -28,6 +28,9 @@ const JOB_INTERVAL: Duration = Duration::from_secs(1);
 /// Well below the shortest outage, so that a quick restart is none.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 
+/// Each run opens a connection to every other PostgreSQL host.
+const HOST_INTERVAL: Duration = Duration::from_secs(2);
+
 const RECEIPT_INTERVAL: Duration = Duration::from_secs(3);
 
 const CODE_PRUNE_INTERVAL: Duration = Duration::from_secs(60);
@@ -330,6 +333,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             &mut last_read
         )
         .await),
+        repeat_job("hosts", HOST_INTERVAL, async || database.discard_other_hosts().await),
         repeat_job("revocation", JOB_INTERVAL, async || {
             storefront.check_authority().await?;
             storefront.send_revocations().await

@@ -60,7 +60,7 @@ impl DatabaseOptions {
     /// Not a value parser, whose error would print the URL with its password.
     pub(super) fn parse_url(&self) -> anyhow::Result<Option<DatabaseUrl>> {
         let url: Option<DatabaseUrl> = self.database_url.as_deref().map(str::parse).transpose()?;
-        Ok(url.inspect(|url| url.load_timeline(&self.data_dir, false)))
+        Ok(url.inspect(|url| url.load_term(&self.data_dir, false)))
     }
 }
 
@@ -144,7 +144,7 @@ impl Database {
                     "--database-url would ignore {path:?}: run `blindcast storefront-move` first"
                 );
                 super::sqlite::create_directory(directory)?;
-                url.load_timeline(directory, true);
+                url.load_term(directory, true);
                 let postgres = Postgres::open(url, heartbeat_file.clone(), is_new)?;
                 (Backend::Postgres(postgres), MAX_CONNECTION_COUNT)
             }
@@ -179,6 +179,14 @@ impl Database {
     /// Returns whether other instances can use the database too.
     pub(crate) fn is_shared(&self) -> bool {
         matches!(self.0.backend, Backend::Postgres(_))
+    }
+
+    /// Keeps all processes from a second PostgreSQL host that accepts writes.
+    pub(crate) async fn discard_other_hosts(&self) -> ApiResult<()> {
+        match &self.0.backend {
+            Backend::Sqlite(_) => Ok(()),
+            Backend::Postgres(postgres) => postgres.discard_other_hosts(self).await,
+        }
     }
 
     fn lock_latest(&self) -> MutexGuard<'_, Option<(PublicKey, u64, Instant)>> {

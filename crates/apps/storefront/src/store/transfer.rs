@@ -134,6 +134,7 @@ pub(crate) fn export_database(options: &DatabaseOptions, path: &Path) -> anyhow:
 
 /// Connects, and starts the transaction that replaces the database.
 fn begin_import(url: &DatabaseUrl) -> anyhow::Result<(Session, Option<Identity>)> {
+    url.prepare_import();
     let session = Session::connect(url)?;
     let lock_sql = format!("SELECT 1 WHERE pg_try_advisory_lock({INSTANCE_LOCK})");
     // The server notices a closed connection a moment after its process has ended.
@@ -164,6 +165,7 @@ fn complete_import(session: &Session, source: &rusqlite::Connection) -> anyhow::
     let index: u64 =
         source.query_row("SELECT latest_record_index FROM clock", [], |row| row.get(0))?;
     session.query("SELECT setval('record_indices', ? + 1, FALSE)", &[index].into_arguments()?)?;
+    session.start_term()?;
     session.run_batch("COMMIT")?;
     Ok(row_count)
 }

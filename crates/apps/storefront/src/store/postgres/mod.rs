@@ -8,7 +8,7 @@ mod rollback;
 mod schema;
 mod servers;
 mod session;
-mod timelines;
+mod terms;
 mod url;
 
 use std::{
@@ -26,11 +26,12 @@ pub(super) use schema::POSTGRES_MIGRATIONS;
 use schema::check_version;
 use servers::PROBE_INTERVAL;
 pub(super) use session::Session;
+use terms::Term;
 pub(super) use url::DatabaseUrl;
 
 use super::{
     catalog_cache::CatalogCache,
-    database::Locking,
+    database::{Database, Locking},
     heartbeat::HeartbeatFile,
     transaction::{Connection, Identity, RevisionCache, Store},
     values::Parameters,
@@ -79,7 +80,7 @@ const SERIALIZABLE: &str = "SERIALIZABLE";
 /// Takes the transaction's snapshot.
 const START_SQL: &str =
     "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint, catalog_version, version,
-        tableoid::bigint
+        tableoid::bigint, term, former_term, former_sequence
     FROM schema_version";
 
 /// What a transaction reads when it begins.
@@ -87,6 +88,7 @@ struct Start {
     now_ms: u64,
     catalog_tag: Arc<str>,
     table_id: u64,
+    term: Term,
 }
 
 struct Instance {
@@ -111,7 +113,9 @@ impl Session {
         let row = row.ok_or_else(|| ApiError::Storage("it has no schema version".into()))?;
         // Another release may have migrated the tables since this connection was opened.
         check_version(row.get(2)?)?;
-        Ok(Start { now_ms: row.get(0)?, catalog_tag: row.get(1)?, table_id: row.get(3)? })
+        let term =
+            Term { term: row.get(4)?, former_term: row.get(5)?, former_sequence: row.get(6)? };
+        Ok(Start { now_ms: row.get(0)?, catalog_tag: row.get(1)?, table_id: row.get(3)?, term })
     }
 
     /// The lock precedes the first query, which takes the snapshot. The wait for it ends after a second.
@@ -199,14 +203,16 @@ impl Postgres {
         ))?;
         session.migrate_tables()?;
         let (identity, cache) = (Identity::read_from(&session)?, RevisionCache::default());
-        let table_id = session.read_start_after("SELECT 1")?.table_id;
+        let Start { table_id, term, .. } = session.read_start_after("SELECT 1")?;
         if session.has_other_origin()? != Some(false)
+            || session.backend.lacks_term(term)
             || Store::new(&session, &identity, &cache, 0).is_behind_file(&self.heartbeat_file)?
         {
             session.run_batch("SET idle_in_transaction_session_timeout = '10min'")?;
-            let now_ms = session.begin_transaction(Locking::Exclusive, SERIALIZABLE)?.now_ms;
+            let Start { now_ms, term, .. } =
+                session.begin_transaction(Locking::Exclusive, SERIALIZABLE)?;
             let store = Store::new(&session, &identity, &cache, now_ms);
-            session.complete_rollback(&store, &self.heartbeat_file)?;
+            session.complete_rollback(&store, &self.heartbeat_file, term)?;
             session.run_batch(&format!("COMMIT; {INSTANCE_SETTINGS}"))?;
         }
         Ok(Instance { session, identity, table_id })
@@ -216,6 +222,15 @@ impl Postgres {
     /// do not repeat it one after another.
     pub(super) fn check_failure_since(&self, time: Instant) -> ApiResult<()> {
         self.url.0.check_failure_since(time)
+    }
+
+    /// See [`terms`]. `database` has this backend.
+    pub(super) async fn discard_other_hosts(&self, database: &Database) -> ApiResult<()> {
+        let commit_write = database.transact(|store| {
+            store.advance_loss_sequence()?;
+            store.query_value(&terms::format_state_sql(), ())
+        });
+        self.url.0.discard_other_hosts(commit_write).await
     }
 
     /// Returns as soon as a commit is known to wait for a standby. Any further one would wait too.
@@ -242,9 +257,10 @@ impl Postgres {
             }
             let start = is_held.and_then(|is_held| {
                 self.is_lock_stalled.fetch_and(is_held || !must_check, Ordering::Relaxed);
-                connection
-                    .session
-                    .begin_transaction(if is_held { Locking::Scan } else { locking }, isolation)
+                let (session, locking) =
+                    (&connection.session, if is_held { Locking::Scan } else { locking });
+                let start = session.begin_transaction(locking, isolation)?;
+                session.servers.observe_term(&session.backend, start.term).map(|()| start)
             });
             match start {
                 Ok(start) if start.table_id == connection.table_id => {

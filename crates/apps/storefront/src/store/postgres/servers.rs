@@ -7,19 +7,23 @@ use std::{
     net::IpAddr,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
     time::{Duration, Instant},
 };
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::join_all};
 use tokio::{sync::watch, time::timeout};
-use tokio_postgres::{Client, Config, SimpleQueryMessage, config::Host, error::SqlState};
+use tokio_postgres::{
+    Client, Config, SimpleQueryMessage,
+    config::{Host, TargetSessionAttrs},
+    error::SqlState,
+};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
     session::convert_error,
-    timelines::{HostRank, TIMELINE_SQL, Timeline, TimelineRecord, USE_SQL},
+    terms::{DISCARDED_TERM, HostState, Term, TermRecord, format_state_sql},
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -46,14 +50,20 @@ struct Endpoint {
 pub(super) struct Backend {
     endpoint: Endpoint,
     process_id: String,
-    /// `None` if the URL has one host, which is the operator's choice.
-    timeline: Option<Timeline>,
-    rank: HostRank,
+    /// When the connection was opened. The default if the hosts have no terms.
+    state: HostState,
+    /// It has been chosen although the instance had used a later term.
+    is_restored: bool,
     /// Set whenever the connection sends or receives.
     has_traffic: Arc<AtomicBool>,
 }
 
 impl Backend {
+    /// Returns whether the database is a restore of an earlier term, and still has that, which is `term`.
+    pub(super) fn lacks_term(&self, term: Term) -> bool {
+        self.is_restored && term == self.state.term
+    }
+
     /// Returns whether the connection has sent or received anything since the previous call.
     pub(super) fn take_traffic(&self) -> bool {
         self.has_traffic.swap(false, Ordering::Relaxed)
@@ -80,9 +90,9 @@ pub(super) struct Servers {
     /// One for each host.
     pub(super) configs: Vec<Config>,
     tls: MakeRustlsConnect,
-    /// That of the latest connection, which the next one tries first.
-    host_index: AtomicUsize,
-    timeline_record: Mutex<TimelineRecord>,
+    /// The index and the `server_start` of the host in use, or `None` if the next connection chooses one.
+    chosen: Mutex<Option<(usize, String)>>,
+    term_record: Mutex<TermRecord>,
     /// Why no host could be reached, and when the last had been tried.
     latest_failure: Mutex<Option<(ApiError, Instant)>>,
     /// Locked during a probe, so that all slow statements share one connection.
@@ -119,6 +129,22 @@ async fn resolve_addresses(config: &Config) -> ApiResult<Vec<Config>> {
     Ok(addresses.map_err(ApiError::Storage)?.iter().map(|each| add_address(each.ip())).collect())
 }
 
+fn join_errors(errors: impl IntoIterator<Item = ApiError>) -> ApiError {
+    let mut causes = Vec::from_iter(errors.into_iter().map(|error| match error {
+        ApiError::Storage(cause) | ApiError::Internal(cause) => cause,
+        error => error.to_string(),
+    }));
+    causes.dedup();
+    ApiError::Storage(causes.join("; "))
+}
+
+fn format_host_name(config: &Config) -> String {
+    match &config.get_hosts()[0] {
+        Host::Tcp(name) => format!("{name}:{}", config.get_ports()[0]),
+        Host::Unix(path) => format!("{}:{}", path.display(), config.get_ports()[0]),
+    }
+}
+
 fn list_rows(messages: &[SimpleQueryMessage]) -> impl Iterator<Item = Vec<String>> {
     messages.iter().filter_map(|message| match message {
         SimpleQueryMessage::Row(row) => {
@@ -133,20 +159,40 @@ impl Servers {
         Self {
             configs,
             tls,
-            host_index: AtomicUsize::new(0),
-            timeline_record: Mutex::default(),
+            chosen: Mutex::default(),
+            term_record: Mutex::default(),
             latest_failure: Mutex::default(),
             latest_probe: Default::default(),
             held_commit_count: watch::Sender::new(0),
         }
     }
 
-    pub(super) fn lock_timeline_record(&self) -> MutexGuard<'_, TimelineRecord> {
-        self.timeline_record.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(super) fn lock_term_record(&self) -> MutexGuard<'_, TermRecord> {
+        self.term_record.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn lock_chosen(&self) -> MutexGuard<'_, Option<(usize, String)>> {
+        self.chosen.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn is_chosen(&self, backend: &Backend) -> bool {
-        backend.endpoint.host_index == self.host_index.load(Ordering::Relaxed)
+        let chosen = self.lock_chosen();
+        !self.has_terms()
+            || chosen.as_ref().is_some_and(|(index, _)| *index == backend.endpoint.host_index)
+    }
+
+    /// A single host is the operator's choice, and so is any standby that the URL asks for.
+    pub(super) fn has_terms(&self) -> bool {
+        self.configs.len() > 1
+            && self.configs[0].get_target_session_attrs() == TargetSessionAttrs::ReadWrite
+    }
+
+    /// Fails if `term`, which a transaction on `backend` has read, has ended.
+    pub(super) fn observe_term(&self, backend: &Backend, term: Term) -> ApiResult<()> {
+        match self.has_terms() {
+            true => self.lock_term_record().observe_term(term, &backend.state.name),
+            false => Ok(()),
+        }
     }
 
     fn lock_failure(&self) -> MutexGuard<'_, Option<(ApiError, Instant)>> {
@@ -162,52 +208,112 @@ impl Servers {
     }
 
     /// Opens a connection, which the current runtime drives, and runs `settings` on it.
-    ///
-    /// The first connection tries every host, and takes the highest rank. Later ones stay with that
-    /// host until it fails.
     pub(super) async fn connect(&self, settings: &str) -> ApiResult<(Client, Backend)> {
-        let (first_index, count) = (self.host_index.load(Ordering::Relaxed), self.configs.len());
-        let (mut causes, mut best) = (Vec::new(), None::<(Client, Backend)>);
-        'hosts: for host_index in (first_index..count).chain(0..first_index) {
-            let configs = resolve_addresses(&self.configs[host_index]).await;
-            for config in configs.map_err(|error| causes.push(error)).unwrap_or_default() {
-                let endpoint = Endpoint { config, host_index };
-                let result = limit_duration(self.open_backend(endpoint, settings)).await;
-                let record = self.lock_timeline_record();
-                let result =
-                    result.and_then(|pair| record.check_timeline(pair.1.timeline).map(|()| pair));
-                let (client, backend) = match result {
-                    Ok(connection) => connection,
-                    Err(error) => {
-                        causes.push(error);
-                        continue;
-                    }
-                };
-                let timeline = backend.timeline;
-                if best.as_ref().is_none_or(|(_, best)| backend.rank > best.rank) {
-                    best = Some((client, backend));
+        let result = self.open_best_host(settings).await;
+        *self.lock_failure() = result.as_ref().err().map(|error| (error.clone(), Instant::now()));
+        result
+    }
+
+    /// Asks only the chosen host while that runs without a restart in the current term.
+    async fn open_best_host(&self, settings: &str) -> ApiResult<(Client, Backend)> {
+        let (chosen, mut results) = (self.lock_chosen().clone(), Vec::new());
+        if let Some((index, server_start)) = &chosen {
+            match self.open_host(*index, settings).await {
+                Ok((client, backend))
+                    if !self.has_terms()
+                        || backend.state.server_start == *server_start
+                            && backend.state.term.term >= self.lock_term_record().get_term() =>
+                {
+                    return Ok((client, backend));
                 }
-                if timeline.is_none() || record.has_connected {
-                    break 'hosts;
-                }
+                result => results.push(result),
             }
         }
-        if let Some((client, backend)) = best {
-            let adoption = self.lock_timeline_record().adopt_timeline(backend.timeline);
-            if adoption.map_err(|error| causes.push(error)).is_ok() {
-                self.host_index.store(backend.endpoint.host_index, Ordering::Relaxed);
-                *self.lock_failure() = None;
-                return Ok((client, backend));
+        results.extend(self.open_other_hosts(chosen.map(|(index, _)| index), settings).await);
+        let mut errors = Vec::new();
+        let mut hosts = Vec::from_iter(
+            results
+                .into_iter()
+                .filter_map(|result| result.map_err(|error| errors.push(error)).ok()),
+        );
+        let states = Vec::from_iter(hosts.iter().map(|(_, backend)| &backend.state));
+        let record = self.lock_term_record();
+        let choice = match (states.is_empty(), self.has_terms()) {
+            (true, _) => return Err(join_errors(errors)),
+            (false, true) => record.choose_host(&states),
+            (false, false) => Ok(0),
+        };
+        let index = choice.map_err(|error| join_errors(errors.into_iter().chain([error])))?;
+        let (client, mut backend) = hosts.swap_remove(index);
+        backend.is_restored = self.has_terms() && backend.state.term.term < record.get_term();
+        *self.lock_chosen() =
+            Some((backend.endpoint.host_index, backend.state.server_start.clone()));
+        Ok((client, backend))
+    }
+
+    async fn open_other_hosts(
+        &self,
+        excluded_index: Option<usize>,
+        settings: &str,
+    ) -> Vec<ApiResult<(Client, Backend)>> {
+        let indices = (0..self.configs.len()).filter(|index| Some(*index) != excluded_index);
+        join_all(indices.map(|index| self.open_host(index, settings))).await
+    }
+
+    /// Takes the first address of the host that answers.
+    async fn open_host(&self, host_index: usize, settings: &str) -> ApiResult<(Client, Backend)> {
+        let mut errors = Vec::new();
+        for config in resolve_addresses(&self.configs[host_index]).await? {
+            match limit_duration(self.open_backend(Endpoint { config, host_index }, settings)).await
+            {
+                Ok(connection) => return Ok(connection),
+                Err(error) => errors.push(error),
             }
         }
-        let mut causes = Vec::from_iter(causes.into_iter().map(|error| match error {
-            ApiError::Storage(cause) | ApiError::Internal(cause) => cause,
-            error => error.to_string(),
-        }));
-        causes.dedup();
-        let error = ApiError::Storage(causes.join("; "));
-        *self.lock_failure() = Some((error.clone(), Instant::now()));
-        Err(error)
+        Err(join_errors(errors))
+    }
+
+    /// Discards each other host that accepts writes, unless it may be the better one: the next connection
+    /// then chooses again. `commit_write` returns the state of the host in use after a commit there.
+    pub(super) async fn discard_other_hosts(
+        &self,
+        commit_write: impl Future<Output = ApiResult<String>>,
+    ) -> ApiResult<()> {
+        let chosen = self.lock_chosen().clone().filter(|_| self.has_terms());
+        let Some((index, server_start)) = chosen else { return Ok(()) };
+        // A former primary may wait for the synchronous standby that it no longer has.
+        let hosts = self.open_other_hosts(Some(index), "SET synchronous_commit = local").await;
+        let is_rival = |state: &HostState| {
+            !state.is_discarded()
+                && !state.server_start.is_empty()
+                && state.server_start != server_start
+        };
+        let rivals =
+            Vec::from_iter(hosts.into_iter().flatten().filter(|(_, host)| is_rival(&host.state)));
+        if rivals.is_empty() {
+            return Ok(());
+        }
+        // The order matters: after an ordinary failover, the former primary commits nothing more.
+        let own = HostState::from_json(&commit_write.await?)?;
+        for (client, Backend { state, .. }) in rivals {
+            if own.server_start != server_start {
+                break;
+            } else if state.term.term > own.term.term || state.has_outlasted(&own) {
+                *self.lock_chosen() = None;
+                continue;
+            }
+            let sql = format!(
+                "UPDATE schema_version SET term = {DISCARDED_TERM} WHERE term = {}",
+                state.term.term
+            );
+            limit_duration(async { client.batch_execute(&sql).await.map_err(convert_error) })
+                .await?;
+            tracing::warn!(
+                host = state.name,
+                "a second PostgreSQL host accepts writes: make it a standby"
+            );
+        }
+        Ok(())
     }
 
     async fn open_backend(&self, endpoint: Endpoint, sql: &str) -> ApiResult<(Client, Backend)> {
@@ -220,26 +326,26 @@ impl Servers {
             flag.store(true, Ordering::Relaxed);
             connection.poll_unpin(context)
         }));
-        let timeline_sql = if self.configs.len() > 1 { TIMELINE_SQL } else { "NULL" };
-        let sql = format!("{sql}; SELECT pg_backend_pid(), {timeline_sql}");
-        let messages = client.simple_query(&sql).await.map_err(convert_error)?;
-        let mut values = list_rows(&messages).last().unwrap_or_default().into_iter();
-        let process_id = values.next().unwrap_or_default();
-        let timeline = values.next().and_then(|text| Timeline::from_text(&text));
-        let mut rank = HostRank::default();
-        if let Some(timeline) = timeline {
-            rank = match client.simple_query(USE_SQL).await {
-                Ok(messages) => {
-                    HostRank::from_row(&list_rows(&messages).last().unwrap_or_default(), timeline)
-                }
-                Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => rank,
-                Err(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {
-                    HostRank::LOCKED
+        let read_value = async |sql: &str| {
+            let messages = client.simple_query(sql).await?;
+            Ok(list_rows(&messages).last().and_then(|mut row| row.pop()).unwrap_or_default())
+        };
+        let process_id =
+            read_value(&format!("{sql}; SELECT pg_backend_pid()")).await.map_err(convert_error)?;
+        let mut state = HostState::default();
+        if self.has_terms() {
+            state = match read_value(&format_state_sql()).await {
+                Ok(text) => HostState::from_json(&text)?,
+                Err::<_, tokio_postgres::Error>(error)
+                    if error.code() == Some(&SqlState::UNDEFINED_TABLE) =>
+                {
+                    state
                 }
                 Err(error) => return Err(convert_error(error)),
             };
+            state.name = format_host_name(&endpoint.config);
         }
-        Ok((client, Backend { endpoint, process_id, timeline, rank, has_traffic }))
+        Ok((client, Backend { endpoint, process_id, state, is_restored: false, has_traffic }))
     }
 
     async fn list_backends(&self, endpoint: &Endpoint) -> ApiResult<Backends> {
@@ -281,14 +387,7 @@ impl Servers {
             }
         };
         let backends = latest.insert(probe).2.as_ref().map_err(|error| {
-            // The next connection starts with another host.
-            let (index, order) = (endpoint.host_index, Ordering::Relaxed);
-            _ = self.host_index.compare_exchange(
-                index,
-                (index + 1) % self.configs.len(),
-                order,
-                order,
-            );
+            self.lock_chosen().take_if(|(index, _)| *index == endpoint.host_index);
             error.clone()
         })?;
         Ok(backends.as_ref().map_or(BackendState::Running, |backends| {

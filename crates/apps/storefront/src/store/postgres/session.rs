@@ -134,8 +134,8 @@ type PreparedQuery = (Statement, Arc<[String]>);
 
 pub(in crate::store) struct Session {
     client: Client,
-    servers: Arc<Servers>,
-    backend: Backend,
+    pub(super) servers: Arc<Servers>,
+    pub(super) backend: Backend,
     pub(super) query_timeout: Cell<Duration>,
     /// Drives the connection during each call. `None` only in `drop`.
     runtime: Option<Runtime>,

@@ -19,9 +19,13 @@ pub(in crate::store) struct DatabaseUrl(pub(super) Arc<Servers>);
 
 impl DatabaseUrl {
     /// Excludes the hosts that an earlier process with the data directory `directory` has left behind.
-    pub(in crate::store) fn load_timeline(&self, directory: &std::path::Path, is_instance: bool) {
-        *self.0.lock_timeline_record() =
-            super::timelines::TimelineRecord::load_from(directory, is_instance);
+    pub(in crate::store) fn load_term(&self, directory: &std::path::Path, is_instance: bool) {
+        *self.0.lock_term_record() = super::terms::TermRecord::load_from(directory, is_instance);
+    }
+
+    /// Admits those hosts again, for a process that replaces the database.
+    pub(in crate::store) fn prepare_import(&self) {
+        self.0.lock_term_record().is_importing = true;
     }
 }
 
@@ -42,7 +46,7 @@ fn split_hosts(config: &tokio_postgres::Config) -> anyhow::Result<Vec<tokio_post
     shared.ssl_mode(config.get_ssl_mode()).ssl_negotiation(config.get_ssl_negotiation());
     shared.channel_binding(config.get_channel_binding()).application_name("blindcast-storefront");
     shared.target_session_attrs(match config.get_target_session_attrs() {
-        // An instance stays with the first host that accepts it, which must not be a standby.
+        // Only a host that accepts writes can be chosen.
         TargetSessionAttrs::Any if hosts.len() > 1 => TargetSessionAttrs::ReadWrite,
         attributes => attributes,
     });

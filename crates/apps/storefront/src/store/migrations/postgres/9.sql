@@ -78,6 +78,11 @@ ALTER TABLE pass_films ADD consent_changed_ms BIGINT NOT NULL DEFAULT 0;
 -- The server, the timeline and the table on which an instance last ran. See `postgres/rollback.rs`.
 ALTER TABLE schema_version ADD origin TEXT;
 
+-- See `postgres/terms.rs`. A former primary that the migration has not reached has the term 0.
+ALTER TABLE schema_version ADD term BIGINT NOT NULL DEFAULT 0,
+    ADD former_term BIGINT NOT NULL DEFAULT 0, ADD former_sequence BIGINT NOT NULL DEFAULT 0;
+UPDATE schema_version SET term = 1;
+
 ALTER TABLE rentals ADD shortening_s BIGINT NOT NULL DEFAULT 0;
 
 ALTER TABLE delayed_refunds ADD failed_at BIGINT;
