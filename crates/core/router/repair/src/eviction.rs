@@ -19,6 +19,7 @@ use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
 
 use crate::{
+    blocked_uploads::BlockedUploads,
     capacity::Capacity,
     coordinator::{Coordinator, SpaceRequest, WaitingCopy},
     evictable::{Position, SpaceModel, is_outvalued},
@@ -40,6 +41,15 @@ type Valued<T> = (Risk, T);
 
 /// A copy that needs space, or `None` for the reserve.
 type Request = Valued<Option<WaitingCopy>>;
+
+/// The candidates of one attempt to serve the requests. Each pass gets those that remain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    LastReplicas,
+    /// With few packs, the last holders of this coordinator's may all be of no use.
+    AllReplicas,
+    BlockedUploads,
+}
 
 /// A replica that may give way.
 struct Candidate {
@@ -83,12 +93,19 @@ impl Evictor {
         let urgent_packs = requests.iter().filter(|(risk, _)| *risk > UPLOAD_RISK);
         let urgent_length =
             urgent_packs.filter_map(|(_, copy)| Some(copy.as_ref()?.pack.length)).max();
-        // With few packs, the last holders of this coordinator's may all be of no use.
-        for is_exhaustive in [false, true] {
+        for pass in [Pass::LastReplicas, Pass::AllReplicas, Pass::BlockedUploads] {
+            let is_exhaustive = pass != Pass::LastReplicas;
             let max_risk = requests.iter().map(|(risk, _)| *risk).max().unwrap_or_default();
-            let sample = sample_packs(scope, is_exhaustive || urgent_length.is_some()).into_iter();
+            let blocked_uploads =
+                (pass == Pass::BlockedUploads).then(|| BlockedUploads::new(scope, &leased_serials));
+            let sample = match &blocked_uploads {
+                Some(uploads) => uploads.sample_yielding_packs(scope, EVICTION_SAMPLE_COUNT),
+                None => sample_packs(scope, is_exhaustive || urgent_length.is_some()),
+            };
+            let sample = sample.into_iter();
             let is_spared = |serial: &PackSerial| {
-                scope.directory.get_pack(*serial).state != PackState::Unsaved
+                blocked_uploads.is_none()
+                    && scope.directory.get_pack(*serial).state != PackState::Unsaved
                     && (coordinator.is_pinned(*serial) || leased_serials.contains(serial))
             };
             let model = capacity.create_model(deletions);
@@ -100,7 +117,13 @@ impl Evictor {
             candidates
                 .sort_by_cached_key(|candidate| rank_candidate(scope, candidate, urgent_length));
             let plan_eviction = |request: &Request, candidate: &Candidate| {
-                plan_eviction(scope, deletions, request, candidate)
+                let has_precedence = |uploads: &BlockedUploads| {
+                    request
+                        .1
+                        .is_some_and(|copy| uploads.precedes(copy.pack.serial, candidate.serial))
+                };
+                (blocked_uploads.as_ref().is_none_or(has_precedence))
+                    .then(|| plan_eviction(scope, deletions, request, candidate))?
                     .filter(|plan| evicted_serials.insert(plan.serial))
             };
             for ((waiting_risk, waiting_copy), plan) in

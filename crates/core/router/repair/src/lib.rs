@@ -4,6 +4,7 @@
 //! packs, it decides that a pack needs a replica and asks a gateway for one. As the `gateway` of
 //! its tabs, it chooses the tab, orders the copy and challenges the result.
 
+mod blocked_uploads;
 mod capacity;
 mod confirmation;
 mod coordinator;

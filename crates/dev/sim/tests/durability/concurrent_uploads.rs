@@ -46,9 +46,7 @@ fn interrupted_upload_resumes_in_its_booked_space_or_loses_it_within_a_minute() 
     }
 }
 
-/// concurrent-revisions-exhaust-tabs
 #[test]
-#[should_panic(expected = "the upload did not finish")]
 fn repeated_uploads_whose_evicted_packs_do_not_fit_together_do_not_block_each_other() {
     for archive_count in [1, 2] {
         let mut cluster =
@@ -60,11 +58,7 @@ fn repeated_uploads_whose_evicted_packs_do_not_fit_together_do_not_block_each_ot
         }
         cluster.world.run_for(seconds(10));
         let uploaders = [1, 2].map(|title| cluster.start_upload(title, 28));
-        let results = uploaders.map(|uploader| cluster.finish_upload(uploader));
-        let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
-        // The later one is refused, unless the other ends while it retries.
-        assert!(errors.len() < 2, "{errors:?}");
-        assert!(errors.iter().all(|error| error.to_string().contains("no space")), "{errors:?}");
+        _ = uploaders.map(|uploader| cluster.finish_upload(uploader).unwrap());
         for title in [1, 2] {
             cluster.world.run_for(seconds(10));
             cluster.save_title(title, 28);
