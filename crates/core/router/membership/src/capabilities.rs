@@ -102,17 +102,28 @@ impl CapabilityIssuer {
         self.issue_capability(now, ReadGrant { peer, ranges, priority, is_forwardable: false })
     }
 
-    /// Readings that are up to `max_delay` old would prolong capabilities, so their delay is added.
+    /// Delayed readings would prolong capabilities, so their delay is added. `stall_delay` is the
+    /// time for which this process may have left them unread.
+    ///
+    /// A delayed reading looks like one from a machine that was frozen. The sender's reading of
+    /// this router's clock tells them apart: it lags by at least the delay, and no longer lags once
+    /// a frozen sender has received another.
     pub(crate) fn handle_clocks(
         &mut self,
         now: Timestamp,
         router: RouterId,
         clocks: &RouterClocks,
-        max_delay: Duration,
+        stall_delay: Duration,
     ) {
         let Some((&reading, indirect)) = clocks.readings.split_first() else { return };
         let expected = self.read_clock(now, reading.clock);
-        let delay = expected.map_or(max_delay, |time| max_delay.min(time - reading.time));
+        let echo = indirect.iter().find(|echo| echo.clock == self.clock);
+        let echo_delay = echo.map(|echo| self.read_own_clock(now).time - echo.time);
+        let delay = match (expected.map(|time| time - reading.time), echo_delay) {
+            (Some(lag), Some(echo_delay)) => lag.min(echo_delay.max(stall_delay)),
+            (Some(lag), None) => lag,
+            (None, _) => echo_delay.unwrap_or_default().max(stall_delay),
+        };
         let reading = reading.advance(delay);
         let indirect = indirect.iter().map(|reading| reading.advance(delay)).collect();
         let previous = self.remote_clocks.insert(router, (reading, now));
@@ -240,21 +251,24 @@ mod tests {
         assert_eq!(later, earlier.advance(LIFETIME));
     }
 
-    /// Expected failure: journal/bugs/revocation-exceeds-30-s.md.
     #[test]
-    #[should_panic(expected = "the clock was set back")]
     fn reading_that_the_network_has_delayed_does_not_set_a_clock_back() {
-        let config = RouterConfig::new(RouterId(0), [1; 32], 1);
-        let mut issuer = CapabilityIssuer::new(&config, Timestamp(0));
-        let first = ClockReading { clock: ClockId([2; 8]), time: Timestamp(0) };
-        let now = Timestamp(0) + Duration::from_secs(4);
-        for (arrival, reading) in [(first.time, first), (now, first.advance(MESH_INTERVAL))] {
-            let capability_key = issuer.key.get_public_key();
-            let clocks = RouterClocks { capability_key, readings: vec![reading] };
-            let max_delay = Suspensions::default().get_max_input_delay(arrival);
-            issuer.handle_clocks(arrival, RouterId(1), &clocks, max_delay);
+        for (has_echo, is_clock_known) in [(false, true), (true, true), (true, false)] {
+            let config = RouterConfig::new(RouterId(0), [1; 32], 1);
+            let mut issuer = CapabilityIssuer::new(&config, Timestamp(0));
+            let first = ClockReading { clock: ClockId([2; 8]), time: Timestamp(0) };
+            let now = Timestamp(0) + Duration::from_secs(4);
+            let messages = [(first.time, first), (now, first.advance(MESH_INTERVAL))];
+            for (arrival, reading) in messages.into_iter().skip(usize::from(!is_clock_known)) {
+                let capability_key = issuer.key.get_public_key();
+                let echo = has_echo.then(|| issuer.read_own_clock(reading.time));
+                let readings = std::iter::once(reading).chain(echo).collect();
+                let clocks = RouterClocks { capability_key, readings };
+                let stall_delay = Suspensions::default().get_max_input_delay(arrival);
+                issuer.handle_clocks(arrival, RouterId(1), &clocks, stall_delay);
+            }
+            assert_eq!(issuer.read_clock(now, first.clock), Some(now), "has_echo={has_echo}");
         }
-        assert_eq!(issuer.read_clock(now, first.clock), Some(now), "the clock was set back");
     }
 
     #[test]
@@ -266,7 +280,8 @@ mod tests {
             let (mut suspensions, clock) = (Suspensions::default(), ClockId([2; 8]));
             let mut apply_reading = |suspensions: &Suspensions, arrival_s, reading_s| {
                 let now = to_timestamp(arrival_s);
-                let readings = vec![ClockReading { clock, time: to_timestamp(reading_s) }];
+                let reading = ClockReading { clock, time: to_timestamp(reading_s) };
+                let readings = vec![reading, issuer.read_own_clock(now)];
                 let clocks = RouterClocks { capability_key: issuer.key.get_public_key(), readings };
                 issuer.handle_clocks(
                     now,
@@ -283,7 +298,7 @@ mod tests {
             assert_eq!(apply_reading(&suspensions, 25, 0), 25);
             suspensions.detect_stall(to_timestamp(26), to_timestamp(25));
             assert_eq!(apply_reading(&suspensions, 26, 1), 26);
-            // Without a stall, an earlier reading means that the sender's machine was suspended.
+            // An earlier reading beside a current echo means that the sender's machine was frozen.
             assert_eq!(apply_reading(&suspensions, 60, 30), 30);
         }
     }
