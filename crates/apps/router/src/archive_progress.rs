@@ -63,6 +63,8 @@ pub struct ArchiveStatus {
     /// The archive claims such commands, and no known cluster secret has signed its position.
     #[serde(default)]
     pub is_unverified: bool,
+    /// 1 after `archives approve`, 2 after `archives declare-redundant`, and otherwise 0.
+    pub approved_copy_count: u8,
 }
 
 pub(crate) struct ArchiveProgress {
@@ -133,6 +135,7 @@ impl ArchiveProgress {
                 stored_index: report.and_then(|report| report.stored_index),
                 is_conflicting: conflict.is_some_and(|conflict| conflict.is_authentic),
                 is_unverified: conflict.is_some_and(|conflict| !conflict.is_authentic),
+                approved_copy_count: catalog.get_approved_copy_count(key),
             }
         });
         statuses.collect()

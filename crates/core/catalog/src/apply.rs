@@ -10,9 +10,10 @@ use crate::{
     history::{COLLECTED_SERIAL_COUNT, has_version},
     hold_deleted_titles,
     schema::{
-        Archives, Clusters, FormerOwners, LoggedVersion, Members, OperatorDeletions,
-        RedundantArchives, RemovedRouters, RestrictedOwners, RetentionHolds, RevokedTokens,
-        Routers, Takedowns, Titles, UncomparedArchives, UnknownSerials, UsedInvitations,
+        ApprovedArchives, Archives, Clusters, FormerOwners, LoggedVersion, Members,
+        OperatorDeletions, RedundantArchives, RemovedRouters, RestrictedOwners, RetentionHolds,
+        RevokedTokens, Routers, Takedowns, Titles, UncomparedArchives, UnknownSerials,
+        UsedInvitations,
     },
     serials::record_removal,
     table::{StorageResult, WriteTables},
@@ -61,6 +62,9 @@ impl<T: WriteTables> Transaction<'_, T> {
                 self.restrict_owner(key, Some(period), issued)?;
             }
             Command::RaiseSchemaVersion { version } => {
+                if !has_version(self.tables, 6)? {
+                    self.approve_enrolled_archives()?;
+                }
                 if !has_version(self.tables, version)? {
                     self.tables.insert::<LoggedVersion>((), version)?;
                 }
@@ -106,6 +110,11 @@ impl<T: WriteTables> Transaction<'_, T> {
             Command::Release { owner, lease } => {
                 self.end_lease(owner, lease)?;
                 self.record_release(owner, lease)?;
+            }
+            Command::ReleaseSaved { owner, lease, title, root } => {
+                self.end_lease(owner, lease)?;
+                self.record_release(owner, lease)?;
+                self.confirm_root((owner, title), root)?;
             }
             Command::AffirmTitle { owner, title, root } => {
                 return self.affirm_title(owner, title, root);
@@ -206,6 +215,9 @@ impl<T: WriteTables> Transaction<'_, T> {
                 self.set_conflict_v4(key, is_conflicting)?;
             }
             Command::RecordSigningKey { key } => self.record_signing_key(key)?,
+            Command::SetCheckpointKey { key, is_rollback_possible } => {
+                self.set_checkpoint_key(key, is_rollback_possible)?;
+            }
             Command::RecordComparison { node, conflict } => {
                 self.record_comparison(node, conflict)?
             }
@@ -225,6 +237,16 @@ impl<T: WriteTables> Transaction<'_, T> {
                 match is_redundant {
                     true => self.tables.insert::<RedundantArchives>(key, ())?,
                     false => self.tables.remove::<RedundantArchives>(&key)?,
+                }
+                self.changes.push(Change::ArchivesChanged);
+            }
+            Command::SetArchiveApproval { key, is_approved } => {
+                self.read_archive(key)?;
+                if is_approved {
+                    self.tables.insert::<ApprovedArchives>(key, ())?;
+                } else {
+                    self.tables.remove::<ApprovedArchives>(&key)?;
+                    self.tables.remove::<RedundantArchives>(&key)?;
                 }
                 self.changes.push(Change::ArchivesChanged);
             }
@@ -326,6 +348,17 @@ impl<T: WriteTables> Transaction<'_, T> {
 
     pub(crate) fn read_archive(&self, key: PublicKey) -> ApplyResult<Archive> {
         Ok(self.tables.get::<Archives>(&key)?.ok_or(Rejection::ArchiveNotFound { key })?)
+    }
+
+    /// Earlier versions needed no approval, so these archives may have the only copies already.
+    fn approve_enrolled_archives(&mut self) -> StorageResult<()> {
+        for (key, archive) in self.tables.list_all::<Archives>()? {
+            if !archive.is_retired {
+                self.tables.insert::<ApprovedArchives>(key, ())?;
+                self.changes.push(Change::ArchivesChanged);
+            }
+        }
+        Ok(())
     }
 
     fn retire_archive(&mut self, key: PublicKey) -> ApplyResult {

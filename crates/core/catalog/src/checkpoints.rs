@@ -1,5 +1,6 @@
 //! Compares the catalog with the checkpoints that tabs present. See `journal/tabs-as-witnesses.md`.
 
+use blindcast_format::PublicKey;
 use blindcast_protocol::{WallTime, session::Checkpoint};
 
 use crate::{
@@ -7,8 +8,8 @@ use crate::{
     conflicts::{compute_head_time, increment_time},
     history::has_version,
     schema::{
-        CheckpointExclusion, Clusters, DenialCount, DiscardedHistories, DiscardedTerms, LastDenial,
-        Terms,
+        CheckpointExclusion, CheckpointKeys, Clusters, DenialCount, DiscardedHistories,
+        DiscardedTerms, LastDenial, Terms,
     },
     table::{ReadTables, StorageResult, WriteTables},
     transaction::Transaction,
@@ -50,11 +51,33 @@ impl<T: WriteTables> Transaction<'_, T> {
         if !has_version(self.tables, 6)? {
             return Ok(());
         }
+        // A secret is replaced because it has leaked, and its thief could sign a later time.
+        self.remove_former_checkpoint_keys()?;
         let now = compute_head_time(self.tables, self.wall_time)?.unwrap_or(self.wall_time);
         let previous = self.tables.get::<CheckpointExclusion>(&())?.unwrap_or_default();
         // The clock of the lost commands may have been ahead.
         let time = now.max(previous).max(increment_time(latest_time));
         self.tables.insert::<CheckpointExclusion>((), time)
+    }
+
+    pub(crate) fn set_checkpoint_key(
+        &mut self,
+        key: PublicKey,
+        is_rollback_possible: bool,
+    ) -> StorageResult<()> {
+        for (former, is_latest) in self.tables.list_all::<CheckpointKeys>()? {
+            match is_latest && is_rollback_possible {
+                true => self.tables.insert::<CheckpointKeys>(former, false)?,
+                false => self.tables.remove::<CheckpointKeys>(&former)?,
+            }
+        }
+        self.tables.insert::<CheckpointKeys>(key, true)
+    }
+
+    fn remove_former_checkpoint_keys(&mut self) -> StorageResult<()> {
+        let keys = self.tables.list_all::<CheckpointKeys>()?.into_iter();
+        let mut former_keys = keys.filter(|(_, is_latest)| !is_latest);
+        former_keys.try_for_each(|(key, _)| self.tables.remove::<CheckpointKeys>(&key))
     }
 
     pub(crate) fn discard_checkpoint(&mut self, checkpoint: Checkpoint) -> StorageResult<()> {

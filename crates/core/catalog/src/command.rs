@@ -339,6 +339,25 @@ pub enum Command {
         title: TitleId,
         packs: Vec<PackRef>,
     },
+    /// Declares whether the operator relies on the archive, which anyone with the token may have
+    /// enrolled. A withdrawal also withdraws its redundancy.
+    SetArchiveApproval {
+        key: PublicKey,
+        is_approved: bool,
+    },
+    /// Follows `BeginTerm` under a new `cluster_secret`. If a rollback is possible, tabs may know a
+    /// lost withdrawal under the former key, which is then accepted until the operator gives one up.
+    SetCheckpointKey {
+        key: PublicKey,
+        is_rollback_possible: bool,
+    },
+    /// `Release` by an upload that reports revision `root` of `title` as saved.
+    ReleaseSaved {
+        owner: PublicKey,
+        lease: LeaseId,
+        title: TitleId,
+        root: MerkleRoot,
+    },
 }
 
 impl Command {
@@ -370,6 +389,7 @@ impl Command {
                 | Self::SetAwaitedRouters { .. }
                 | Self::ConfirmHistory
                 | Self::RaiseSchemaVersion { .. }
+                | Self::SetCheckpointKey { .. }
         )
     }
 
@@ -400,7 +420,9 @@ impl Command {
             Self::RetireArchive { key }
             | Self::ExcludeArchive { key }
             | Self::AllowArchive { key } => (3, &key.0),
-            Self::SetArchiveRedundancy { key, .. } => (4, &key.0),
+            Self::SetArchiveRedundancy { key, .. } | Self::SetArchiveApproval { key, .. } => {
+                (4, &key.0)
+            }
             _ => return None,
         };
         let mut key = [0; 33];

@@ -19,8 +19,8 @@ use crate::{
 pub struct Conflict {
     /// `None` if schema version 4 recorded the conflict, until the node reports again.
     pub head: Option<Head>,
-    /// A router of this cluster has signed `head`. Otherwise the report may be invented: it counts
-    /// as no answer, and stops deletion but not delivery.
+    /// A router of this cluster has signed `head`, or an approved archive reports it. Otherwise the
+    /// report may be invented: it counts as no answer, and stops deletion but not delivery.
     pub is_authentic: bool,
 }
 

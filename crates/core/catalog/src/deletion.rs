@@ -13,7 +13,7 @@ use crate::{
     schema::{
         Archives, DeletedTitles, FinalDeletions, FormerOwners, OperatorDeletions, OwnerTitles,
         PackRow, RetainedPacks, RetentionHolds, RevisionNumber, RevisionNumbers, Revisions, Titles,
-        Tombstones,
+        Tombstones, UnconfirmedRoots,
     },
     table::{StorageResult, TableKey, WriteTables},
     transaction::{ApplyResult, Transaction},
@@ -131,6 +131,7 @@ impl<T: WriteTables> Transaction<'_, T> {
             self.changes.push(Change::RevisionRemoved(*root));
         }
         self.tables.remove::<Titles>(&title)?;
+        self.tables.remove::<UnconfirmedRoots>(&title)?;
         self.tables.remove::<OwnerTitles>(&(record.owner, title))?;
         self.counters.totals.title_count -= 1;
         Ok(numbers)

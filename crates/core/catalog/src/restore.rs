@@ -8,8 +8,8 @@ use blindcast_protocol::WallTime;
 use crate::{
     Archive, CatalogNode, Change, Outcome, SavedSummary,
     schema::{
-        Archives, Conflicts, Exclusions, HeadTime, LastWithdrawal, Leases, RemovedRouters, Routers,
-        SettingChanges, UnknownSerials,
+        Archives, CheckpointKeys, Conflicts, Exclusions, HeadTime, LastWithdrawal, Leases,
+        RemovedRouters, Routers, SettingChanges, UnknownSerials,
     },
     table::{StorageResult, WriteTables},
     transaction::{ApplyResult, Transaction},
@@ -55,6 +55,9 @@ pub fn prepare_restored_catalog(tables: &mut impl WriteTables, now: WallTime) ->
         }
         for (key, archive) in tables.list_all::<Archives>()? {
             tables.insert::<Archives>(key, Archive { is_conflicting_v4: false, ..archive })?;
+        }
+        for (key, _) in tables.list_all::<CheckpointKeys>()? {
+            tables.remove::<CheckpointKeys>(&key)?;
         }
         // The indexes of the new history start at 0.
         tables.remove::<LastWithdrawal>(&())?;

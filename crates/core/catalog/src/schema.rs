@@ -221,4 +221,10 @@ define_tables! {
     DiscardedHistories, discarded_histories: u64 => ();
     /// Counts from schema version 6 on.
     CatalogUsages, catalog_usages: PublicKey => UsageRow;
+    /// The archives that the operator has approved, and those that enrolled before schema version 6.
+    ApprovedArchives, approved_archives: PublicKey => ();
+    /// The accepted signers of checkpoints. The value is true for that of the latest `cluster_secret`.
+    CheckpointKeys, checkpoint_keys: PublicKey => bool;
+    /// A title's latest root, from its commit beside an archive until an upload reports it as saved.
+    UnconfirmedRoots, unconfirmed_roots: TitleId => MerkleRoot;
 }

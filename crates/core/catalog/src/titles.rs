@@ -2,14 +2,16 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use blindcast_format::{Fingerprint, PackRef, PublicKey, Revision, TitleId};
+use blindcast_format::{Fingerprint, MerkleRoot, PackRef, PublicKey, Revision, TitleId};
 use blindcast_protocol::{WallTime, owner::MAX_REVISION_COUNT, session::AccessDenial};
 
 use crate::{
     Applied, Change, Outcome, Rejection, RevocationTarget, Title, TitleHead,
+    history::has_version,
     schema::{
-        Clusters, DenialCount, Denials, OwnerTitles, PackRow, Packs, RepairSources, Reservations,
-        RevisionNumber, RevisionNumbers, Revisions, Revocations, Titles, Tombstones,
+        Archives, Clusters, DenialCount, Denials, OwnerTitles, PackRow, Packs, RepairSources,
+        Reservations, RevisionNumber, RevisionNumbers, Revisions, Revocations, Titles, Tombstones,
+        UnconfirmedRoots,
     },
     table::{ReadTables, StorageResult, WriteTables},
     transaction::{ApplyResult, Transaction, check_limit},
@@ -124,8 +126,25 @@ impl<T: WriteTables> Transaction<'_, T> {
                 self.tables.insert::<RepairSources>(title, sources)?;
             }
             self.insert_revision(revision, added_bytes)?;
+            let archives = self.tables.list_all::<Archives>()?;
+            if has_version(self.tables, 6)? && archives.iter().any(|(_, row)| !row.is_retired) {
+                self.tables.insert::<UnconfirmedRoots>(title, root)?;
+            }
         }
         Ok(Outcome::Committed { root, is_new })
+    }
+
+    pub(crate) fn confirm_root(
+        &mut self,
+        scope @ (_, title): (PublicKey, TitleId),
+        root: MerkleRoot,
+    ) -> StorageResult<()> {
+        if self.tables.get::<OwnerTitles>(&scope)?.is_some()
+            && self.tables.get::<UnconfirmedRoots>(&title)? == Some(root)
+        {
+            self.tables.remove::<UnconfirmedRoots>(&title)?;
+        }
+        Ok(())
     }
 
     /// Keeps as many sources as a title can have revisions.

@@ -24,11 +24,12 @@ use crate::{
     rentals::{has_revoked_rental, list_revoked_rentals},
     scan_live_serials,
     schema::{
-        Archives, Bookings, Clock, Clusters, Counters, CurrentTerm, DeletedTitles, DenialCount,
-        Denials, FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
-        RedundantArchives, RepairSources, Reservations, RetainedPacks, RetentionHolds,
-        RevisionNumber, RevisionNumbers, Revisions, Revocations, RevokedTokens, Routers, Takedowns,
-        TicketNotes, TitleVersions, Titles, Tombstones, UncomparedArchives,
+        ApprovedArchives, Archives, Bookings, CheckpointKeys, Clock, Clusters, Counters,
+        CurrentTerm, DeletedTitles, DenialCount, Denials, FormerOwners, LeasePacks, Leases,
+        Members, OperatorDeletions, OwnerTitles, Packs, RedundantArchives, RepairSources,
+        Reservations, RetainedPacks, RetentionHolds, RevisionNumber, RevisionNumbers, Revisions,
+        Revocations, RevokedTokens, Routers, Takedowns, TicketNotes, TitleVersions, Titles,
+        Tombstones, UncomparedArchives, UnconfirmedRoots,
     },
     serials::find_removal,
     table::{ReadTables, StorageResult, TableKey},
@@ -96,6 +97,8 @@ pub trait CatalogView: Send + Sync {
     fn has_ticket_note(&self, title: TitleId, ticket: TicketId) -> bool;
     /// Returns the condition of `Command::IfTitleVersion`.
     fn get_title_version(&self, owner: PublicKey, title: TitleId) -> u64;
+    /// Returns the revision of `title` whose upload has not seen it on an archive, if it has one.
+    fn get_unconfirmed_root(&self, title: TitleId) -> Option<MerkleRoot>;
     /// Returns the fingerprints of `Command::RecordRepair`.
     fn list_repair_sources(&self, title: TitleId) -> Result<Vec<Fingerprint>, AccessError>;
     /// Returns true also after a storage failure.
@@ -126,6 +129,8 @@ pub trait CatalogView: Send + Sync {
     /// Returns whether this catalog, of `history`, neither has nor gives up `checkpoint`, and true
     /// after a storage failure.
     fn lacks_checkpoint(&self, history: u64, checkpoint: &Checkpoint) -> bool;
+    /// Returns whether `Command::SetCheckpointKey` accepts `key`.
+    fn is_checkpoint_key(&self, key: PublicKey) -> bool;
     /// Returns up to `limit` withdrawals of access, from number `start` on.
     fn list_denials(&self, start: u64, limit: usize) -> Vec<AccessDenial>;
     /// Returns the archives in key order, retired ones included.
@@ -133,8 +138,9 @@ pub trait CatalogView: Send + Sync {
     fn get_archive(&self, key: PublicKey) -> Option<Archive>;
     /// Returns whether an archive is enrolled and not retired, and true after a storage failure.
     fn has_archive(&self) -> bool;
-    /// Returns the archives whose stores the operator has declared redundant.
-    fn list_redundant_archives(&self) -> Vec<PublicKey>;
+    /// Returns the copies for which the operator relies on the archive: 2 if it is declared
+    /// redundant, 1 if it is approved, and otherwise 0.
+    fn get_approved_copy_count(&self, key: PublicKey) -> u8;
     /// Returns whether another copy may have commands that keep packs which this catalog has given
     /// up, and true after a storage failure.
     fn is_deletion_suspended(&self) -> bool;
@@ -307,6 +313,10 @@ impl<S: TableSource> CatalogView for S {
         self.read(|tables| tables.get::<TitleVersions>(&(owner, title))).flatten().unwrap_or(0)
     }
 
+    fn get_unconfirmed_root(&self, title: TitleId) -> Option<MerkleRoot> {
+        self.read(|tables| tables.get::<UnconfirmedRoots>(&title))?
+    }
+
     fn list_repair_sources(&self, title: TitleId) -> Result<Vec<Fingerprint>, AccessError> {
         let sources = self.read(|tables| tables.get::<RepairSources>(&title));
         Ok(sources.ok_or(AccessError::Unavailable)?.unwrap_or_default())
@@ -399,6 +409,10 @@ impl<S: TableSource> CatalogView for S {
         self.read(|tables| read_checkpoint(tables, history))?
     }
 
+    fn is_checkpoint_key(&self, key: PublicKey) -> bool {
+        self.read(|tables| tables.get::<CheckpointKeys>(&key)).flatten().is_some()
+    }
+
     fn lacks_checkpoint(&self, history: u64, checkpoint: &Checkpoint) -> bool {
         self.read(|tables| lacks_checkpoint(tables, history, checkpoint)) != Some(false)
     }
@@ -422,9 +436,12 @@ impl<S: TableSource> CatalogView for S {
         archives.is_none_or(|archives| archives.iter().any(|(_, archive)| !archive.is_retired))
     }
 
-    fn list_redundant_archives(&self) -> Vec<PublicKey> {
-        let rows = self.read(|tables| tables.list_all::<RedundantArchives>());
-        rows.into_iter().flatten().map(|(key, ())| key).collect()
+    fn get_approved_copy_count(&self, key: PublicKey) -> u8 {
+        let count = self.read(|tables| match tables.get::<RedundantArchives>(&key)? {
+            Some(()) => Ok(2),
+            None => Ok(tables.get::<ApprovedArchives>(&key)?.is_some().into()),
+        });
+        count.unwrap_or(0)
     }
 
     fn is_deletion_suspended(&self) -> bool {

@@ -192,8 +192,8 @@ pub struct TabRecord {
     pub is_direct: bool,
     pub nat: NatProfile,
     pub is_archive: bool,
-    /// The operator has declared that the archive's store survives the loss of any one disk.
-    pub is_store_redundant: bool,
+    /// The copies for which the operator relies on the archive: 2 if its store is redundant.
+    pub approved_copy_count: u8,
     /// See `TabMessage::ArchiveHealth`.
     pub is_store_failing: bool,
     /// The tab needs the rest of its daily volume for the packs that no other holder can send.

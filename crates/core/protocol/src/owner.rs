@@ -225,6 +225,12 @@ pub enum Request {
         title: TitleId,
         reservations: Vec<Reservation>,
     },
+    /// `Release` by an upload that reports revision `root` of `title` as saved.
+    ReleaseSaved {
+        lease: u128,
+        title: TitleId,
+        root: MerkleRoot,
+    },
 }
 
 /// Returns whether `headers` exceed the limits of a [`Request::Undelete`].
@@ -340,8 +346,9 @@ pub struct UploadContext {
     pub repair_sources: Vec<Fingerprint>,
     /// The enrolled archives.
     pub archives: Vec<PublicKey>,
-    /// The refusal of an upload, if the cluster requires an archive and has none.
-    pub archive_refusal: Option<RequestError>,
+    /// If the cluster requires an archive and has none: the revision that no upload has reported as
+    /// saved since its commit beside one, and the error for an upload with that result.
+    pub archive_refusal: Option<(MerkleRoot, RequestError)>,
     /// One of `archives` that is offline, and so may have the packs that no online node has.
     pub offline_archive: Option<PublicKey>,
     pub target_pack_length: u32,
@@ -426,6 +433,11 @@ pub enum RequestError {
          archive; add tabs or a second archive"
     )]
     NoSpaceWithSingleArchive,
+    #[error(
+        "no space: the tabs keep a replica of every pack until the operator has approved two \
+         archives with `blindcast archives approve KEY`"
+    )]
+    NoSpaceWithUnapprovedArchive,
     #[error("the tabs or the member's quota have no spare space for optional parity")]
     NoSpareSpace,
     #[error("no tab holds the pack")]
@@ -460,6 +472,7 @@ impl RequestError {
                 | Self::TooFewTabs { .. }
                 | Self::NoSpace
                 | Self::NoSpaceWithSingleArchive
+                | Self::NoSpaceWithUnapprovedArchive
                 | Self::NotArchived(_)
                 | Self::UrlMismatch { .. }
         )

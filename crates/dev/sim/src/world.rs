@@ -205,6 +205,12 @@ impl World {
         })
     }
 
+    pub fn enroll_approved_archive(&mut self, key: PublicKey, name: String) {
+        self.commit(Command::EnrollArchive { key, name }).expect("the archive is not retired");
+        let approval = Command::SetArchiveApproval { key, is_approved: true };
+        self.commit(approval).expect("the archive is enrolled");
+    }
+
     /// Enrolls an owner with an unlimited quota.
     pub fn enroll_owner(&mut self, key: PublicKey) {
         self.commit(create_enrollment(key)).expect("the catalog accepts any member");

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use blindcast_catalog::{
-    CatalogNode, Command, Comparison, Conflict, Head,
+    CatalogNode, CatalogView, Command, Comparison, Conflict, Head,
     schema::{Conflicts, SigningKeys, UncomparedArchives},
     table::ReadTables,
 };
@@ -37,8 +37,13 @@ pub(super) async fn find_conflict(
     let secret = &replica.config.cluster_secret;
     let recorded_keys = version.tables.list_all::<SigningKeys>()?.into_iter().map(|(key, ())| key);
     let mut signers = recorded_keys.chain([secret.to_position_key().get_public_key()]);
-    let is_authentic = position.cluster == own.cluster
-        && (signers.any(|signer| position.is_signed_by(signer)) || has_valid_mac(position, secret));
+    let is_signed =
+        signers.any(|signer| position.is_signed_by(signer)) || has_valid_mac(position, secret);
+    // The poll has the node's own signature, which suffices if the operator relies on that node.
+    let catalog = &replica.store.catalog;
+    let is_approved = catalog.get_approved_copy_count(key) > 0
+        && catalog.get_archive(key).is_some_and(|archive| !archive.is_retired);
+    let is_authentic = position.cluster == own.cluster && (is_signed || is_approved);
     Ok(Some(Conflict { head: Some(head), is_authentic }))
 }
 

@@ -319,6 +319,26 @@ mod tests {
     }
 
     #[test]
+    fn unsigned_position_of_an_approved_archive_conflicts_until_its_retirement() {
+        let cluster = &TestCluster::start();
+        let TestCluster { routers: [router], client, runtime, .. } = cluster;
+        let (replica, key) = (&router.server.replica, PublicKey([1; 32]));
+        let later = create_later_position(replica);
+        let unknown = later.with_signature(&Secret::generate().to_position_key(), WallTime(1));
+        send_poll(cluster, key, Some(unknown));
+        assert!(!replica.has_conflict());
+        runtime.block_on(client.approve_archive(key)).unwrap();
+        send_poll(cluster, key, Some(unknown));
+        assert!(replica.has_conflict(), "the revocations of an approved archive are not enforced");
+        runtime.block_on(client.execute(&Command::ExcludeArchive { key })).unwrap();
+        let invented = later.with_signature(&Secret::generate().to_position_key(), WallTime(!0));
+        for position in [unknown, invented] {
+            send_poll(cluster, key, Some(position));
+            assert!(!replica.has_conflict());
+        }
+    }
+
+    #[test]
     fn position_with_a_known_signature_or_mac_conflicts_until_it_is_discarded() {
         let cluster = &TestCluster::start();
         let TestCluster { routers: [router], client, runtime, .. } = cluster;

@@ -26,10 +26,17 @@ pub enum ArchivesCommand {
         #[arg(long)]
         force: bool,
     },
+    /// Rely on a node that you trust; films leave the tabs only beside two approved ones
+    Approve {
+        key: PublicKey,
+        /// Withdraw the approval, and a declared redundancy
+        #[arg(long)]
+        undo: bool,
+    },
     /// Declare that a node's store keeps several copies, so that it may become a film's only store
     DeclareRedundant {
         key: PublicKey,
-        /// Count it as one copy again
+        /// Withdraw that declaration
         #[arg(long)]
         undo: bool,
     },
@@ -49,7 +56,13 @@ fn format_archive(archive: &ArchiveStatus, packs: &[ArchivePacks]) -> String {
     let counts = packs.iter().find(|packs| packs.key == archive.key).map(|packs| {
         format!(", {} packs, the only copy of {}", packs.pack_count, packs.sole_copy_count)
     });
-    format!("{}  {:?}  {state}{}", archive.key, archive.name, counts.unwrap_or_default())
+    let approval = match archive.approved_copy_count {
+        _ if archive.is_retired => "",
+        0 => ", not approved",
+        1 => ", approved",
+        _ => ", declared redundant",
+    };
+    format!("{}  {:?}  {state}{}{approval}", archive.key, archive.name, counts.unwrap_or_default())
 }
 
 /// Returns `None` for an archive that is offline, retired or conflicting. One that has just
@@ -95,6 +108,11 @@ impl ArchivesCommand {
             Self::Add { key } => (Command::AllowArchive { key }, "Readmitted", key),
             Self::Retire { key, force: true } => (Command::ExcludeArchive { key }, "Retired", key),
             Self::Retire { key, .. } => (Command::RetireArchive { key }, "Retired", key),
+            Self::Approve { key, undo } => (
+                Command::SetArchiveApproval { key, is_approved: !undo },
+                if undo { "Withdrew the approval of" } else { "Approved" },
+                key,
+            ),
             Self::DeclareRedundant { key, undo } => (
                 Command::SetArchiveRedundancy { key, is_redundant: !undo },
                 if undo { "Withdrew the redundancy of" } else { "Declared the redundancy of" },

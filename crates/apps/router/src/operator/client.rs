@@ -368,6 +368,10 @@ impl OperatorClient {
         )
     }
 
+    pub async fn approve_archive(&self, key: PublicKey) -> anyhow::Result<CommandReceipt> {
+        self.execute(&Command::SetArchiveApproval { key, is_approved: true }).await
+    }
+
     pub async fn list_archives(&self) -> anyhow::Result<Vec<ArchiveStatus>> {
         self.get_json(self.find_router().await?, "/api/v1/archives").await
     }

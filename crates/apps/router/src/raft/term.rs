@@ -9,9 +9,10 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::ensure;
 use blindcast_catalog::{
     Command, MAX_SERIAL_GAP, has_version,
-    schema::{SCHEMA_VERSION, SigningKeys},
+    schema::{CheckpointKeys, SCHEMA_VERSION, SigningKeys},
     table::ReadTables,
 };
+use blindcast_router_core::derive_checkpoint_key;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 
 use super::{Replica, freshness::has_half_of_voters, messages::Position};
@@ -41,7 +42,8 @@ impl Replica {
         ensure!(self.raft.is_leader(), "router {} is not the leader", self.get_id());
         if *begun_vote != Some(vote) {
             let evidence = self.collect_log_evidence().await?;
-            let command = create_term_command(evidence != LogEvidence::Proven);
+            let is_rollback_possible = evidence != LogEvidence::Proven;
+            let command = create_term_command(is_rollback_possible);
             self.append_command(self.create_proposal_id(), command).await?.1?;
             let mut commands = Vec::new();
             let key = self.config.cluster_secret.to_position_key().get_public_key();
@@ -51,7 +53,11 @@ impl Replica {
             if !has_version(&self.store.catalog.get_version().tables, SCHEMA_VERSION)? {
                 commands.push(Command::RaiseSchemaVersion { version: SCHEMA_VERSION });
             }
-            if evidence != LogEvidence::Proven {
+            let key = derive_checkpoint_key(self.config.cluster_secret.as_bytes()).get_public_key();
+            if self.store.catalog.get_version().tables.get::<CheckpointKeys>(&key)? != Some(true) {
+                commands.push(Command::SetCheckpointKey { key, is_rollback_possible });
+            }
+            if is_rollback_possible {
                 let probes = self.rpc.probe_all_routers(&self.config.router_urls).await;
                 commands.extend(self.list_comparison_commands(&probes, true)?);
             }

@@ -194,6 +194,26 @@ fn clock_step_that_is_shorter_than_the_period_does_not_widen_a_revocation() {
 }
 
 #[test]
+fn upgrade_approves_only_the_archives_that_were_enrolled_before_it() {
+    let fixture = Fixture::new();
+    fixture.begin_term(1, false);
+    let keys @ [enrolled, retired, later] = [11, 12, 13].map(|byte| PublicKey([byte; 32]));
+    let enroll = |key| fixture.apply(Command::EnrollArchive { key, name: String::new() }).unwrap();
+    _ = [enrolled, retired].map(enroll);
+    fixture.apply(Command::RetireArchive { key: retired }).unwrap();
+    for _ in 0..2 {
+        fixture.apply(Command::RaiseSchemaVersion { version: 6 }).unwrap();
+        enroll(later);
+    }
+    let list_counts = || keys.map(|key| fixture.catalog.get_approved_copy_count(key));
+    assert_eq!(list_counts(), [1, 0, 0]);
+    fixture.apply(Command::SetArchiveRedundancy { key: later, is_redundant: true }).unwrap();
+    assert_eq!(list_counts(), [1, 0, 2]);
+    fixture.apply(Command::SetArchiveApproval { key: later, is_approved: false }).unwrap();
+    assert_eq!(list_counts(), [1, 0, 0]);
+}
+
+#[test]
 fn takedown_and_its_end_void_the_operator_s_late_deletion() {
     let fixture = Fixture::new();
     fixture.begin_term(1, false);

@@ -536,7 +536,9 @@ impl Directory {
         let contribution = match (record.is_reliable(), record.is_archive) {
             (false, _) => Contribution::None,
             (true, true) if record.is_store_failing => Contribution::FailingArchive,
-            (true, true) => Contribution::Archive { is_store_redundant: record.is_store_redundant },
+            (true, true) => {
+                Contribution::Archive { approved_copy_count: record.approved_copy_count }
+            }
             (true, false) => Contribution::Replica { domain: record.domain },
         };
         if self.packs.set_contribution(index, contribution) {
@@ -613,7 +615,7 @@ mod tests {
             is_direct: true,
             nat: Default::default(),
             is_archive,
-            is_store_redundant: false,
+            approved_copy_count: is_archive.into(),
             is_store_failing: false,
             is_volume_low: false,
             max_refill_length: 0,

@@ -19,7 +19,9 @@ mod title_health;
 mod transfers;
 
 pub use directory::{Directory, MAX_SOURCE_COUNT, TabEntry, create_source, sample_sources};
-pub use pack_table::{LengthTotals, PackEntry, PackHealth, PackState, PackTable, PackTotals};
+pub use pack_table::{
+    LengthTotals, PackEntry, PackHealth, PackState, PackTable, PackTotals, is_backing,
+};
 pub use partitions::{PARTITION_COUNT, Partitions, mix_bits};
 pub use popularity::Popularity;
 pub use replication::Replication;

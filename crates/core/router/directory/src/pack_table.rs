@@ -51,7 +51,7 @@ pub(crate) enum Contribution {
         domain: u32,
     },
     Archive {
-        is_store_redundant: bool,
+        approved_copy_count: u8,
     },
     /// An archive whose samples fail. It counts only for packs that have no other copy.
     FailingArchive,
@@ -65,7 +65,7 @@ pub struct PackHealth {
     /// Distinct failure domains among those tabs, up to 3.
     pub domain_count: u8,
     pub archive_count: u8,
-    /// Two archives or a redundant one have the pack, so it survives the loss of any one disk.
+    /// Two approved archives or a redundant one have the pack, so it survives the loss of any one disk.
     pub is_backed: bool,
     /// The replicas that the backup replaces under the `ReplicationMode`.
     pub waived_count: u8,
@@ -402,9 +402,8 @@ impl PackTable {
         let required_count = match self.mode {
             ReplicationMode::Full => REPLICA_COUNT,
             ReplicationMode::Demand if health.is_backed => 0,
-            _ if health.is_backed || (has_weak_backup && self.are_returns_expected) => {
-                BACKED_REPLICA_COUNT
-            }
+            _ if health.is_backed || health.archive_count >= 2 => BACKED_REPLICA_COUNT,
+            _ if has_weak_backup && self.are_returns_expected => BACKED_REPLICA_COUNT,
             _ => REPLICA_COUNT,
         };
         PackHealth { waived_count: (REPLICA_COUNT - required_count) as u8, ..health }
@@ -414,13 +413,13 @@ impl PackTable {
 /// Counts failure domains up to `REPLICA_COUNT`.
 fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
     let (mut health, mut domains) = (PackHealth::default(), [0; REPLICA_COUNT]);
-    let mut has_failing_archive = false;
+    let (mut has_failing_archive, mut approved_count) = (false, 0);
     for contribution in holders {
         match contribution {
             Contribution::FailingArchive => has_failing_archive = true,
             Contribution::None | Contribution::Departed => {}
-            Contribution::Archive { is_store_redundant } => {
-                health.is_backed |= is_store_redundant || health.archive_count > 0;
+            Contribution::Archive { approved_copy_count } => {
+                approved_count = approved_copy_count.saturating_add(approved_count);
                 health.archive_count = health.archive_count.saturating_add(1);
             }
             Contribution::Replica { domain } => {
@@ -436,7 +435,13 @@ fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
     if health.replica_count == 0 {
         health.archive_count = health.archive_count.max(has_failing_archive.into());
     }
-    health
+    PackHealth { is_backed: is_backing([approved_count]), ..health }
+}
+
+/// Returns whether archives with these values of `TabRecord::approved_copy_count` may replace the
+/// tabs. Whoever has the archive token can enroll nodes, so only approved copies count.
+pub fn is_backing(approved_copy_counts: impl IntoIterator<Item = u8>) -> bool {
+    approved_copy_counts.into_iter().fold(0, u8::saturating_add) >= 2
 }
 
 fn split_serial(serial: PackSerial) -> (u64, usize) {
@@ -465,7 +470,7 @@ mod tests {
             let serial = serials[index];
             contributions[tab as usize] = match random.random_range(0..6) {
                 0 => Contribution::None,
-                1 => Contribution::Archive { is_store_redundant: false },
+                1 => Contribution::Archive { approved_copy_count: 1 },
                 domain => Contribution::Replica { domain },
             };
             table.set_contribution(tab, contributions[tab as usize]);

@@ -12,7 +12,7 @@ use blindcast_router_membership::{CatalogFreshness, Network};
 use rand::rngs::StdRng;
 
 use crate::{
-    directory::Directory, partitions::Partitions, replication::Replication,
+    directory::Directory, pack_table::is_backing, partitions::Partitions, replication::Replication,
     statistics::RepairStatistics,
 };
 
@@ -107,8 +107,8 @@ impl Scope<'_> {
         archives.filter(|archive| self.directory.is_holder(archive.id, serial)).collect()
     }
 
-    /// Returns all enrolled archives, if they survive the loss of any one disk and none is offline
-    /// or failing. Whoever has the archive token can enroll nodes, so no subset may replace the tabs.
+    /// Returns all enrolled archives, if the approved ones survive the loss of any one disk and none
+    /// is offline or failing.
     pub fn list_backing_archives(&self) -> Option<Vec<PeerAddress>> {
         let get_record = |archive: Option<PeerAddress>| {
             Some(self.directory.get_tab(archive?.id)?.record)
@@ -116,7 +116,7 @@ impl Scope<'_> {
         };
         let records: Vec<_> =
             self.list_enrolled_archives().into_iter().map(get_record).collect::<Option<_>>()?;
-        (records.len() >= 2 || records.iter().any(|record| record.is_store_redundant))
+        is_backing(records.iter().map(|record| record.approved_copy_count))
             .then(|| records.iter().map(|record| record.address).collect())
     }
 

@@ -33,11 +33,14 @@ pub(crate) struct Checkpoints {
     outdated_count: usize,
 }
 
+pub fn derive_checkpoint_key(cluster_secret: &[u8; 32]) -> SigningKey {
+    SigningKey::from_seed(&blake3::derive_key("blindcast v5 checkpoint key", cluster_secret))
+}
+
 impl Checkpoints {
     pub(crate) fn new(config: &RouterConfig) -> Self {
-        let seed = blake3::derive_key("blindcast v5 checkpoint key", &config.cluster_secret);
         Self {
-            key: SigningKey::from_seed(&seed),
+            key: derive_checkpoint_key(&config.cluster_secret),
             own: None,
             missing: None,
             discarded: None,
@@ -53,7 +56,7 @@ impl Network {
     pub fn update_checkpoints(&mut self, catalog: &dyn CatalogView) {
         let missing = self.checkpoints.missing.take();
         self.set_missing_checkpoint(
-            missing.filter(|signed| self.lacks_checkpoint(signed.get_unverified(), catalog)),
+            missing.filter(|signed| self.lacks_checkpoint(signed, catalog)),
         );
         // A log without a history or a withdrawal has nothing that another could lack.
         let own = (catalog.get_checkpoint(self.config.history))
@@ -99,11 +102,9 @@ impl Network {
         let checkpoint = signed.get_unverified();
         let is_known =
             |missing: &Signed<Checkpoint>| !missing.get_unverified().is_older_than(checkpoint);
-        // A tab may have had a session with a rehearsal, or under an earlier `cluster_secret`.
-        if signed.get_signer() != self.checkpoints.key.get_public_key()
-            || Some(checkpoint.cluster) != self.cluster
+        if Some(checkpoint.cluster) != self.cluster
             || self.checkpoints.missing.as_ref().is_some_and(is_known)
-            || !self.lacks_checkpoint(checkpoint, catalog)
+            || !self.lacks_checkpoint(&signed, catalog)
             || self.is_about_to_apply(checkpoint, catalog)
         {
             return;
@@ -148,7 +149,12 @@ impl Network {
             && !self.routers.is_degraded()
     }
 
-    fn lacks_checkpoint(&self, checkpoint: &Checkpoint, catalog: &dyn CatalogView) -> bool {
+    fn lacks_checkpoint(&self, signed: &Signed<Checkpoint>, catalog: &dyn CatalogView) -> bool {
+        let (checkpoint, signer) = (signed.get_unverified(), signed.get_signer());
+        // A tab may have had a session with a rehearsal, or under a leaked `cluster_secret`.
+        if signer != self.checkpoints.key.get_public_key() && !catalog.is_checkpoint_key(signer) {
+            return false;
+        }
         let is_discarded = self.checkpoints.discarded.is_some_and(|discarded| {
             discarded.history == checkpoint.history && !discarded.is_older_than(checkpoint)
         });

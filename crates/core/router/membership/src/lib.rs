@@ -21,6 +21,7 @@ mod suspensions;
 
 pub use blindcast_transfer::{RelayBucket, TokenBucket};
 pub use capabilities::CapabilityIssuer;
+pub use checkpoints::derive_checkpoint_key;
 pub use config::{DEFAULT_RELAY_SHARE, ReplicationMode, RouterConfig, derive_archive_token};
 pub use deadlines::DeadlineQueue;
 pub use freshness::CatalogFreshness;

@@ -54,7 +54,7 @@ pub(crate) struct Capacity {
     pub(crate) is_catalog_too_large: bool,
     /// A tab has a replica that would give way to an upload.
     pub(crate) has_evictable_replica: bool,
-    /// Replicas remain on tabs because one archive has their packs' only other copy.
+    /// Replicas remain on tabs because the archives that have their packs do not back them.
     pub(crate) has_single_archive: bool,
     /// Every enrolled archive counts.
     pub(crate) are_archives_online: bool,

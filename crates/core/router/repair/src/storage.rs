@@ -19,7 +19,7 @@ use blindcast_router_audit::Deletions;
 use blindcast_router_directory::{
     ArchivePacks, CapacityStatistics, Directory, FAILOVER_GRACE_PERIOD, HealthStatistics,
     PackHealth, PackState, Partitions, RepairStatistics, Replication, SCAN_INTERVAL, Scope,
-    SourceDirectory, Synchronization, TabCounts,
+    SourceDirectory, Synchronization, TabCounts, is_backing,
 };
 use blindcast_router_membership::{Network, NetworkEvent, RouterConfig, Sender};
 use rand::{SeedableRng, rngs::StdRng};
@@ -287,13 +287,19 @@ impl Storage {
         if online_count < REPLICA_COUNT as u64 {
             return RequestError::TooFewTabs { online_count };
         }
+        let lacks_approval = || {
+            let archives = self.shared.directory.list_archives();
+            let counts = Vec::from_iter(archives.map(|archive| archive.approved_copy_count));
+            counts.len() >= 2 && !is_backing(counts)
+        };
         match self.find_offline_archive(catalog) {
             Some(key) => RequestError::NotArchived(format!(
                 "the tabs are full, and evict too little while archive {key} is offline; start it, \
                  or run `blindcast archives retire` if it is lost"
             )),
-            None if self.capacity.has_single_archive => RequestError::NoSpaceWithSingleArchive,
-            None => RequestError::NoSpace,
+            None if !self.capacity.has_single_archive => RequestError::NoSpace,
+            None if lacks_approval() => RequestError::NoSpaceWithUnapprovedArchive,
+            None => RequestError::NoSpaceWithSingleArchive,
         }
     }
 

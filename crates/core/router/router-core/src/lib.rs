@@ -22,7 +22,7 @@ pub use blindcast_router_directory::{
 };
 pub use blindcast_router_membership::{
     CatalogFreshness, DEFAULT_RELAY_SHARE, NetworkStatistics, ReplicationMode, RouterConfig,
-    TokenBucket, derive_archive_token, is_majority,
+    TokenBucket, derive_archive_token, derive_checkpoint_key, is_majority,
 };
 pub use blindcast_router_repair::{
     PlacementKey, PlannedTab, plan_placement, recommend_pack_length,

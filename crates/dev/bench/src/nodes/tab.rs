@@ -8,6 +8,7 @@ use blindcast_holder_core::{
 };
 use blindcast_native::{Driver, DriverConfig, Handle, get_time};
 use blindcast_protocol::Timestamp;
+use blindcast_router::{OperatorClient, retry_until_success};
 use blindcast_testkit::{
     EventKind,
     history::TabTraffic,
@@ -19,7 +20,7 @@ use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     ProcessContext, ProcessName,
-    router::derive_cluster_secret,
+    router::{derive_cluster_secret, derive_operator_secret},
     store::{Holder, ObservedStore},
 };
 use crate::{history::EntryKind, run_directory::sleep_until};
@@ -66,9 +67,14 @@ pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> any
     let follower =
         CatalogFollower::new(objects, context.name.to_string(), &config, &DriverConfig::default())?;
     tokio::spawn(follower.follow_catalog());
+    let operator_key = derive_operator_secret(scenario.seed).to_signing_key();
+    let operator = OperatorClient::new(context.config.list_router_urls(), operator_key)?;
+    let key = config.identity.get_public_key();
+    // The command fails until the node has enrolled.
+    let approval = retry_until_success(Duration::MAX, || operator.approve_archive(key));
     let (handle, service) = start_tab(context, store, config, shaper.clone())?;
     let observe = record_archive_traffic(context, &handle, &shaper);
-    tokio::try_join!(service, report_readiness(context, &handle), observe).map(drop)
+    tokio::try_join!(service, approval, report_readiness(context, &handle), observe).map(drop)
 }
 
 async fn open_location(context: &ProcessContext) -> anyhow::Result<Location> {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::anyhow;
-use blindcast_catalog::{Command, MemoryCatalog};
+use blindcast_catalog::MemoryCatalog;
 use blindcast_protocol::{Timestamp, WallTime, owner::Request};
 use blindcast_testkit::{
     EventKind, Plan, Scenario,
@@ -162,7 +162,7 @@ impl<'a> Run<'a> {
             let seed = derive_seed(scenario.seed, "archive", &[archive as u64]);
             let (key, name) =
                 (derive_identity(&seed).0.get_public_key(), format!("archive {archive}"));
-            self.world.commit(Command::EnrollArchive { key, name }).expect("no archive is retired");
+            self.world.enroll_approved_archive(key, name);
             let host = self.world.add_tab(TabSpecification {
                 index: None,
                 seed,

@@ -12,7 +12,6 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::Command;
 use blindcast_client_core::owner::{OwnerClientConfig, UploadConfig, UploadEvent};
 use blindcast_format::{Fingerprint, PackSerial, StripeGeometry, TitleId};
 use blindcast_holder_core::{TabLimits, TabState};
@@ -327,7 +326,7 @@ impl SpaceRun {
 fn start_archive(world: &mut World, index: u8) -> ActorId {
     let seed = [200 + index; 32];
     let (key, name) = (derive_identity(&seed).0.get_public_key(), index.to_string());
-    world.commit(Command::EnrollArchive { key, name }).expect("no archive is retired");
+    world.enroll_approved_archive(key, name);
     let archive = world.add_tab(TabSpecification {
         index: None,
         seed,

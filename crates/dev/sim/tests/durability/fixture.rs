@@ -136,6 +136,12 @@ impl Cluster {
     }
 
     pub(crate) fn start_enrolled_archive(&mut self, seed: u8) -> ActorId {
+        self.world.enroll_approved_archive(derive_archive_key(seed), seed.to_string());
+        self.start_seeded_archive(get_link(), seed)
+    }
+
+    /// Starts a node that has only the archive token.
+    pub(crate) fn start_unapproved_archive(&mut self, seed: u8) -> ActorId {
         let key = derive_archive_key(seed);
         self.world.commit(Command::EnrollArchive { key, name: seed.to_string() }).unwrap();
         self.start_seeded_archive(get_link(), seed)

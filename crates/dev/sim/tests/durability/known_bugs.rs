@@ -3,10 +3,7 @@
 use blindcast_format::StripeGeometry;
 use blindcast_sim::{Options, generate_scenario, list_problems, run_sweep, simulate};
 
-use crate::{
-    fixture::{Cluster, PACK_LENGTH, get_link, seconds},
-    night::start_full_cluster,
-};
+use crate::fixture::{Cluster, PACK_LENGTH, get_link, seconds};
 
 /// optional-parity-is-not-reclaimed
 #[test]
@@ -43,7 +40,7 @@ fn honest_tab_gives_up_at_most_a_third_of_the_packs_that_it_shares_with_two_othe
     let is_shared = |pack| pack % 4 == 0;
     cluster.start_holder(get_link(), 0, |_| true);
     let tabs = [(); 2].map(|()| cluster.start_holder(get_link(), 0, is_shared));
-    let shared_packs = cluster.world.list_stored_packs(tabs[0]);
+    let shared_packs = Vec::from_iter(cluster.preloaded_packs.iter().step_by(4).copied());
     cluster.world.run_for(seconds(300));
     let evicted_counts = tabs.map(|tab| {
         let stored = cluster.world.list_stored_packs(tab);
@@ -55,18 +52,6 @@ fn honest_tab_gives_up_at_most_a_third_of_the_packs_that_it_shares_with_two_othe
         "of {} packs, {evicted_counts:?} rest on the two other tabs",
         shared_packs.len()
     );
-}
-
-/// archive-token-erases-films. The nodes have only the token, and the operator runs no archive.
-#[test]
-#[should_panic(expected = "only the token's nodes have")]
-fn nodes_that_the_token_enrolls_replace_no_last_replica() {
-    let mut cluster = start_full_cluster();
-    _ = [200, 201].map(|seed| cluster.start_enrolled_archive(seed));
-    cluster.world.run_for(seconds(20));
-    let uploader = cluster.start_upload(1, 100);
-    _ = cluster.finish_upload(uploader);
-    assert!(!cluster.list_replica_counts().contains(&0), "only the token's nodes have a pack");
 }
 
 /// upload-pauses-limited-tab. The challenges for the upload's evictions use up the tab's last volume.

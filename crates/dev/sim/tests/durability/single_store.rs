@@ -25,7 +25,33 @@ fn one_archive_replaces_last_replicas_only_while_the_operator_declares_it_redund
     }
 }
 
-/// Anyone with the archive token can enroll further nodes.
+#[test]
+fn nodes_that_the_token_enrolls_replace_no_last_replica_until_two_are_approved() {
+    let mut cluster = start_full_cluster();
+    _ = [200, 201].map(|seed| cluster.start_unapproved_archive(seed));
+    for (title, seed) in [(1, 200), (2, 201)] {
+        cluster.world.run_for(seconds(20));
+        let uploader = cluster.start_upload(title, 100);
+        let result = cluster.finish_upload(uploader);
+        assert!(!cluster.list_replica_counts().contains(&0), "only the token's nodes have a pack");
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("archives approve"), "{error}");
+        let key = derive_archive_key(seed);
+        cluster.world.commit(Command::SetArchiveApproval { key, is_approved: true }).unwrap();
+    }
+    cluster.world.run_for(seconds(20));
+    cluster.save_title(3, 100);
+}
+
+#[test]
+fn unapproved_archives_back_no_pack_in_demand_mode() {
+    let config = WorldConfig { replication: ReplicationMode::Demand, ..WorldConfig::new(1, 1) };
+    let mut cluster = Cluster::preload_world(config, 1, 10, 128 << 10);
+    _ = [200, 201].map(|seed| cluster.start_unapproved_archive(seed));
+    cluster.add_tabs(4, LARGE_QUOTA_BYTES);
+    cluster.wait_until(seconds(60), |counts| counts.iter().all(|count| *count >= 2));
+}
+
 #[test]
 fn last_replica_stays_while_an_enrolled_archive_lacks_its_pack() {
     let mut cluster = start_full_cluster();

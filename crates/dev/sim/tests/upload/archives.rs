@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_catalog::{CatalogView, Command};
+use blindcast_catalog::{CatalogView, Command, schema::SCHEMA_VERSION};
 use blindcast_client_core::owner::{
     CommitState, SavedUpload, Source, SourceTrack, UploadConfig, UploadError, UploadEvent,
 };
@@ -87,6 +87,7 @@ fn upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive(
     for is_committed in [true, false] {
         let config = WorldConfig { requires_archive: true, ..WorldConfig::new(1, 3) };
         let (mut cluster, film) = (Cluster::start_in_world(config, 6, 64 << 20), Film::default());
+        cluster.world.commit(Command::RaiseSchemaVersion { version: SCHEMA_VERSION }).unwrap();
         enroll_archive(&mut cluster);
         let uploader = cluster.start_upload(&film);
         let is_due = |world: &mut World| match is_committed {
@@ -95,16 +96,21 @@ fn upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive(
         };
         cluster.world.run_until(Duration::from_secs(60), is_due).unwrap();
         cluster.world.commit(Command::RetireArchive { key: get_archive_key() }).unwrap();
-        let error = cluster.finish_upload(uploader).result.unwrap_err().to_string();
-        assert!(error.contains("no archive node"), "{error}");
-        // A saved film can still be checked.
-        let result = cluster.upload_with(&film, |_| {}).result;
-        assert_eq!(result.ok().map(|saved| saved.is_archived), is_committed.then_some(false));
+        for outcome in [cluster.finish_upload(uploader), cluster.upload_with(&film, |_| {})] {
+            let error = outcome.result.unwrap_err().to_string();
+            assert!(error.contains("no archive node"), "{error}");
+        }
         assert_eq!(cluster.list_roots().len(), usize::from(is_committed));
 
         let archive = enroll_archive_with(&mut cluster, [10; 32], 100.0);
         cluster.world.control(archive, Control::Start);
         assert!(cluster.upload_film(&film).is_archived);
+        // A film that was saved once can still be checked.
+        let (key, _) = (cluster.world.get_catalog().list_archives().into_iter())
+            .find(|(_, archive)| !archive.is_retired)
+            .unwrap();
+        cluster.world.commit(Command::RetireArchive { key }).unwrap();
+        assert!(!cluster.upload_film(&film).is_archived);
     }
 }
 

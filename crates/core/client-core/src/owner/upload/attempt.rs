@@ -56,14 +56,20 @@ impl Uploader {
         result: Option<Result<SavedUpload, UploadError>>,
     ) {
         self.end_attempt(now);
+        let mut saved_root = None;
         if let Some(Ok(saved)) = &result {
             self.remove_duplicates(now, &saved.revision);
+            saved_root = Some(saved.revision.get_root());
         }
         (self.stage, self.has_superseded_packs) = (Stage::Releasing(result), false);
         if self.next_renewal.take().is_some() {
             // A new lease ID keeps a delayed copy of this request from ending the next lease.
             let lease = mem::replace(&mut self.lease, self.rng.random());
-            self.send_request(now, Purpose::Release, Request::Release { lease });
+            let request = match saved_root {
+                Some(root) => Request::ReleaseSaved { lease, title: self.config.title_id, root },
+                None => Request::Release { lease },
+            };
+            self.send_request(now, Purpose::Release, request);
         } else if self.requests.is_empty() {
             self.handle_released(now);
         }

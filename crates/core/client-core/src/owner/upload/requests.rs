@@ -185,10 +185,9 @@ impl Uploader {
                 Ok(Response::Committed { has_archive, .. }),
                 Stage::Affirming(revision),
             ) => {
-                // The revision of an earlier run is only checked and repaired, which needs no archive.
-                let is_own = self.last_commit.is_some_and(|(root, _)| root == revision.get_root());
-                if let Some(refusal) = self.archive_refusal.take()
-                    && is_own
+                // A revision that was saved once is only checked and repaired, which needs no archive.
+                if let Some((root, refusal)) = self.archive_refusal.take()
+                    && root == revision.get_root()
                     && !has_archive
                 {
                     return Err(refusal.into());

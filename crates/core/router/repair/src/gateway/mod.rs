@@ -32,7 +32,7 @@ use self::{
     destination::Destinations,
     orders::{Slowdown, send_outcome},
     reconstruction::Reconstructions,
-    tab::{LocalTab, Tabs, derive_domain, is_declared_redundant},
+    tab::{LocalTab, Tabs, derive_domain, get_approved_copy_count},
 };
 use crate::evictable::SpaceModel;
 
@@ -257,7 +257,7 @@ impl Gateway {
             scope.directory.mark_all_packs();
             for tab in self.tabs.values_mut().filter(|tab| tab.record.is_archive) {
                 refuse_retired_archive(scope, tab.session.connection, tab.session.peer);
-                tab.is_store_redundant = is_declared_redundant(scope, tab.session.peer);
+                tab.approved_copy_count = get_approved_copy_count(scope, tab.session.peer);
                 tab.publish_record(scope);
             }
         }

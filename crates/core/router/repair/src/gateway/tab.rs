@@ -49,7 +49,7 @@ pub(crate) struct LocalTab {
     pub(super) auditor: Auditor,
     pub(super) inventory: Inventory,
     pub(super) measurement: Measurement,
-    pub(super) is_store_redundant: bool,
+    pub(super) approved_copy_count: u8,
     is_store_failing: bool,
     evidence: EvidenceRequests,
     placement_key: PlacementKey,
@@ -126,7 +126,7 @@ impl LocalTab {
             is_direct: true,
             nat: Default::default(),
             is_archive,
-            is_store_redundant: is_archive && is_declared_redundant(scope, peer),
+            approved_copy_count: if is_archive { get_approved_copy_count(scope, peer) } else { 0 },
             is_store_failing: false,
             is_volume_low: false,
             max_refill_length: 0,
@@ -158,7 +158,7 @@ impl LocalTab {
                 record.rtt_ms,
             ),
             evidence: EvidenceRequests::new(session),
-            is_store_redundant: record.is_store_redundant,
+            approved_copy_count: record.approved_copy_count,
             is_store_failing: false,
             placement_key,
             new_inventory: (!is_trusted).then_some(placed_serials),
@@ -501,7 +501,7 @@ impl LocalTab {
             },
             is_direct: self.status.connectivity != Connectivity::RelayOnly,
             nat: scope.network.get_nat(self.session.connection),
-            is_store_redundant: self.is_store_redundant,
+            approved_copy_count: self.approved_copy_count,
             is_store_failing: self.is_store_failing,
             is_volume_low: !self.record.is_archive && self.status.capacity.send_limit == 0,
             max_refill_length: self.get_max_refill_length(),
@@ -670,8 +670,10 @@ impl LocalTab {
     }
 }
 
-pub(super) fn is_declared_redundant(scope: &Scope, archive: PeerId) -> bool {
-    scope.catalog.list_redundant_archives().iter().any(|key| key.to_peer_id() == archive)
+pub(super) fn get_approved_copy_count(scope: &Scope, archive: PeerId) -> u8 {
+    let mut keys = scope.catalog.list_archives().into_iter().map(|(key, _)| key);
+    let key = keys.find(|key| key.to_peer_id() == archive);
+    key.map_or(0, |key| scope.catalog.get_approved_copy_count(key))
 }
 
 /// Returns the failure domain of a tab: its /24 or /48 network. A tab on the router's own machine,

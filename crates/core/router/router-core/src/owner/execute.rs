@@ -151,6 +151,10 @@ pub(super) fn plan_action(
             authorize_reader(context, key)?;
             Command::Release { owner: key, lease: LeaseId(lease) }
         }
+        Request::ReleaseSaved { lease, title, root } => {
+            authorize_reader(context, key)?;
+            Command::ReleaseSaved { owner: key, lease: LeaseId(lease), title, root }
+        }
         Request::DeleteTitleVersion { title, updated } => {
             authorize_deletion(context, key, title)?;
             Command::DeleteTitleVersion { requester: key, title, updated }

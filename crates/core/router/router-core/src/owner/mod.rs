@@ -348,7 +348,10 @@ impl Owner {
             {
                 query::create_incomplete_view_error()
             }
-            RequestError::NoSpace => context.storage.explain_shortage(context.catalog),
+            RequestError::NoSpace => {
+                tracing::debug!(capacity = ?context.storage.get_capacity(), "a request finds no space");
+                context.storage.explain_shortage(context.catalog)
+            }
             error => error,
         });
         self.send_response(context, caller, Part::split(&result));

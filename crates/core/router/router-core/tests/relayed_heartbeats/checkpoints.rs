@@ -7,6 +7,7 @@ use blindcast_protocol::{
     locate::{Locate, ReadMode},
     session::Checkpoint,
 };
+use blindcast_router_core::derive_checkpoint_key;
 
 use super::*;
 
@@ -230,16 +231,30 @@ fn tab_cannot_invent_a_checkpoint() {
     }
 }
 
-/// No witness helps, because the router cannot tell its checkpoint from an invented one.
 #[test]
-#[should_panic(expected = "unverified-archive-revives-links")]
-fn checkpoint_under_an_unknown_secret_stops_a_revoked_link() {
-    let (mut split, checkpoint) = Split::start_after_revocation();
-    let config = RouterConfig { history: 5, cluster_secret: [9; 32], ..create_config(1) };
-    split.routers[1] = Router::new(config, split.catalogs[1].clone(), START);
-    open_session_as(Role::Tab, &mut split.routers[1], START, CARRIER, Ipv4Addr::LOCALHOST.into());
-    split.present_checkpoint(&checkpoint);
-    assert!(split.is_contradicted(), "unverified-archive-revives-links");
+fn checkpoint_under_the_former_secret_counts_after_a_possible_rollback_until_one_is_discarded() {
+    for is_rollback_possible in [true, false] {
+        let (mut split, checkpoint) = Split::start_after_revocation();
+        let former_key = derive_checkpoint_key(&create_config(1).cluster_secret);
+        let key = former_key.get_public_key();
+        split.apply_at(1, 3, Command::SetCheckpointKey { key, is_rollback_possible: false });
+        let config = RouterConfig { history: 5, cluster_secret: [9; 32], ..create_config(1) };
+        let key = derive_checkpoint_key(&config.cluster_secret).get_public_key();
+        split.routers[1] = Router::new(config, split.catalogs[1].clone(), START);
+        let address = Ipv4Addr::LOCALHOST.into();
+        open_session_as(Role::Tab, &mut split.routers[1], START, CARRIER, address);
+        split.begin_term(1, 2);
+        split.present_checkpoint(&checkpoint);
+        split.apply_at(1, 4, Command::SetCheckpointKey { key, is_rollback_possible });
+        split.run_tick(1);
+        assert_eq!(split.is_contradicted(), is_rollback_possible);
+
+        split.apply_at(1, 5, Command::DiscardCheckpoint(*checkpoint.get_unverified()));
+        let forged = Checkpoint { time: WallTime(u64::MAX), ..*checkpoint.get_unverified() };
+        split.present_checkpoint(&former_key.sign(forged));
+        split.run_tick(1);
+        assert!(!split.is_contradicted());
+    }
 }
 
 #[test]
