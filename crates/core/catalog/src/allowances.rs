@@ -27,6 +27,20 @@ const BASE_PACK_COUNT: u64 = 1 << 16;
 /// Bytes of quota for each further pack. Packs have over 1 MiB, and deleted ones count too.
 const QUOTA_BYTES_PER_PACK: u64 = 512 << 10;
 
+/// The rows that outlast a title's purge. Each kind has its own limit, so that neither links nor a
+/// delegate can keep an owner from revoking.
+#[derive(Clone, Copy)]
+pub(crate) enum AccessRow {
+    Link,
+    Revocation,
+    DelegatedRevocation,
+}
+
+/// Returns the limit of packs, and of each `AccessRow`.
+fn get_row_limit(member: &Member) -> usize {
+    (BASE_PACK_COUNT + member.quota_bytes / QUOTA_BYTES_PER_PACK) as usize
+}
+
 fn get_manifest_limit(member: &Member) -> u64 {
     MAX_TITLE_MANIFEST_LENGTH + member.quota_bytes / QUOTA_BYTES_PER_MANIFEST_BYTE
 }
@@ -63,10 +77,43 @@ impl<T: WriteTables> Transaction<'_, T> {
         if added_count > 0 && has_version(self.tables, 6)? {
             let usage = self.tables.get::<CatalogUsages>(&owner)?.unwrap_or_default();
             let name = "the pack count of your live and deleted titles";
-            let limit = BASE_PACK_COUNT + member.quota_bytes / QUOTA_BYTES_PER_PACK;
-            check_limit(name, (usage.pack_count + added_count) as usize, limit as usize)?;
+            check_limit(name, (usage.pack_count + added_count) as usize, get_row_limit(member))?;
         }
         Ok(())
+    }
+
+    /// Counts a further row of `owner`, or fails without a change.
+    pub(crate) fn add_access_row(&mut self, owner: PublicKey, kind: AccessRow) -> ApplyResult {
+        let member = self.tables.get::<Members>(&owner)?.unwrap_or_default();
+        let usage = self.tables.get::<CatalogUsages>(&owner)?.unwrap_or_default();
+        let name = match kind {
+            AccessRow::Link => "the count of the owner's links",
+            AccessRow::Revocation => "the count of the owner's revocations",
+            AccessRow::DelegatedRevocation => {
+                "the count of the owner's revoked rentals and screeners"
+            }
+        };
+        let count = usage.access_row_counts[kind as usize] as usize + 1;
+        check_limit(name, count, get_row_limit(&member))?;
+        Ok(self.update_usage(owner, |usage| usage.access_row_counts[kind as usize] += 1)?)
+    }
+
+    /// Replaces `previous_length` of the owner's ticket notes by `length`, or fails without a change.
+    pub(crate) fn update_note_length(
+        &mut self,
+        owner: PublicKey,
+        previous_length: usize,
+        length: usize,
+    ) -> ApplyResult {
+        if length > previous_length && has_version(self.tables, 6)? {
+            let free_length = read_free_manifest_length(self.tables, owner)?;
+            let name = "beside your manifests, the screener description length";
+            check_limit(name, length - previous_length, free_length as usize)?;
+        }
+        Ok(self.update_usage(owner, |usage| {
+            usage.manifest_length =
+                (usage.manifest_length + length as u64).saturating_sub(previous_length as u64);
+        })?)
     }
 
     /// Checks that `title` and its owner have room for a revision of `added_length`.

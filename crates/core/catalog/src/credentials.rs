@@ -13,6 +13,7 @@ use blindcast_protocol::{
 
 use crate::{
     Rejection,
+    allowances::AccessRow,
     conflicts::compute_head_time,
     history::has_version,
     schema::{CredentialEntryTimes, Credentials, RestrictedOwners, RevokedCredentials},
@@ -47,6 +48,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         match read_credential_status(self.tables, id)? {
             CredentialStatus::Registered => Ok(()),
             CredentialStatus::Unregistered => {
+                self.add_access_row(id.owner, AccessRow::Link)?;
                 // A clock that is behind must not date it before an earlier command.
                 let mut time = self.wall_time;
                 if has_version(self.tables, 6)? {

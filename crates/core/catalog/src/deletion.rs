@@ -91,7 +91,7 @@ impl<T: WriteTables> Transaction<'_, T> {
             }
         }
         self.record_denial(AccessDenial::Title(title))?;
-        self.remove_ticket_notes(title)?;
+        self.remove_ticket_notes(record.owner, title)?;
         for pack in self.list_saved_packs(title)? {
             if let Some(row) = self.take_pack(record.owner, pack.serial)? {
                 self.tables.insert::<RetainedPacks>(pack.serial, row)?;

@@ -72,8 +72,10 @@ pub struct ReservationRow {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct UsageRow {
     pub pack_count: u64,
-    /// The sum of `Revision::get_catalog_length`.
+    /// The sum of `Revision::get_catalog_length`, and of the lengths of ticket notes.
     pub manifest_length: u64,
+    /// The rows of each `AccessRow`.
+    pub access_row_counts: [u64; 3],
 }
 
 pub trait Table: 'static {

@@ -7,6 +7,7 @@ use blindcast_protocol::{WallTime, owner::MAX_REVISION_COUNT, session::AccessDen
 
 use crate::{
     Applied, Change, Outcome, Rejection, RevocationTarget, Title, TitleHead,
+    allowances::AccessRow,
     history::has_version,
     schema::{
         Archives, Clusters, DenialCount, Denials, OwnerTitles, PackRow, Packs, RepairSources,
@@ -311,8 +312,18 @@ impl<T: WriteTables> Transaction<'_, T> {
         title: TitleId,
         target: RevocationTarget,
     ) -> ApplyResult {
-        self.authorize_change(requester, title)?;
+        let owner = self.authorize_change(requester, title)?.owner;
         if self.tables.get::<Revocations>(&(title, target.to_key()))?.is_none() {
+            let kind = match target {
+                RevocationTarget::Ticket(_) | RevocationTarget::Delegate(_) => {
+                    AccessRow::Revocation
+                }
+                _ => AccessRow::DelegatedRevocation,
+            };
+            // The operator's revocations have no limit.
+            if requester == owner {
+                self.add_access_row(owner, kind)?;
+            }
             self.tables.insert::<Revocations>((title, target.to_key()), ())?;
             self.record_denial(match target {
                 RevocationTarget::Ticket(ticket) => AccessDenial::Ticket(title, ticket),

@@ -130,13 +130,18 @@ impl Revision {
     /// Returns the length that counts toward the catalog's limits. Unlike
     /// [`Self::get_memory_length`], it is the same in every build.
     pub fn get_catalog_length(&self) -> u64 {
+        let stripe_pack_count = self.stripes.iter().flat_map(Stripe::list_packs).count();
+        self.get_header_length()
+            + (self.locations.len() + self.packs.len() + stripe_pack_count) as u64
+                * Self::CATALOG_LENGTH_PER_ITEM
+    }
+
+    /// Returns the header's part of [`Self::get_catalog_length`].
+    pub fn get_header_length(&self) -> u64 {
         let description = self.get_header().get_description();
         let track_lengths = (description.tracks.iter())
             .map(|track| track.initialization.len() + 4 * track.range_lengths.len());
-        let stripe_pack_count = self.stripes.iter().flat_map(Stripe::list_packs).count();
         (description.metadata.len() + track_lengths.sum::<usize>()) as u64
-            + (self.locations.len() + self.packs.len() + stripe_pack_count) as u64
-                * Self::CATALOG_LENGTH_PER_ITEM
     }
 
     /// Checks that every leaf lies in a pack and that the stripes are well formed.

@@ -2,6 +2,7 @@
 
 use blindcast_catalog::{MAX_RESERVATION_PACK_COUNT, RETENTION_PERIOD, schema::SCHEMA_VERSION};
 use blindcast_format::MAX_LEAF_COUNT;
+use blindcast_protocol::session::CredentialId;
 
 use super::*;
 
@@ -74,16 +75,48 @@ fn tiny_packs_are_limited_until_they_are_removed() {
     reserve_packs(2, count..count + 1).unwrap();
 }
 
-/// A revocation is never refused, and its row has no expiry.
 #[test]
-#[should_panic(expected = "member-floods-catalog")]
-fn revocations_of_invented_tickets_are_limited() {
+fn revocations_and_links_have_separate_limits_that_a_higher_quota_raises() {
     let fixture = Fixture::new();
     fixture.raise_schema_version();
     fixture.save_revision(&[1]);
-    let revoke_ticket = |id| {
-        let target = RevocationTarget::Ticket(TicketId(id));
-        fixture.apply(Command::Revoke { requester: fixture.owner, title: TITLE, target })
+    let owner = fixture.owner;
+    let create_command = |kind, id: u64| {
+        let target = match kind {
+            0 => RevocationTarget::DelegatedTicket(OPERATOR, TicketId(id)),
+            1 => RevocationTarget::Ticket(TicketId(id)),
+            _ => {
+                let mut digest = [0; 32];
+                digest[..8].copy_from_slice(&id.to_le_bytes());
+                return Command::RegisterCredential(CredentialId { owner, digest });
+            }
+        };
+        Command::Revoke { requester: owner, title: TITLE, target }
     };
-    assert!((0..100_000).any(|id| revoke_ticket(id).is_err()), "member-floods-catalog");
+    for kind in 0..3 {
+        let id = (0..100_000).find(|id| fixture.apply(create_command(kind, *id)).is_err());
+        assert!(id >= Some(65_536), "kind {kind} ends at {id:?}");
+        assert_limit(fixture.apply(create_command(kind, id.unwrap())), "the owner's");
+        fixture.apply(create_command(kind, 0)).unwrap();
+    }
+    let target = RevocationTarget::Ticket(TicketId(u64::MAX));
+    fixture.apply(Command::Revoke { requester: OPERATOR, title: TITLE, target }).unwrap();
+    fixture.enroll(owner, 1 << 30);
+    (0..3).for_each(|kind| _ = fixture.apply(create_command(kind, 100_000)).unwrap());
+}
+
+#[test]
+fn ticket_notes_count_as_manifests_until_their_title_is_deleted() {
+    let fixture = Fixture::new();
+    fixture.raise_schema_version();
+    fixture.save_revision(&[1]);
+    let get_free_length = || fixture.catalog.get_free_manifest_length(fixture.owner).unwrap();
+    let (owner, initial_length) = (fixture.owner, get_free_length());
+    for length in [4000, 1000] {
+        let (ticket, ciphertext) = (TicketId(1), vec![0; length]);
+        fixture.apply(Command::SaveTicketNote { owner, title: TITLE, ticket, ciphertext }).unwrap();
+        assert_eq!(initial_length - get_free_length(), length as u64 + 64);
+    }
+    fixture.apply(fixture.create_deletion(owner)).unwrap();
+    assert_eq!(get_free_length(), initial_length);
 }

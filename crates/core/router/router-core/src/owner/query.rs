@@ -18,8 +18,8 @@ use blindcast_protocol::{
     health::TitleState,
     locate::Denial,
     owner::{
-        DeletedTitleSummary, PackHolders, Request, RequestError, Response, Status, TitleSummary,
-        UploadContext,
+        DeletedTitleSummary, MAX_RESPONSE_LENGTH, PackHolders, Request, RequestError, Response,
+        Status, TitleSummary, UploadContext,
     },
     session::CredentialId,
     storage::REPLICA_COUNT,
@@ -187,9 +187,17 @@ pub(super) fn list_titles(context: &Context, key: PublicKey) -> Plan {
     let owner = (!is_operator(context, key)).then_some(key);
     let time = context.wall_time;
     plan_query(move |catalog| {
-        let titles = catalog.list_titles(owner);
-        let summaries =
-            titles.iter().map(|(title, record)| summarize_title(catalog, *title, record, time));
+        let (titles, mut length) = (catalog.list_titles(owner), 0);
+        let summaries = titles.iter().map(|(title, record)| {
+            let root = record.revisions.last().ok_or(RequestError::TitleNotFound(*title))?;
+            let latest = load_revision(catalog, *root)?;
+            length += latest.get_header_length();
+            if length > MAX_RESPONSE_LENGTH as u64 {
+                let cause = format!("the titles' headers exceed {MAX_RESPONSE_LENGTH} bytes");
+                return Err(RequestError::Refused(cause));
+            }
+            summarize_title(catalog, *title, record, time)
+        });
         summaries.collect::<Result<_, _>>().map(Response::Titles)
     })
 }
