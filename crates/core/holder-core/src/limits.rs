@@ -1,5 +1,6 @@
 //! Rate limits, the volume limit, pausing, and the answer to an uplink measurement.
 
+use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
     EgressRate, Output, Priority, Timestamp,
     signal::BYTES_PER_KBIT,
@@ -23,6 +24,12 @@ const MIN_VOLUME_PER_BURST: u64 = 20;
 /// One part in this many of the daily volume is kept for sending. A tab that spent all of it on copies
 /// would pause, and none of its replicas would count.
 const SENDING_RESERVE_DIVISOR: u64 = 10;
+
+/// Blocks that are also kept for each stored pack: its receipts, and its challenges as a witness.
+const CHALLENGE_RESERVE_BLOCK_COUNT: u64 = 4;
+
+/// Those take at most one part in this many, so that a large store with a low limit still fills.
+const MAX_CHALLENGE_RESERVE_DIVISOR: u64 = 4;
 
 /// Bytes that a tab may have to transfer for each that it stores: it passes a new pack on to two
 /// tabs and an archive.
@@ -78,7 +85,10 @@ impl Tab {
 
     /// Returns the pack bytes that the tab can still receive and pass on today, if it has a limit.
     pub(crate) fn get_copy_volume(&self) -> Option<u64> {
-        let reserved_bytes = self.limits.daily_volume_bytes? / SENDING_RESERVE_DIVISOR;
+        let block_count = self.inventory.get_pack_count() as u64 * CHALLENGE_RESERVE_BLOCK_COUNT;
+        let limit = self.limits.daily_volume_bytes?;
+        let reserved_bytes = limit / SENDING_RESERVE_DIVISOR
+            + (block_count * u64::from(BLOCK_LENGTH)).min(limit / MAX_CHALLENGE_RESERVE_DIVISOR);
         Some(self.get_remaining_volume().saturating_sub(reserved_bytes) / COPY_TRAFFIC_FACTOR)
     }
 

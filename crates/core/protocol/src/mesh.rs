@@ -245,7 +245,11 @@ pub struct GatewayLoad {
     /// Counted tabs with `TabRecord::has_returned`.
     pub returned_tab_count: u32,
     pub median_quota_bytes: u64,
-    /// The largest quotas of single tabs, in descending order.
+    /// The quotas of the counted tabs with `TabRecord::is_volume_low`, which may soon pause.
+    pub low_volume_quota_bytes: u64,
+    /// The quotas of the silent tabs, which count again if they answer before their sessions end.
+    pub silent_quota_bytes: u64,
+    /// The largest quotas of single tabs without `TabRecord::is_volume_low`, in descending order.
     pub largest_quotas: [u64; REPLICA_COUNT],
     /// The sum of the tabs' `TabSpace::evictable_bytes`.
     pub evictable_bytes: u64,
@@ -450,6 +454,8 @@ pub enum Offer {
     /// `Parts` follows.
     Decoding,
     Parts(Vec<(PackRef, Source)>),
+    /// A copy to this tab's free space lets an eviction make space for an endangered pack.
+    Gap(PeerId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

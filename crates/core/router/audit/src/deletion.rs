@@ -342,7 +342,15 @@ impl Deletions {
         directory: &'a Directory,
         serial: PackSerial,
     ) -> Vec<&'a TabRecord> {
-        let mut holders: Vec<_> = directory.list_counted(serial).collect();
+        self.order_tabs(serial, directory.list_counted(serial).collect())
+    }
+
+    /// Returns `holders` in the order that they have, or would have, as the pack's counted holders.
+    pub fn order_tabs<'a>(
+        &self,
+        serial: PackSerial,
+        mut holders: Vec<&'a TabRecord>,
+    ) -> Vec<&'a TabRecord> {
         holders.sort_by_cached_key(|holder| {
             let mut hasher = blake3::Hasher::new_keyed(&self.order_key);
             *hasher

@@ -52,6 +52,8 @@ pub(crate) struct Capacity {
     pub(crate) reserve_deficit_count: u64,
     /// `CapacityStatistics::required_bytes` do not fit.
     pub(crate) is_catalog_too_large: bool,
+    /// The headroom is negative only for as long as tabs that still have sessions are silent.
+    pub(crate) is_deficit_temporary: bool,
     /// A tab has a replica that would give way to an upload.
     pub(crate) has_evictable_replica: bool,
     /// Replicas remain on tabs because the archives that have their packs do not back them.
@@ -78,6 +80,7 @@ impl Default for Capacity {
             is_space_low: false,
             reserve_deficit_count: 0,
             is_catalog_too_large: false,
+            is_deficit_temporary: false,
             has_evictable_replica: false,
             has_single_archive: false,
             are_archives_online: false,
@@ -131,16 +134,25 @@ impl Capacity {
             totals.pack_bytes.saturating_sub(archived_bytes + lost_bytes) * REPLICA_COUNT as u64;
         let kept_bytes = replicated_bytes + last_bytes;
         let quotas = scope.list_loads().flat_map(|load| load.largest_quotas);
-        let placeable_quota_bytes = limit_to_distinct_tabs(quota_bytes, quotas);
+        // The challenges for an upload's evictions can pause a tab near its daily limit, whose
+        // replicas then need other space. That is no reason to end an admitted upload.
+        let low_volume_bytes: u64 =
+            scope.list_loads().map(|load| load.low_volume_quota_bytes).sum();
+        let lasting_bytes = quota_bytes.saturating_sub(low_volume_bytes);
+        let placeable_quota_bytes = limit_to_distinct_tabs(lasting_bytes, quotas);
         let placeable_space_bytes = compute_placeable_space(
             free_bytes,
             evictable_bytes,
             &Vec::from_iter(scope.list_loads().flat_map(GatewayLoad::list_largest_spaces)),
         );
-        // The first two bounds include the packs that are reserved or lack replicas.
+        // The first three bounds include the packs that are reserved or lack replicas.
         let headroom_bytes = (usable_bytes as i64 - kept_bytes as i64)
+            .min(subtract_reserve(lasting_bytes).saturating_sub(kept_bytes) as i64)
             .min(subtract_reserve(placeable_quota_bytes).saturating_sub(replicated_bytes) as i64)
             .min(subtract_reserve(placeable_space_bytes) as i64);
+        let silent_bytes = scope.list_loads().map(|load| load.silent_quota_bytes).sum();
+        self.is_deficit_temporary =
+            (-(subtract_reserve(silent_bytes) as i64)..0).contains(&headroom_bytes);
         self.max_total_bytes =
             totals.pack_bytes.saturating_add_signed(headroom_bytes / REPLICA_COUNT as i64);
         self.is_catalog_too_large = required_bytes > usable_bytes;

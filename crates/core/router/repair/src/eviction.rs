@@ -21,6 +21,7 @@ use rustc_hash::FxHashSet;
 use crate::{
     blocked_uploads::BlockedUploads,
     capacity::Capacity,
+    compaction::join_gaps,
     coordinator::{Coordinator, SpaceRequest, WaitingCopy},
     evictable::{Position, SpaceModel, is_outvalued},
     moves::Moves,
@@ -148,7 +149,11 @@ impl Evictor {
             }
         }
         let requests = requests.into_iter().filter_map(|(risk, copy)| Some((risk, copy?)));
-        evict_damaged_replicas(scope, requests.collect());
+        let requests = Vec::from_iter(requests);
+        if let Some((_, copy)) = requests.iter().find(|(risk, _)| *risk >= ENDANGERED_RISK) {
+            join_gaps(scope, deletions, copy.pack);
+        }
+        evict_damaged_replicas(scope, requests);
     }
 
     /// Returns the requests that this scan serves, the most valuable first.

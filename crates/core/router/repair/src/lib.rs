@@ -6,6 +6,7 @@
 
 mod blocked_uploads;
 mod capacity;
+mod compaction;
 mod confirmation;
 mod coordinator;
 mod decoding_queue;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::{PackRef, PackSerial, Stripe};
+use blindcast_format::{PackRef, PackSerial, PeerId, Stripe};
 use blindcast_protocol::{
     RouterId, Timestamp,
     mesh::{DirectoryUpdate, Exclusion, GatewayRequest, Offer, TabRecord, TransferKey},
@@ -55,9 +55,11 @@ impl Sources {
             (Offer::Uploader(known), Offer::Uploader(uploader)) => {
                 known.get_id() != uploader.get_id()
             }
-            (Offer::Pin, Offer::Pin) => false,
-            (Offer::Uploader(_) | Offer::Pin, _) | (_, Offer::Uploader(_) | Offer::Pin) => true,
-            _ => *sender != from,
+            (Offer::Pin, Offer::Pin) | (Offer::Gap(_), Offer::Gap(_)) => false,
+            (Offer::Decoding | Offer::Parts(_), Offer::Decoding | Offer::Parts(_)) => {
+                *sender != from
+            }
+            _ => true,
         });
         offers.insert(0, (from, offer, expiry));
         offers.truncate(MAX_SOURCE_COUNT);
@@ -81,6 +83,13 @@ impl Sources {
 
     pub(crate) fn has_offer(&self, serial: PackSerial) -> bool {
         self.offers.contains_key(&serial)
+    }
+
+    pub(crate) fn find_offered_gap(&self, serial: PackSerial) -> Option<PeerId> {
+        self.offers.get(&serial)?.iter().find_map(|(_, offer, _)| match offer {
+            Offer::Gap(tab) => Some(*tab),
+            _ => None,
+        })
     }
 
     pub(crate) fn is_pinned(&self, serial: PackSerial) -> bool {
@@ -112,7 +121,7 @@ impl Sources {
         for (_, offer, _) in self.offers.get(&serial).into_iter().flatten() {
             match offer {
                 Offer::Uploader(source) => uploaders.push(*source),
-                Offer::Pin => {}
+                Offer::Pin | Offer::Gap(_) => {}
                 Offer::Decoding => is_decoding = true,
                 Offer::Parts(offered) => parts.clone_from(offered),
             }

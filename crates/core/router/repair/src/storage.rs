@@ -292,6 +292,9 @@ impl Storage {
             let counts = Vec::from_iter(archives.map(|archive| archive.approved_copy_count));
             counts.len() >= 2 && !is_backing(counts)
         };
+        if self.capacity.is_deficit_temporary {
+            return RequestError::Unavailable("the space depends on tabs that are silent".into());
+        }
         match self.find_offline_archive(catalog) {
             Some(key) => RequestError::NotArchived(format!(
                 "the tabs are full, and evict too little while archive {key} is offline; start it, \

@@ -63,8 +63,11 @@ impl Coordinator {
         }
         let SourceChoice::Copy(mut sources) = choice else { return Err(Obstacle::Infeasible) };
         task.is_decoded = task.get_risk() == LOST_RISK && matches!(sources, CopySources::Parts(_));
+        let gap = (self.sources.find_offered_gap(id.serial))
+            .filter(|tab| id.archive.is_none() && !scope.directory.is_holder(*tab, id.serial));
         let destination = match task.attempt {
             Some(_) => None,
+            None if gap.is_some() => gap.map(Destination::Node),
             None => {
                 let mut policy =
                     DestinationPolicy { scheduler: &self.scheduler, space: &mut self.space };

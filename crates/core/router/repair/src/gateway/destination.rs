@@ -109,6 +109,8 @@ impl Destinations {
         let volunteers = tabs.values().filter(|tab| !tab.record.is_archive);
         self.visits
             .record_presence(SCAN_INTERVAL, volunteers.map(|tab| scope.now - tab.arrived_at));
+        let silent_tabs = tabs.values().filter(|tab| tab.is_silent && !tab.record.is_archive);
+        load.silent_quota_bytes = silent_tabs.map(LocalTab::get_quota_bytes).sum();
         let can_relay = self.can_relay_copy(scope.now, tabs, true);
         let counted_tabs = Vec::from_iter(tabs.values().filter(|tab| tab.record.is_counted()));
         let evictable_sizes = estimate_evictable_sizes(scope, &counted_tabs, model);
@@ -126,7 +128,10 @@ impl Destinations {
             load.returned_tab_count += u32::from(tab.record.has_returned);
             space.quota_bytes += quota_bytes;
             space.free_bytes += free_bytes;
-            load.largest_quotas = merge_largest(load.largest_quotas, [quota_bytes]);
+            match tab.record.is_volume_low {
+                true => load.low_volume_quota_bytes += quota_bytes,
+                false => load.largest_quotas = merge_largest(load.largest_quotas, [quota_bytes]),
+            }
             let capacity = &tab.status.capacity;
             let evictable_bytes = (evictable_bytes + tab.inventory.measure_requested_moves(scope))
                 .saturating_sub(capacity.excess_bytes)

@@ -58,7 +58,7 @@ pub(crate) struct LocalTab {
     new_inventory: Option<Vec<PackSerial>>,
     /// Replicas that counted until a read failed. They count again once they pass a challenge.
     unreadable_serials: BTreeSet<PackSerial>,
-    is_silent: bool,
+    pub(super) is_silent: bool,
     /// An archive node takes no copy until it has listed its packs.
     is_inventory_complete: bool,
     /// Until this time the end of the session is the result of a redirect, not a departure.
