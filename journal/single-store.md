@@ -15,7 +15,23 @@ space for them. A bucket with 100 of 104 objects zeroed stayed complete. The sha
 | A logged command of the operator | Chosen. It survives a restore, and every gateway applies it at once |
 
 That left two nodes that the token enrolls. A last replica now needs every enrolled archive instead of any two, so an archive that the operator runs
-always has the pack too. A cluster without any archive of its own remains exposed; closing that needs the operator's approval of each enrollment.
+always has the pack too.
+
+## Approval
+
+A cluster without an archive of its own stayed exposed. Its routers see the same messages from two nodes of the operator as from two of a stranger with the token, so the operator must act.
+These options were compared on paper, and only the last was built.
+
+| Option | Result |
+| --- | --- |
+| Trust the nodes that enroll before the first upload | Rejected: no command for a launch, but a partner who gets the token first is trusted twice without anybody's decision |
+| A token for each node | Rejected: two tokens can still leak together, and the same step changes for every operator |
+| Trust nodes on a router's machine | Rejected: behind a proxy, that is every node |
+| Count an unapproved node for nothing | Rejected: every cluster with one archive would refuse uploads until the command, although no last replica is at stake |
+| **A logged approval, which only backing needs** | An unapproved pair counts as one archive, and still lowers the target to two |
+
+Requiring the approval only for the eviction of a last replica was the first idea, and too little: a backed pack's first replica is worth so little that it is not replaced on full
+tabs, and not at all with `"demand"`. The upgrade approves the enrolled nodes, in the log, because they may have the only copies already.
 
 ## Damage that nobody has read
 

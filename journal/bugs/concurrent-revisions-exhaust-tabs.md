@@ -1,14 +1,17 @@
-# Two revisions of evicted films block each other (open)
+# Two revisions of evicted films blocked each other
 
 **Found by** an independent model-run test, on real processes.
 
 **How it showed:** Beside two archives, two revisions of one byte each hung for 207 s and failed, although each film alone fitted the headroom.
 
-**Cause:** An upload leases the saved packs that it reuses, which then need three replicas and never give way. Admission counted only new packs.
+**Cause:** An upload leases the saved packs that it reuses, which then need three replicas and gave way to nothing. Admission counts only new packs.
 
-**Attempt:** A request admitted and booked those replicas through the existing command (21f07409). The later upload was refused at once, and the script held. It was undone, because an independent model-run test found two regressions:
+**Failed attempt:** A request admitted and booked those replicas (21f07409). It was undone, because it charged replicas that already existed against a headroom that does not credit
+them on unequal tabs, and kept a film booked beside the lease of a killed run. Both came from predicting the space.
 
-- It charged replicas that already existed against a headroom that does not credit them on unequal tabs, so repeating the upload of a `safe` film failed. Refusing only because of other bookings would avoid that.
-- A booking belongs to a title and not to a lease. Beside the lease of a killed run, the whole film stayed booked for a minute after each finished revision. That needs the lease in the booking's row.
+**Fix:** The deadlock is ended where it occurs. If an upload's copy finds nothing else to evict, it may evict the archived replicas of another upload that lacks more bytes. An upload that lacks
+none is never touched, and one that can never fit ranks last. The other upload continues once the first has ended.
 
-**Expected failure:** `repeated_uploads_whose_evicted_packs_do_not_fit_together_do_not_block_each_other` (simulated).
+**Cost:** The later upload waits, copies some packs twice, and fails if the first needs over 180 s.
+
+**Test:** `repeated_uploads_whose_evicted_packs_do_not_fit_together_do_not_block_each_other` (simulated).

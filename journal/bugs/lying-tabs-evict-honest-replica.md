@@ -1,4 +1,4 @@
-# Two dishonest holders can have the honest replica evicted (open)
+# Two dishonest holders can have the honest replica evicted (a limit)
 
 **Found by** an independent model-run audit, from reading.
 
@@ -6,6 +6,8 @@
 
 **Cause:** [That rule](../replica-eviction-order.md) keeps packs from staying on one tab beside packs with three.
 
-**Why it stays:** [No rule has both properties](../space-model.md#two-dishonest-holders), and one closed tab is likelier than two dishonest ones. Routers with TLS now require an archive by default, beside which the rule does not apply.
+**Attempt:** The rule was removed. In simulation, 4 of 500 fresh seeds of the space profiles then left packs in one network beside packs in three, against none with it. Three full tabs also left a pack on one tab.
+One household's outage is likelier than two dishonest holders of one pack, so the rule was restored. [No rule has both properties](../space-model.md#two-dishonest-holders).
 
-**Expected failure:** `honest_tab_gives_up_at_most_a_third_of_the_packs_that_it_shares_with_two_others` (simulated).
+**Expected failure:** `honest_tab_gives_up_at_most_a_third_of_the_packs_that_it_shares_with_two_others` (simulated): the two small tabs give up 23 and 28 of 51 packs. Its first version listed those packs
+before the tabs had started, and so failed with 0 of 0.

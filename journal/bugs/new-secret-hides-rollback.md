@@ -1,14 +1,15 @@
-# A new `cluster_secret` hides a rollback from the tabs' checkpoints
+# A new `cluster_secret` hid a rollback from the tabs' checkpoints
 
-**Found by** an independent model-run test of [tabs as witnesses](../tabs-as-witnesses.md). **Still open.**
+**Found by** an independent model-run test of [tabs as witnesses](../tabs-as-witnesses.md).
 
 **Symptom.** All routers were rolled back past a revocation and got a new secret before they booted. Without an archive, they
 served the revoked link.
 
-**Cause.** Routers accept only checkpoints under their current secret.
+**Cause.** Routers accepted only checkpoints under their current secret.
 
-**Why it stays.** The catalog knows the former public keys, but a secret is replaced because it has leaked, and anybody can
-open a tab. Accepting them would let the thief stop all delivery again after each confirmation. Accepting them once, and only
-after a reboot that changes the secret, would still give the thief one outage. That was not built.
+**Fix.** The log names the checkpoints' key. A leader with a new secret keeps the former key only if a rollback is possible, and the first
+checkpoint that the operator gives up removes it. Accepting every former key would let the thief of a secret stop delivery after each confirmation.
 
-**Test.** `checkpoint_under_an_unknown_secret_stops_a_revoked_link` is an expected failure.
+**Cost.** If a leaked secret is replaced during a reboot of most voters, its thief can stop delivery once, until `routers confirm`.
+
+**Test.** `checkpoint_under_the_former_secret_counts_after_a_possible_rollback_until_one_is_discarded`.

@@ -6,8 +6,6 @@
 
 **Cause:** The first fix of [retirement-saves-unarchived-upload](retirement-saves-unarchived-upload.md) refused every run that restored nothing, because routers cannot tell whether a revision was ever confirmed.
 
-**Fix:** Only the run that committed the revision fails.
-
-**Cost:** Repeating that failed run succeeds with `is_archived: false`, like a check of any saved film.
+**Fix:** A run fails only if [the catalog says](repeat-saves-unarchived-upload.md) that no upload has reported its revision as saved.
 
 **Test:** `upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive` (simulated).

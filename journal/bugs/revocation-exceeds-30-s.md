@@ -15,9 +15,10 @@ routers' clocks, were rejected as evidence: a clock step or a healed split would
 
 **Limit.** A hypervisor that freezes every clock of the guest still prolongs them. No real suspension was tested.
 
-**Open.** A router takes a reading that the network has delayed for a frozen sender, and sets that clock back. If it updates its
-sessions then, they may keep the error for up to 60 s, because corrections of at most 2 s cause no update. This probably explains a
-read that edges served for 32.8 s, after a partition of 3 s. Never setting a clock back would refuse a frozen router's capabilities for ever.
-The expected failure is `reading_that_the_network_has_delayed_does_not_set_a_clock_back`.
+**Second cause.** A router took a reading that the network had delayed for a frozen sender, and set that clock back. Its sessions could keep the error for 60 s.
+This probably explains a read that edges served for 32.8 s, after a partition of 3 s. Never setting a clock back would refuse a frozen router's capabilities for ever.
 
-**Tests.** `suspension_of_the_machine_counts_toward_a_capability_s_lifetime` and `delayed_reports_do_not_set_a_clock_back`.
+**Second fix.** Each message already has the sender's reading of the receiver's clock. That echo lags by at least the message's delay, so a clock is set back only by what the echo cannot explain.
+A frozen router's capabilities are refused for one more exchange, of about a second. The read of 32.8 s was not repeated on real processes.
+
+**Tests.** `suspension_of_the_machine_counts_toward_a_capability_s_lifetime`, `delayed_reports_do_not_set_a_clock_back` and `reading_that_the_network_has_delayed_does_not_set_a_clock_back`.
