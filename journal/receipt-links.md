@@ -63,3 +63,21 @@ What a browser had before its join leaves with it. Sharing that too would let on
 | **A change by any of them separates the others, which get shares of the earlier rentals** | Chosen. |
 
 So such a link keeps the rentals from before the upgrade until they end. If its address was corrected before the upgrade, or has been deleted, only the next change ends it.
+
+That rule let the link itself keep the earlier rentals, and pass them to anyone who opened it. The link and a browser differ in their use: only a browser is sent as a cookie.
+So a token whose only rentals are such shares is refused as a code, and whoever opens a marked token after the upgrade gets a marked join without shares.
+A browser that has joined before the upgrade still keeps them, and its private link opens them once it has asked for that link again.
+
+## A second record of a link's end
+
+| Option | Result |
+| --- | --- |
+| The corrected link, when it is opened | Built first. Until then the former address had its link back, and got receipts. |
+| The address's version in Stripe's metadata | Only a later payment would carry it. |
+| A marker for each change of address | One purchase could fill the routers' catalog. |
+| **A marker for each mailed link that ends** | Chosen. Mails are limited already. It is in the title of the viewer's oldest purchase, which a backup most likely has. |
+
+## Pending orders
+
+An order that is unpaid at a separation stays with its buyer, who may cancel it and must not pay twice. The other side gets a share at the settlement. Shares have their own
+receipts, so the payment reaches the sender's new address. Moving the order to the sender instead would have hidden the pending payment from the device that made it.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [returned-primary-splits-storefront](returned-primary-splits-storefront.md) refuses a lower timeline.
 
-**Fix.** Open. Such a server cannot be told from a former primary, whose use loses purchases silently. The error and the manual name the step.
+**Fix.** A server that lacks commits which the promoted standby had is no former primary, and neither is one at the current primary's address. `storefront-restore` accepts any host. A backup that lacks no such commit [cannot be told apart](../one-acting-database.md#terms), and now needs one statement and no restart.
 
-**Cost.** None.
+**Cost.** Two columns.
 
-**Test.** Its script.
+**Test.** `chooses_the_only_host_that_can_have_every_rental`, and its script, whose backup now precedes the failover by 7 s. `--last-moment` has the original timing.

@@ -6,6 +6,8 @@
 
 **Cause.** `rewind_checks` moves the checks to the start of the lead, but rentals that began in it keep their later times.
 
-**Fix.** None yet. Untried: subtract the step from those rentals too.
+**Fix.** The correction subtracts the step from the checks, and from the rentals that have begun and ended within the lead. Shifting running ones too was rejected: an extension or a rental of the correction's own second would lose time.
 
-**Test.** `tests/known-bugs/upgrade/clock-lead-refunds-ended-rental.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `correction_of_the_clock_refunds_a_rental_of_its_lead_only_if_that_was_running`, and its script.

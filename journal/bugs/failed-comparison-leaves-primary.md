@@ -6,8 +6,8 @@
 
 **Cause.** The periodic comparison took the best of the hosts that answered.
 
-**Fix.** It is removed, and at a start a locked host counts as in use.
+**Fix.** An instance follows only a later [term](../one-acting-database.md#terms), and discards such a copy.
 
-**Cost.** [new-instance-keeps-former-primary](new-instance-keeps-former-primary.md) is open again.
+**Cost.** None beyond those of terms.
 
 **Test.** Its script.

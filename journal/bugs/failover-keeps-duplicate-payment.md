@@ -6,8 +6,8 @@
 
 **Cause.** The event has no time, so it may repeat a payment that was admitted before the failover.
 
-**Fix.** Open. Refusing it would judge such a payment again. Listing it as undecided was not tried.
+**Fix.** It is a duplicate if the viewer has paid for the same within its earliest possible period. If it came second, that is the ordinary rule. If it came first, the restore has made the viewer pay twice for the same time. A later purchase, and a voucher, prove nothing, so the payment then stays.
 
 **Cost.** None.
 
-**Test.** `known_bug_duplicate_after_a_restore_is_kept_without_a_payment_time`.
+**Test.** `undated_payment_is_a_duplicate_of_a_purchase_within_its_earliest_period`, and its script.

@@ -6,10 +6,8 @@
 
 **Cause.** Timestamps have a resolution of one second, so the import cannot tell whether the backup contains its write.
 
-**Fix.** None. The message says that the value may be lost. The storefront could record each title's `changed_at` at the restore, which removes the ambiguity.
+**Fix.** The storefront keeps a distinct time for each publication of a title, and `import` records that of its own. It is lost exactly if the list lacks it, so no lost interval is compared.
 
-**Cost.** The owner copies the listing's value into the row.
+**Cost.** One row for each publication.
 
-**Test.** The script `import-reports-false-loss`, which is expected to fail.
-
-**The opposite case.** If an earlier change of the listing, the backup and the import share a second, the import takes its lost write for the one in the backup, and skips it. `import_repeats_the_changes_that_a_restore_of_the_storefront_has_lost` failed that way in one of two full runs. It now imports a second after the backup, with the same assertions, and the script `import-skips-loss-in-backup-second` is the expected failure for that case.
+**Test.** `restore_loses_exactly_the_publications_after_its_backup_within_one_second`, `import_repeats_the_changes_that_a_restore_of_the_storefront_has_lost` without its wait of 1 s, and its script.

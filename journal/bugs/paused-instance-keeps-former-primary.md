@@ -6,6 +6,8 @@
 
 **Cause.** An instance that has connected once takes the first host that answers. The comparison after a failed connection went with the periodic one.
 
-**Fix.** None yet. Untried: compare the hosts again after all connections have failed.
+**Fix.** [Terms](../one-acting-database.md#terms). A server that has restarted is compared with the others again, and a discarded one runs no transaction.
 
-**Test.** `tests/known-bugs/upgrade/paused-instance-keeps-former-primary.py`, which is expected to fail.
+**Cost.** None beyond those of terms.
+
+**Test.** `instances_and_commands_avoid_a_former_primary_that_accepts_writes`, `chooses_the_only_host_that_can_have_every_rental`, and its script.

@@ -6,8 +6,8 @@
 
 **Cause.** Orders go with their buyer, and only rentals have shares.
 
-**Fix.** None yet. The settlement would have to add the share.
+**Fix.** The separation records who gets a [share at the settlement](../receipt-links.md#pending-orders), and shares get receipts.
 
-**Cost.** None.
+**Cost.** One table, and one statement in each settlement, without a round trip of its own.
 
-**Test.** As an expected failure, `known_bug_order_that_is_pending_at_a_separation_leaves_the_sender`.
+**Test.** `order_that_is_pending_at_a_separation_reaches_both_sides_and_gets_a_receipt`, `pending_order_of_schema_version_7_reaches_each_browser_that_may_have_made_it`, and its script.

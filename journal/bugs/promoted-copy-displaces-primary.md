@@ -6,7 +6,7 @@
 
 **Cause.** The first fix of [returned-primary-splits-storefront](returned-primary-splits-storefront.md) took the highest timeline, and let commands record it.
 
-**Fix.** The latest use decides instead, and commands record nothing.
+**Fix.** A promotion alone starts no [term](../one-acting-database.md#terms), and commands record nothing.
 
 **Cost.** None beyond that bug's.
 

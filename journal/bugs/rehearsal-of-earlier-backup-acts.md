@@ -6,8 +6,8 @@
 
 **Cause.** That release has not stored its URL.
 
-**Fix.** Open. The copy has no record of where the storefront runs.
+**Fix.** Such a copy also probes `BLINDCAST_STOREFRONT` or the client configuration's URL. A restored copy is read-only too if an earlier release with the same key answers. A copy that is given the storefront's URL nowhere still has no record of it.
 
-**Cost.** None.
+**Cost.** The field `answers_probes` in `config.json`.
 
-**Test.** Its script.
+**Test.** `only_the_database_at_the_public_url_acts`, and its script, also with `--before-upgrade`.

@@ -6,8 +6,8 @@
 
 **Cause.** A periodic comparison of the hosts took the rehearsal's start for use.
 
-**Fix.** That comparison is removed, and at a start a read-only copy ranks lowest.
+**Fix.** A process with one host starts no [term](../one-acting-database.md#terms), and the storefront discards such a copy.
 
-**Cost.** [new-instance-keeps-former-primary](new-instance-keeps-former-primary.md) is open again.
+**Cost.** None beyond those of terms.
 
 **Test.** `instances_and_commands_avoid_a_former_primary_that_accepts_writes`.

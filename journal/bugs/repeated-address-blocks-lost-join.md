@@ -6,6 +6,8 @@
 
 **Cause.** Any higher `version` counts as a separation, and an unchanged address raises it too.
 
-**Fix.** None yet. Untried: record the version of the latest change of the address.
+**Fix.** The row keeps the last version of its previous address, and only a later one than the link's counts. The version of the latest change would also have blocked an address that the backup lacks.
 
-**Test.** `tests/known-bugs/upgrade/repeated-address-blocks-lost-join.py`, which is expected to fail.
+**Cost.** One column.
+
+**Test.** `same_address_after_a_restore_keeps_no_link_from_joining_its_buyer_again`, and its script.

@@ -6,8 +6,8 @@
 
 **Cause.** The correction was only in the lost rows.
 
-**Fix.** Opening a link with a later version repeats the correction, and deletes the stored address. Until then, or until the viewer gives the address again, nothing records it.
+**Fix.** Opening a link with a later version repeats the correction, and deletes the stored address. So does [a marker at the routers](../receipt-links.md#a-second-record-of-a-links-end), for which a receipt and a link ask first after a restore.
 
-**Cost.** None.
+**Cost.** One Raft command for each mailed link that ends. The viewer must give the address again for further receipts.
 
-**Test.** `link_repeats_a_correction_that_a_restore_has_lost`.
+**Test.** `link_repeats_a_correction_that_a_restore_has_lost`, `marker_repeats_a_correction_that_a_restore_has_lost`, and its script with `--unopened`.

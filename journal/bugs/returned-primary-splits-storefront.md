@@ -6,7 +6,7 @@
 
 **Cause.** A process took the first host that accepted writes.
 
-**Fix.** It takes the one that the storefront has used last, and records the timeline in its data directory.
+**Fix.** It takes the one with the latest [term](../one-acting-database.md#terms), and records that in its data directory.
 
 **Cost.** With several hosts, a start waits up to 3 s for each silent one.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The periodic comparison ranked its higher timeline first.
 
-**Fix.** It is removed, and at a start only the latest use counts.
+**Fix.** A restore starts a later [term](../one-acting-database.md#terms).
 
-**Cost.** [new-instance-keeps-former-primary](new-instance-keeps-former-primary.md) is open again.
+**Cost.** None beyond those of terms.
 
 **Test.** `instances_and_commands_avoid_a_former_primary_that_accepts_writes`.

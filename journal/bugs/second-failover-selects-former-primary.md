@@ -6,7 +6,7 @@
 
 **Cause.** The search stopped at the first timeline above the recorded one, and ignored ties.
 
-**Fix.** A first connection asks all hosts, and the latest use decides.
+**Fix.** A first connection asks all hosts, and the latest [term](../one-acting-database.md#terms) decides.
 
 **Cost.** None beyond that bug's.
 

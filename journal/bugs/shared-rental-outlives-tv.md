@@ -6,8 +6,8 @@
 
 **Cause.** Both queries read only the viewer's own rentals.
 
-**Fix.** The disconnection includes shares. The receipt is open: it needs a flag for each share, which was not built.
+**Fix.** The disconnection includes shares, and each share has its own flag for a receipt.
 
 **Cost.** One statement for each running rental.
 
-**Test.** `disconnection_revokes_the_link_to_a_shared_rental`, and as an expected failure `known_bug_shared_rental_gets_no_receipt`.
+**Test.** `disconnection_revokes_the_link_to_a_shared_rental` and `shared_rental_gets_one_receipt_whose_link_opens_only_that`.

@@ -333,17 +333,23 @@ test("a pass needs each owner's consent, opens its films, and refunds the share 
   await page.reload();
   await page.getByRole("link", { name: "Watch now" }).waitFor();
 
-  await studio
-    .getByRole("row", { name: "Ferry" })
-    .getByRole("button", { name: "Leave out" })
-    .click();
-  await studio.getByRole("dialog").getByRole("button", { name: "Propose" }).click();
-  await studio.getByText("Proposed. Ask the other owners").waitFor();
-  // The deleted film is left out too.
-  const { passes } = await cluster.runCommand("pass", "list", ids.harbour);
-  const { id, films, price } = passes.find((each) => each.id !== pass.id);
-  assert.deepEqual([films.map((film) => film.title_id), price], [[ids.harbour], pass.price]);
-  await cluster.runCommand("pass", "withdraw", ids.harbour, id);
+  // Either way, the deleted film is left out.
+  const knownIds = [pass.id];
+  for (const [name, keptIds] of [
+    ["Dunes", [ids.harbour, ids.ferry]],
+    ["Ferry", [ids.harbour]],
+  ]) {
+    await cluster.runCommand("pass", "agree", ids.harbour, pass.id);
+    await studio.reload();
+    await studio.getByRole("row", { name }).getByRole("button", { name: "Leave out" }).click();
+    await studio.getByRole("dialog").getByRole("button", { name: "Propose" }).click();
+    await studio.getByText("Proposed. Ask the other owners").waitFor();
+    const { passes } = await cluster.runCommand("pass", "list", ids.harbour);
+    const { id, films, price } = passes.find((each) => !knownIds.includes(each.id));
+    assert.deepEqual([films.map((film) => film.title_id), price], [keptIds, pass.price]);
+    await cluster.runCommand("pass", "withdraw", ids.harbour, id);
+    knownIds.push(id);
+  }
 });
 
 test("a paid chapter counts toward the film's price", async () => {

@@ -2,7 +2,7 @@
 """The manual: "A database remembers its URL, so a copy with another one or none is read-only too."
 
 The operator upgrades, and rehearses the restore of the upgrade's backup with the rehearsal's own address as its public URL.
---control: the backup follows the upgrade. BLINDCAST_0_4_0_DIR is a built checkout of 0.4.0.
+--before-upgrade: the storefront still runs 0.4.0. --control: the backup follows the upgrade. BLINDCAST_0_4_0_DIR is a built checkout of 0.4.0.
 """
 from upgrade_support import *
 
@@ -11,8 +11,9 @@ def check_promise(cluster):
     add_storefront(cluster)
     title = publish_film(cluster, "--offer", "film=4")
     backup = back_up_storefront(cluster, binary=BINARY)
-    upgrade_storefront(cluster)
-    upgrade_nodes(cluster)
+    if "--before-upgrade" not in sys.argv:
+        upgrade_storefront(cluster)
+        upgrade_nodes(cluster)
     time.sleep(5)
     if IS_CONTROL:
         backup = back_up_storefront(cluster, binary=BINARY)
@@ -23,6 +24,7 @@ def check_promise(cluster):
     copy = Node(cluster, "rehearsal", directory, ["storefront", "--data-dir", directory, "--listen", f"127.0.0.1:{port}",
                                                   "--web-dir", "web/dist/storefront", *options])
     cluster.other_nodes.append(copy)
+    copy.binary = BINARY
     copy.start()
     time.sleep(10)
     health, status = send_request("GET", "/healthz", port=port)[:2], Viewer(cluster, port).start_checkout(f"{title}:film")[0]

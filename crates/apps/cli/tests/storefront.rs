@@ -1025,9 +1025,25 @@ fn only_the_database_at_the_public_url_acts() {
         assert_eq!(rehearsal.count_titles(""), 1);
     }
 
+    // The backup of an earlier release has no URL, but the client configuration has the storefront's.
+    let sql = "UPDATE clock SET public_url = NULL";
+    rusqlite::Connection::open(&backup).unwrap().execute(sql, []).unwrap();
+    let (earlier, rehearsal) = start_copy("earlier", port, Some(&own_url));
+    assert_eq!(rehearsal.claim_offer("film", None), 503);
+    drop(earlier);
+    // That release answers no probe, but has the same key.
+    let mut config: Value = viewer.fetch_path("config.json").json().unwrap();
+    config.as_object_mut().unwrap().remove("answers_probes").unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let earlier_url = format!("--public-url=http://{}", listener.local_addr().unwrap());
+    let routes = axum::Router::new().route("/config.json", axum::routing::get(axum::Json(config)));
+    runtime.spawn(axum::serve(listener, routes).into_future());
+
     // A copy stays read-only without any answer.
     drop(original);
-    for (name, url_option) in [("own", &own_url), ("copy", &public_url)] {
+    for (name, url_option) in [("own", &own_url), ("copy", &public_url), ("upgrade", &earlier_url)]
+    {
         let (_copy, rehearsal) = start_copy(name, port, Some(url_option));
         assert_eq!(rehearsal.claim_offer("film", None), 503);
     }

@@ -13,8 +13,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reqwest::Url;
+use reqwest::{StatusCode, Url};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tokio::{
     sync::{Notify, watch},
     time::timeout,
@@ -22,6 +23,7 @@ use tokio::{
 
 use crate::{
     error::{ApiError, ApiResult},
+    owner::commands::URL_VARIABLE,
     state::Storefront,
     store::Store,
 };
@@ -134,13 +136,27 @@ impl Storefront {
         let (token, instance) = (rand::random(), self.instance);
         self.database.transact(move |store| store.store_token(instance, token)).await.ok()?;
         let url = url.join(&format!("/api/database/{token}")).ok()?;
-        let reply: ProbeReply = client.get(url).send().await.ok()?.json().await.ok()?;
+        let response = client.get(url.clone()).send().await.ok()?;
+        if response.status() == StatusCode::NOT_FOUND {
+            return self.has_earlier_release(client, &url).await?.then_some(false);
+        }
+        let reply: ProbeReply = response.json().await.ok()?;
         // A failover can lose the token.
         let verify_reply = self.database.read_rows(move |store| {
             let expected = ProbeReply::create(store, token, reply.has_token);
             Ok((store.has_token(token)? && reply == expected).then_some(reply.has_token))
         });
         verify_reply.await.ok()?
+    }
+
+    /// Returns whether this database is a restored copy of one with which a release without probes
+    /// answers at `url`.
+    async fn has_earlier_release(&self, client: &reqwest::Client, url: &Url) -> Option<bool> {
+        let is_standby = self.database.read_rows(|store| store.is_standby()).await.ok()?;
+        let response = client.get(url.join("/config.json").ok()?).send().await.ok()?;
+        let (config, key): (Value, _) =
+            (response.json().await.ok()?, self.database.get_public_key().await.ok()?);
+        Some(is_standby && config["public_key"] == json!(key) && config["answers_probes"].is_null())
     }
 
     /// Without a valid reply, the stored state stays as it is, unless viewers reach a standby.
@@ -166,10 +182,17 @@ impl Storefront {
 
     /// A database adopts another public URL, or none, unless another copy answers at its previous one.
     async fn update_authority(&self, client: &reqwest::Client) -> ApiResult<Verdict> {
-        let stored = self.database.read_rows(|store| store.find_public_url()).await?;
-        let stored = stored.and_then(|text| Url::parse(&text).ok());
-        if stored != self.public_url {
-            if let Some(url) = &stored
+        let read_state = |store: &Store| Ok((store.find_public_url()?, store.is_standby()?));
+        let (stored, is_standby) = self.database.read_rows(read_state).await?;
+        let parse_url = |text: String| Url::parse(&text).ok();
+        let stored = stored.and_then(parse_url);
+        // An earlier release's backup has no URL, but the machine may be configured with the storefront's.
+        let configured =
+            std::env::var(URL_VARIABLE).ok().or(self.client_config.storefront_url.clone());
+        let previous = stored.clone().or(configured.filter(|_| is_standby).and_then(parse_url));
+        if stored != self.public_url || previous != stored {
+            if let Some(url) =
+                previous.as_ref().filter(|url| Some(*url) != self.public_url.as_ref())
                 && let verdict @ Verdict { is_superseded: true, .. } =
                     self.decide_authority(client, url).await?
             {

@@ -15,7 +15,7 @@ pub(crate) struct ClockSample {
 }
 
 impl ClockSample {
-    fn get_offset_s(self) -> i64 {
+    pub(crate) fn get_offset_s(self) -> i64 {
         self.wall_s as i64 - self.monotonic_s as i64
     }
 }
@@ -30,6 +30,15 @@ pub(crate) struct ClockLag {
     pub(crate) loss_sequence: u64,
     /// The highest value that the clock can have shown in the period.
     pub(crate) end_s: u64,
+}
+
+/// A period in which the wall clock was ahead, and which has just ended.
+#[derive(Clone, Copy)]
+pub(crate) struct ClockLead {
+    /// The last sample before the period.
+    pub(crate) before: ClockSample,
+    /// The last sample within it.
+    pub(crate) last: ClockSample,
 }
 
 #[derive(Default)]
@@ -60,14 +69,14 @@ impl ClockMonitor {
         })
     }
 
-    /// Like `record_sample`. If that ends a period in which the clock was ahead, also returns its start.
+    /// Like `record_sample`. If that ends a period in which the clock was ahead, also returns that.
     pub(crate) fn record_correction(
         &mut self,
         sample: ClockSample,
-    ) -> (Option<ClockLag>, Option<u64>) {
-        let (before, lag) = (self.before_step, self.record_sample(sample));
-        let ended_lead = before.filter(|_| self.before_step.is_none() && lag.is_none());
-        (lag, ended_lead.map(|before| before.wall_s))
+    ) -> (Option<ClockLag>, Option<ClockLead>) {
+        let (samples, lag) = (self.before_step.zip(self.latest), self.record_sample(sample));
+        let ended_lead = samples.filter(|_| self.before_step.is_none() && lag.is_none());
+        (lag, ended_lead.map(|(before, last)| ClockLead { before, last }))
     }
 
     /// Returns the seconds of a recent step that has not been reversed.
@@ -138,7 +147,7 @@ mod tests {
         let starts_s = [5000, 9000, 9000, 5000, 2000, 5000].map(|wall_s| {
             let sample =
                 ClockSample { wall_s, monotonic_s: 0, latest_rental_id: 0, loss_sequence: 0 };
-            monitor.record_correction(sample).1
+            monitor.record_correction(sample).1.map(|lead| lead.before.wall_s)
         });
         assert_eq!(starts_s, [None, None, None, Some(5000), None, None]);
     }

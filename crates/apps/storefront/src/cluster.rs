@@ -33,7 +33,7 @@ use crate::{
     error::{ApiError, ApiResult},
     revision::{Revision, RevisionId},
     state::{Status, Storefront},
-    store::{DATA_LOSS_REASON, Store, StoredTitle, TitleDenial, run_for_client},
+    store::{DATA_LOSS_REASON, Store, StoredTitle, TitleDenial, ViewerId, run_for_client},
 };
 
 /// Age up to which the routers' answer about a title serves requests that spend nothing.
@@ -634,14 +634,36 @@ impl Storefront {
     }
 
     /// Precedes the reply to a change that a restore must not undo. After a failure they stay queued.
-    pub(crate) async fn send_sale_markers(&self, title_id: TitleId) {
+    pub(crate) async fn send_markers(
+        &self,
+        markers: impl Future<Output = ApiResult<Vec<(TitleId, RentalId)>>>,
+    ) {
         let send_markers = async {
-            let ids = self.database.read_rows(move |store| store.list_sale_markers(title_id, true));
-            let requests = ids.await?.into_iter().map(|id| self.send_revocation(title_id, id));
+            let requests =
+                markers.await?.into_iter().map(|(title_id, id)| self.send_revocation(title_id, id));
             join_all(requests).await.into_iter().collect::<ApiResult<()>>()
         };
         if let result @ (Err(_) | Ok(Err(_))) = timeout(CHECK_TIMEOUT, send_markers).await {
-            tracing::warn!(?result, %title_id, "the routers lack the marker of a change");
+            tracing::warn!(?result, "the routers lack the marker of a change");
         }
+    }
+
+    pub(crate) async fn send_sale_markers(&self, title_id: TitleId) {
+        self.send_markers(self.database.read_rows(move |store| {
+            Ok(store
+                .list_sale_markers(title_id, true)?
+                .into_iter()
+                .map(|id| (title_id, id))
+                .collect())
+        }))
+        .await;
+    }
+
+    /// Fetches the markers of a change of the viewer's address that a restore may have lost.
+    pub(crate) async fn confirm_address(&self, viewer: ViewerId) -> ApiResult<()> {
+        let title_ids =
+            self.database.read_rows(move |store| store.list_unconfirmed_marker_titles(viewer));
+        let checks = title_ids.await?.into_iter().map(|id| self.check_title(id, Duration::ZERO));
+        join_all(checks).await.into_iter().collect()
     }
 }

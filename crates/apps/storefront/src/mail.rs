@@ -104,6 +104,7 @@ impl Storefront {
 
     /// Succeeds if the mail server refuses only this mail.
     async fn send_receipt(&self, mailer: &Mailer, viewer: ViewerId) -> ApiResult<()> {
+        self.confirm_address(viewer).await?;
         let start = self.database.transact(move |store| store.start_receipt(viewer));
         let Some(receipt) = start.await? else { return Ok(()) };
         let message =

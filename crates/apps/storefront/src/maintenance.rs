@@ -89,9 +89,9 @@ async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()>
         })
     });
     let sample = read_sample.await?;
-    let (lag, lead_start_s) = storefront.lock_status().clock.record_correction(sample);
-    if let Some(start_s) = lead_start_s {
-        return storefront.database.transact(move |store| store.rewind_checks(start_s)).await;
+    let (lag, lead) = storefront.lock_status().clock.record_correction(sample);
+    if let Some(lead) = lead {
+        return storefront.database.transact(move |store| store.rewind_times(lead)).await;
     }
     let Some(ClockLag { lag_s, previous_rental_id, loss_sequence, end_s }) = lag else {
         return Ok(());

@@ -194,8 +194,6 @@ fn import_repeats_the_changes_that_a_restore_of_the_storefront_has_lost() {
     cluster.run_command(&["publish", &ids[0], "--name=Renamed"]);
     let data_dir = cluster.storefront.data_dir.to_str().unwrap();
     cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output=backup.sqlite"]);
-    // A change in the second of the backup is the known issue `import-reports-false-loss`.
-    std::thread::sleep(std::time::Duration::from_secs(1));
     let text = "file,price,name,subtitles\na.mp4,4,A,fr=fr.srt\nb.mp4,4,B";
     import_catalog(&cluster, text, &[]);
     cluster.storefront.send_signal(Signal::KILL);
@@ -207,7 +205,7 @@ fn import_repeats_the_changes_that_a_restore_of_the_storefront_has_lost() {
     wait_until("the storefront has started", || client.get(url).send().is_ok());
     cluster.run_command(&["publish", &ids[1], "--offer=film=9"]);
 
-    cluster.assert_failure(&IMPORT, "row 3: a restore of the storefront may have lost its [price]");
+    cluster.assert_failure(&IMPORT, "row 3: a restore of the storefront has lost its [price]");
     let prices = Vec::from_iter(ids.iter().map(|id| fetch_price(&cluster, id).unwrap()));
     assert_eq!(prices, ["4.00 EUR", "9.00 EUR"]);
     let listing = fetch_listing(&cluster, &ids[0]);

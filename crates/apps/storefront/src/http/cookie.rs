@@ -92,7 +92,7 @@ async fn adopt_plain_token(storefront: &Storefront, plain: Vec<Token>) -> ApiRes
 async fn join_plain_token(storefront: &Storefront, token: Token, plain: Token) -> ApiResult<()> {
     let (viewer, earlier, database) = (hash_token(token), hash_token(plain), &storefront.database);
     if database.read_rows(move |store| store.has_shadowed_rentals(viewer, earlier)).await? {
-        database.transact(move |store| store.merge_viewers(viewer, earlier)).await?;
+        database.transact(move |store| store.join_viewer(viewer, earlier, None)).await?;
     }
     Ok(())
 }

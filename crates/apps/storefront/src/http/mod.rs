@@ -201,6 +201,7 @@ async fn get_config(State(storefront): SharedState) -> Json<Value> {
         "router_urls": storefront.client_config.list_router_urls(),
         "router_sites": storefront.router_session.list_sites(),
         "public_key": public_key,
+        "answers_probes": true,
     }))
 }
 

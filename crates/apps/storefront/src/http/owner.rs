@@ -257,7 +257,7 @@ fn apply_action(
             let revision = store.get_revision(title.revision_id)?;
             let scopes = Scope::list_subtitles(&revision.metadata);
             let unoffered = scopes.filter(|scope| title.listing.find_offer(scope).is_none());
-            reply["changed_at"] = json!(title.changed_at);
+            reply["changed_ms"] = json!(store.list_change_times(title_id)?.last());
             reply["price_warning"] = json!(describe_low_price(storefront, &title));
             reply["unoffered_subtitles"] = unoffered.map(|scope| scope.to_string()).collect();
             reply
@@ -287,8 +287,8 @@ fn apply_action(
                 "paid_rental_count": store.count_paid_rentals(title_id)?,
                 "is_listed": title.as_ref().is_some_and(|title| title.is_listed),
                 "listing": title.as_ref().map(|title| describe_listing(store, title)).transpose()?,
-                "changed_at": title.as_ref().map(|title| title.changed_at),
-                "lost_intervals": store.list_lost_intervals()?,
+                "change_times_ms": store.list_change_times(title_id)?,
+                "has_deletion_record": store.has_deletion_record(title_id)?,
                 "price_warning": title.as_ref().and_then(|title| describe_low_price(storefront, title)),
                 "listing_version": store.find_listing_version(title_id)?,
             })

@@ -53,7 +53,8 @@ pub(super) async fn set_address(
     let save_address = storefront
         .database
         .transact(move |store| store.set_receipt_address(viewer, address.as_ref(), &language));
-    save_address.await.map(|()| (jar, Json(json!({}))))
+    storefront.send_markers(std::future::ready(Ok(save_address.await?))).await;
+    Ok((jar, Json(json!({}))))
 }
 
 pub(super) async fn save_position(

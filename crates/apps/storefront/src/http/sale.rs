@@ -170,10 +170,7 @@ pub(super) async fn claim_offer(
         (Product::from_text(&offer)?, identify_buyer(&storefront, &headers)?);
     // A voucher or a credit is spent only on a current answer.
     let max_age = if product.is_free(&storefront).await? { CHECK_VALIDITY } else { Duration::ZERO };
-    let marked_id = match &product {
-        Product::Offer(offer) if voucher.is_some() => Some(offer.title_id),
-        _ => None,
-    };
+    let has_voucher = voucher.is_some();
     // A proxy that reports no address stands for all viewers.
     let client_address = Some(address).filter(|each| !storefront.trusted_proxies.contains(each));
     let claim = move |store: &Store, request: &SaleRequest| match (&request.product, &voucher) {
@@ -185,9 +182,12 @@ pub(super) async fn claim_offer(
         (Product::Pass(_), None) => Err(ApiError::PaymentRequired),
     };
     let title_ids = product.check_titles(&storefront, max_age).await?;
+    let marked_id = title_ids.first().copied().filter(|_| has_voucher);
     SaleRequest { viewer, address, product, terms }.run_sale(&storefront, title_ids, claim).await?;
-    if let Some(title_id) = marked_id {
-        storefront.send_sale_markers(title_id).await;
+    if let Some(id) = marked_id {
+        let markers =
+            storefront.database.read_rows(move |store| store.list_voucher_markers(viewer, id));
+        tokio::join!(storefront.send_sale_markers(id), storefront.send_markers(markers));
     }
     Ok((jar, Json(json!({}))))
 }

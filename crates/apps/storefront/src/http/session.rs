@@ -116,8 +116,17 @@ pub(super) struct Recovery {
     code: String,
 }
 
-pub(super) async fn get_recovery_code(jar: CookieJar) -> ApiResult<Json<Recovery>> {
-    Ok(Json(Recovery { code: hex::encode(find_token(&jar).ok_or(Conflict::CookieRequired)?) }))
+pub(super) async fn get_recovery_code(
+    State(storefront): SharedState,
+    jar: CookieJar,
+) -> ApiResult<Json<Recovery>> {
+    let token = find_token(&jar).ok_or(Conflict::CookieRequired)?;
+    let (viewer, database) = (hash_token(token), &storefront.database);
+    // The code is also given while the database fails.
+    if database.read_rows(move |store| store.has_migrated_shares(viewer)).await == Ok(true) {
+        database.transact(move |store| store.mark_browser_token(viewer)).await?;
+    }
+    Ok(Json(Recovery { code: hex::encode(token) }))
 }
 
 /// Requires a JSON body, which a form on another site cannot send.
@@ -128,6 +137,9 @@ pub(super) async fn redeem_recovery_code(
 ) -> ApiResult<(CookieJar, Json<Value>)> {
     let code = recovery.map_err(ApiError::invalid)?.0.code;
     let (viewer, jar) = identify_buyer(&storefront, &headers)?;
+    if let Some(link) = ReceiptLink::from_code(&code) {
+        storefront.confirm_address(link.sender).await?;
+    }
     let open_link = storefront.database.transact(move |store| {
         match (parse_token(&code), ReceiptLink::from_code(&code)) {
             (Some(token), _) => store.merge_viewers(viewer, hash_token(token)),

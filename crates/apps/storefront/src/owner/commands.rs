@@ -22,7 +22,7 @@ use super::{
 };
 use crate::clock::{format_interval_start, format_time, get_unix_seconds};
 
-pub(super) const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
+pub(crate) const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
 
 /// Each concurrent publication of a title costs one attempt.
 const MAX_PUBLICATION_ATTEMPT_COUNT: usize = 16;

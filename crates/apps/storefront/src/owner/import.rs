@@ -210,20 +210,13 @@ impl Importer {
         summary: &Value,
         has_unreleased_revision: bool,
     ) -> anyhow::Result<()> {
-        let list_intervals = || {
-            list_items(summary, "lost_intervals").filter_map(|interval| {
-                Some(interval["start_at"].as_u64()?..=interval["end_at"].as_u64()?)
-            })
-        };
-        let changed_s = summary["changed_at"].as_u64().unwrap_or_default();
+        let times_ms =
+            BTreeSet::from_iter(list_items(summary, "change_times_ms").filter_map(Value::as_u64));
         let (mut lost_columns, mut is_changed_since) = (BTreeSet::new(), false);
-        for (column, time_s) in &record.publication_times {
-            // An interval starts in the second of the backup, whose last change is not lost.
-            if let Some(interval) = list_intervals().find(|interval| interval.contains(time_s))
-                && [*time_s, changed_s] != [*interval.start(); 2]
-            {
+        for (column, time_ms) in &record.publication_times {
+            if !times_ms.contains(time_ms) {
                 lost_columns.insert(column.clone());
-                is_changed_since |= changed_s > *interval.start();
+                is_changed_since |= times_ms.last() > Some(time_ms);
             }
         }
         let (mut cells, changed_cells) = (title.cells.clone(), title.list_changed_cells(record));
@@ -239,7 +232,7 @@ impl Importer {
         );
         ensure!(
             columns.is_empty() || !is_changed_since,
-            "a restore of the storefront may have lost its [{}], and its listing has been changed since: \
+            "a restore of the storefront has lost its [{}], and its listing has been changed since: \
              copy the listing's values into the row, or apply the row's with `publish {}`, and for \
              subtitles with --latest",
             columns.join(", "),
@@ -432,12 +425,12 @@ impl Importer {
                 record.saved_root,
                 record.is_release_pending,
             );
-            let time_s = serde_json::from_value(
-                publish_title(options, &self.config)?.json["changed_at"].take(),
+            let time_ms = serde_json::from_value(
+                publish_title(options, &self.config)?.json["changed_ms"].take(),
             )?;
             let columns =
                 cells.keys().copied().chain(record.is_release_pending.then_some("subtitles"));
-            record.publication_times.extend(columns.map(|column| (column.to_owned(), time_s)));
+            record.publication_times.extend(columns.map(|column| (column.to_owned(), time_ms)));
         }
         (record.cells, record.is_release_pending) = (Some(title.create_recorded_cells()), false);
         self.progress.save_record(title.id, record)
@@ -473,6 +466,7 @@ impl Importer {
         if live.is_none() {
             if was_published
                 && (stored.as_ref().is_some_and(|record| record.is_deleted)
+                    || summary["has_deletion_record"] == true
                     || has_deletion_record(&self.config, id, published_root)?)
             {
                 eprintln!("Title {id} has been deleted since its import, and stays so.");

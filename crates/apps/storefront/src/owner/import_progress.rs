@@ -31,7 +31,7 @@ pub(super) struct TitleRecord {
     /// By language, the title's revisions up to the edit in which `import` saved that file.
     #[serde(default)]
     pub(super) subtitle_roots: BTreeMap<String, Vec<MerkleRoot>>,
-    /// By column, the storefront's time at which `import` last published it. That of `subtitles`
+    /// By column, the storefront's `changed_ms` with which `import` last published it. That of `subtitles`
     /// is of the last release of a revision.
     #[serde(default)]
     pub(super) publication_times: BTreeMap<String, u64>,

@@ -10,13 +10,14 @@
 
 use std::collections::BTreeSet;
 
+use blindcast_client_core::reader::Denial;
 use blindcast_format::TitleId;
 use blindcast_listing::Scope;
 
 use super::{
     evidence::HAS_COMPLETE_HISTORY_SQL, rentals::Rental, transaction::Store, values::parse_column,
 };
-use crate::{error::ApiResult, revision::RevisionId};
+use crate::{clock::ClockLead, error::ApiResult, revision::RevisionId};
 
 /// The reason for unreadable data.
 pub(crate) const DATA_LOSS_REASON: &str = "no node that is online has all of its data";
@@ -73,6 +74,13 @@ impl Store<'_> {
     pub(crate) fn get_denial(&self, revision_id: RevisionId) -> ApiResult<Option<String>> {
         let sql = "SELECT denial FROM revisions WHERE id = ?";
         Ok(self.query_catalog(sql, [revision_id], |row| row.get(0))?.pop().flatten())
+    }
+
+    /// Returns whether the revision on sale has been deleted, even if the routers have lost that since.
+    pub(crate) fn has_deletion_record(&self, id: TitleId) -> ApiResult<bool> {
+        let sql = "SELECT count(*) > 0 FROM titles JOIN revisions ON revisions.id = revision_id
+            WHERE titles.id = ? AND has_deletion_record";
+        self.query_value(sql, [id.to_string()])
     }
 
     pub(crate) fn list_lost_scopes(&self, revision_id: RevisionId) -> ApiResult<BTreeSet<Scope>> {
@@ -226,8 +234,10 @@ impl Store<'_> {
         denial: Option<&str>,
     ) -> ApiResult<()> {
         let sql = "UPDATE revisions SET denial = ?1, is_denial_final = FALSE,
-            denied_at = coalesce(denied_at, iif(?1 IS NULL, NULL, ?2)) WHERE id = ?3";
-        self.execute(sql, (denial, self.now_s, revision_id))?;
+            denied_at = coalesce(denied_at, iif(?1 IS NULL, NULL, ?2)),
+            has_deletion_record = ?4 OR has_deletion_record AND ?1 IS NOT NULL WHERE id = ?3";
+        let is_deleted = denial == Some(&Denial::Deleted.to_string());
+        self.execute(sql, (denial, self.now_s, revision_id, is_deleted))?;
         self.update_title_denial(id)?;
         let Some(denied_at) = self.get_loss_start(revision_id, None)? else { return Ok(()) };
         if denial.is_some() {
@@ -347,17 +357,36 @@ impl Store<'_> {
         self.execute(&sql, (title_id.to_string(), self.now_s, start_s, sequence)).map(drop)
     }
 
-    /// Moves back the checks of a clock that has been ahead since `start_s`, and has just been corrected.
-    pub(crate) fn rewind_checks(&self, start_s: u64) -> ApiResult<()> {
+    /// Moves back the checks of a clock that has been ahead, and the rentals that have begun and ended
+    /// by that clock. Any other rental still runs, and keeps the step as extra time.
+    pub(crate) fn rewind_times(&self, ClockLead { before, last }: ClockLead) -> ApiResult<()> {
+        let step_s = last.get_offset_s() - before.get_offset_s();
         for (table, column) in [
             ("revisions", "available_at"),
             ("revisions", "denied_at"),
             ("scope_losses", "denied_at"),
         ] {
-            let sql = format!("UPDATE {table} SET {column} = ? WHERE {column} > ?");
-            self.execute(&sql, (start_s, self.now_s))?;
+            let sql =
+                format!("UPDATE {table} SET {column} = min({column} - ?1, ?2) WHERE {column} > ?2");
+            self.execute(&sql, (step_s, self.now_s))?;
         }
-        Ok(())
+        let sql = "UPDATE rentals SET starts_at = starts_at - ?1, expires_at = expires_at - ?1,
+                shortening_s = shortening_s + ?1, loss_sequence = ?2
+            WHERE (coalesce(first_rental_id, id) > ?3 OR start_sequence >= ?4) AND id <= ?5
+            AND starts_at >= ?6 AND expires_at > ?7 AND expires_at <= ?8
+            AND NOT is_waiting AND showing_id IS NULL AND pass_id IS NULL AND loss_sequence < ?9";
+        let parameters = (
+            step_s,
+            self.advance_loss_sequence()?,
+            before.latest_rental_id,
+            before.loss_sequence,
+            last.latest_rental_id,
+            before.wall_s as i64 + step_s,
+            self.now_s,
+            last.wall_s,
+            last.loss_sequence,
+        );
+        self.execute(sql, parameters).map(drop)
     }
 
     /// Records that no rental has been usable since `start_s`.

@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use blindcast_listing::{Amount, Scope};
+use blindcast_listing::{Amount, OfferId, Scope};
 
 use super::{
     availability::LOSS_START_SQL,
     evidence::{RefundEvidence, RefundSubject},
     orders::Order,
+    revocations::Origin,
     titles::StoredTitle,
     transaction::Store,
     viewers::ViewerId,
@@ -160,6 +161,20 @@ impl Store<'_> {
             Ok(if is_spent { 0 } else { amount - self.sum_refunds(&row.get::<String>(0)?)?.0 })
         })?;
         Ok(remainders.iter().sum::<u64>() >= film.chapter_credit.0)
+    }
+
+    /// Stops the link of a film that the refunded `chapter` may have paid for wholly, in a rental that a
+    /// restore has lost. Nothing else names that rental.
+    pub(super) fn revoke_lost_credit(&self, chapter: &Order) -> ApiResult<()> {
+        let sql = "SELECT count(*) > 0 FROM lost_intervals WHERE latest_rental_id >= ? OR ?";
+        if !matches!(chapter.offer.scope, Scope::Chapter(_))
+            || !self.query_value(sql, (chapter.rental_id, chapter.replayed_at.is_some()))?
+        {
+            return Ok(());
+        }
+        let film = OfferId { title_id: chapter.offer.title_id, scope: Scope::Film };
+        let origin = Origin::FreeOffer(self.resolve_viewer(chapter.viewer)?, &film);
+        self.queue_revocation(film.title_id, self.find_unused_rental_id(film.title_id, origin)?)
     }
 
     /// Ends each rental with time left whose credit the refunds of `chapter_order_id` have left uncovered, with

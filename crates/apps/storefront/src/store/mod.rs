@@ -1,5 +1,6 @@
 //! The database, in SQLite or PostgreSQL. Each request is one transaction, which is on disk before it is answered.
 
+mod address_markers;
 mod admission;
 mod audience;
 mod availability;
@@ -52,6 +53,7 @@ mod transfer;
 mod values;
 mod versions;
 mod viewers;
+mod voucher_markers;
 mod vouchers;
 mod write_queue;
 

@@ -395,6 +395,7 @@ impl Store<'_> {
             self.execute(sql, (order.subtitle_sequence, rental_id))?;
         }
         self.send_write("UPDATE orders SET rental_id = ? WHERE id = ?", (rental_id, order_id))?;
+        rental_id.iter().try_for_each(|id| self.share_order_rental(order_id, *id))?;
         if order.replayed_at.is_some() || order.rental_id.is_some() {
             self.apply_recorded_deletion(offer.title_id, order.revision_id)?;
         }

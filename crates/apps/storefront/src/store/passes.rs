@@ -291,11 +291,19 @@ impl Store<'_> {
             Some(true) => return refuse("has already been used"),
             Some(false) => self.admit_pass(viewer, &pass, Tender::Voucher)?,
         }
-        for PassFilm { title_id, .. } in self.list_pass_films(pass_id)? {
-            let origin = *blake3::keyed_hash(&code_hash, &title_id.0).as_bytes();
-            let public_id = self.find_unused_rental_id(title_id, Origin::Voucher(&origin))?;
+        for (position, PassFilm { title_id, .. }) in
+            self.list_pass_films(pass_id)?.into_iter().enumerate()
+        {
+            let hash = *blake3::keyed_hash(&code_hash, &title_id.0).as_bytes();
+            // One marker suffices, and a pass's voucher is never returned.
+            let public_id = match position {
+                0 => self.record_redemption(viewer, title_id, Origin::Voucher(&hash))?,
+                _ => Some(self.derive_rental_id(Origin::Voucher(&hash), 0)),
+            };
+            let Some(public_id) = public_id else { return refuse("has already been used") };
             let film = (title_id, self.get_title(title_id)?.revision_id);
             self.add_pass_rental(viewer, &pass, film, "voucher", public_id)?;
+            self.apply_revocation(title_id, public_id)?;
         }
         self.execute("UPDATE pass_vouchers SET is_used = TRUE WHERE code_hash = ?", [code_hash])
             .map(drop)

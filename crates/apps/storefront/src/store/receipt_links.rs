@@ -14,7 +14,7 @@ use crate::error::{ApiError, ApiResult};
 /// Gives whoever has it the rentals of the token `sender`.
 #[derive(Clone, Copy)]
 pub(crate) struct ReceiptLink {
-    pub(super) sender: ViewerId,
+    pub(crate) sender: ViewerId,
     pub(super) address_hash: AddressHash,
     /// That of the sender's row when the link was mailed. Each address increases a row's version, to
     /// at least the Unix time in milliseconds, which orders it after those that a restore has lost.
@@ -78,10 +78,9 @@ impl Store<'_> {
         given_at: u64,
         buyer: Option<(ViewerId, bool)>,
     ) -> ApiResult<ReceiptLink> {
-        let sql = "INSERT INTO receipt_senders VALUES (?, ?, ?, 0) ON CONFLICT DO NOTHING";
-        self.execute(sql, (sender.0, address_hash, given_at * 1000))?;
-        let sql = "SELECT version FROM receipt_senders WHERE sender = ?";
-        let version = self.query_value(sql, [sender.0])?;
+        let sql = "INSERT INTO receipt_senders (sender, address_hash, version, linked_hash) VALUES (?1, ?2, ?3, ?2)
+            ON CONFLICT (sender) DO UPDATE SET linked_hash = ?2 RETURNING version";
+        let version = self.query_value(sql, (sender.0, address_hash, given_at * 1000))?;
         let link = ReceiptLink { sender, address_hash, version, buyer, mac: [0; 16] };
         Ok(ReceiptLink { mac: self.compute_link_mac(link), ..link })
     }
@@ -97,6 +96,10 @@ impl Store<'_> {
         if blake3::hash(&self.compute_link_mac(link)) != blake3::hash(&link.mac) {
             return Err(ApiError::invalid("No rental belongs to this link. Copy all of it again."));
         }
+        let is_restored = self.get_latest_interval_id()? > 0;
+        if is_restored {
+            self.recover_address(link.sender)?;
+        }
         if self.is_receipt_link_revoked(link)? {
             return Err(ApiError::invalid(
                 "This link has ended, because its receipts now go to another address.",
@@ -104,16 +107,18 @@ impl Store<'_> {
         }
         let ReceiptLink { sender, address_hash, version, buyer, .. } = link;
         // The link is a second record of what a restore has lost.
-        if !self.list_lost_intervals()?.is_empty() {
-            let sql = "SELECT count(*) = 0 FROM receipt_senders WHERE sender = ? AND version >= ?";
-            if self.query_value(sql, (sender.0, version))?
-                && self.apply_address(sender, address_hash, version)?
-            {
-                let sql = "DELETE FROM receipt_addresses WHERE viewer = ?";
-                self.execute(sql, [self.resolve_viewer(sender)?.0])?;
+        if is_restored {
+            let sql = "SELECT count(*) = 0 FROM receipt_senders WHERE sender = ?1
+                AND (version > ?2 OR version = ?2 AND address_hash = ?3)";
+            if self.query_value(sql, (sender.0, version, address_hash))? {
+                self.repeat_address(sender, address_hash, version)?;
             }
-            // A later address may have separated the buyer.
-            let sql = "SELECT count(*) = 0 FROM receipt_senders WHERE sender = ? AND version > ?";
+            // The link is a second record of its own existence too.
+            let sql = "UPDATE receipt_senders SET linked_hash = address_hash WHERE sender = ?";
+            self.send_write(sql, [sender.0])?;
+            // Another address since then may have separated the buyer.
+            let sql =
+                "SELECT count(*) = 0 FROM receipt_senders WHERE sender = ? AND former_version > ?";
             if let Some((buyer, is_recipient)) = buyer
                 && self.query_value(sql, (sender.0, version))?
             {
@@ -121,6 +126,20 @@ impl Store<'_> {
             }
         }
         self.join_viewer(guest, sender, Some(address_hash))
+    }
+
+    /// Applies an address that a restore has lost. Only its hash is known, so no receipt is mailed.
+    pub(super) fn repeat_address(
+        &self,
+        sender: ViewerId,
+        address_hash: AddressHash,
+        version: u64,
+    ) -> ApiResult<()> {
+        if self.apply_address(sender, address_hash, version)? {
+            let sql = "DELETE FROM receipt_addresses WHERE viewer = ?";
+            self.execute(sql, [self.resolve_viewer(sender)?.0])?;
+        }
+        Ok(())
     }
 
     /// The time of the lost join is unknown, so all of the guest's rentals count as later ones.
@@ -158,8 +177,9 @@ impl Store<'_> {
         let sql = "SELECT EXISTS (SELECT 1 FROM rentals WHERE viewer = ? AND source != 'free')";
         if !hashes.is_empty() || self.query_value(sql, [viewer.0])? {
             for sender in &senders {
-                let sql = "INSERT INTO receipt_senders VALUES (?1, ?2, ?3, 0) ON CONFLICT (sender)
-                    DO UPDATE SET address_hash = ?2, version = max(?3, receipt_senders.version + 1)";
+                let sql = "INSERT INTO receipt_senders (sender, address_hash, version) VALUES (?1, ?2, ?3)
+                    ON CONFLICT (sender) DO UPDATE SET address_hash = ?2, version = max(?3, receipt_senders.version + 1),
+                    former_version = iif(receipt_senders.address_hash = ?2, receipt_senders.former_version, receipt_senders.version)";
                 self.send_write(sql, (sender.0, address_hash, min_version))?;
             }
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindcast_format::TitleId;
+use blindcast_format::{RentalId, TitleId};
 use blindcast_listing::Scope;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,14 @@ pub(super) const RETRY_DELAY_S: u64 = 300;
 /// Is true for a row of `rentals` that no receipt has named.
 const UNMAILED_CONDITION: &str = "source != 'free' AND NOT is_revoked AND NOT has_receipt";
 
+/// Selects the rentals of which the viewer in the SQL expression `viewer` has a share that no receipt has named.
+fn format_unmailed_shares_sql(viewer: &str) -> String {
+    format!(
+        "SELECT rental_id FROM rental_shares AS share WHERE share.viewer = {viewer} AND NOT share.has_receipt
+        AND (SELECT rentals.viewer != share.viewer AND NOT is_revoked FROM rentals WHERE id = rental_id)"
+    )
+}
+
 /// A payment or a voucher.
 pub(crate) struct Purchase {
     pub(crate) name: String,
@@ -63,12 +71,13 @@ pub(crate) struct Position {
 
 impl Store<'_> {
     /// Another address ends the links that were mailed to earlier ones, and gets the running rentals' receipt.
+    /// Returns the markers of their end.
     pub(crate) fn set_receipt_address(
         &self,
         viewer: ViewerId,
         address: &str,
         language: &str,
-    ) -> ApiResult<()> {
+    ) -> ApiResult<Vec<(TitleId, RentalId)>> {
         self.refuse_television(viewer)?;
         let has_changed =
             self.apply_address(viewer, self.hash_link_address(address), self.now_ms.max(1))?;
@@ -78,21 +87,26 @@ impl Store<'_> {
         if is_correction {
             let sql = "UPDATE rentals SET has_receipt = FALSE WHERE viewer = ? AND has_receipt AND expires_at + 0 > ?";
             self.execute(sql, (holder.0, self.now_s))?;
+            let sql = "UPDATE rental_shares SET has_receipt = FALSE
+                WHERE viewer = ? AND (SELECT expires_at FROM rentals WHERE id = rental_id) > ?";
+            self.execute(sql, (holder.0, self.now_s))?;
         }
         let sql =
             "INSERT INTO receipt_addresses VALUES (?1, ?2, ?3, ?4, 0, ?5) ON CONFLICT (viewer)
             DO UPDATE SET address = ?2, language = ?3, given_at = ?4, sender = ?5,
                 retry_at = iif(?6, 0, receipt_addresses.retry_at)";
-        self.execute(sql, (holder.0, address, language, self.now_s, viewer.0, is_correction))
-            .map(drop)
+        self.execute(sql, (holder.0, address, language, self.now_s, viewer.0, is_correction))?;
+        self.queue_address_markers(holder)
     }
 
     /// Returns viewers with an address and a purchase that no receipt has named. Repetitions come last.
     pub(crate) fn list_receipt_viewers(&self, limit: usize) -> ApiResult<Vec<ViewerId>> {
         let sql = format!(
-            "SELECT viewer FROM receipt_addresses WHERE retry_at <= ? AND (SELECT 1 FROM rentals
+            "SELECT viewer FROM receipt_addresses WHERE retry_at <= ? AND ((SELECT 1 FROM rentals
                 WHERE rentals.viewer = receipt_addresses.viewer AND {UNMAILED_CONDITION} LIMIT 1) = 1
-            ORDER BY retry_at, given_at LIMIT ?"
+                OR ({} LIMIT 1) IS NOT NULL)
+            ORDER BY retry_at, given_at LIMIT ?",
+            format_unmailed_shares_sql("receipt_addresses.viewer")
         );
         self.query_rows(&sql, (self.now_s, limit), |row| row.get(0).map(ViewerId))
     }
@@ -146,6 +160,10 @@ impl Store<'_> {
             Ok((ViewerId(row.get("token")?), Rental::from_row(row)?))
         })?;
         let (mut buyers, mut rentals): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        let shared_ids: Vec<u64> =
+            self.query_rows(&format_unmailed_shares_sql("?"), [viewer.0], |row| row.get(0))?;
+        let shared = self.list_shared_rentals(viewer)?.into_iter();
+        rentals.extend(shared.filter(|rental| shared_ids.contains(&rental.id)));
         if mail_count >= MAX_DAILY_MAIL_COUNT || rentals.is_empty() {
             return Ok(None);
         }
@@ -174,10 +192,15 @@ impl Store<'_> {
         if self.is_receipt_link_revoked(receipt.link)? {
             return Ok(());
         }
-        for id in &receipt.rental_ids {
-            self.execute("UPDATE rentals SET has_receipt = TRUE WHERE id = ?", [id])?;
-        }
         let viewer = self.resolve_viewer(receipt.viewer)?;
+        for id in &receipt.rental_ids {
+            for sql in [
+                "UPDATE rentals SET has_receipt = TRUE WHERE id = ? AND viewer = ?",
+                "UPDATE rental_shares SET has_receipt = TRUE WHERE rental_id = ? AND viewer = ?",
+            ] {
+                self.send_write(sql, (id, viewer.0))?;
+            }
+        }
         self.execute("UPDATE receipt_addresses SET retry_at = 0 WHERE viewer = ?", [viewer.0])
             .map(drop)
     }

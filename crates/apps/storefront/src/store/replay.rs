@@ -136,6 +136,9 @@ impl Store<'_> {
 
     /// Returns whether the viewer has rented the same between the order's checkout and its payment,
     /// for a period that cannot have ended. Any first settlement has then found a duplicate.
+    ///
+    /// Another provider's payment has no time. A purchase within its earliest period counts too, because
+    /// the viewer has then paid twice for the same time, whichever payment came first.
     fn is_replayed_duplicate(&self, order: &Order) -> ApiResult<bool> {
         let sql = format!(
             "SELECT rentals.* FROM orders AS own
@@ -143,7 +146,9 @@ impl Store<'_> {
             LEFT JOIN orders ON orders.rental_id = rentals.id
             WHERE own.id = ?1 AND NOT is_revoked AND NOT is_interrupted
             AND coalesce(orders.replayed_at, rentals.created_at) >= own.created_at
-            AND coalesce(orders.replayed_at + 1, rentals.created_at) <= own.replayed_at
+            AND (coalesce(orders.replayed_at + 1, rentals.created_at) <= own.replayed_at
+                OR own.payment_intent IS NULL AND own.pass_id IS NULL AND orders.amount > 0 AND orders.replayed_at IS NULL
+                    AND rentals.created_at < own.replayed_at + own.rental_period_s)
             AND coalesce({REPLAYED_EXPIRY_SQL}, expires_at - extension_s) > max(own.replayed_at, ?2)"
         );
         let rentals =

@@ -40,6 +40,17 @@ fn strip_event_marker(marker: RentalId) -> RentalId {
     RentalId(marker.0.map(|byte| byte.wrapping_sub(1)))
 }
 
+/// Returns a marker whose first half finds it in the set.
+pub(super) fn join_halves(first: u64, second: u64) -> RentalId {
+    RentalId((u128::from(first) << 64 | u128::from(second)).to_be_bytes())
+}
+
+/// The inverse of [`join_halves`].
+pub(super) fn split_halves(id: RentalId) -> (u64, u64) {
+    let number = u128::from_be_bytes(id.0);
+    ((number >> 64) as u64, number as u64)
+}
+
 /// What a rental's ID is derived from. If a restore loses the rental, its repetition has the same
 /// ID, so a revocation stops the links of both.
 #[derive(Clone, Copy)]
@@ -134,7 +145,11 @@ impl Store<'_> {
         Ok(())
     }
 
-    fn find_rental_id(&self, title_id: TitleId, public_id: RentalId) -> ApiResult<Option<u64>> {
+    pub(super) fn find_rental_id(
+        &self,
+        title_id: TitleId,
+        public_id: RentalId,
+    ) -> ApiResult<Option<u64>> {
         let sql = "SELECT id FROM rentals WHERE public_id = ? AND title_id || '' = ?";
         let parameters = (public_id.to_string(), title_id.to_string());
         Ok(self.query_rows(sql, parameters, |row| row.get(0))?.pop())
@@ -143,6 +158,16 @@ impl Store<'_> {
     pub(super) fn is_id_revoked(&self, title_id: TitleId, id: RentalId) -> ApiResult<bool> {
         let sql = "SELECT 1 FROM revocations WHERE title_id = ? AND public_id = ?";
         Ok(!self.query_rows(sql, (title_id.to_string(), id.to_string()), |_| Ok(()))?.is_empty())
+    }
+
+    /// Returns the second half of each ID in the set that has the first half `first`.
+    pub(super) fn list_second_halves(&self, title_id: TitleId, first: u64) -> ApiResult<Vec<u64>> {
+        let sql =
+            "SELECT public_id FROM revocations WHERE title_id = ? AND public_id BETWEEN ? AND ?";
+        let [start, end] = [0, u64::MAX].map(|second| join_halves(first, second).to_string());
+        self.query_rows(sql, (title_id.to_string(), start, end), |row| {
+            Ok(split_halves(parse_column(row, "public_id")?).1)
+        })
     }
 
     /// Does nothing if the set has `id`.
@@ -300,6 +325,7 @@ impl Store<'_> {
         }
         self.apply_showing_markers(title_id, &new_ids)?;
         self.apply_sale_markers(title_id, &new_ids)?;
+        self.apply_address_markers(title_id, &new_ids)?;
         if !new_ids.is_empty() {
             self.apply_co_producer_markers(title_id, router_ids)?;
         }

@@ -2,7 +2,8 @@
 //!
 //! A group's *joins* form a tree, which says through whom each token has its access. A separated part
 //! takes along the rentals that it had before its join. The others stay with the sender, and the part
-//! gets a *share* of each that it may have paid for, with which it plays that one too.
+//! gets a *share* of each that it may have paid for, with which it plays that one too. The rental of an
+//! order that is unpaid at that time goes to its buyer, and the other side gets the share.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +32,8 @@ struct Join {
     joined_at: u64,
     /// Schema version 7 did not record whether the link was a receipt's, nor who bought what.
     is_migrated: bool,
+    /// It precedes the migration.
+    may_have_paid: bool,
 }
 
 /// Returns the tokens that `start` reaches through joins for which `can_cross` holds. Its second
@@ -66,6 +69,7 @@ impl Store<'_> {
                 address_hash: row.get("address_hash")?,
                 joined_at: row.get("joined_at")?,
                 is_migrated: row.get("is_migrated")?,
+                may_have_paid: row.get("may_have_paid")?,
             })
         })
     }
@@ -113,20 +117,41 @@ impl Store<'_> {
             self.query_rows(&sql, (viewer.0, RESUMPTION_PERIOD_S, self.now_s), |row| {
                 Ok((row.get(0)?, row.get(1)?, ViewerId(row.get(2)?), row.get(3)?))
             })?;
-        for &Join { guest, host, joined_at, is_migrated, .. } in &ended {
+        let sql = "SELECT id, created_at, coalesce(buyer, viewer), buyer IS NULL FROM orders
+            WHERE viewer = ? AND paid_at IS NULL";
+        let orders: Vec<(String, u64, _, bool)> = self.query_rows(sql, [viewer.0], |row| {
+            Ok((row.get(0)?, row.get(1)?, ViewerId(row.get(2)?), row.get(3)?))
+        })?;
+        let sql = "SELECT sender FROM receipt_addresses WHERE viewer = ?";
+        let address_sender =
+            self.query_rows(sql, [viewer.0], |row| row.get(0).map(ViewerId))?.pop();
+        for &Join { guest, host, joined_at, may_have_paid, .. } in &ended {
             let sql = "DELETE FROM viewer_joins WHERE guest = ? AND host = ?";
             self.send_write(sql, (guest.0, host.0))?;
             let part = list_connected(&kept, guest, |_, _| true);
-            let share_sql = "INSERT INTO rental_shares VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
+            let share_sql =
+                "INSERT INTO rental_shares SELECT ?, id, ?, ?, has_receipt AND ? FROM rentals
+                WHERE id = ? ON CONFLICT DO NOTHING";
+            // A part that takes the stored address along has had its receipts.
+            let has_address = address_sender.is_some_and(|sender| part.contains(&sender));
             for &(id, created_at, buyer, may_be_migrated) in &rentals {
                 if part.contains(&buyer) && created_at >= joined_at {
                     self.send_write("UPDATE rentals SET keeper = ? WHERE id = ?", (host.0, id))?;
-                    self.send_write(share_sql, (buyer.0, id, viewer.0))?;
-                } else if is_migrated
+                    self.send_write(share_sql, (buyer.0, viewer.0, false, has_address, id))?;
+                } else if may_have_paid
                     && buyer == host
                     && (created_at <= joined_at || may_be_migrated)
                 {
-                    self.send_write(share_sql, (guest.0, id, viewer.0))?;
+                    self.send_write(share_sql, (guest.0, viewer.0, true, has_address, id))?;
+                }
+            }
+            // An unpaid order stays with its buyer, who may still cancel it.
+            let share_sql = "INSERT INTO order_shares VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
+            for (id, created_at, buyer, is_migrated) in &orders {
+                if part.contains(buyer) && *created_at >= joined_at {
+                    self.send_write(share_sql, (id, host.0, false))?;
+                } else if may_have_paid && *buyer == host && *is_migrated {
+                    self.send_write(share_sql, (id, guest.0, true))?;
                 }
             }
         }
@@ -170,6 +195,27 @@ impl Store<'_> {
             "UPDATE receipt_addresses SET viewer = ?1 WHERE viewer = ?2 AND sender IN ({GROUP_SQL})"
         );
         self.execute(&sql, (target.0, source.0)).map(drop)
+    }
+
+    /// Gives the tokens that have left the viewer of `order_id` before its payment a share of its rental.
+    pub(super) fn share_order_rental(&self, order_id: &str, rental_id: u64) -> ApiResult<()> {
+        let sql = "INSERT INTO rental_shares
+            SELECT token, ?2 + 0, coalesce((SELECT target FROM viewer_aliases WHERE viewer = token), token), is_migrated, FALSE
+            FROM order_shares WHERE order_id = ?1 ON CONFLICT DO NOTHING";
+        self.send_write(sql, (order_id, rental_id))
+    }
+
+    /// Returns whether `token` has shares that its private link does not open, as it may be a receipt's.
+    pub(crate) fn has_migrated_shares(&self, token: ViewerId) -> ApiResult<bool> {
+        self.query_value(
+            "SELECT count(*) > 0 FROM rental_shares WHERE token = ? AND is_migrated",
+            [token.0],
+        )
+    }
+
+    /// Records that `token` has asked for its private link, which only a browser does.
+    pub(crate) fn mark_browser_token(&self, token: ViewerId) -> ApiResult<()> {
+        self.send_write("UPDATE rental_shares SET is_migrated = FALSE WHERE token = ?", [token.0])
     }
 
     /// Returns the rentals of other viewers of which `viewer` has a share.

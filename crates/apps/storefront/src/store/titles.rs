@@ -246,10 +246,20 @@ impl Store<'_> {
                 published_at = iif(titles.is_listed, titles.published_at, ?4)",
             (id.to_string(), revision_id, listing, self.now_s, closes_at),
         )?;
+        let sql =
+            "INSERT INTO title_changes SELECT ?1 || '', max(?2, coalesce(max(changed_ms), 0) + 1)
+            FROM title_changes WHERE title_id = ?1";
+        self.execute(sql, (id.to_string(), self.now_ms))?;
         self.set_denial(id, revision_id, None)?;
         let title = self.get_title(id)?;
         self.index_details(&title)?;
         self.index_title(&title)
+    }
+
+    /// Returns the distinct Unix times in milliseconds of the publications that no restore has lost, in order.
+    pub(crate) fn list_change_times(&self, id: TitleId) -> ApiResult<Vec<u64>> {
+        let sql = "SELECT changed_ms FROM title_changes WHERE title_id = ? ORDER BY changed_ms";
+        self.query_rows(sql, [id.to_string()], |row| row.get(0))
     }
 
     pub(crate) fn unlist_title(&self, id: TitleId) -> ApiResult<()> {

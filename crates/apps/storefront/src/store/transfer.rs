@@ -16,12 +16,13 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 44] = [
+pub(super) const TABLES: [(&str, &str); 46] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
     ("revisions", "id"),
     ("titles", "id"),
+    ("title_changes", "title_id, changed_ms"),
     ("search_words", "title_id"),
     ("title_facets", "facet, title_id"),
     ("posters", "title_id"),
@@ -57,6 +58,7 @@ pub(super) const TABLES: [(&str, &str); 44] = [
     ("viewer_aliases", "viewer"),
     ("viewer_joins", "guest, host"),
     ("rental_shares", "token, rental_id"),
+    ("order_shares", "order_id, token"),
     ("receipt_senders", "sender"),
     ("televisions", "code"),
     ("nonces", "nonce"),

@@ -29,22 +29,45 @@ impl Store<'_> {
             .unwrap_or(viewer))
     }
 
-    fn has_rental(&self, holder: ViewerId) -> ApiResult<bool> {
+    /// Counts the shares of a token that may be an ended link of schema version 7 only if `is_browser`.
+    fn has_rental(&self, holder: ViewerId, is_browser: bool) -> ApiResult<bool> {
         self.query_value(
             "SELECT EXISTS (SELECT 1 FROM rentals WHERE viewer = ?1)
-            OR EXISTS (SELECT 1 FROM rental_shares WHERE viewer = ?1)",
-            [holder.0],
+            OR EXISTS (SELECT 1 FROM rental_shares WHERE viewer = ?1 AND (?2 OR NOT is_migrated))",
+            (holder.0, is_browser),
         )
+    }
+
+    fn require_rental(&self, holder: ViewerId, is_browser: bool) -> ApiResult<()> {
+        match self.has_rental(holder, is_browser)? {
+            true => Ok(()),
+            false => {
+                Err(ApiError::invalid("No rental belongs to this link. Copy all of it again."))
+            }
+        }
     }
 
     /// Gives the rentals and orders of `guest` to `host`, whose private link it has opened. Both
     /// tokens then name one viewer.
     pub(crate) fn merge_viewers(&self, guest: ViewerId, host: ViewerId) -> ApiResult<()> {
-        self.join_viewer(guest, host, None)
+        // A link of schema version 7 may be a receipt's, which a change of address must end.
+        self.refuse_television(host)?;
+        self.require_rental(self.resolve_viewer(host)?, false)?;
+        let sql = "SELECT host FROM viewer_joins WHERE guest = ? AND is_migrated";
+        let Some(sender) = self.query_rows(sql, [host.0], |row| row.get(0).map(ViewerId))?.pop()
+        else {
+            return self.join_viewer(guest, host, None);
+        };
+        if self.resolve_viewer(guest)? == self.resolve_viewer(host)? {
+            return self.refuse_television(guest);
+        }
+        self.join_viewer(guest, sender, None)?;
+        let sql = "UPDATE viewer_joins SET is_migrated = TRUE WHERE guest = ? AND host = ?";
+        self.send_write(sql, (guest.0, sender.0))
     }
 
-    /// Like `merge_viewers`, for a link that may have been mailed to `address_hash`.
-    pub(super) fn join_viewer(
+    /// Like `merge_viewers`, for a `host` that is known to be a browser. Its link may have been mailed to `address_hash`.
+    pub(crate) fn join_viewer(
         &self,
         guest: ViewerId,
         host: ViewerId,
@@ -53,9 +76,7 @@ impl Store<'_> {
         self.refuse_television(guest)?;
         self.refuse_television(host)?;
         let (source, target) = (self.resolve_viewer(guest)?, self.resolve_viewer(host)?);
-        if !self.has_rental(target)? {
-            return Err(ApiError::invalid("No rental belongs to this link. Copy all of it again."));
-        }
+        self.require_rental(target, true)?;
         if source == target {
             return Ok(());
         }
@@ -88,7 +109,7 @@ impl Store<'_> {
     ) -> ApiResult<()> {
         let parameters = (source.0, self.resolve_viewer(host)?.0);
         self.execute("INSERT INTO viewer_aliases VALUES (?, ?)", parameters)?;
-        let sql = "INSERT INTO viewer_joins VALUES (?, ?, ?, ?, FALSE)";
+        let sql = "INSERT INTO viewer_joins VALUES (?, ?, ?, ?, FALSE, FALSE)";
         self.execute(sql, (guest.0, host.0, address_hash, self.now_s)).map(drop)
     }
 
@@ -106,7 +127,7 @@ impl Store<'_> {
     ) -> ApiResult<bool> {
         let holder = self.resolve_viewer(earlier)?;
         Ok(self.has_purchase_before_renaming(holder)?
-            && self.has_rental(holder)?
+            && self.has_rental(holder, true)?
             && self.resolve_viewer(viewer)? != holder)
     }
 

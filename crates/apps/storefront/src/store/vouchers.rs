@@ -127,7 +127,14 @@ impl Store<'_> {
             Some((_, false, _)) => {
                 let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
                 let (pass, tender) = (None, Tender::Voucher);
-                let id = self.find_unused_rental_id(offer.title_id, Origin::Voucher(&code_hash))?;
+                let id = match self.record_redemption(
+                    viewer,
+                    offer.title_id,
+                    Origin::Voucher(&code_hash),
+                )? {
+                    Some(id) if !self.is_id_revoked(offer.title_id, id)? => id,
+                    _ => return refuse("has already been used"),
+                };
                 self.release_lost_seat(id)?;
                 let seat = self.admit_sale(Sale { viewer, offer, revision_id, pass, tender })?;
                 if let Some((showing_id, _)) = seat {

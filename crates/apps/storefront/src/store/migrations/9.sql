@@ -120,3 +120,13 @@ UPDATE clock SET unlisted_disputes_at = unixepoch(reconciled_at, 'unixepoch', 's
 ALTER TABLE clock ADD public_url TEXT;
 ALTER TABLE clock ADD reached_at INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE clock ADD is_standby INTEGER NOT NULL DEFAULT FALSE;
+
+-- The Unix time in milliseconds of each publication, by which `import` tells whether a restore has lost it.
+CREATE TABLE title_changes (
+    title_id TEXT NOT NULL,
+    changed_ms INTEGER NOT NULL,
+    PRIMARY KEY (title_id, changed_ms)
+) STRICT, WITHOUT ROWID;
+
+-- The routers have answered that it is deleted, and have not delivered it since. Their restore may lose that.
+ALTER TABLE revisions ADD has_deletion_record INTEGER NOT NULL DEFAULT FALSE;

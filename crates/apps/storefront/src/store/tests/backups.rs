@@ -121,6 +121,7 @@ fn documented_restore_can_be_repeated_and_keeps_the_ids_of_running_rentals() {
         fixture = fixture.restore_backup();
         assert_eq!(fixture.list_unlocked(0), [true, true, false]);
         assert_eq!(fixture.list_link_rentals(0), rental_ids);
+        fixture.record_check(0, None);
         assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), count);
     }
 }

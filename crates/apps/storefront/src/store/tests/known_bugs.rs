@@ -3,23 +3,6 @@
 use super::*;
 
 #[test]
-#[should_panic = "the duplicate is kept"]
-fn known_bug_duplicate_after_a_restore_is_kept_without_a_payment_time() {
-    let fixture = Fixture::new();
-    fixture.change_listing(change_offers("chapter:1=1")).unwrap();
-    let chapter = fixture.create_order("chapter:1").unwrap();
-    fixture.save_backup();
-    let fixture = fixture.restore_backup();
-    fixture.record_check(10, None);
-    let pay_both = |store: &Store| {
-        store.settle_order(&store.create_order(VIEWER, &parse_offer("film"))?)?;
-        store.settle_order(&chapter)
-    };
-    fixture.database.transact_at(10, pay_both).unwrap();
-    assert_eq!(fixture.list_refund_reasons(), ["duplicate"], "the duplicate is kept");
-}
-
-#[test]
 #[should_panic = "the payment has left its month"]
 fn known_bug_resent_event_moves_a_payment_to_the_month_of_the_restore() {
     let fixture = Fixture::new();
@@ -42,15 +25,13 @@ fn known_bug_second_equal_payment_without_an_id_is_dropped() {
 }
 
 #[test]
-#[should_panic = "the voucher has worked twice"]
-fn known_bug_voucher_works_again_after_a_restore() {
+#[should_panic = "the owner cannot name the rental"]
+fn known_bug_lost_rental_of_a_voucher_cannot_be_revoked_until_it_is_claimed_again() {
     let fixture = Fixture::new();
     let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
     fixture.save_backup();
     fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
-    let router_ids = fixture.list_pending_ids().into_iter().collect();
-    let fixture = fixture.restore_backup();
-    fixture.transact(|store| store.merge_revocations(TITLE_ID, &router_ids));
-    let claim = fixture.claim_offer(0, OTHER_VIEWER, "film", Some(&code));
-    assert!(claim.is_err(), "the voucher has worked twice");
+    let fixture = fixture.restore_with_markers(0);
+    let rentals = fixture.transact(|store| store.list_title_rentals(TITLE_ID));
+    assert_eq!(rentals.len(), 1, "the owner cannot name the rental");
 }

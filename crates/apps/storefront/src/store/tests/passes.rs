@@ -537,3 +537,22 @@ fn replay_of_a_failed_and_repeated_refund_of_one_share_spares_the_others() {
     assert_eq!(fixture.list_playable_films(VIEWER, START_S), [false, true, true]);
     assert!(fixture.transact(|store| store.list_due_refunds(None)).is_empty());
 }
+
+#[test]
+fn pass_voucher_whose_rentals_a_restore_has_lost_works_only_for_its_viewer() {
+    let (fixture, id) = create_pass();
+    fixture.set_consent(&id, true);
+    let code = fixture.transact(|store| store.create_pass_vouchers(TITLE_ID, &id, 1)).remove(0);
+    fixture.save_backup();
+    fixture.transact(|store| store.redeem_pass_voucher(VIEWER, &id, &code));
+    let router_ids = fixture.transact(|store| store.list_voucher_markers(VIEWER, TITLE_ID));
+    let router_ids = router_ids.into_iter().map(|(_, id)| id).collect();
+    let fixture = fixture.restore_backup();
+    fixture.transact(|store| store.merge_revocations(TITLE_ID, &router_ids));
+    fixture.record_check(0, None);
+    let redeem = |viewer| {
+        fixture.database.transact_at(0, |store| store.redeem_pass_voucher(viewer, &id, &code))
+    };
+    assert!(matches!([OTHER_VIEWER, VIEWER].map(redeem), [Err(ApiError::Forbidden(_)), Ok(())]));
+    assert_eq!(fixture.list_playable_films(VIEWER, START_S), [true; 3]);
+}

@@ -174,7 +174,7 @@ fn link_opens_after_a_restore_that_lacks_it_and_only_if_it_is_authentic() {
 }
 
 impl Fixture {
-    fn buy_offer(&self, now_s: u64, viewer: ViewerId, scope: &str) {
+    pub(super) fn buy_offer(&self, now_s: u64, viewer: ViewerId, scope: &str) {
         let buy =
             |store: &Store| store.settle_order(&store.create_order(viewer, &parse_offer(scope))?);
         self.database.transact_at(now_s, buy).unwrap();
@@ -272,24 +272,99 @@ fn migrated_browser_keeps_the_rental_of_an_order_that_was_pending_at_the_migrati
 }
 
 #[test]
-#[should_panic = "the sender lacks the rental"]
-fn known_bug_order_that_is_pending_at_a_separation_leaves_the_sender() {
+fn order_that_is_pending_at_a_separation_reaches_both_sides_and_gets_a_receipt() {
     let fixture = Fixture::new();
     let (phone, payment) = order_on_second_device(&fixture);
-    fixture.give_address(VIEWER, "ana@example.com");
+    fixture.mail_link(VIEWER, "ana@example.com");
     fixture.transact(|store| store.settle_order(&payment));
-    assert_eq!(fixture.list_scopes(phone), "film");
-    assert_eq!(fixture.list_scopes(VIEWER), "film subtitle:fr", "the sender lacks the rental");
+    let link = fixture.mail_link(VIEWER, "ana@example.com");
+    fixture.open_link(OTHER_VIEWER, link).unwrap();
+    let scopes = [phone, VIEWER, OTHER_VIEWER].map(|each| fixture.list_scopes(each));
+    assert_eq!(scopes, ["film", "film subtitle:fr", "film subtitle:fr"]);
+    assert!(fixture.start_receipts(RETRY_DELAY_S).is_empty());
 }
 
 #[test]
-#[should_panic = "expected one receipt"]
-fn known_bug_shared_rental_gets_no_receipt() {
+fn pending_order_of_schema_version_7_reaches_each_browser_that_may_have_made_it() {
+    let (fixture, phone) = (Fixture::new(), ViewerId([8; 32]));
+    fixture.rent_subtitles(0);
+    fixture.mail_link(VIEWER, "ana@example.org");
+    fixture.transact(|store| store.merge_viewers(phone, VIEWER));
+    let payment = fixture.create_order("film").unwrap();
+    for sql in ["UPDATE orders SET buyer = NULL", "DELETE FROM viewer_joins"] {
+        fixture.transact(|store| store.execute(sql, ()));
+    }
+    fixture.repeat_migration_statement("INSERT INTO viewer_joins");
+    fixture.give_address(VIEWER, "ana@example.com");
+    fixture.transact(|store| store.settle_order(&payment));
+    assert_eq!([VIEWER, phone].map(|each| fixture.list_scopes(each)), ["film subtitle:fr"; 2]);
+}
+
+#[test]
+fn shared_rental_gets_one_receipt_whose_link_opens_only_that() {
     let fixture = Fixture::new();
     let (phone, payment) = order_on_second_device(&fixture);
     fixture.transact(|store| store.settle_order(&payment));
     fixture.mail_link(VIEWER, "ana@example.com");
-    fixture.mail_link(phone, "bo@example.org");
+    fixture.open_link(OTHER_VIEWER, fixture.mail_link(phone, "bo@example.org")).unwrap();
+    assert_eq!(fixture.list_scopes(OTHER_VIEWER), "film");
+    assert!(fixture.start_receipts(RETRY_DELAY_S).is_empty());
+}
+
+#[test]
+fn same_address_after_a_restore_keeps_no_link_from_joining_its_buyer_again() {
+    let (fixture, phone) = (Fixture::new(), ViewerId([8; 32]));
+    fixture.pay_offer("film");
+    let first = fixture.mail_link(VIEWER, "ana@example.org");
+    fixture.save_backup();
+    fixture.open_link(phone, first).unwrap();
+    fixture.buy_offer(0, phone, "subtitle:fr");
+    let second = fixture.mail_link(VIEWER, "ana@example.org");
+    let fixture = fixture.restore_backup();
+    fixture.buy_offer(0, phone, "subtitle:fr");
+    let repeat = |store: &Store| store.set_receipt_address(VIEWER, "ana@example.org", "en");
+    fixture.database.transact_at(5, repeat).unwrap();
+    fixture.open_link(VIEWER, second).unwrap();
+    assert_eq!(fixture.list_scopes(VIEWER), "subtitle:fr film");
+}
+
+#[test]
+fn marker_repeats_a_correction_that_a_restore_has_lost() {
+    for has_backup_link in [true, false] {
+        let (fixture, stranger) = (Fixture::new(), ViewerId([8; 32]));
+        fixture.pay_offer("film");
+        fixture.save_backup();
+        let mistyped = fixture.mail_link(VIEWER, "anna@example.org");
+        fixture.open_link(stranger, mistyped).unwrap();
+        if has_backup_link {
+            fixture.save_backup();
+        }
+        let corrected = fixture.mail_link(VIEWER, "ana@example.org");
+        let fixture = fixture.restore_with_markers(0);
+        assert_eq!(fixture.list_scopes(stranger), "");
+        fixture.buy_offer(0, VIEWER, "subtitle:fr");
+        assert!(fixture.start_receipts(0).is_empty());
+        assert!(fixture.open_link(stranger, mistyped).is_err());
+        fixture.open_link(OTHER_VIEWER, corrected).unwrap();
+        fixture.give_address(VIEWER, "ana@example.org");
+        let scopes = [stranger, OTHER_VIEWER].map(|viewer| fixture.list_scopes(viewer));
+        assert_eq!(scopes, ["", "subtitle:fr film"]);
+    }
+}
+
+#[test]
+fn only_the_end_of_a_mailed_link_leaves_a_marker_which_changes_nothing_without_a_restore() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.mail_link(VIEWER, "ana@example.org");
+    (0..3).for_each(|index| fixture.give_address(VIEWER, &format!("ana{index}@example.org")));
+    let link = fixture.mail_link(VIEWER, "ana@example.org");
+    let ids = std::collections::BTreeSet::from_iter(fixture.list_pending_ids());
+    assert_eq!(ids.len(), 1);
+    fixture.transact(|store| store.merge_revocations(TITLE_ID, &ids));
+    fixture.open_link(OTHER_VIEWER, link).unwrap();
+    fixture.rent_subtitles(0);
+    assert_eq!(fixture.start_receipts(0).len(), 1);
 }
 
 #[test]
@@ -305,6 +380,7 @@ fn link_repeats_a_correction_that_a_restore_has_lost() {
     fixture.open_link(OTHER_VIEWER, corrected).unwrap();
     assert!(fixture.open_link(stranger, mistyped).is_err());
     assert_eq!([stranger, OTHER_VIEWER].map(|viewer| fixture.list_scopes(viewer)), ["", "film"]);
+    fixture.record_check(0, None);
     fixture.rent_subtitles(0);
     assert!(fixture.start_receipts(0).is_empty());
     fixture.open_link(OTHER_VIEWER, latest).unwrap();
@@ -361,12 +437,20 @@ fn link_of_schema_version_7_opens_no_rental_after_a_change_of_address() {
         fixture.give_address(stranger, "anna@example.org");
         fixture.open_link(OTHER_VIEWER, corrected).unwrap();
         fixture.buy_offer(1, requester, "subtitle:fr");
-        // Any of the separated tokens may have paid for the film.
-        let tokens = [link, stranger, phone, television, OTHER_VIEWER];
+        // A browser that has joined before the migration may have paid for the film.
         let all = "subtitle:fr film";
-        let expected = ["film", "film", if requester == phone { all } else { "film" }, all, all];
+        let expected = ["", if requester == phone { all } else { "film" }, all, all];
+        let tokens = [stranger, phone, television, OTHER_VIEWER];
         assert_eq!(tokens.map(|token| fixture.list_scopes(token)), expected);
-        fixture.transact(|store| store.merge_viewers(ViewerId([9; 32]), phone));
+        let open_token =
+            |host| fixture.database.transact_at(1, |store| store.merge_viewers(stranger, host));
+        assert!(open_token(link).is_err());
+        assert_eq!(fixture.list_scopes(stranger), "");
+        // A browser's own link works once it has asked for that.
+        assert_eq!(fixture.transact(|store| store.has_migrated_shares(phone)), requester != phone);
+        fixture.transact(|store| store.mark_browser_token(phone));
+        open_token(phone).unwrap();
+        assert_eq!(fixture.list_scopes(stranger), expected[1]);
     }
 }
 

@@ -98,8 +98,8 @@ fn revocation_takes_its_period_back_from_later_extensions() {
     }
     assert!(links.iter().all(|link| fixture.is_link_revoked(link)));
     assert!(!fixture.is_link_revoked(&fixture.list_link_rentals(0)));
-    // Two rentals, and the marker of the refund event.
-    assert_eq!(fixture.list_pending_ids().len(), 3);
+    // Two rentals, and the markers of the refund event and of both vouchers.
+    assert_eq!(fixture.list_pending_ids().len(), 5);
 }
 
 #[test]

@@ -25,7 +25,7 @@ impl Fixture {
     }
 
     /// Restores the backup, and applies the IDs that the routers have got until then.
-    fn restore_with_markers(self, now_s: u64) -> Self {
+    pub(super) fn restore_with_markers(self, now_s: u64) -> Self {
         let router_ids = BTreeSet::from_iter(self.list_pending_ids());
         let fixture = self.restore_backup();
         fixture
@@ -165,6 +165,7 @@ fn seat_of_a_lost_voucher_waits_for_it_unless_its_ticket_was_revoked() {
             fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
         }
         let fixture = fixture.restore_with_markers(0);
+        fixture.record_check(0, None);
         assert_eq!(
             fixture.create_order("film").err(),
             (!is_revoked).then_some(Conflict::SoldOut.into())
@@ -323,4 +324,87 @@ fn ticket_of_a_lost_showing_is_not_given_to_the_backups_canceled_one() {
     let mut checkout = fixture.start_checkout(now_s);
     checkout.1.showing_id = checkout.1.showing_id.map(|id| id + 1);
     assert!(!fixture.restore_backup().replay_payment(now_s, &checkout));
+}
+
+#[test]
+fn undated_payment_is_a_duplicate_of_a_purchase_within_its_earliest_period() {
+    for (bought_s, expected) in [(10, &["duplicate"][..]), (PERIOD_S + 10, &[])] {
+        let fixture = Fixture::new();
+        fixture.change_listing(change_offers("chapter:1=1")).unwrap();
+        let chapter = fixture.create_order("chapter:1").unwrap();
+        fixture.save_backup();
+        let fixture = fixture.restore_backup();
+        fixture.record_check(bought_s, None);
+        fixture.buy_offer(bought_s, VIEWER, "film");
+        fixture.database.transact_at(bought_s, |store| store.settle_order(&chapter)).unwrap();
+        assert_eq!(fixture.list_refund_reasons(), expected);
+    }
+}
+
+#[test]
+fn voucher_whose_rental_a_restore_has_lost_works_only_for_its_viewer() {
+    let phone = ViewerId([8; 32]);
+    for (claimant, is_revoked) in [(VIEWER, false), (phone, false), (VIEWER, true)] {
+        let fixture = Fixture::new();
+        let [code, unused] =
+            [(); 2].map(|()| fixture.transact(|store| store.create_voucher(&parse_offer("film"))));
+        fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+        fixture.save_backup();
+        fixture.transact(|store| store.merge_viewers(phone, VIEWER));
+        fixture.claim_offer(0, phone, "film", Some(&code)).unwrap();
+        let markers = fixture.transact(|store| store.list_voucher_markers(phone, TITLE_ID));
+        assert_eq!(
+            Vec::from_iter(markers.into_iter().map(|(_, id)| id)),
+            fixture.list_pending_ids()
+        );
+        if is_revoked {
+            fixture.transact(|store| store.revoke_rental(TITLE_ID, store.get_latest_rental_id()?));
+        }
+        let fixture = fixture.restore_with_markers(0);
+        let claim = |viewer, code: &str| fixture.claim_offer(0, viewer, "film", Some(code));
+        assert!(matches!(claim(OTHER_VIEWER, &code), Err(ApiError::ClusterUnreachable(_))));
+        fixture.record_check(0, None);
+        let refusal = Err(ApiError::Forbidden("This voucher code has already been used.".into()));
+        assert_eq!(claim(OTHER_VIEWER, &code), refusal);
+        assert_eq!(claim(claimant, &code), if is_revoked { refusal.clone() } else { Ok(()) });
+        assert_eq!([claim(OTHER_VIEWER, &code), claim(OTHER_VIEWER, &unused)], [refusal, Ok(())]);
+    }
+}
+
+#[test]
+fn refund_of_a_chapter_stops_the_link_of_a_credited_film_that_a_restore_has_lost() {
+    let fixture = Fixture::new();
+    fixture.change_listing(change_offers("chapter:1=3.50")).unwrap();
+    let chapter = fixture.pay_offer("chapter:1");
+    fixture.save_backup();
+    fixture.claim_offer(0, VIEWER, "film", None).unwrap();
+    let film_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].public_id;
+    let fixture = fixture.restore_backup();
+    fixture.transact(|store| store.refund_order(&chapter.order_id));
+    assert!(fixture.is_link_revoked(&[film_id]));
+}
+
+#[test]
+fn storefront_remembers_a_deletion_that_the_routers_have_lost() {
+    use blindcast_client_core::reader::Denial;
+    let fixture = Fixture::new();
+    let denials = [Some(Denial::NotFound), Some(Denial::Deleted), Some(Denial::NotFound), None];
+    let records = denials.map(|denial| {
+        fixture.set_denial(denial.map(|denial| denial.to_string()).as_deref());
+        fixture.transact(|store| store.has_deletion_record(TITLE_ID))
+    });
+    assert_eq!(records, [false, true, true, false]);
+}
+
+#[test]
+fn restore_loses_exactly_the_publications_after_its_backup_within_one_second() {
+    let fixture = Fixture::new();
+    let publish = |fixture: &Fixture| {
+        fixture.change_listing(change_offers("film=4")).unwrap();
+        fixture.transact(|store| store.list_change_times(TITLE_ID))
+    };
+    let kept = publish(&fixture);
+    fixture.save_backup();
+    assert_eq!((&kept[..], &publish(&fixture)[..]), (&[1, 2][..], &[1, 2, 3][..]));
+    assert_eq!(fixture.restore_backup().transact(|store| store.list_change_times(TITLE_ID)), kept);
 }

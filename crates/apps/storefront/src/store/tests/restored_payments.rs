@@ -2,6 +2,7 @@
 //! ahead of these tests' times.
 
 use super::{showings::create_schedule, *};
+use crate::clock::{ClockLead, ClockSample};
 
 const DAY_S: u64 = 86_400;
 
@@ -289,11 +290,44 @@ fn replay_keeps_the_payment_of_a_session_whose_order_was_canceled() {
 fn deletion_while_the_clock_is_ahead_is_refunded_after_its_correction() {
     let fixture = Fixture::new();
     fixture.pay_offer("film");
+    let before = fixture.sample_clock(10, 10);
     fixture.record_check(DAY_S, None);
     fixture.record_check(DAY_S + 1, Some(true));
-    fixture.database.transact_at(20, |store| store.rewind_checks(10)).unwrap();
+    let last = fixture.sample_clock(DAY_S + 1, 19);
+    fixture
+        .database
+        .transact_at(20, |store| store.rewind_times(ClockLead { before, last }))
+        .unwrap();
     fixture.record_check(20, Some(true));
     assert_eq!(fixture.count_unsettled_payments(), (1, 0));
+}
+
+impl Fixture {
+    fn sample_clock(&self, wall_s: u64, monotonic_s: u64) -> ClockSample {
+        let (latest_rental_id, loss_sequence) = self
+            .transact(|store| Ok((store.get_latest_rental_id()?, store.get_next_loss_sequence()?)));
+        ClockSample { wall_s, monotonic_s, latest_rental_id, loss_sequence }
+    }
+}
+
+#[test]
+fn correction_of_the_clock_refunds_a_rental_of_its_lead_only_if_that_was_running() {
+    for (deleted_s, refund_count) in [(PERIOD_S + 30, 0), (PERIOD_S - 30, 1)] {
+        let fixture = Fixture::new();
+        let before = fixture.sample_clock(10, 10);
+        fixture.buy_offer(DAY_S + 20, VIEWER, "film");
+        fixture.record_check(DAY_S + deleted_s, None);
+        fixture.record_heartbeat(DAY_S + deleted_s, Ok(()));
+        fixture.record_check(DAY_S + deleted_s + 1, Some(false));
+        let (end_s, last_s) = (deleted_s + 5, deleted_s + 4);
+        let lead = ClockLead { before, last: fixture.sample_clock(DAY_S + last_s, last_s) };
+        // Each instance sees the correction.
+        for _ in 0..2 {
+            fixture.database.transact_at(end_s, |store| store.rewind_times(lead)).unwrap();
+        }
+        fixture.record_check(end_s, Some(true));
+        assert_eq!(fixture.count_unsettled_payments(), (refund_count, 0));
+    }
 }
 
 #[test]

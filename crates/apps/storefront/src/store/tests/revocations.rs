@@ -181,6 +181,7 @@ fn repeated_claim_after_a_restore_revokes_the_link_of_the_lost_rental() {
         fixture.claim_offer(0, VIEWER, scope, Some(&codes[0])).unwrap();
         let lost_link = fixture.list_link_rentals(0);
         let fixture = fixture.restore_backup();
+        fixture.record_check(0, None);
         fixture.claim_offer(0, VIEWER, scope, Some(&codes[0])).unwrap();
         fixture.transact(|store| store.revoke_rental(TITLE_ID, store.get_latest_rental_id()?));
         assert!(fixture.is_link_revoked(&lost_link) && !fixture.is_link_revoked(&[other_id]));

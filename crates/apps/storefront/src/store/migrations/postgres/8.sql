@@ -20,18 +20,34 @@ CREATE TABLE viewer_joins (
     address_hash BYTEA,
     joined_at BIGINT NOT NULL,
     is_migrated BOOLEAN NOT NULL,
+    may_have_paid BOOLEAN NOT NULL,
     PRIMARY KEY (guest, host)
 );
 INSERT INTO viewer_joins SELECT viewer, target, NULL,
     coalesce((SELECT max(created_at) FROM rentals WHERE rentals.viewer = target), 0),
     NOT EXISTS (SELECT 1 FROM televisions WHERE televisions.viewer = viewer_aliases.viewer)
     AND (EXISTS (SELECT 1 FROM rentals WHERE rentals.viewer = target AND has_receipt)
-        OR EXISTS (SELECT 1 FROM receipt_addresses WHERE receipt_addresses.viewer = target))
+        OR EXISTS (SELECT 1 FROM receipt_addresses WHERE receipt_addresses.viewer = target)),
+    TRUE
     FROM viewer_aliases;
 
-CREATE TABLE rental_shares (token BYTEA NOT NULL, rental_id BIGINT NOT NULL, viewer BYTEA NOT NULL, PRIMARY KEY (token, rental_id));
+CREATE TABLE rental_shares (
+    token BYTEA NOT NULL,
+    rental_id BIGINT NOT NULL,
+    viewer BYTEA NOT NULL,
+    is_migrated BOOLEAN NOT NULL,
+    has_receipt BOOLEAN NOT NULL DEFAULT FALSE,
+    PRIMARY KEY (token, rental_id)
+);
 CREATE INDEX shares_by_viewer ON rental_shares (viewer);
 ALTER TABLE rentals ADD COLUMN keeper BYTEA;
+
+CREATE TABLE order_shares (
+    order_id TEXT COLLATE "C" NOT NULL REFERENCES orders ON DELETE CASCADE,
+    token BYTEA NOT NULL,
+    is_migrated BOOLEAN NOT NULL,
+    PRIMARY KEY (order_id, token)
+);
 
 ALTER TABLE receipt_addresses ADD COLUMN sender BYTEA;
 UPDATE receipt_addresses SET sender = viewer;
@@ -40,7 +56,9 @@ CREATE TABLE receipt_senders (
     sender BYTEA PRIMARY KEY,
     address_hash BYTEA NOT NULL,
     version BIGINT NOT NULL,
-    correction_count BIGINT NOT NULL
+    correction_count BIGINT NOT NULL DEFAULT 0,
+    former_version BIGINT NOT NULL DEFAULT 0,
+    linked_hash BYTEA
 );
 
 ALTER TABLE clock ADD COLUMN cookie_renamed_at BIGINT;

@@ -104,3 +104,11 @@ UPDATE clock SET unlisted_disputes_at = extract(epoch FROM date_trunc('month', t
 ALTER TABLE clock ADD public_url TEXT;
 ALTER TABLE clock ADD reached_at BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE clock ADD is_standby BOOLEAN NOT NULL DEFAULT FALSE;
+
+CREATE TABLE title_changes (
+    title_id TEXT COLLATE "C" NOT NULL,
+    changed_ms BIGINT NOT NULL,
+    PRIMARY KEY (title_id, changed_ms)
+);
+
+ALTER TABLE revisions ADD has_deletion_record BOOLEAN NOT NULL DEFAULT FALSE;
