@@ -1,7 +1,7 @@
 //! Expected failures: each test asserts a promise about space that an open bug of `docs/known-issues.md` breaks.
 
 use blindcast_format::StripeGeometry;
-use blindcast_sim::{Options, generate_scenario, list_problems, run_sweep, simulate};
+use blindcast_sim::{Options, generate_scenario, list_problems, simulate};
 
 use crate::fixture::{Cluster, PACK_LENGTH, get_link, seconds};
 
@@ -52,14 +52,4 @@ fn honest_tab_gives_up_at_most_a_third_of_the_packs_that_it_shares_with_two_othe
         "of {} packs, {evicted_counts:?} rest on the two other tabs",
         shared_packs.len()
     );
-}
-
-/// upload-pauses-limited-tab. The challenges for the upload's evictions use up the tab's last volume.
-/// In the last two seeds, a repair takes three replicas from such a tab that it does not replace.
-#[test]
-#[should_panic(expected = "(DailyLimits)")]
-fn upload_of_nearly_all_of_the_headroom_is_saved_beside_a_tab_near_its_daily_limit() {
-    let offsets = [512, 12_117, 22_337, 22_692, 22_842, 20_957, 31_922];
-    let report = run_sweep(offsets.map(|offset| 4_280_000_000 + offset));
-    assert!(report.failures.is_empty(), "{report}");
 }

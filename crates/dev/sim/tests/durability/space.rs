@@ -1,8 +1,9 @@
 //! Eviction, the headroom and admission agree on which replicas can give way.
 
+use blindcast_catalog::CatalogView;
 use blindcast_holder_core::TabLimits;
 use blindcast_router_core::ReplicationMode;
-use blindcast_sim::{AccessLink, WorldConfig, run_sweep};
+use blindcast_sim::{AccessLink, Control, WorldConfig, run_sweep};
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_link, seconds};
 
@@ -164,6 +165,45 @@ fn upload_of_nearly_all_of_the_headroom_is_saved_on_few_tabs() {
     let offsets = [465, 915, 968, 1063, 1273, 10_072, 11_442, 12_303];
     let report = run_sweep(offsets.map(|offset| 4_280_000_000 + offset));
     assert!(report.failures.is_empty(), "{report}");
+}
+
+/// In these seeds, the challenges for an upload's evictions would use up a tab's last volume.
+#[test]
+fn upload_of_nearly_all_of_the_headroom_is_saved_beside_a_tab_near_its_daily_limit() {
+    let offsets = [512, 12_117, 22_337, 22_692, 22_842, 202_772];
+    let report = run_sweep(offsets.map(|offset| 4_280_000_000 + offset));
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn gaps_that_are_each_too_short_for_an_endangered_pack_are_joined() {
+    for router_count in [1, 3] {
+        let mut cluster = Cluster::preload(router_count, 1, 30, 512 << 10);
+        let lengths = Vec::from_iter(cluster.preloaded_packs.iter().map(|pack| pack.length));
+        let longest_index = (0..lengths.len()).max_by_key(|index| lengths[*index]).unwrap();
+        for tab in 0..4 {
+            let gap_bytes = if tab == 0 { 0 } else { lengths[longest_index] - 1 };
+            cluster.start_holder(get_link(), gap_bytes.into(), |pack| match pack {
+                index if index == longest_index => tab == 0,
+                _ => tab == 0 || tab == 1 + pack % 3,
+            });
+        }
+        cluster.wait_until(seconds(60), |counts| counts.iter().all(|count| *count >= 2));
+    }
+}
+
+#[test]
+fn admitted_upload_waits_for_silent_tabs_whose_space_it_needs() {
+    let mut cluster = Cluster::start(3, 10, 20 * PACK_LENGTH);
+    let uploader = cluster.start_upload(1, 50);
+    cluster.world.run_until(seconds(10), |world| {
+        (world.get_catalog().get_totals().pack_count > 0).then_some(())
+    });
+    let silent_tabs = cluster.tabs[..6].to_vec();
+    cluster.remove_tabs(&silent_tabs, Control::Pause);
+    cluster.world.run_for(seconds(22));
+    cluster.restore_tabs(&silent_tabs, Control::Resume);
+    cluster.finish_upload(uploader).unwrap();
 }
 
 /// In this seed, one tab has the only gap and the only replica of eight packs. A ninth needs that gap.

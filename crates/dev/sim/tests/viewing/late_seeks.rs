@@ -212,6 +212,31 @@ fn staggered_playback_of_an_announced_title_does_not_wait_for_slowed_holders() {
     }
 }
 
+/// repair-fails-playback. The two holders that remain could deliver each pair of segments in 3 s.
+#[test]
+#[should_panic(expected = "repair delays playback")]
+fn repair_from_slowed_holders_leaves_their_uplinks_to_playback() {
+    for seed in 1..=3 {
+        let mut cluster = announce_title_of_slowed_holders(seed, 100.0, 4);
+        cluster.world.start_tabs(8, AccessLink::new(50.0, 20.0), 64 << 20);
+        let viewers = [(); 2].map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
+        cluster.world.run_for(Duration::from_secs(20));
+        cluster.world.control(cluster.holders[0], Control::Stop { is_silent: false });
+        let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
+        let reads = viewers.into_iter().zip([positions[0], positions[positions.len() / 2]]);
+        for (viewer, position) in reads.clone() {
+            cluster.world.call(viewer, |reader, now| {
+                reader.read(now, root, &[position], ReadMode::Playback)
+            });
+        }
+        for (viewer, position) in reads {
+            let result = cluster.finish_read(viewer, &[position]);
+            let is_in_time = matches!(result, Ok(latency) if latency < Duration::from_secs(6));
+            assert!(is_in_time, "repair delays playback: seed={seed}, {result:?}");
+        }
+    }
+}
+
 /// The fills of these seeks queue for longer than the timeout of a challenge.
 #[test]
 fn hot_seeks_do_not_put_slowed_holders_on_probation() {

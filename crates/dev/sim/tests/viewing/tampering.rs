@@ -112,6 +112,26 @@ fn one_honest_holder_suffices_within_two_seconds() {
     }
 }
 
+/// damaged-replicas-fail-reads. No store takes the pack that repair merges.
+#[test]
+#[should_panic(expected = "the seek is late or fails")]
+fn chunk_is_read_from_replicas_that_are_damaged_in_different_blocks() {
+    for is_relay_only in [false, true] {
+        let mut cluster = Cluster::start_with_overrides(3, &["catalog.video_mbit_s=6".into()]);
+        let (pack, _) = cluster.title.locate(TARGET[0]);
+        cluster.tabs.iter().for_each(|tab| cluster.world.make_read_only(*tab));
+        for (&holder, index) in cluster.holders.iter().zip(0..) {
+            let blocks = pack.get_all_blocks().iter().filter(|block| block % 3 == index);
+            cluster.world.damage_blocks(holder, pack.serial, &Vec::from_iter(blocks));
+        }
+        let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), is_relay_only);
+        cluster.start_seek(reader);
+        let result = cluster.finish_seek(reader);
+        let is_in_time = matches!(result, Ok(latency) if latency.as_secs() < 2);
+        assert!(is_in_time, "the seek is late or fails: {result:?}");
+    }
+}
+
 #[test]
 fn three_dishonest_holders_cause_an_error() {
     for tampering in TAMPERINGS {
