@@ -1,12 +1,13 @@
 //! Prepares caches for a crowd: the viewers of this router who seek to one scene at a high rate.
 //!
 //! A cache that is recruited for one such viewer would get all of the next ones, while it is still empty and its
-//! uplink is full. So a lane keeps spare caches for the coming viewers. A seek also ends only with its slowest
-//! lane, so fast caches copy the whole scene, and then serve any unit (journal/crowd-caches.md).
+//! uplink is full. So a lane keeps spare caches for the coming viewers (journal/crowd-caches.md). A seek also ends only with
+//! its slowest lane, so fast caches copy the whole of any scene that viewers keep seeking to, and then serve any unit
+//! (journal/slowest-lane.md).
 
 use std::time::Duration;
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, PackSerial, PeerId};
+use blindcast_format::{BlockRange, PackSerial, PeerId};
 use blindcast_protocol::{
     Priority, Timestamp,
     locate::{LANE_COUNT, Located},
@@ -29,6 +30,9 @@ const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// At a lower rate, a cache has finished one seek before the next.
 const MIN_SEEKS_PER_S: f64 = 20.0;
 
+/// At a lower rate, few seeks follow a copy of the scene.
+const MIN_COPY_SEEKS_PER_S: f64 = 4.0;
+
 /// A lane has room for the new viewers of this time. It exceeds the time to fill a cache, and spreads the seeks so
 /// that they use about an eighth of the caches' uplinks.
 const SPARE_DURATION: Duration = Duration::from_millis(2500);
@@ -42,8 +46,8 @@ const SPARE_FILL_DURATION: Duration = Duration::from_secs(1);
 /// A cache that would need longer for the whole scene holds only its lane. Routers relay a copy that is later.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(3);
 
-/// The most of a router's uplink that the copies to the first cache of each lane may take.
-const MAX_ROOT_COPY_DURATION: Duration = Duration::from_millis(500);
+/// The most of a router's uplink that the copies to the lanes that it fills may take. They yield to all seeks.
+const MAX_ROOT_COPY_DURATION: Duration = Duration::from_secs(1);
 
 /// Time without a seek after which caches may have evicted a scene.
 const SCENE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -82,17 +86,12 @@ impl Crowd {
 pub(crate) struct Crowds(FxHashMap<(PackSerial, BlockRange), Crowd>);
 
 impl Crowds {
-    /// Returns the crowd at `scene`, if there is one.
-    fn record_seek(
-        &mut self,
-        now: Timestamp,
-        scene: (PackSerial, BlockRange),
-    ) -> Option<&mut Crowd> {
+    fn record_seek(&mut self, now: Timestamp, scene: (PackSerial, BlockRange)) -> &mut Crowd {
         let crowd = self.0.entry(scene).or_default();
         let elapsed = now - std::mem::replace(&mut crowd.updated_at, now);
         crowd.seeks_per_s *= (-elapsed.div_duration_f64(RATE_WINDOW)).exp();
         crowd.seeks_per_s += RATE_WINDOW.as_secs_f64().recip();
-        (crowd.seeks_per_s >= MIN_SEEKS_PER_S).then_some(crowd)
+        crowd
     }
 
     /// Returns whether the seek that was just recorded for `located` belongs to a crowd.
@@ -124,12 +123,10 @@ impl Crowds {
 /// Returns the time in which the tab `cache` would copy `byte_count` bytes, unless that is too long. Its parent was
 /// recruited earlier, and so is at least as fast.
 fn predict_copy_duration(context: &Context, cache: PeerId, byte_count: f64) -> Option<Duration> {
-    let root_s = LANE_COUNT as f64 * byte_count / context.network.get_uplink_bytes_per_s() as f64;
     let bytes_per_s = context.directory.get_cache_tab(cache)?.get_payload_bytes_per_s() as f64;
     let duration = FILL_SETUP_DURATION
         + Duration::from_secs_f64(MAX_CHILD_COUNT as f64 * byte_count / bytes_per_s);
-    (duration <= MAX_COPY_DURATION && root_s <= MAX_ROOT_COPY_DURATION.as_secs_f64())
-        .then_some(duration)
+    (duration <= MAX_COPY_DURATION).then_some(duration)
 }
 
 impl Crowds {
@@ -143,20 +140,27 @@ impl Crowds {
         located: &Located,
     ) -> [bool; LANE_COUNT] {
         let (now, mut complete_lanes) = (context.now, [false; LANE_COUNT]);
-        let Some(crowd) = self.record_seek(now, (request.pack.serial, blocks)) else {
+        let crowd = self.record_seek(now, (request.pack.serial, blocks));
+        let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
+        // Nearby routers share their trees, so each fills only some lanes.
+        let root_count = LANE_COUNT as f64 / lanes.remote_roots.count_routers(request.root) as f64;
+        let root_s = root_count * byte_count / context.network.get_uplink_bytes_per_s() as f64;
+        let is_copied = crowd.seeks_per_s >= MIN_COPY_SEEKS_PER_S
+            && root_s <= MAX_ROOT_COPY_DURATION.as_secs_f64();
+        let needs_spares = crowd.seeks_per_s >= MIN_SEEKS_PER_S;
+        if !is_copied && !needs_spares {
             return complete_lanes;
-        };
+        }
         let assigned = (located.lanes.iter().zip(request.current_lanes))
             .map(|(new, current)| new.map(|cache| cache.get_id()).or(*current));
         let mut caches =
             Vec::from_iter(assigned.enumerate().filter_map(|(lane, cache)| Some((lane, cache?))));
         let assigned_count = caches.len();
-        if located.lanes.iter().any(Option::is_some) {
+        if needs_spares && located.lanes.iter().any(Option::is_some) {
             let viewer_count = (crowd.seeks_per_s * SPARE_DURATION.as_secs_f64()) as usize;
             let ready_at = now + SPARE_FILL_DURATION;
             caches.extend(lanes.recruit_spare_caches(context, request, viewer_count, ready_at));
         }
-        let block_count: u32 = request.units.iter().map(|unit| unit.len()).sum();
         for (index, (lane, cache)) in caches.into_iter().enumerate() {
             let is_spare = index >= assigned_count;
             if let Some(complete_at) = crowd.complete_times.get(&cache) {
@@ -166,8 +170,7 @@ impl Crowds {
             if !lanes.is_cache(cache) {
                 continue;
             }
-            let duration =
-                predict_copy_duration(context, cache, f64::from(block_count * BLOCK_LENGTH));
+            let duration = predict_copy_duration(context, cache, byte_count).filter(|_| is_copied);
             crowd.complete_times.insert(cache, duration.map(|duration| now + duration));
             let is_foreign =
                 |unit: &BlockRange| Affinity::get_residue(*unit, LANE_COUNT as u32) != lane as u32;

@@ -4,7 +4,7 @@ use std::{sync::mpsc, time::Duration};
 
 use blindcast_protocol::{
     Message,
-    locate::LocateMessage,
+    locate::{LANE_COUNT, LocateMessage},
     transfer::{ReadOrigin, TransferMessage},
 };
 use blindcast_sim::{AccessLink, Options, WorldConfig, simulate};
@@ -46,6 +46,31 @@ fn crowd_waits_for_no_single_lane_and_leaves_the_uplink_to_cold_seeks() {
     let [cold, crowd] = [0, 1].map(|load| &report.loads[load].seek.as_ref().unwrap().figures);
     assert!(crowd.p99_ms < 920.0, "{report}");
     assert!(cold.playable_p50_ms < 160.0, "{report}");
+}
+
+/// Neither router has a crowd, and neither could fill all lanes with the whole scene in time.
+#[test]
+fn caches_copy_a_scene_that_gets_a_few_seeks_a_second() {
+    let config =
+        WorldConfig { router_link: AccessLink::for_router(40.0, 0.0), ..WorldConfig::new(1, 2) };
+    let overrides = ["catalog.video_mbit_s=2.4", "catalog.video_size_cv=0"].map(String::from);
+    let tab_link = AccessLink::new(100.0, 20.0);
+    let mut cluster = Cluster::start_with_tab_links(config, &overrides, 40, tab_link);
+    let (sender, complete_counts) = mpsc::channel();
+    for _ in 0..80 {
+        let (reader, sender) = (cluster.start_reader(tab_link, false), sender.clone());
+        cluster.world.intercept_received(reader.host, move |_, message| {
+            if let Message::Locate(LocateMessage::Located(located)) = message {
+                sender.send(located.complete_lanes.iter().filter(|flag| **flag).count()).ok();
+            }
+            true
+        });
+        cluster.start_seek(reader);
+        cluster.world.run_for(Duration::from_millis(70));
+    }
+    let complete_counts = Vec::from_iter(complete_counts.try_iter());
+    let complete_count: usize = complete_counts.iter().rev().take(10).sum();
+    assert!(complete_count > 5 * LANE_COUNT, "{complete_counts:?}");
 }
 
 /// If the router pushes every seek in the small rendition, the median is about 830 ms.
