@@ -46,8 +46,8 @@ const SPARE_FILL_DURATION: Duration = Duration::from_secs(1);
 /// A cache that would need longer for the whole scene holds only its lane. Routers relay a copy that is later.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(3);
 
-/// The most of a router's uplink that the copies to the lanes that it fills may take. They yield to all seeks.
-const MAX_ROOT_COPY_DURATION: Duration = Duration::from_secs(1);
+/// The most of a router's uplink that the copies to the lanes that it fills may take. More delays their playback.
+const MAX_ROOT_COPY_DURATION: Duration = Duration::from_millis(500);
 
 /// Time without a seek after which caches may have evicted a scene.
 const SCENE_TIMEOUT: Duration = Duration::from_secs(8);

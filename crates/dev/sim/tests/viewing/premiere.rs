@@ -52,7 +52,7 @@ fn crowd_waits_for_no_single_lane_and_leaves_the_uplink_to_cold_seeks() {
 #[test]
 fn caches_copy_a_scene_that_gets_a_few_seeks_a_second() {
     let config =
-        WorldConfig { router_link: AccessLink::for_router(40.0, 0.0), ..WorldConfig::new(1, 2) };
+        WorldConfig { router_link: AccessLink::for_router(80.0, 0.0), ..WorldConfig::new(1, 2) };
     let overrides = ["catalog.video_mbit_s=2.4", "catalog.video_size_cv=0"].map(String::from);
     let tab_link = AccessLink::new(100.0, 20.0);
     let mut cluster = Cluster::start_with_tab_links(config, &overrides, 40, tab_link);
