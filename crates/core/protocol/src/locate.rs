@@ -15,7 +15,7 @@ use crate::{
     range::RangeOffer,
     seek_layout::SeekLayout,
     signal::{OfferId, PreparedOffer, Source},
-    transfer::{ReadOrigin, SourceFault},
+    transfer::{Read, ReadOrigin, SourceFault},
 };
 
 /// Chunks per request.
@@ -112,6 +112,8 @@ pub enum LocateMessage {
     },
     /// From a router to a cache: fill from this cache of the same lane, or from the router.
     SetParent(Option<CacheParent>),
+    /// From a router to the first cache of a lane.
+    CopyScene(Box<SceneCopy>),
     /// Asks for tabs with which to test whether data channels work.
     FindProbeTargets,
     ProbeTargets(Vec<Source>),
@@ -145,6 +147,14 @@ pub struct CacheParent {
     pub source: Source,
     /// Seeks are filled from the router, which saves a hop.
     pub is_playback_only: bool,
+}
+
+/// Has a cache fetch the units of other lanes, so that it and its descendants can serve any unit of a scene.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SceneCopy {
+    pub read: Read,
+    /// The first cache of each lane that has a unit of `read`.
+    pub lanes: [Option<Source>; LANE_COUNT],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

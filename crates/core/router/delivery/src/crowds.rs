@@ -2,15 +2,16 @@
 //!
 //! A cache that is recruited for one such viewer would get all of the next ones, while it is still empty and its
 //! uplink is full. So a lane keeps spare caches for the coming viewers (journal/crowd-caches.md). A seek also ends only with
-//! its slowest lane, so fast caches copy the whole of any scene that viewers keep seeking to, and then serve any unit
-//! (journal/slowest-lane.md).
+//! its slowest lane, so fast caches copy the whole of any scene that viewers keep seeking to, and then serve any unit. They
+//! copy it from each other, which costs the router no block (journal/slowest-lane.md).
 
 use std::time::Duration;
 
 use blindcast_format::{BlockRange, PackSerial, PeerId};
 use blindcast_protocol::{
     Priority, Timestamp,
-    locate::{LANE_COUNT, Located},
+    locate::{LANE_COUNT, LocateMessage, Located, SceneCopy},
+    signal::Source,
     transfer::Read,
 };
 use blindcast_transfer::Affinity;
@@ -37,7 +38,7 @@ const MIN_COPY_SEEKS_PER_S: f64 = 4.0;
 /// that they use about an eighth of the caches' uplinks.
 const SPARE_DURATION: Duration = Duration::from_millis(2500);
 
-/// The handshake with a parent, and slow start.
+/// The handshake with a parent or with the other lanes, and slow start.
 const FILL_SETUP_DURATION: Duration = Duration::from_millis(500);
 
 /// Time in which a spare cache gets no viewer that another can take. A fast one then has the whole scene.
@@ -45,9 +46,6 @@ const SPARE_FILL_DURATION: Duration = Duration::from_secs(1);
 
 /// A cache that would need longer for the whole scene holds only its lane. Routers relay a copy that is later.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(3);
-
-/// The most of a router's uplink that the copies to the lanes that it fills may take. More delays their playback.
-const MAX_ROOT_COPY_DURATION: Duration = Duration::from_millis(500);
 
 /// Time without a seek after which caches may have evicted a scene.
 const SCENE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -129,6 +127,46 @@ fn predict_copy_duration(context: &Context, cache: PeerId, byte_count: f64) -> O
     (duration <= MAX_COPY_DURATION).then_some(duration)
 }
 
+/// Has the cache of `lane` fetch the units of `request` that it lacks: its own if it `is_spare`, and those of the other
+/// lanes if it `is_copying`. The first cache of a lane reads the latter from `lane_roots`, and another one from its parent.
+fn order_fills(
+    context: &mut Context,
+    (request, located): (&LaneRequest, &Located),
+    lane_roots: &[Option<Source>; LANE_COUNT],
+    (lane, cache): (usize, PeerId),
+    [is_spare, is_copying]: [bool; 2],
+) {
+    let create_read = |units: &[BlockRange]| Read {
+        priority: Priority::Playback,
+        deadline: Some(MAX_COPY_DURATION),
+        capability: Some(located.capability.clone()),
+        ..create_prefetch(request.pack, units)
+    };
+    let (mut units, mut foreign_units): (Vec<_>, Vec<_>) = (request.units.iter().copied())
+        .partition(|unit| Affinity::get_residue(*unit, LANE_COUNT as u32) == lane as u32);
+    // An assigned cache is already fetching its own lane.
+    units.retain(|_| is_spare);
+    foreign_units.retain(|_| is_copying);
+    if lane_roots[lane].is_none_or(|root| root.get_id() != cache) {
+        units.append(&mut foreign_units);
+    }
+    if !units.is_empty() {
+        send_prefetch(context, cache, create_read(&units));
+    }
+    if !foreign_units.is_empty()
+        && let Some(connection) = context.network.get_peer_connection(cache)
+    {
+        let mut copy = SceneCopy { read: create_read(&foreign_units), lanes: *lane_roots };
+        for (other_lane, root) in copy.lanes.iter_mut().enumerate() {
+            let is_needed = |unit: &BlockRange| {
+                Affinity::get_residue(*unit, LANE_COUNT as u32) == other_lane as u32
+            };
+            root.take_if(|_| !foreign_units.iter().any(is_needed));
+        }
+        context.network.send_control(connection, LocateMessage::CopyScene(Box::new(copy)));
+    }
+}
+
 impl Crowds {
     /// Records the seek `request` to `blocks`, whose new caches are in `located`. Returns `Located::complete_lanes`.
     pub(crate) fn prepare_caches(
@@ -141,14 +179,7 @@ impl Crowds {
     ) -> [bool; LANE_COUNT] {
         let (now, mut complete_lanes) = (context.now, [false; LANE_COUNT]);
         let crowd = self.record_seek(now, (request.pack.serial, blocks));
-        let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
-        // Nearby routers share their trees, so each fills only some lanes.
-        let root_count = LANE_COUNT as f64 / lanes.remote_roots.count_routers(request.root) as f64;
-        let root_s = root_count * byte_count / context.network.get_uplink_bytes_per_s() as f64;
-        let is_copied = crowd.seeks_per_s >= MIN_COPY_SEEKS_PER_S
-            && root_s <= MAX_ROOT_COPY_DURATION.as_secs_f64();
-        let needs_spares = crowd.seeks_per_s >= MIN_SEEKS_PER_S;
-        if !is_copied && !needs_spares {
+        if crowd.seeks_per_s < MIN_COPY_SEEKS_PER_S {
             return complete_lanes;
         }
         let assigned = (located.lanes.iter().zip(request.current_lanes))
@@ -156,36 +187,30 @@ impl Crowds {
         let mut caches =
             Vec::from_iter(assigned.enumerate().filter_map(|(lane, cache)| Some((lane, cache?))));
         let assigned_count = caches.len();
-        if needs_spares && located.lanes.iter().any(Option::is_some) {
+        if crowd.seeks_per_s >= MIN_SEEKS_PER_S && located.lanes.iter().any(Option::is_some) {
             let viewer_count = (crowd.seeks_per_s * SPARE_DURATION.as_secs_f64()) as usize;
             let ready_at = now + SPARE_FILL_DURATION;
             caches.extend(lanes.recruit_spare_caches(context, request, viewer_count, ready_at));
         }
+        let lane_roots = lanes.list_roots(request.root);
+        let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
         for (index, (lane, cache)) in caches.into_iter().enumerate() {
             let is_spare = index >= assigned_count;
             if let Some(complete_at) = crowd.complete_times.get(&cache) {
                 complete_lanes[lane] |= !is_spare && complete_at.is_some_and(|at| at <= now);
                 continue;
             }
-            if !lanes.is_cache(cache) {
-                continue;
-            }
-            let duration = predict_copy_duration(context, cache, byte_count).filter(|_| is_copied);
-            crowd.complete_times.insert(cache, duration.map(|duration| now + duration));
-            let is_foreign =
-                |unit: &BlockRange| Affinity::get_residue(*unit, LANE_COUNT as u32) != lane as u32;
-            let mut units = request.units.to_vec();
-            // An assigned cache is already fetching its own lane.
-            units.retain(|unit| if is_foreign(unit) { duration.is_some() } else { is_spare });
-            units.sort_by_key(is_foreign);
-            if !units.is_empty() {
-                let read = Read {
-                    priority: Priority::Playback,
-                    deadline: Some(MAX_COPY_DURATION),
-                    capability: Some(located.capability.clone()),
-                    ..create_prefetch(request.pack, &units)
-                };
-                send_prefetch(context, cache, read);
+            let Some(root) = lane_roots[lane].filter(|_| lanes.is_cache(cache)) else { continue };
+            // A copy passes through the first cache of its lane, so it ends no sooner than that one's.
+            let mut earliest_time = Some(now);
+            for peer in [root.get_id(), cache] {
+                earliest_time = *crowd.complete_times.entry(peer).or_insert_with(|| {
+                    let duration = predict_copy_duration(context, peer, byte_count);
+                    let time = duration.zip(earliest_time).map(|(delay, at)| at.max(now + delay));
+                    let needs = [is_spare && peer == cache, time.is_some()];
+                    order_fills(context, (request, located), &lane_roots, (lane, peer), needs);
+                    time
+                });
             }
         }
         complete_lanes

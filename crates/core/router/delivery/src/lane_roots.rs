@@ -34,11 +34,6 @@ impl RemoteRoots {
         });
     }
 
-    /// Returns the number of routers that share the fills of the lanes of `root`, this one included.
-    pub(crate) fn count_routers(&self, root: MerkleRoot) -> usize {
-        1 + self.reports.get(&root).map_or(0, BTreeMap::len)
-    }
-
     /// Returns the parent of `cache`, which is the first cache of `lane` on `own_router`.
     pub(crate) fn find_parent(
         &self,

@@ -401,6 +401,12 @@ impl Lanes {
         }
     }
 
+    /// Returns the first cache of each lane of the revision `root`.
+    pub(crate) fn list_roots(&self, root: MerkleRoot) -> [Option<Source>; LANE_COUNT] {
+        let title = self.titles.get(&root);
+        std::array::from_fn(|lane| Some(title?.lanes[lane].first()?.source))
+    }
+
     /// Returns every cache of a waiting audience with its lane, if the scene is to be prefetched.
     pub(crate) fn start_scene(
         &mut self,

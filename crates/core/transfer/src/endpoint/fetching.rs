@@ -235,7 +235,17 @@ impl Endpoint {
         } else {
             read.deadline.unwrap_or(now).max(now + FILL_HEDGE_DELAY)
         };
-        let lanes = parent.map(Some).into_iter().collect();
+        self.fill_from_lanes(now, read, parent.map(Some).into_iter().collect(), deadline);
+    }
+
+    /// Fetches `read` from `lanes`, and from the routers what those would deliver after `deadline`.
+    pub(super) fn fill_from_lanes(
+        &mut self,
+        now: Timestamp,
+        read: UpstreamRead,
+        lanes: Vec<Option<Source>>,
+        deadline: Timestamp,
+    ) {
         let sources = SourceSet { lanes, is_hot: true, ..SourceSet::default() };
         let fetch = self.register_fetch(
             now,

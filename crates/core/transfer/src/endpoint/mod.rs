@@ -545,6 +545,9 @@ impl Endpoint {
             (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => {
                 self.set_parent(now, parent)
             }
+            (Message::Locate(LocateMessage::CopyScene(copy)), Some(_)) => {
+                self.copy_scene(now, *copy)
+            }
             (Message::Range(RangeMessage::Preconnect(servers)), _)
                 if router.is_some() || self.sessions.is_attempt(connection) =>
             {

@@ -3,12 +3,12 @@
 use blindcast_format::{BLOCK_LENGTH, BlockRange, MAX_CHUNK_LENGTH, Slice};
 use blindcast_protocol::{
     ConnectionId, RequestId, Timestamp,
-    locate::TreeRequest,
+    locate::{SceneCopy, TreeRequest},
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
 use super::{Endpoint, EndpointEvent};
-use crate::store_reads::ReadToken;
+use crate::{UpstreamRead, store_reads::ReadToken};
 
 /// Concurrent cache fills above which a caching peer replies `Busy`.
 const MAX_FILL_COUNT: usize = 256;
@@ -131,13 +131,22 @@ impl Endpoint {
     }
 
     pub(super) fn handle_prefetch(&mut self, now: Timestamp, read: Read) {
-        if self.is_serving
-            && self.is_caching
-            && read.is_valid()
-            && let Some(upstream_read) = self.proxy.handle_read(now, None, read, &mut self.outbox)
-        {
+        if let Some(upstream_read) = self.admit_prefetch(now, read) {
             self.start_fill(now, upstream_read);
         }
+    }
+
+    pub(super) fn copy_scene(&mut self, now: Timestamp, copy: SceneCopy) {
+        if let Some(upstream_read) = self.admit_prefetch(now, copy.read) {
+            let deadline = upstream_read.deadline.unwrap_or(now);
+            self.fill_from_lanes(now, upstream_read, copy.lanes.to_vec(), deadline);
+        }
+    }
+
+    /// Returns the blocks of `read` that this cache neither has nor fetches.
+    fn admit_prefetch(&mut self, now: Timestamp, read: Read) -> Option<UpstreamRead> {
+        let is_admitted = self.is_serving && self.is_caching && read.is_valid();
+        is_admitted.then(|| self.proxy.handle_read(now, None, read, &mut self.outbox))?
     }
 
     pub(super) fn cancel_reads(&mut self, connection: ConnectionId, request: Option<RequestId>) {

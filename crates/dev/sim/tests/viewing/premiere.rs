@@ -3,7 +3,7 @@
 use std::{sync::mpsc, time::Duration};
 
 use blindcast_protocol::{
-    Message,
+    Message, Priority,
     locate::{LANE_COUNT, LocateMessage},
     transfer::{ReadOrigin, TransferMessage},
 };
@@ -48,17 +48,36 @@ fn crowd_waits_for_no_single_lane_and_leaves_the_uplink_to_cold_seeks() {
     assert!(cold.playable_p50_ms < 160.0, "{report}");
 }
 
-/// Neither router has a crowd, and neither could fill all lanes with the whole scene in time.
+/// The router has no crowd, and would need 2 s to send the whole scene to each lane.
 #[test]
-fn caches_copy_a_scene_that_gets_a_few_seeks_a_second() {
+fn caches_copy_a_repeated_scene_from_each_other() {
     let config =
-        WorldConfig { router_link: AccessLink::for_router(80.0, 0.0), ..WorldConfig::new(1, 2) };
+        WorldConfig { router_link: AccessLink::for_router(30.0, 0.0), ..WorldConfig::new(1, 1) };
     let overrides = ["catalog.video_mbit_s=2.4", "catalog.video_size_cv=0"].map(String::from);
-    let tab_link = AccessLink::new(100.0, 20.0);
-    let mut cluster = Cluster::start_with_tab_links(config, &overrides, 40, tab_link);
-    let (sender, complete_counts) = mpsc::channel();
-    for _ in 0..80 {
-        let (reader, sender) = (cluster.start_reader(tab_link, false), sender.clone());
+    let link = AccessLink::new(100.0, 20.0);
+    let mut cluster = Cluster::start_with_tab_links(config, &overrides, 20, link);
+    let (fill_sender, fill_block_counts) = mpsc::channel();
+    for &tab in &cluster.tabs {
+        let sender = fill_sender.clone();
+        cluster.world.intercept_sent(tab, move |_, message| {
+            if let Message::Transfer(TransferMessage::Read(read)) = message {
+                sender.send(read.get_block_count()).ok();
+            }
+            true
+        });
+    }
+    let (router_sender, router_block_counts) = mpsc::channel();
+    cluster.world.intercept_received(cluster.world.list_routers()[0], move |_, message| {
+        if let Message::Transfer(TransferMessage::Read(read)) = message
+            && read.priority > Priority::Seek
+        {
+            router_sender.send(read.get_block_count()).ok();
+        }
+        true
+    });
+    let (lane_sender, complete_counts) = mpsc::channel();
+    for _ in 0..24 {
+        let (reader, sender) = (cluster.start_reader(link, false), lane_sender.clone());
         cluster.world.intercept_received(reader.host, move |_, message| {
             if let Message::Locate(LocateMessage::Located(located)) = message {
                 sender.send(located.complete_lanes.iter().filter(|flag| **flag).count()).ok();
@@ -66,11 +85,17 @@ fn caches_copy_a_scene_that_gets_a_few_seeks_a_second() {
             true
         });
         cluster.start_seek(reader);
-        cluster.world.run_for(Duration::from_millis(70));
+        cluster.world.run_for(Duration::from_millis(125));
     }
     let complete_counts = Vec::from_iter(complete_counts.try_iter());
-    let complete_count: usize = complete_counts.iter().rev().take(10).sum();
-    assert!(complete_count > 5 * LANE_COUNT, "{complete_counts:?}");
+    assert!(complete_counts.ends_with(&[LANE_COUNT]), "{complete_counts:?}");
+    // The scene has 39 blocks.
+    let [fill_count, router_count] =
+        [fill_block_counts, router_block_counts].map(|counts| counts.try_iter().sum::<u32>());
+    assert!(
+        fill_count >= 39 * LANE_COUNT as u32 && router_count == 0,
+        "{fill_count}, {router_count}"
+    );
 }
 
 /// If the router pushes every seek in the small rendition, the median is about 830 ms.
