@@ -251,12 +251,15 @@ impl Proxy {
         if waiter.missing.is_empty() {
             return None;
         }
-        let priority =
-            if origin == ReadOrigin::Upstream { priority.to_fill_priority() } else { priority };
+        // No viewer waits for the copy of a scene, so it yields to the fills for playback.
+        let is_copy = connection.is_none() && priority == Priority::Playback;
+        let is_promoted = origin == ReadOrigin::Upstream && !is_copy;
+        let fill_priority = if is_promoted { priority.to_fill_priority() } else { priority };
+        let max_joined = if priority == Priority::Playback { priority } else { fill_priority };
         let deadline = deadline.map(|deadline| now + deadline.min(MAX_READ_DEADLINE));
         let flight = self.flights.entry((pack, origin)).or_default();
         let mut units = waiter.missing.clone();
-        for fill in flight.fills.iter().filter(|fill| fill.priority <= priority) {
+        for fill in flight.fills.iter().filter(|fill| fill.priority <= max_joined) {
             fill.missing.iter().for_each(|&blocks| subtract_blocks(&mut units, blocks, |_| {}));
         }
         self.waiter_counts.add_waiter(&waiter);
@@ -264,7 +267,7 @@ impl Proxy {
         (!units.is_empty()).then_some(UpstreamRead {
             pack,
             origin,
-            priority,
+            priority: fill_priority,
             deadline,
             units,
             capability,
