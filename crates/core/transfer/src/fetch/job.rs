@@ -13,8 +13,8 @@ use blindcast_protocol::{
 };
 
 use super::{
-    config::FetchConfig,
-    downlink::{Downlink, DownlinkLoad},
+    config::{FetchConfig, ROUTER_STALL_TIMEOUT},
+    downlink::{BUFFERED_BYTES, Downlink, DownlinkLoad},
     estimator::PathEstimator,
     pacer::{OutstandingBytes, RequestClass, RequestPacer},
     path::{Path, PathRole, PathState},
@@ -30,6 +30,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(150);
 /// requests of a burst then decrease with its length, and its last fetches are delayed by that share.
 const BACKOFF_RATIO: f64 = 0.25;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Time in which an idle router completes a push. A busy one names a later deadline, but that is the price of its
+/// own bytes, and no reason to leave the holders' channels idle.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub(super) struct Job {
@@ -147,6 +151,11 @@ impl Job {
 
     pub(super) fn has_path(&self) -> bool {
         self.paths.iter().any(|state| !state.is_failed)
+    }
+
+    pub(super) fn is_queued_at_router(&self) -> bool {
+        self.paths.iter().any(|state| state.path.is_router() && !state.queue.is_empty())
+            && !self.paths.iter().any(|state| state.is_suspect)
     }
 
     pub(super) fn uses_connection(&self, connection: ConnectionId) -> bool {
@@ -480,7 +489,11 @@ impl Job {
         for path_index in 0..self.paths.len() {
             let state = &self.paths[path_index];
             let silence = now - state.progress_at.max(state.busy_at).max(state.held_until);
-            if !state.queue.is_empty() && silence >= self.get_config().stall_timeout {
+            let timeout = match state.path.is_router() {
+                true => ROUTER_STALL_TIMEOUT,
+                false => self.get_config().stall_timeout,
+            };
+            if !state.queue.is_empty() && silence >= timeout {
                 self.fail_path(path_index, Some(SourceFault::Stalled), outbox);
             }
         }
@@ -511,6 +524,14 @@ impl Job {
         units.into_values().map(u64::from).sum::<u64>() as f64
     }
 
+    /// Returns whether `link` could have carried much more than the fetch has received. A retransmission holds back
+    /// slices while the link stays busy. A delivery releases them, so half of the lag suffices at that time.
+    fn is_lagging(&self, now: Timestamp, link: DownlinkLoad) -> bool {
+        let received_bytes = (self.report.direct_bytes + self.report.relayed_bytes) as f64;
+        let count_idle_bytes = |time: Timestamp| link.bytes_per_s * (time - self.started_at).as_secs_f64() - received_bytes;
+        count_idle_bytes(now) >= BUFFERED_BYTES || count_idle_bytes(self.progress_at) >= BUFFERED_BYTES / 2.0
+    }
+
     /// Returns the planned requests that the pacer allows now.
     fn choose_requests(
         &mut self,
@@ -537,15 +558,16 @@ impl Job {
         {
             self.units.split_unrequested(unit_length, max_bytes);
         }
+        let slack_s = self.deadline.map_or(f64::MAX, |deadline| (deadline - now).as_secs_f64());
         let mut requests = plan_requests(PlanInput {
             now,
             config: self.get_config(),
             units: &self.units,
             paths: &self.paths,
             downlink,
-            idle_bytes: downlink.bytes_per_s * (now - self.started_at).as_secs_f64()
-                - (self.report.direct_bytes + self.report.relayed_bytes) as f64,
-            slack_s: self.deadline.map_or(f64::MAX, |deadline| (deadline - now).as_secs_f64()),
+            is_lagging: self.is_lagging(now, downlink),
+            slack_s,
+            push_slack_s: slack_s.min((self.started_at + PUSH_TIMEOUT - now).as_secs_f64()),
             late_at: match self.is_interactive {
                 true => self.get_late_time(),
                 false => Timestamp(u64::MAX),
