@@ -225,7 +225,7 @@ impl Store<'_> {
             self.end_order_rental(order_id)?;
         }
         if refunded_at.is_some() && order.refunded_at.is_none() {
-            self.revoke_lost_credit(&order)?;
+            self.revoke_lost_credit(order)?;
         }
         self.end_uncovered_rentals(order_id)?;
         Ok(order.refunded_at.is_some() && refunded_at.is_none())
