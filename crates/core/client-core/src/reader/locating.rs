@@ -60,6 +60,9 @@ impl Reader {
             // Each timeout pings the routers, so their interval grows with the wait.
             let wait =
                 active.asked_routers.last().map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
+            if active.options.mode == ReadMode::Seek && wait >= RETRY_INTERVAL {
+                self.endpoint.replace_missing_router(now);
+            }
             let retry_at = (now + wait / 2).min(active.fails_at);
             return active.locate_at = active.locate_at.max(Some(retry_at));
         };
@@ -137,13 +140,14 @@ impl Reader {
         );
     }
 
-    /// Repeats the requests that were never sent, or whose router is gone.
+    /// Repeats the requests that were never sent, whose router is gone, or that a seek has long waited for.
     pub(crate) fn resend_lost_locates(&mut self, now: Timestamp) {
         let routers = self.endpoint.list_request_routers();
         let waiting = self.reads.iter().filter(|(_, active)| active.locate_at.is_some());
         let lost = waiting.filter(|(_, active)| {
-            active.asked_routers.is_empty()
-                || active.asked_routers.iter().any(|(router, _)| !routers.contains(router))
+            active.asked_routers.last().is_none_or(|(_, sent_at)| {
+                active.options.mode == ReadMode::Seek && now - *sent_at >= RETRY_INTERVAL
+            }) || active.asked_routers.iter().any(|(router, _)| !routers.contains(router))
         });
         for read in lost.map(|(&read, _)| read).collect::<Vec<_>>() {
             self.send_locate(now, read);

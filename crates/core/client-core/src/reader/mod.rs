@@ -2,6 +2,7 @@
 //! root, or an explicit error, and holds no decryption key.
 
 mod error;
+mod gateway;
 mod later_segments;
 mod locating;
 mod peers;
@@ -132,6 +133,8 @@ pub struct Reader {
     /// The `is_caching` of an `allow_peers_if_busy` that has not taken effect.
     deferred_caching: Option<bool>,
     is_router_busy: bool,
+    /// `None` once a read has started.
+    idle_gateway: Option<Option<RouterId>>,
     /// See [`Self::should_await_offers`].
     is_awaiting_offers: bool,
     /// The time of the latest input or timeout, which are frequent during a seek.
@@ -143,6 +146,7 @@ impl Reader {
     /// `config.is_caching` opts in to serving other viewers.
     pub fn new(config: EndpointConfig, now: Timestamp) -> Self {
         let mut endpoint = Endpoint::new(config, now);
+        endpoint.schedule_gateway_return(now);
         endpoint.set_prepared_offer_count(now, PREPARED_OFFER_COUNT);
         Self {
             endpoint,
@@ -152,6 +156,7 @@ impl Reader {
             last_request: 0,
             deferred_caching: None,
             is_router_busy: false,
+            idle_gateway: Some(None),
             is_awaiting_offers: false,
             last_active_at: now,
             events: VecDeque::new(),
@@ -193,6 +198,9 @@ impl Reader {
         let read = ReadId(self.allocate_request().0);
         if options.mode != ReadMode::Prepare && self.complete_preloaded_read(read, root, chunks) {
             return read;
+        }
+        if options.mode != ReadMode::Prepare {
+            self.keep_gateway();
         }
         self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), options));
         if !self.try_start_located_read(now, read) {
@@ -261,6 +269,7 @@ impl Reader {
                             .values_mut()
                             .for_each(|active| _ = active.remove_request(router));
                     }
+                    self.replace_idle_lanes(now);
                     self.open_titles_on_new_routers(now);
                     self.resend_lost_locates(now);
                     self.offer_sharing();

@@ -92,7 +92,7 @@ impl Network {
             .collect();
         if routers != self.routers.view.routers {
             self.routers.view.routers = routers;
-            self.routers.refresh_view(now, self.peer_connections.len());
+            self.refresh_view(now);
             self.announce_view();
         }
     }
@@ -135,9 +135,14 @@ impl Network {
     }
 
     pub(crate) fn update_view(&mut self, now: Timestamp) {
-        if self.routers.refresh_view(now, self.peer_connections.len()) {
+        if self.refresh_view(now) {
             self.announce_view();
         }
+    }
+
+    fn refresh_view(&mut self, now: Timestamp) -> bool {
+        let is_recovering = self.suspensions.is_recovering(now);
+        self.routers.refresh_view(now, self.peer_connections.len(), is_recovering)
     }
 
     fn announce_view(&mut self) {

@@ -12,8 +12,11 @@ use blindcast_protocol::{
 };
 
 use crate::{
-    catalog_lag::CatalogLag, config::RouterConfig, freshness::CatalogFreshness,
+    catalog_lag::CatalogLag,
+    config::RouterConfig,
+    freshness::CatalogFreshness,
     majority::is_majority,
+    suspensions::{STALL_RECOVERY_DURATION, STALL_THRESHOLD},
 };
 
 /// Silence after which another router is declared dead. It must exceed several round trips.
@@ -47,6 +50,8 @@ pub(crate) struct Remote {
     pub(crate) is_live: bool,
     /// Only a message clears it. The timeout grows after a death, which must not undo that death.
     pub(crate) has_timed_out: bool,
+    /// Until when its loss is attributed to a stall of this process, during which it has declared this one dead.
+    stall_loss_until: Timestamp,
     /// Since when this router is dead here while it is live for a live router.
     pub(crate) unreachable_since: Option<Timestamp>,
 }
@@ -258,26 +263,37 @@ impl RouterTable {
         remote.rtt.replace(rtt).is_none() && rtt > MAX_SITE_RTT
     }
 
-    /// Counts the sessions that the router had at each recent death too: those may have left it
-    /// since, but they are still a load on the cluster.
     pub(crate) fn get_router_timeout(&self, session_count: usize) -> Duration {
-        let session_counts = self.recent_deaths.iter().map(|(_, session_count)| *session_count);
-        let session_count = session_counts.fold(session_count, usize::max);
-        let step_count = session_count / 1000 * (1 + self.recent_deaths.len());
-        (BASE_ROUTER_TIMEOUT + ROUTER_TIMEOUT_STEP * step_count as u32).min(MAX_ROUTER_TIMEOUT)
+        compute_router_timeout(&self.recent_deaths, session_count)
     }
 
-    /// Returns whether the view changed.
-    pub(crate) fn refresh_view(&mut self, now: Timestamp, session_count: usize) -> bool {
+    /// Returns whether the view changed. `is_recovering` is [`crate::suspensions::Suspensions::is_recovering`].
+    pub(crate) fn refresh_view(
+        &mut self,
+        now: Timestamp,
+        session_count: usize,
+        is_recovering: bool,
+    ) -> bool {
         self.recent_deaths.retain(|(died_at, _)| now - *died_at < RECENT_DEATH_DURATION);
-        let (own_id, timeout) = (self.own_id, self.get_router_timeout(session_count));
+        let own_id = self.own_id;
         let mut is_changed = false;
         for info in &mut self.view.routers {
             if let Some(remote) = self.remotes.get_mut(&info.id) {
+                // A failover does not explain a silence that began before it, so routers that fail together get the
+                // same timeout.
+                let death_count = (self.recent_deaths).partition_point(|(died_at, _)| {
+                    *died_at < remote.last_heard + BASE_ROUTER_TIMEOUT
+                });
+                let timeout =
+                    compute_router_timeout(&self.recent_deaths[..death_count], session_count);
                 remote.has_timed_out |= now - remote.last_heard > timeout;
                 remote.is_live = remote.is_heard() && remote.hears(own_id);
                 if info.is_live && !remote.is_live {
-                    self.recent_deaths.push((now, session_count));
+                    if is_recovering && !remote.has_timed_out {
+                        remote.stall_loss_until = now + STALL_RECOVERY_DURATION;
+                    } else {
+                        self.recent_deaths.push((now, session_count));
+                    }
                 }
                 is_changed |=
                     std::mem::replace(&mut info.is_live, remote.is_live) != remote.is_live;
@@ -289,7 +305,11 @@ impl RouterTable {
         let progress = live_remotes.filter_map(|remote| Some(remote.heartbeat.as_ref()?.progress));
         self.catalog_lag.compare_progress(now, progress);
         is_changed |= self.is_catalog_behind() != was_behind;
+        // Peers would otherwise leave the healthy routers that this view lists as dead.
+        let has_stall_loss =
+            self.remotes.values().any(|remote| !remote.is_live && now < remote.stall_loss_until);
         let is_degraded = self.is_partially_partitioned(now)
+            || has_stall_loss
             || self.is_catalog_behind()
             || !is_listed
             || self.is_draining
@@ -301,12 +321,14 @@ impl RouterTable {
     }
 
     /// Returns whether a healthy router with a lower ID exchanges heartbeats with others but not with
-    /// this one. Neither of the two has a complete directory until one of them has no tabs.
+    /// this one. Neither of the two has a complete directory until one of them has no tabs. A router that stalls
+    /// is no evidence of that, because its timeouts exclude its stalls (journal/bugs/slow-router-delays-seeks.md).
     fn is_partially_partitioned(&mut self, now: Timestamp) -> bool {
         let dead_routers: Vec<_> = (self.remotes.range(..self.own_id))
             .map(|(router, _)| *router)
             .filter(|router| {
-                let mut others = self.remotes.values().filter(|other| other.is_live);
+                let mut others = (self.remotes.values())
+                    .filter(|other| other.is_live && now - other.last_heard < STALL_THRESHOLD);
                 !self.is_router_live(*router) && others.any(|other| other.reaches_healthy(*router))
             })
             .collect();
@@ -318,5 +340,41 @@ impl RouterTable {
                 remote.unreachable_since.is_some() && now - since >= PARTIAL_PARTITION_TIMEOUT;
         }
         is_partitioned
+    }
+}
+
+/// Counts the sessions that the router had at each of `deaths` too: those may have left it
+/// since, but they are still a load on the cluster.
+fn compute_router_timeout(deaths: &[(Timestamp, usize)], session_count: usize) -> Duration {
+    let session_count = deaths.iter().map(|(_, count)| *count).fold(session_count, usize::max);
+    let step_count = session_count / 1000 * (1 + deaths.len());
+    (BASE_ROUTER_TIMEOUT + ROUTER_TIMEOUT_STEP * step_count as u32).min(MAX_ROUTER_TIMEOUT)
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_protocol::session::RouterInfo;
+
+    use super::*;
+
+    #[test]
+    fn routers_that_fall_silent_together_have_the_same_timeout() {
+        let mut table = RouterTable::new(&RouterConfig::new(RouterId(0), [0; 32], 0));
+        let to_time = |time_ms: u64| Timestamp(time_ms * 1000);
+        // The last one falls silent during the failover of the others.
+        for (id, last_heard_ms) in (1..).map(RouterId).zip([0, 50, 100, 1400]) {
+            let heartbeat = Some(Heartbeat { heard: vec![RouterId(0)], ..Heartbeat::default() });
+            let last_heard = to_time(last_heard_ms);
+            let remote = Remote { is_open: true, last_heard, heartbeat, ..Remote::default() };
+            table.remotes.insert(id, remote);
+            let url = String::new();
+            let info = RouterInfo { id, url, stun_address: None, is_live: true, rtt_ms: 0 };
+            table.view.routers.push(info);
+        }
+        for time_ms in (0..10_000).step_by(10) {
+            table.refresh_view(to_time(time_ms), 9000, false);
+        }
+        let death_times = Vec::from_iter(table.recent_deaths.iter().map(|(time, _)| *time));
+        assert_eq!(death_times, [1310, 1360, 1410, 5410].map(to_time));
     }
 }

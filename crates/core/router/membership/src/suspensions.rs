@@ -5,10 +5,10 @@ use std::time::Duration;
 use blindcast_protocol::Timestamp;
 
 /// Gap between ticks from which this process considers that it did not run.
-const STALL_THRESHOLD: Duration = Duration::from_millis(300);
+pub(crate) const STALL_THRESHOLD: Duration = Duration::from_millis(300);
 
 /// Time after a stall in which unread messages may still change the directory.
-const STALL_RECOVERY_DURATION: Duration = Duration::from_secs(1);
+pub(crate) const STALL_RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
 /// Time after an overload in which its backlog may still be draining.
 const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_millis(700);

@@ -412,6 +412,20 @@ impl Endpoint {
         }
     }
 
+    /// Connects to a further router if only one answers, without the delay that spreads a failover.
+    pub fn replace_missing_router(&mut self, now: Timestamp) {
+        self.sessions.replace_missing_router(now, &mut self.outbox);
+    }
+
+    /// Makes a randomly drawn router of the gateway's site the gateway, some seconds after `now`.
+    pub fn schedule_gateway_return(&mut self, now: Timestamp) {
+        self.sessions.schedule_gateway_return(now);
+    }
+
+    pub fn cancel_gateway_return(&mut self) {
+        self.sessions.cancel_gateway_return();
+    }
+
     /// Keeps `offer_count` offers ready, so that a seek does not wait for their creation.
     pub fn set_prepared_offer_count(&mut self, now: Timestamp, offer_count: usize) {
         self.prepared_offer_count = offer_count;

@@ -185,6 +185,15 @@ impl Sessions {
         }
     }
 
+    /// Connects to a further router unless two are answering pings. The other router's pong shows that the silence
+    /// of one is not the link's.
+    pub(crate) fn replace_missing_router(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let is_answering = |session: &&Session| session.is_healthy() && !session.is_pong_late(now);
+        if self.attempts.is_empty() && self.sessions.iter().filter(is_answering).count() == 1 {
+            self.start_attempt(now, outbox);
+        }
+    }
+
     pub(crate) fn are_all_isolated(&self) -> bool {
         !self.sessions.is_empty() && self.sessions.iter().all(Session::is_isolated)
     }

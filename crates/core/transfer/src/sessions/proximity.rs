@@ -13,7 +13,7 @@ use blindcast_protocol::{
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{
-    attempts::{Attempt, MAX_GATEWAY_RTT_EXCESS},
+    attempts::{Attempt, MAX_ATTEMPT_COUNT, MAX_GATEWAY_RTT_EXCESS},
     backoff::Phase,
     session::{SESSION_COUNT, Session},
     sites::MAX_STANDBY_DISTANCE,
@@ -48,10 +48,11 @@ const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(600);
 
 impl Proximity {
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
-        match self.stage {
+        let timeout = match self.stage {
             Stage::RaceAt(race_at) => Some(race_at),
             _ => self.close_at,
-        }
+        };
+        timeout.into_iter().chain(self.gateway_return.as_ref().map(|(time, _)| *time)).min()
     }
 }
 
@@ -142,6 +143,7 @@ impl Sessions {
         if self.get_failover_race_time().is_some_and(|race_at| race_at <= now) {
             self.start_failover_race(now, outbox);
         }
+        self.update_gateway_return(now, outbox);
         let is_settled = self.are_all_healthy()
             && self.proximity.close_at.is_none()
             && self.proximity.settled_at <= now;
@@ -207,17 +209,19 @@ impl Sessions {
             urls.shuffle(&mut self.rng);
             urls.truncate(RACED_ROUTER_COUNT);
             self.proximity.is_racing = true;
+            self.proximity.raced_urls.clone_from(&urls);
             self.open_timing_connections(now, urls, RACE_TIMEOUT, outbox);
         }
     }
 
-    /// Returns when a peer that has lost its routers races the untried ones, because its attempts
-    /// have had no challenge. The delay grows with the routers' load, like that of an overdue ping.
+    /// Returns when a peer without a working router races the untried ones, because its attempts
+    /// have had no challenge. A new peer first starts all of its attempts. The delay grows with the routers' load, like that of an overdue ping.
     pub(super) fn get_failover_race_time(&self) -> Option<Timestamp> {
         let is_unanswered = self.attempts.first()?.phase == Phase::Burst
             && self.attempts.iter().all(|attempt| attempt.hello.is_none())
             && self.sessions.iter().all(|session| session.is_overdue);
-        if !is_unanswered || self.cluster_urls.is_empty() || self.proximity.close_at.is_some() {
+        let is_early = self.cluster_urls.is_empty() && self.attempts.len() < MAX_ATTEMPT_COUNT;
+        if !is_unanswered || is_early || self.proximity.close_at.is_some() {
             return None;
         }
         let rtt = self.sessions.iter().map(|session| session.rtt).fold(NEAR_RTT, Duration::max);
@@ -229,7 +233,10 @@ impl Sessions {
         self.proximity.is_racing = true;
         self.proximity.next_failover_race_at = now + MIN_FAILOVER_RACE_INTERVAL;
         let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
-        let urls = ready.map(|candidate| candidate.url.clone()).collect();
+        let mut urls = Vec::from_iter(ready.map(|candidate| candidate.url.clone()));
+        if self.cluster_urls.is_empty() {
+            urls.retain(|url| !self.proximity.raced_urls.contains(url));
+        }
         self.open_timing_connections(now, urls, RACE_TIMEOUT, outbox);
     }
 

@@ -1,9 +1,13 @@
-//! Moves a session to the router that the gateway names. A session ends only after its replacement
+//! Moves a session to the router that the gateway names, or that an idle viewer has drawn. A session ends only after its replacement
 //! has started, so a failed attempt changes nothing.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use blindcast_protocol::{ConnectionId, Outbox, Output, Timestamp, session::SessionSlot};
+use blindcast_protocol::{
+    ConnectionId, Outbox, Output, Timestamp,
+    session::{MAX_SITE_RTT, SessionSlot},
+};
+use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
     attempts::MAX_GATEWAY_RTT_EXCESS,
@@ -14,7 +18,42 @@ use super::{
 /// Time for which a replaced session stays open, for the offers and relayed reads in flight.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(5);
 
+/// Time from a viewer's start to its return. It outlasts the burst of connections of an audience that arrives together.
+const RETURN_DELAY: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
+
 impl Sessions {
+    /// Draws one of the first attempts. The first router to answer becomes the gateway, so a few milliseconds, or a
+    /// moment's load, would decide the routers' shares of a waiting audience for good (journal/viewer-balance.md).
+    pub(crate) fn schedule_gateway_return(&mut self, now: Timestamp) {
+        let url = self.attempts.choose(&mut self.rng).map(|attempt| attempt.url.clone());
+        let return_at = now + self.rng.random_range(RETURN_DELAY);
+        self.proximity.gateway_return = url.map(|url| (return_at, url));
+    }
+
+    pub(crate) fn cancel_gateway_return(&mut self) {
+        self.proximity.gateway_return = None;
+    }
+
+    pub(super) fn update_gateway_return(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let Some((_, url)) = self.proximity.gateway_return.take_if(|(time, _)| *time <= now) else {
+            return;
+        };
+        if !self.are_all_healthy() || self.get_distance(&url) > MAX_SITE_RTT {
+            return;
+        }
+        if self.sessions[1].url == url {
+            self.sessions.swap(0, 1);
+        } else {
+            self.handle_redirect(
+                now,
+                self.sessions[0].connection,
+                url,
+                SessionSlot::Gateway,
+                outbox,
+            );
+        }
+    }
+
     pub(super) fn are_all_healthy(&self) -> bool {
         self.sessions.len() == SESSION_COUNT && self.sessions.iter().all(Session::is_healthy)
     }

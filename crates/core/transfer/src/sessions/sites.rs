@@ -23,29 +23,34 @@ const MAX_SILENT_COUNT: usize = 2;
 
 /// One router's round trips to all routers.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Distances(Vec<(RouterId, u16)>);
+pub(super) struct Distances(Vec<(RouterId, Duration)>);
 
 impl Distances {
     pub(super) fn from_view(view: &ClusterView) -> Self {
-        Self(view.routers.iter().map(|info| (info.id, info.rtt_ms)).collect())
+        let routers = view.routers.iter();
+        Self(routers.map(|info| (info.id, Duration::from_millis(info.rtt_ms.into()))).collect())
     }
 }
 
 /// How well a router replaces the gateway. The best is first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
+    /// A near site, or for the peers that it has no room for, the gateway's.
+    PreferredSite,
+    /// The other one of those.
     NearSite,
-    SameSite,
     /// In steps of `MAX_GATEWAY_RTT_EXCESS`.
     Distant(u128),
 }
 
 impl Rank {
-    fn from_distance(distance: Duration) -> Self {
-        match distance {
-            _ if distance <= MAX_SITE_RTT => Self::SameSite,
-            _ if distance <= MAX_STANDBY_DISTANCE => Self::NearSite,
-            _ => Self::Distant(distance.as_millis() / MAX_GATEWAY_RTT_EXCESS.as_millis()),
+    fn from_distance(distance: Duration, prefers_other_site: bool) -> Self {
+        if distance > MAX_STANDBY_DISTANCE {
+            Self::Distant(distance.as_millis() / MAX_GATEWAY_RTT_EXCESS.as_millis())
+        } else if (distance > MAX_SITE_RTT) == prefers_other_site {
+            Self::PreferredSite
+        } else {
+            Self::NearSite
         }
     }
 }
@@ -84,10 +89,23 @@ impl Sessions {
 
     /// Returns the round trip to `router` from the present or latest gateway, or zero if it is unknown.
     fn get_router_distance(&self, router: Option<RouterId>) -> Duration {
-        let distances =
-            self.sessions.first().map_or(&self.last_distances, |session| &session.distances);
-        let entry = distances.0.iter().find(|(id, _)| Some(*id) == router);
-        Duration::from_millis(entry.map_or(0, |(_, rtt_ms)| *rtt_ms).into())
+        let entry = self.get_distances().0.iter().find(|(id, _)| Some(*id) == router);
+        entry.map_or(Duration::ZERO, |(_, distance)| *distance)
+    }
+
+    fn get_distances(&self) -> &Distances {
+        self.sessions.first().map_or(&self.last_distances, |session| &session.distances)
+    }
+
+    /// Near sites with fewer routers than the gateway's get a share of its peers in proportion. A slow router
+    /// looks like such a site, and would otherwise be the standby of all (journal/viewer-balance.md).
+    fn prefers_other_site(&self) -> bool {
+        let count_within = |limit| {
+            self.get_distances().0.iter().filter(|(_, distance)| *distance <= limit).count()
+        };
+        let site_count = count_within(MAX_SITE_RTT);
+        let near_count = count_within(MAX_STANDBY_DISTANCE) - site_count;
+        usize::from(self.peer_id.0[3]) * site_count.saturating_sub(1) < 256 * near_count
     }
 
     pub(super) fn get_distance(&self, url: &str) -> Duration {
@@ -96,7 +114,7 @@ impl Sessions {
     }
 
     fn get_rank(&self, url: &str) -> Rank {
-        Rank::from_distance(self.get_distance(url))
+        Rank::from_distance(self.get_distance(url), self.prefers_other_site())
     }
 
     /// Returns whether several routers are dead. The nearest others then have their peers, so standbys go anywhere.
@@ -110,10 +128,14 @@ impl Sessions {
             (self.get_rank(url), self.sessions.first().map(|session| session.router));
         let mut others =
             self.candidates.iter().filter(|other| other.is_live && other.router != gateway);
+        let prefers_other_site = self.prefers_other_site();
         !self.has_site_failed()
             && others.any(|other| {
                 other.router.is_some()
-                    && Rank::from_distance(self.get_router_distance(other.router)) < rank
+                    && Rank::from_distance(
+                        self.get_router_distance(other.router),
+                        prefers_other_site,
+                    ) < rank
             })
     }
 

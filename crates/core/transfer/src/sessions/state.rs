@@ -67,11 +67,15 @@ pub(super) struct Proximity {
     pub(super) close_at: Option<Timestamp>,
     /// The timing connections are those of a race, whose winners become attempts.
     pub(super) is_racing: bool,
+    /// The routers of a new client's race. Its next one leaves them out.
+    pub(super) raced_urls: Vec<String>,
     /// No race that replaces failed sessions starts earlier.
     pub(super) next_failover_race_at: Timestamp,
     /// No survey or move starts earlier.
     pub(super) settled_at: Timestamp,
     pub(super) move_interval: Duration,
+    /// When an idle viewer returns to the router of this URL, which it has drawn at random.
+    pub(super) gateway_return: Option<(Timestamp, String)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

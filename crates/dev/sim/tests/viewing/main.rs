@@ -22,6 +22,7 @@ mod renditions;
 mod scene_cache;
 mod skipped_frames;
 mod slow_downlink;
+mod slow_routers;
 mod split_push;
 mod tampering;
 mod uplink_estimate;
