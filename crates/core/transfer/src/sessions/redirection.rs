@@ -1,13 +1,12 @@
 //! Moves a session to the router that the gateway names, or that an idle viewer has drawn. A session ends only after its replacement
 //! has started, so a failed attempt changes nothing.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use blindcast_protocol::{
     ConnectionId, Outbox, Output, Timestamp,
     session::{MAX_SITE_RTT, SessionSlot},
 };
-use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
     attempts::MAX_GATEWAY_RTT_EXCESS,
@@ -18,16 +17,17 @@ use super::{
 /// Time for which a replaced session stays open, for the offers and relayed reads in flight.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(5);
 
-/// Time from a viewer's start to its return. It outlasts the burst of connections of an audience that arrives together.
-const RETURN_DELAY: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
+/// Least time from a viewer's start to its return. It outlasts the connections of an audience that arrives together.
+const MIN_RETURN_DELAY: Duration = Duration::from_secs(4);
 
 impl Sessions {
     /// Draws one of the first attempts. The first router to answer becomes the gateway, so a few milliseconds, or a
     /// moment's load, would decide the routers' shares of a waiting audience for good (journal/viewer-balance.md).
     pub(crate) fn schedule_gateway_return(&mut self, now: Timestamp) {
-        let url = self.attempts.choose(&mut self.rng).map(|attempt| attempt.url.clone());
-        let return_at = now + self.rng.random_range(RETURN_DELAY);
-        self.proximity.gateway_return = url.map(|url| (return_at, url));
+        let [choice, phase] = [4, 5].map(|index| usize::from(self.peer_id.0[index]));
+        let attempt = self.attempts.get(choice * self.attempts.len() / 256);
+        let return_at = now + MIN_RETURN_DELAY.mul_f64(1.0 + phase as f64 / 128.0);
+        self.proximity.gateway_return = attempt.map(|attempt| (return_at, attempt.url.clone()));
     }
 
     pub(crate) fn cancel_gateway_return(&mut self) {
