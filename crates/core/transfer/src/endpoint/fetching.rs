@@ -17,7 +17,7 @@ use crate::{
     paths::{Escalation, PathBuilder},
 };
 
-/// Time without progress after which a fetch with a deadline fails, and one without.
+/// Time without progress after which a fetch with a deadline fails, and one without or in a router's queue.
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -235,7 +235,17 @@ impl Endpoint {
         } else {
             read.deadline.unwrap_or(now).max(now + FILL_HEDGE_DELAY)
         };
-        let lanes = parent.map(Some).into_iter().collect();
+        self.fill_from_lanes(now, read, parent.map(Some).into_iter().collect(), deadline);
+    }
+
+    /// Fetches `read` from `lanes`, and from the routers what those would deliver after `deadline`.
+    pub(super) fn fill_from_lanes(
+        &mut self,
+        now: Timestamp,
+        read: UpstreamRead,
+        lanes: Vec<Option<Source>>,
+        deadline: Timestamp,
+    ) {
         let sources = SourceSet { lanes, is_hot: true, ..SourceSet::default() };
         let fetch = self.register_fetch(
             now,
@@ -263,7 +273,10 @@ impl Endpoint {
         if spec.priority == Priority::Seek {
             let split_unit = |unit: &BlockRange| {
                 let is_split = match sources.is_hot {
-                    true => sources.channel_pushes.iter().any(|push| unit.contains(push.blocks)),
+                    true => (pushes.iter().flat_map(|(_, push)| &push.units))
+                        .filter(|pushed| *pushed != unit)
+                        .chain(sources.channel_pushes.iter().map(|push| &push.blocks))
+                        .any(|pushed| unit.contains(*pushed)),
                     false => pushes.iter().all(|(_, push)| !push.units.contains(unit)),
                 };
                 unit.split_aligned(if is_split { 1 } else { UNIT_BLOCK_COUNT })
@@ -469,7 +482,8 @@ impl Endpoint {
         };
         let is_waiting = active.escalation < Escalation::Relocation;
         let idle_duration = idle_duration.min(now - active.queued_at);
-        let timeout = if active.deadline.is_some() { INTERACTIVE_TIMEOUT } else { BULK_TIMEOUT };
+        let is_bulk = active.deadline.is_none() || self.fetcher.is_queued_at_router(fetch);
+        let timeout = if is_bulk { BULK_TIMEOUT } else { INTERACTIVE_TIMEOUT };
         let exhausted = FetchError::SourcesExhausted {
             source_count: active.sources.holders.len(),
             corrupt_count: active.corrupt_count,
