@@ -28,6 +28,9 @@ const JOB_INTERVAL: Duration = Duration::from_secs(1);
 /// Well below the shortest outage, so that a quick restart is none.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 
+/// Each run opens a connection to every other PostgreSQL host.
+const HOST_INTERVAL: Duration = Duration::from_secs(2);
+
 const RECEIPT_INTERVAL: Duration = Duration::from_secs(3);
 
 const CODE_PRUNE_INTERVAL: Duration = Duration::from_secs(60);
@@ -86,9 +89,9 @@ async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()>
         })
     });
     let sample = read_sample.await?;
-    let (lag, lead_start_s) = storefront.lock_status().clock.record_correction(sample);
-    if let Some(start_s) = lead_start_s {
-        return storefront.database.transact(move |store| store.rewind_checks(start_s)).await;
+    let (lag, lead) = storefront.lock_status().clock.record_correction(sample);
+    if let Some(lead) = lead {
+        return storefront.database.transact(move |store| store.rewind_times(lead)).await;
     }
     let Some(ClockLag { lag_s, previous_rental_id, loss_sequence, end_s }) = lag else {
         return Ok(());
@@ -330,6 +333,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
             &mut last_read
         )
         .await),
+        repeat_job("hosts", HOST_INTERVAL, async || database.discard_other_hosts().await),
         repeat_job("revocation", JOB_INTERVAL, async || {
             storefront.check_authority().await?;
             storefront.send_revocations().await

@@ -4,7 +4,9 @@
 //! packs, it decides that a pack needs a replica and asks a gateway for one. As the `gateway` of
 //! its tabs, it chooses the tab, orders the copy and challenges the result.
 
+mod blocked_uploads;
 mod capacity;
+mod compaction;
 mod confirmation;
 mod coordinator;
 mod decoding_queue;

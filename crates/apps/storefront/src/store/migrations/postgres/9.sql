@@ -78,6 +78,11 @@ ALTER TABLE pass_films ADD consent_changed_ms BIGINT NOT NULL DEFAULT 0;
 -- The server, the timeline and the table on which an instance last ran. See `postgres/rollback.rs`.
 ALTER TABLE schema_version ADD origin TEXT;
 
+-- See `postgres/terms.rs`. A former primary that the migration has not reached has the term 0.
+ALTER TABLE schema_version ADD term BIGINT NOT NULL DEFAULT 0,
+    ADD former_term BIGINT NOT NULL DEFAULT 0, ADD former_sequence BIGINT NOT NULL DEFAULT 0;
+UPDATE schema_version SET term = 1;
+
 ALTER TABLE rentals ADD shortening_s BIGINT NOT NULL DEFAULT 0;
 
 ALTER TABLE delayed_refunds ADD failed_at BIGINT;
@@ -99,3 +104,11 @@ UPDATE clock SET unlisted_disputes_at = extract(epoch FROM date_trunc('month', t
 ALTER TABLE clock ADD public_url TEXT;
 ALTER TABLE clock ADD reached_at BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE clock ADD is_standby BOOLEAN NOT NULL DEFAULT FALSE;
+
+CREATE TABLE title_changes (
+    title_id TEXT COLLATE "C" NOT NULL,
+    changed_ms BIGINT NOT NULL,
+    PRIMARY KEY (title_id, changed_ms)
+);
+
+ALTER TABLE revisions ADD has_deletion_record BOOLEAN NOT NULL DEFAULT FALSE;
