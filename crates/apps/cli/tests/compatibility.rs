@@ -2,6 +2,8 @@
 //!
 //! These tests use only commands and HTTP, so that they outlive changes to internal APIs.
 
+#[path = "compatibility/clock.rs"]
+mod clock;
 #[path = "compatibility/festival.rs"]
 mod festival;
 mod support;
@@ -12,6 +14,7 @@ use std::{
     process::{Command, Stdio},
 };
 
+use clock::EarlierClock;
 use festival::{
     postgresql_keeps_tickets_passes_and_receipts, repeated_import_adds_no_revision,
     sqlite_keeps_tickets_passes_and_receipts,
@@ -31,12 +34,17 @@ const TAB_COUNT: usize = 3;
 /// The ports of the routers and then the storefront in the fixture's configuration files.
 const RECORDED_PORTS: [u16; ROUTER_COUNT + 1] = [32100, 32101, 32102, 32110];
 
+/// The Unix time at which a fixture's programs start, soon after it was written. One link of v2
+/// lasts for two days, and the deleted titles of both for 30. The others use the real clock.
+const START_TIMES_S: [(&str, i64); 2] = [("v2", 1_799_530_000), ("v3", 1_799_535_000)];
+
 /// An extracted copy of the fixture, and the nodes that run on it.
 struct Fixture {
     expected: Value,
     ports: Vec<u16>,
     // Declared before the directory, so that the nodes stop before it is removed.
     nodes: Vec<ChildGuard>,
+    clock: Option<EarlierClock>,
     directory: TempDir,
 }
 
@@ -68,7 +76,9 @@ impl Fixture {
         }
         let expected = fs::read(source_directory.join("expectations.json")).unwrap();
         let expected = serde_json::from_slice(&expected).unwrap();
-        Self { expected, ports, nodes: Vec::new(), directory }
+        let start_time = START_TIMES_S.iter().find(|(name, _)| *name == version);
+        let clock = start_time.map(|(_, start_s)| EarlierClock::start(*start_s));
+        Self { expected, ports, nodes: Vec::new(), clock, directory }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -80,6 +90,9 @@ impl Fixture {
         let mut command = create_command();
         command.current_dir(&self.directory).env("BLINDCAST_CONFIG", self.get_path("client.toml"));
         command.arg("--json").args(arguments.split(' '));
+        if let Some(clock) = &self.clock {
+            clock.apply_to(&mut command);
+        }
         command
     }
 
