@@ -10,6 +10,7 @@ use blindcast_testkit::{
     network::{AccessLink, Nat},
     shaping::{RemoteHosts, Shaper},
 };
+use blindcast_transport::{Description, DtlsRole};
 use futures_util::future::join_all;
 use support::Peer;
 use tokio::{net::UdpSocket, time::timeout};
@@ -23,9 +24,10 @@ fn start_peer(link: AccessLink, server: SocketAddr) -> Peer {
     peer
 }
 
-async fn check_pair(links: [AccessLink; 2], server: SocketAddr) {
+async fn check_pair(links: [AccessLink; 2], role: DtlsRole, server: SocketAddr) {
     let [mut offerer, mut answerer] = links.map(|link| start_peer(link, server));
     let (connection, offer) = offerer.create_offer().await;
+    let offer = Description { role, ..Description::decode(&offer).unwrap() }.encode();
     offerer.push(Output::AcceptAnswer { connection, answer: answerer.accept_offer(offer).await });
     if links[0].can_connect_over_ipv4(&links[1], [true; 2])
         || links[0].can_connect_over_ipv6(&links[1])
@@ -47,7 +49,9 @@ async fn pairs_connect_exactly_when_the_simulator_lets_them() {
     });
     let links = links.as_flattened();
     let pairs = links.iter().flat_map(|offerer| links.iter().map(|answerer| [*offerer, *answerer]));
-    join_all(pairs.map(|pair| check_pair(pair, server))).await;
+    for role in [DtlsRole::Either, DtlsRole::Client] {
+        join_all(pairs.clone().map(|pair| check_pair(pair, role, server))).await;
+    }
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use blindcast_protocol::{
     },
     transfer::Read,
 };
+use blindcast_transport::{Description, DtlsRole};
 
 use super::offer_routes::{OfferRoutes, Route};
 use crate::sessions::Sessions;
@@ -23,6 +24,10 @@ const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Time after the driver has failed to prepare an offer in which no other is prepared.
 const PREPARE_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Time from a peer's first handshake in which its offers are not replaced. A browser would construct them on the
+/// threads that run those handshakes. Later it has spare ones (journal/new-viewer-in-chromium.md).
+const FIRST_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// A prepared offer that was given to a router is not used elsewhere for this long.
 const LEND_DURATION: Duration = Duration::from_secs(1);
@@ -104,6 +109,7 @@ pub(crate) struct Channels {
     check_at: Option<Timestamp>,
     /// No offer is prepared before this time.
     prepare_at: Timestamp,
+    has_dialed: bool,
 }
 
 impl Channels {
@@ -118,6 +124,7 @@ impl Channels {
             max_incoming_count: DEFAULT_MAX_INCOMING_COUNT,
             check_at: None,
             prepare_at: Timestamp::default(),
+            has_dialed: false,
         }
     }
 
@@ -289,6 +296,9 @@ impl Channels {
             channel.kind = Kind::Outgoing { peer, answered_at: None, routes };
             channel.active_at = now;
             self.schedule_check(now + ROUTE_CHECK_INTERVAL);
+            if !std::mem::replace(&mut self.has_dialed, true) {
+                self.prepare_at = now + FIRST_REPLACEMENT_DELAY;
+            }
         }
     }
 
@@ -472,7 +482,11 @@ impl Channels {
             return false;
         }
         let connection = outbox.allocate_connection();
-        outbox.push(Output::AcceptOffer { connection, offer: offer.description });
+        let description = match first_read {
+            Some(_) => make_offerer_dtls_client(offer.description),
+            None => offer.description,
+        };
+        outbox.push(Output::AcceptOffer { connection, offer: description });
         let kind = Kind::Incoming {
             peer: from,
             offer: offer.id,
@@ -579,6 +593,7 @@ impl Channels {
                 expires_at => timeouts.push(expires_at),
             }
         }
+        timeouts.extend(Some(self.prepare_at).filter(|prepare_at| *prepare_at > now));
         self.check_at = timeouts.into_iter().min();
         idle.sort_unstable();
         expired.extend(
@@ -590,6 +605,13 @@ impl Channels {
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
         self.check_at
     }
+}
+
+/// The DTLS server's end of a channel opens half a round trip before the client's, so the end that sends first must be
+/// the server. By default that is the offerer (journal/new-viewer-round-trips.md). The driver rejects a malformed `offer`.
+fn make_offerer_dtls_client(offer: SessionDescription) -> SessionDescription {
+    Description::decode(&offer)
+        .map_or(offer, |description| Description { role: DtlsRole::Client, ..description }.encode())
 }
 
 fn send_offer(
@@ -627,8 +649,8 @@ pub(crate) fn send_signal(
 
 #[cfg(test)]
 mod tests {
-    use blindcast_format::SigningKey;
-    use blindcast_protocol::{RouterId, session::Role};
+    use blindcast_format::{PackId, PackRef, PackSerial, SigningKey};
+    use blindcast_protocol::{Priority, RequestId, RouterId, session::Role, transfer::ReadOrigin};
     use rand::{SeedableRng, rngs::StdRng};
 
     use super::*;
@@ -663,6 +685,61 @@ mod tests {
             let peers =
                 connections.iter().map(|connection| channels.get_peer(*connection).unwrap().0[0]);
             assert_eq!(Vec::from_iter(peers), expected_peers, "time_s {time_s}");
+        }
+    }
+
+    fn create_sessions(role: Role) -> Sessions {
+        Sessions::new(Vec::new(), SigningKey::from_seed(&[1; 32]), role, StdRng::seed_from_u64(1))
+    }
+
+    const PEER: PeerAddress =
+        PeerAddress { id: PeerId([1; 16]), gateway: RouterId(0), standby: None };
+
+    #[test]
+    fn answerer_is_the_dtls_server_only_if_it_sends_first() {
+        let offer = Description {
+            ufrag: "u".repeat(4),
+            password: "p".repeat(22),
+            fingerprint: [0; 32],
+            role: DtlsRole::Either,
+            is_socket_shared: false,
+            candidates: Vec::new(),
+        };
+        let read = Read {
+            request: RequestId(1),
+            pack: PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 },
+            slices: Vec::new(),
+            priority: Priority::Seek,
+            deadline: None,
+            origin: ReadOrigin::Store,
+            capability: None,
+        };
+        for (body, expected) in [
+            (SignalBody::Offer(offer.encode()), DtlsRole::Either),
+            (SignalBody::OfferWithRead(offer.encode(), Box::new(read)), DtlsRole::Client),
+        ] {
+            let signal = SignalMessage { from: PEER, to: PEER, offer: OfferId(1), body };
+            let (sessions, mut outbox) = (create_sessions(Role::Tab), Outbox::default());
+            let (mut channels, now) = (Channels::new(Role::Tab), Timestamp(0));
+            channels.handle_signal(now, ConnectionId(0), signal, true, &sessions, &mut outbox);
+            let Some(Output::AcceptOffer { offer, .. }) = outbox.pop() else {
+                panic!("expected AcceptOffer");
+            };
+            assert_eq!(Description::decode(&offer).unwrap().role, expected);
+        }
+    }
+
+    #[test]
+    fn offers_are_replaced_at_once_except_during_the_first_handshakes() {
+        let (sessions, outbox) = (create_sessions(Role::Client), &mut Outbox::default());
+        let mut channels = Channels::new(Role::Client);
+        channels.prepare_offers(Timestamp(0), 4, outbox);
+        for (time_ms, expected_count) in [(0, 3), (500, 2), (1000, 4), (1001, 4)] {
+            let now = Timestamp(time_ms * 1000);
+            let offer = OfferId(channels.list_prepared().next().unwrap().0);
+            channels.bind_offer(now, offer, (RouterId(0), PEER), &sessions);
+            channels.prepare_offers(now, 4, outbox);
+            assert_eq!(channels.list_prepared().count(), expected_count, "time_ms {time_ms}");
         }
     }
 }
