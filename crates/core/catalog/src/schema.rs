@@ -72,8 +72,10 @@ pub struct ReservationRow {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct UsageRow {
     pub pack_count: u64,
-    /// The sum of `Revision::get_catalog_length`.
+    /// The sum of `Revision::get_catalog_length`, and of the lengths of ticket notes.
     pub manifest_length: u64,
+    /// The rows of each `AccessRow`.
+    pub access_row_counts: [u64; 3],
 }
 
 pub trait Table: 'static {
@@ -221,4 +223,10 @@ define_tables! {
     DiscardedHistories, discarded_histories: u64 => ();
     /// Counts from schema version 6 on.
     CatalogUsages, catalog_usages: PublicKey => UsageRow;
+    /// The archives that the operator has approved, and those that enrolled before schema version 6.
+    ApprovedArchives, approved_archives: PublicKey => ();
+    /// The accepted signers of checkpoints. The value is true for that of the latest `cluster_secret`.
+    CheckpointKeys, checkpoint_keys: PublicKey => bool;
+    /// A title's latest root, from its commit beside an archive until an upload reports it as saved.
+    UnconfirmedRoots, unconfirmed_roots: TitleId => MerkleRoot;
 }

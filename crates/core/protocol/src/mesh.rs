@@ -192,8 +192,8 @@ pub struct TabRecord {
     pub is_direct: bool,
     pub nat: NatProfile,
     pub is_archive: bool,
-    /// The operator has declared that the archive's store survives the loss of any one disk.
-    pub is_store_redundant: bool,
+    /// The copies for which the operator relies on the archive: 2 if its store is redundant.
+    pub approved_copy_count: u8,
     /// See `TabMessage::ArchiveHealth`.
     pub is_store_failing: bool,
     /// The tab needs the rest of its daily volume for the packs that no other holder can send.
@@ -245,7 +245,11 @@ pub struct GatewayLoad {
     /// Counted tabs with `TabRecord::has_returned`.
     pub returned_tab_count: u32,
     pub median_quota_bytes: u64,
-    /// The largest quotas of single tabs, in descending order.
+    /// The quotas of the counted tabs with `TabRecord::is_volume_low`, which may soon pause.
+    pub low_volume_quota_bytes: u64,
+    /// The quotas of the silent tabs, which count again if they answer before their sessions end.
+    pub silent_quota_bytes: u64,
+    /// The largest quotas of single tabs without `TabRecord::is_volume_low`, in descending order.
     pub largest_quotas: [u64; REPLICA_COUNT],
     /// The sum of the tabs' `TabSpace::evictable_bytes`.
     pub evictable_bytes: u64,
@@ -450,6 +454,8 @@ pub enum Offer {
     /// `Parts` follows.
     Decoding,
     Parts(Vec<(PackRef, Source)>),
+    /// A copy to this tab's free space lets an eviction make space for an endangered pack.
+    Gap(PeerId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,12 +1,9 @@
 //! Expected failures: each test asserts a promise about space that an open bug of `docs/known-issues.md` breaks.
 
 use blindcast_format::StripeGeometry;
-use blindcast_sim::{Options, generate_scenario, list_problems, run_sweep, simulate};
+use blindcast_sim::{Options, generate_scenario, list_problems, simulate};
 
-use crate::{
-    fixture::{Cluster, PACK_LENGTH, get_link, seconds},
-    night::start_full_cluster,
-};
+use crate::fixture::{Cluster, PACK_LENGTH, get_link, seconds};
 
 /// optional-parity-is-not-reclaimed
 #[test]
@@ -43,7 +40,7 @@ fn honest_tab_gives_up_at_most_a_third_of_the_packs_that_it_shares_with_two_othe
     let is_shared = |pack| pack % 4 == 0;
     cluster.start_holder(get_link(), 0, |_| true);
     let tabs = [(); 2].map(|()| cluster.start_holder(get_link(), 0, is_shared));
-    let shared_packs = cluster.world.list_stored_packs(tabs[0]);
+    let shared_packs = Vec::from_iter(cluster.preloaded_packs.iter().step_by(4).copied());
     cluster.world.run_for(seconds(300));
     let evicted_counts = tabs.map(|tab| {
         let stored = cluster.world.list_stored_packs(tab);
@@ -55,26 +52,4 @@ fn honest_tab_gives_up_at_most_a_third_of_the_packs_that_it_shares_with_two_othe
         "of {} packs, {evicted_counts:?} rest on the two other tabs",
         shared_packs.len()
     );
-}
-
-/// archive-token-erases-films. The nodes have only the token, and the operator runs no archive.
-#[test]
-#[should_panic(expected = "only the token's nodes have")]
-fn nodes_that_the_token_enrolls_replace_no_last_replica() {
-    let mut cluster = start_full_cluster();
-    _ = [200, 201].map(|seed| cluster.start_enrolled_archive(seed));
-    cluster.world.run_for(seconds(20));
-    let uploader = cluster.start_upload(1, 100);
-    _ = cluster.finish_upload(uploader);
-    assert!(!cluster.list_replica_counts().contains(&0), "only the token's nodes have a pack");
-}
-
-/// upload-pauses-limited-tab. The challenges for the upload's evictions use up the tab's last volume.
-/// In the last two seeds, a repair takes three replicas from such a tab that it does not replace.
-#[test]
-#[should_panic(expected = "(DailyLimits)")]
-fn upload_of_nearly_all_of_the_headroom_is_saved_beside_a_tab_near_its_daily_limit() {
-    let offsets = [512, 12_117, 22_337, 22_692, 22_842, 20_957, 31_922];
-    let report = run_sweep(offsets.map(|offset| 4_280_000_000 + offset));
-    assert!(report.failures.is_empty(), "{report}");
 }
