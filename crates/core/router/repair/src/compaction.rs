@@ -10,7 +10,7 @@ use blindcast_protocol::{
 };
 use blindcast_router_audit::Deletions;
 use blindcast_router_directory::{PackState, Scope};
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::IteratorRandom;
 
 /// Replicas that one call examines. Each may take a lookup in the catalog.
 const SAMPLE_COUNT: usize = 256;
@@ -32,10 +32,9 @@ fn choose_copy(
 ) -> Option<(PackSerial, PeerId)> {
     let spaces = Vec::from_iter(scope.list_loads().flat_map(|load| load.emptiest_tabs).flatten());
     let directory = &*scope.directory;
-    let mut gaps = Vec::from_iter(
+    let gaps = Vec::from_iter(
         spaces.iter().filter_map(|space| Some((directory.get_tab(space.tab)?, space.free_bytes))),
     );
-    gaps.shuffle(scope.random);
     let replicas = gaps.iter().filter(|(tab, free_bytes)| {
         *free_bytes < waiting.length.into()
             && tab.record.max_refill_length >= waiting.length

@@ -116,7 +116,7 @@ fn one_honest_holder_suffices_within_two_seconds() {
 #[test]
 #[should_panic(expected = "the seek is late or fails")]
 fn chunk_is_read_from_replicas_that_are_damaged_in_different_blocks() {
-    for is_relay_only in [false, true] {
+    for (is_relay_only, delay_ms) in (0..8).map(|index| (index % 2 == 0, index / 2 * 500)) {
         let mut cluster = Cluster::start_with_overrides(3, &["catalog.video_mbit_s=6".into()]);
         let (pack, _) = cluster.title.locate(TARGET[0]);
         cluster.tabs.iter().for_each(|tab| cluster.world.make_read_only(*tab));
@@ -125,6 +125,7 @@ fn chunk_is_read_from_replicas_that_are_damaged_in_different_blocks() {
             cluster.world.damage_blocks(holder, pack.serial, &Vec::from_iter(blocks));
         }
         let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), is_relay_only);
+        cluster.world.run_for(Duration::from_millis(delay_ms));
         cluster.start_seek(reader);
         let result = cluster.finish_seek(reader);
         let is_in_time = matches!(result, Ok(latency) if latency.as_secs() < 2);
