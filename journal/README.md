@@ -209,6 +209,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Where the time goes in the simulated premiere](where-the-time-goes.md)
 - [Where the time goes on real machines](where-the-time-goes-on-real-machines.md)
 - [The main job on 140 machines, from 0.4.0 to 0.5.0](full-size-runs.md)
+- [`internet.toml` on real processes, from 0.4.0 to 0.5.0](internet-runs.md)
 - [305 Chromiums on real machines](browsers-on-real-machines.md)
 - [Figures before the speed work](baseline-premiere.md)
 - [The baseline of seeks and repair](baseline-seek-and-repair.md)
