@@ -27,7 +27,15 @@ These were compared on paper.
 | Counting earlier data in a migration | Decodes every revision in one log entry, and could leave a member over its limit |
 | **Counting from schema version 6 on, with a floor of zero** | Earlier titles open, and can be repaired and restored. Their purge can free more than they were charged |
 
-## What remains
+## Links and revocations
 
-- Revocations and registered links have no limit. They take disk and no memory, and a refused revocation would leave a link working.
-- A member can still make one `list` answer as large as its manifests, with thousands of titles whose headers have 1 MiB.
+They take disk and no memory, and outlast their titles. A refused revocation leaves a link working, so nobody else may use up an owner's allowance. These options were compared on paper.
+
+| Option | Result |
+| --- | --- |
+| One count for all three kinds | Rejected: a thief's links, or a co-producer's invented rentals, would keep the owner from revoking that delegate |
+| A count for each delegate | Rejected: a member can invent delegates |
+| A rate instead of a total | Rejected: it depends on the log's wall clock, and delays a large canceled premiere by hours |
+| **The limit of packs, for each of links, own revocations and delegates' revocations** | The operator's revocations are exempt, and a higher quota raises all three |
+
+Screeners' descriptions count as manifests. A `list` ends with an error once its headers exceed a response, so it takes at most 512 MiB.

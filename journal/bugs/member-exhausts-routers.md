@@ -12,6 +12,6 @@ and fails before it sends a pack. Commands load one revision at a time.
 **Cost.** A commit decodes the title's revisions once more, as each reservation already did. A film of over 16,000 segments
 reaches the limit before its 256th revision.
 
-**Still open.** A member can fill the routers' disks with revocations, as `member-floods-catalog`.
+Links and revocations were [limited later](member-floods-catalog.md).
 
 **Tests.** The catalog's `allowances` tests, of which `revocations_of_invented_tickets_are_limited` is an expected failure.

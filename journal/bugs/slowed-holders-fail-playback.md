@@ -32,3 +32,6 @@ unchanged, so any repair from slowed holders beside playback may still fail read
 
 **Attempt that was not kept.** The downward probe started on any read, and paced viewers to half of the delivered rate. On its own, that had no failed
 request in three runs. It would also slow seeks for 3 of every 10 s beside a household's upload, which was not measured.
+
+**Two further attempts** for `repair-fails-playback`, whose expected failure is `repair_from_slowed_holders_leaves_their_uplinks_to_playback`. In simulation, playback waits for 9 to 20 s beside repair from two such holders, and for up to 6 s without it.
+Keeping the downward probe on while viewers read changed no latency, and neither did starting it without an idle session. So that probe does not act in this case, and why was not traced. Both were removed.
