@@ -60,7 +60,8 @@ impl Reader {
             // Each timeout pings the routers, so their interval grows with the wait.
             let wait =
                 active.asked_routers.last().map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
-            if active.options.mode == ReadMode::Seek && wait >= RETRY_INTERVAL {
+            let is_late = active.asked_routers.len() > 1 || wait >= RETRY_INTERVAL;
+            if active.options.mode == ReadMode::Seek && is_late {
                 self.endpoint.replace_missing_router(now);
             }
             let retry_at = (now + wait / 2).min(active.fails_at);
@@ -84,6 +85,11 @@ impl Reader {
             };
             let link_delay = self.endpoint.predict_link_delay(now, EXCHANGE_BYTES);
             active.locate_at = Some(now + rtt.mul_f64(1.25) + margin + queue_delay + link_delay);
+        } else if let Some(rtt) =
+            self.endpoint.get_gateway_rtt().filter(|_| is_urgent && active.report.locate_count == 1)
+        {
+            // The pings that accompany this hedge are then late, if both routers are silent.
+            active.locate_at = active.locate_at.min(Some(now + 2 * (rtt + SEEK_HEDGE_MARGIN)));
         }
         if active.offers.is_empty() && active.parts.is_empty() && !should_await_offers {
             active.offers = self.endpoint.lend_offers(now);

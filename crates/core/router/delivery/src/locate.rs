@@ -45,6 +45,7 @@ impl Delivery {
         mut locate: Locate,
     ) {
         locate.elapsed = locate.elapsed.saturating_add(self.input_delay);
+        locate.other_router.take_if(|router| context.network.routers.is_router_late(*router));
         if locate.mode == ReadMode::Seek {
             self.spillover.record_seek(self.input_delay);
         }

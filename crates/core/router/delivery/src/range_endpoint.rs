@@ -160,8 +160,13 @@ impl Delivery {
         let own_routers = [Some(context.network.get_router_id()), locate.other_router];
         // Each router has a crowd of its own for any uplink that it can spare.
         let is_in_crowd = is_seek && self.crowds.has_crowd(located);
+        // The last backlog that a silent router has reported would soon make it look the idlest.
+        let routers = &context.network.routers;
+        let late_routers = routers.list_live_routers().filter(|id| routers.is_router_late(*id));
+        let late_servers = Vec::from_iter(late_routers.map(get_server_id));
         let is_excluded = |server, is_edge: bool| {
             locate.failed_peers.contains(&server)
+                || late_servers.contains(&server)
                 || (is_in_crowd && !is_edge)
                 || (is_seek && own_routers.iter().flatten().any(|id| get_server_id(*id) == server))
         };

@@ -102,6 +102,7 @@ impl Network {
     /// A session that `address` does not name comes last, because a peer that departed silently and
     /// returned through other routers has left it behind.
     pub fn find_route(&self, address: &PeerAddress) -> Option<ConnectionId> {
+        let address = self.routers.remove_late_router(*address);
         let session = self.get_peer_connection(address.id);
         (session.filter(|_| address.uses_router(self.get_router_id())))
             .or_else(|| self.routers.get_router_connection(address.gateway))

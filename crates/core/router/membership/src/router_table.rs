@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_protocol::{
-    ConnectionId, RouterId, Timestamp,
+    ConnectionId, PeerAddress, RouterId, Timestamp,
     mesh::{CatalogProgress, Heartbeat},
     session::{ClusterView, MAX_SITE_RTT},
     signal::Source,
@@ -21,6 +21,9 @@ use crate::{
 
 /// Silence after which another router is declared dead. It must exceed several round trips.
 pub(crate) const BASE_ROUTER_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Silence after which a live router is avoided where another would do. It has then missed two heartbeats.
+const MAX_HEARTBEAT_DELAY: Duration = Duration::from_millis(250);
 
 /// Added to [`BASE_ROUTER_TIMEOUT`] per full 1,000 sessions, and again for each recent death
 /// of a router. A busy router's heartbeats are late, and the failover of its peers would make the
@@ -50,6 +53,8 @@ pub(crate) struct Remote {
     pub(crate) is_live: bool,
     /// Only a message clears it. The timeout grows after a death, which must not undo that death.
     pub(crate) has_timed_out: bool,
+    /// It has been silent for `MAX_HEARTBEAT_DELAY`.
+    is_late: bool,
     /// Until when its loss is attributed to a stall of this process, during which it has declared this one dead.
     stall_loss_until: Timestamp,
     /// Since when this router is dead here while it is live for a live router.
@@ -58,7 +63,7 @@ pub(crate) struct Remote {
 
 impl Remote {
     pub(crate) fn record_message(&mut self, now: Timestamp) {
-        (self.last_heard, self.has_timed_out) = (now, false);
+        (self.last_heard, self.has_timed_out, self.is_late) = (now, false, false);
     }
 
     fn is_heard(&self) -> bool {
@@ -140,6 +145,22 @@ impl RouterTable {
     /// Returns the connection to another router if that router is live.
     pub fn get_router_connection(&self, router: RouterId) -> Option<ConnectionId> {
         self.remotes.get(&router).filter(|remote| remote.is_live)?.connection
+    }
+
+    /// Returns whether `router` is live, but has missed its latest heartbeats. A large one is declared dead only
+    /// a second later.
+    pub fn is_router_late(&self, router: RouterId) -> bool {
+        self.remotes.get(&router).is_some_and(|remote| remote.is_live && remote.is_late)
+    }
+
+    /// Returns `address` without a late router, if its other one is live and timely.
+    pub(crate) fn remove_late_router(&self, address: PeerAddress) -> PeerAddress {
+        let is_timely = |router| self.is_router_live(router) && !self.is_router_late(router);
+        let Some(standby) = address.standby else { return address };
+        [(address.gateway, standby), (standby, address.gateway)]
+            .into_iter()
+            .find(|(router, other)| self.is_router_late(*other) && is_timely(*router))
+            .map_or(address, |(gateway, _)| PeerAddress { gateway, standby: None, ..address })
     }
 
     /// Returns the authenticated connection to another router, live or not.
@@ -240,11 +261,13 @@ impl RouterTable {
         view
     }
 
-    /// Makes each `Source::rtt_ms` the round trip from this router. A peer's gateway is near it.
+    /// Makes each `Source::rtt_ms` the round trip from this router, and leaves late routers out of the addresses.
+    /// A peer's gateway is near it.
     pub fn add_distances(&self, mut sources: Vec<Source>) -> Vec<Source> {
         for source in &mut sources {
             let rtt = source.get_rtt() + self.get_router_rtt(source.address.gateway);
             source.rtt_ms = rtt.as_millis().try_into().unwrap_or(u16::MAX);
+            source.address = self.remove_late_router(source.address);
         }
         sources
     }
@@ -286,6 +309,7 @@ impl RouterTable {
                 });
                 let timeout =
                     compute_router_timeout(&self.recent_deaths[..death_count], session_count);
+                remote.is_late = now - remote.last_heard > MAX_HEARTBEAT_DELAY;
                 remote.has_timed_out |= now - remote.last_heard > timeout;
                 remote.is_live = remote.is_heard() && remote.hears(own_id);
                 if info.is_live && !remote.is_live {

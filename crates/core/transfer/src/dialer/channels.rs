@@ -582,6 +582,8 @@ impl Channels {
                     {
                         send_offer(sessions, route, *peer, connection, description, outbox);
                     }
+                    let hedge_at = routes.get_hedge_time(now, channel.active_at, sessions);
+                    timeouts.extend((hedge_at > now).then_some(hedge_at));
                     timeouts.push(now + ROUTE_CHECK_INTERVAL);
                     handshake_timeout
                 }

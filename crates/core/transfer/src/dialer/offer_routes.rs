@@ -94,9 +94,8 @@ impl OfferRoutes {
     ) -> Option<Route> {
         let usable = Route::list_usable(sessions, peer);
         self.abandoned.extend(self.pending.extract_if(.., |route| !usable.contains(route)));
-        let hedge_delay = HEDGE_DELAY + QUEUE_DELAY_FACTOR * sessions.get_request_delay(now);
         let is_hedge = !self.pending.is_empty();
-        if is_hedge && now - started_at < hedge_delay * (1 << self.hedge_count) {
+        if is_hedge && now < self.get_hedge_time(now, started_at, sessions) {
             return None;
         }
         let used = self.pending.iter().chain(&self.abandoned);
@@ -106,6 +105,17 @@ impl OfferRoutes {
         self.hedge_count += u32::from(is_hedge);
         self.pending.push(route);
         Some(route)
+    }
+
+    /// Returns when the offer of `started_at` takes a further route beside its pending ones.
+    pub(super) fn get_hedge_time(
+        &self,
+        now: Timestamp,
+        started_at: Timestamp,
+        sessions: &Sessions,
+    ) -> Timestamp {
+        let hedge_delay = HEDGE_DELAY + QUEUE_DELAY_FACTOR * sessions.get_request_delay(now);
+        started_at + hedge_delay * (1 << self.hedge_count)
     }
 
     /// Returns whether another route may still deliver an answer. The addressee may have left only one router.

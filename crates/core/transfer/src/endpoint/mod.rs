@@ -412,7 +412,7 @@ impl Endpoint {
         }
     }
 
-    /// Connects to a further router if only one answers, without the delay that spreads a failover.
+    /// Connects to a further router unless two answer, without the delay that spreads a failover.
     pub fn replace_missing_router(&mut self, now: Timestamp) {
         self.sessions.replace_missing_router(now, &mut self.outbox);
     }

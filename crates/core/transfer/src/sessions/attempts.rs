@@ -17,7 +17,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// gateway, if its round trip is shorter by more than `HEDGE_DELAY / 4`.
 pub(super) const MAX_GATEWAY_RTT_EXCESS: Duration = HEDGE_DELAY.checked_div(4).unwrap();
 
-/// Covers the challenge of a router on another continent.
+/// Covers the welcome of a router on another continent.
 const STANDBY_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// Least delay between the later attempts of a new peer.
@@ -55,13 +55,9 @@ impl Attempt {
 }
 
 impl Sessions {
-    /// Returns when a peer with one session starts a second attempt beside an unanswered one.
+    /// Returns when a peer with one session starts a second attempt beside one that is late.
     pub(super) fn get_standby_hedge_time(&self, now: Timestamp) -> Option<Timestamp> {
-        let ([_], [attempt @ Attempt { hello: None, .. }]) =
-            (&self.sessions[..], &self.attempts[..])
-        else {
-            return None;
-        };
+        let ([_], [attempt]) = (&self.sessions[..], &self.attempts[..]) else { return None };
         Some(attempt.started_at + STANDBY_HEDGE_DELAY + 2 * self.get_request_delay(now))
     }
 

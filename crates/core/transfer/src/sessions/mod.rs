@@ -185,11 +185,14 @@ impl Sessions {
         }
     }
 
-    /// Connects to a further router unless two are answering pings. The other router's pong shows that the silence
-    /// of one is not the link's.
+    /// Starts one attempt unless two routers answer pings as soon as their load explains. Several start only after
+    /// the reply margin, which is about a second at large routers (journal/silent-routers.md).
     pub(crate) fn replace_missing_router(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        let is_answering = |session: &&Session| session.is_healthy() && !session.is_pong_late(now);
-        if self.attempts.is_empty() && self.sessions.iter().filter(is_answering).count() == 1 {
+        let is_answering = |session: &&Session| {
+            session.is_healthy() && !session.is_pong_late(now, 2 * session.get_request_delay(now))
+        };
+        let is_missing = self.sessions.iter().filter(is_answering).count() < SESSION_COUNT;
+        if is_missing && self.attempts.is_empty() && !self.sessions.is_empty() {
             self.start_attempt(now, outbox);
         }
     }
@@ -437,7 +440,7 @@ impl Sessions {
             // Of two degraded routers, either may have the tabs.
             let is_useful = !session.partition_urls.is_empty()
                 && other.degraded_check_at.is_some()
-                && !other.is_pong_late(now);
+                && !other.is_pong_late(now, Duration::ZERO);
             other.is_overdue || (is_full && other.is_pong_due(now) && !is_useful)
         };
         while let Some(overdue) = self.sessions.iter().find(|other| is_suspected(other)) {

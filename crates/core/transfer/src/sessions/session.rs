@@ -171,9 +171,9 @@ impl Session {
         self.get_wait_start().is_some_and(|start| now - start >= self.rtt)
     }
 
-    /// Has no margin for the peer's access link, so it applies only after another router has answered.
-    pub(super) fn is_pong_late(&self, now: Timestamp) -> bool {
-        self.get_wait_start().is_some_and(|start| now - start > 2 * self.rtt)
+    /// Has no margin for the peer's access link, so it ends a session only after another router has answered.
+    pub(super) fn is_pong_late(&self, now: Timestamp, margin: Duration) -> bool {
+        self.get_wait_start().is_some_and(|start| now - start > 2 * self.rtt + margin)
     }
 
     pub(super) fn record_traffic(&mut self, now: Timestamp) {

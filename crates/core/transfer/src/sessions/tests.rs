@@ -513,3 +513,13 @@ fn drained_queue_does_not_postpone_a_failover() {
         assert_eq!(sessions.ping_policy.get_overdue_margin().as_millis(), expected_ms);
     }
 }
+
+#[test]
+fn standby_attempt_that_falls_silent_after_its_challenge_is_hedged() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    sessions.handle_closed(START, sessions.sessions[1].connection, "reset", outbox);
+    sessions.handle_message(START, sessions.attempts[0].connection, create_challenge(2), outbox);
+    run_until(&mut sessions, 1001, outbox);
+    assert_eq!(sessions.attempts.len(), 2);
+}

@@ -93,9 +93,9 @@ fn offers_are_repeated_until_the_routers_forward_them() {
     assert!((900..2000).contains(&latency.as_millis()), "{latency:?}");
 }
 
-/// Returns the most copies of one offer that a viewer sends while the routers forward no signal and report
-/// `request_delay`.
-fn count_offer_repetitions(request_delay: Duration) -> usize {
+/// Returns the most copies of one offer that a viewer sends within `duration`, while the routers forward no signal
+/// and report `request_delay`.
+fn count_offer_repetitions(request_delay: Duration, duration: Duration) -> usize {
     let mut cluster = Cluster::start();
     let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
     cluster.world.run_for(Duration::from_secs(120));
@@ -115,7 +115,7 @@ fn count_offer_repetitions(request_delay: Duration) -> usize {
         true
     });
     cluster.start_seek(reader);
-    cluster.world.run_for(Duration::from_secs(4));
+    cluster.world.run_for(duration);
     let offers = Vec::from_iter(offers.try_iter());
     let counts = offers.iter().map(|offer| offers.iter().filter(|other| *other == offer).count());
     counts.max().unwrap_or(0)
@@ -123,8 +123,14 @@ fn count_offer_repetitions(request_delay: Duration) -> usize {
 
 #[test]
 fn offers_are_not_repeated_while_the_queue_of_a_router_explains_their_delay() {
-    let actual = [Duration::ZERO, Duration::from_secs(1)].map(count_offer_repetitions);
+    let actual = [Duration::ZERO, Duration::from_secs(1)]
+        .map(|delay| count_offer_repetitions(delay, Duration::from_secs(4)));
     assert_eq!(actual, [3, 0]);
+}
+
+#[test]
+fn short_queue_postpones_the_repetition_of_an_offer_only_by_its_length() {
+    assert_eq!(count_offer_repetitions(Duration::from_millis(1), Duration::from_millis(550)), 1);
 }
 
 /// In these seeds, tabs kept sessions with routers that could send but not receive.

@@ -11,7 +11,7 @@ use blindcast_protocol::{
 use blindcast_sim::{AccessLink, Control, NodeHandle, World, WorldConfig};
 use blindcast_testkit::{Scenario, network::Internet, scenario::DutyCycle};
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, TARGET, TIMEOUT};
 
 fn list_routers(cluster: &mut Cluster, reader: NodeHandle<Reader>) -> Vec<RouterId> {
     cluster.world.call(reader, |reader, _| reader.get_endpoint().list_routers())
@@ -19,6 +19,20 @@ fn list_routers(cluster: &mut Cluster, reader: NodeHandle<Reader>) -> Vec<Router
 
 fn start_readers(cluster: &mut Cluster, count: usize) -> Vec<NodeHandle<Reader>> {
     (0..count).map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false)).collect()
+}
+
+/// Gives the reader the reply margin of a large router, which also delays a new standby.
+fn start_reader_of_large_routers(cluster: &mut Cluster) -> NodeHandle<Reader> {
+    let reader = start_readers(cluster, 1)[0];
+    let mut margin = Some(SessionMessage::ReplyMargin(Duration::from_secs(1)));
+    cluster.world.intercept_received(reader.host, move |_, message| {
+        if let Some(margin) = margin.take_if(|_| matches!(message, Message::Clocks(_))) {
+            *message = margin.into();
+        }
+        true
+    });
+    cluster.world.run_for(Duration::from_secs(15));
+    reader
 }
 
 #[test]
@@ -70,16 +84,7 @@ fn seek_asks_a_third_router_if_one_is_silent_and_the_other_answers_only_pings() 
     for is_death_reported in [false, true] {
         let mut cluster = Cluster::start_with_routers(4);
         let hosts = cluster.world.list_routers();
-        let reader = start_readers(&mut cluster, 1)[0];
-        // A large router has this margin, which also delays a new standby.
-        let mut margin = Some(SessionMessage::ReplyMargin(Duration::from_secs(1)));
-        cluster.world.intercept_received(reader.host, move |_, message| {
-            if let Some(margin) = margin.take_if(|_| matches!(message, Message::Clocks(_))) {
-                *message = margin.into();
-            }
-            true
-        });
-        cluster.world.run_for(Duration::from_secs(15));
+        let reader = start_reader_of_large_routers(&mut cluster);
         let routers = list_routers(&mut cluster, reader);
         let [slow, silent] = [0, 1].map(|index| hosts[usize::from(routers[index].0)]);
         cluster.world.intercept_sent(slow, move |_, message| match message {
@@ -93,6 +98,48 @@ fn seek_asks_a_third_router_if_one_is_silent_and_the_other_answers_only_pings() 
         let latency = cluster.finish_seek(reader).unwrap();
         assert!(latency.as_secs() < 1, "is_death_reported {is_death_reported}: {latency:?}");
     }
+}
+
+#[test]
+fn seek_leaves_two_silent_routers_before_their_reply_margin_ends() {
+    let mut cluster = Cluster::start_with_routers(5);
+    let (hosts, reader) =
+        (cluster.world.list_routers(), start_reader_of_large_routers(&mut cluster));
+    for router in list_routers(&mut cluster, reader) {
+        cluster.world.control(hosts[usize::from(router.0)], Control::Pause);
+    }
+    cluster.world.run_for(Duration::from_millis(1500));
+    cluster.start_seek(reader);
+    let latency = cluster.finish_seek(reader).unwrap();
+    assert!(latency.as_millis() < 800, "{latency:?}");
+}
+
+#[test]
+fn reply_names_no_router_that_has_missed_its_heartbeats() {
+    let mut cluster = Cluster::start();
+    let reader = start_readers(&mut cluster, 1)[0];
+    cluster.world.run_for(Duration::from_secs(15));
+    let (sender, addresses) = mpsc::channel();
+    cluster.world.intercept_received(reader.host, move |_, message| {
+        if let Message::Locate(LocateMessage::Located(located)) = message {
+            let holders = located.packs.iter().flat_map(|pack| &pack.holders);
+            sender.send(Vec::from_iter(holders.map(|holder| holder.address))).unwrap();
+        }
+        true
+    });
+    let standby = list_routers(&mut cluster, reader)[1];
+    let host = cluster.world.list_routers()[usize::from(standby.0)];
+    let is_named_after = |cluster: &mut Cluster, duration_ms| {
+        cluster.world.run_for(Duration::from_millis(duration_ms));
+        let root = cluster.title.link.get_root();
+        cluster.world.call(reader, |reader, now| reader.prepare(now, root, &TARGET));
+        let addresses = cluster.world.run_until(TIMEOUT, |_| addresses.try_recv().ok()).unwrap();
+        addresses.iter().any(|address| address.uses_router(standby))
+    };
+    assert!(is_named_after(&mut cluster, 0));
+    cluster.world.control(host, Control::Pause);
+    assert!(!is_named_after(&mut cluster, 340));
+    assert_eq!(list_routers(&mut cluster, reader).len(), 2, "the router is not dead yet");
 }
 
 #[test]
