@@ -509,14 +509,16 @@ impl Directory {
         self.archives.extend(record.is_archive.then_some(peer));
         self.remove_excluded_replicas(index);
         self.detached.remove(&peer);
-        self.packs.prefetch(serials);
         let packs: SerialSet = serials.iter().copied().collect();
         let Some(tab) = &mut self.tabs[index as usize] else { return };
-        for serial in tab.packs.iter().filter(|serial| !packs.contains(serial)) {
+        // A tab that changes its gateway has the same packs, so their entries stay untouched.
+        let added_serials = Vec::from_iter(packs.list_difference(&tab.packs));
+        self.packs.prefetch(&added_serials);
+        for serial in tab.packs.list_difference(&packs) {
             self.packs.remove_holder(serial, index);
             self.changed_packs.insert(serial);
         }
-        for serial in packs.iter().filter(|serial| !tab.packs.contains(serial)) {
+        for serial in added_serials {
             self.packs.add_holder(serial, index);
             self.changed_packs.insert(serial);
         }

@@ -35,6 +35,16 @@ impl SerialSet {
         self.masks.iter().map(|(&index, &bits)| SerialMask { index, bits })
     }
 
+    /// Returns the serials that `other` lacks in ascending order, in one pass over both sets.
+    pub(crate) fn list_difference(&self, other: &Self) -> impl Iterator<Item = PackSerial> {
+        let mut others = other.list_masks().peekable();
+        self.list_masks().flat_map(move |SerialMask { index, bits }| {
+            while others.next_if(|other| other.index < index).is_some() {}
+            let common_bits = others.next_if(|other| other.index == index).map_or(0, |other| other.bits);
+            SerialMask { index, bits: bits & !common_bits }.list_serials()
+        })
+    }
+
     /// Equals `iter().nth(position)`, but skips whole masks.
     pub fn find_nth(&self, mut position: usize) -> Option<PackSerial> {
         self.list_masks().find_map(|mask| {
@@ -116,6 +126,10 @@ mod tests {
                 true => assert_eq!(set.insert(serial), model.insert(serial)),
                 false => assert_eq!(set.remove(serial), model.remove(&serial)),
             }
+            let other = BTreeSet::from_iter(model.iter().copied().filter(|_| random.random_bool(0.1)).chain([serial]));
+            let other_set = SerialSet::from_iter(other.iter().copied());
+            assert!(set.list_difference(&other_set).eq(model.difference(&other).copied()));
+            assert!(other_set.list_difference(&set).eq(other.difference(&model).copied()));
             let position = random.random_range(0..=model.len());
             for set in [&set, &SerialSet::from_iter(model.iter().rev().chain(&model).copied())] {
                 assert!(set.iter().eq(model.iter().copied()) && set.len() == model.len());
