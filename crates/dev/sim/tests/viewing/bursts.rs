@@ -28,3 +28,13 @@ fn routers_relay_a_burst_for_each_other_without_failures() {
     ]);
     assert!(report.seek.figures.count > 250 && report.seek.figures.error_count == 0, "{report}");
 }
+
+#[test]
+fn fast_router_keeps_the_slow_viewers_of_a_burst_connected() {
+    let scenario = Scenario::parse(include_str!("../slow-viewers.toml"), &[]).unwrap();
+    let options = Options { thread_count: Some(1), has_large_units: true, ..Options::default() };
+    let report = simulate(&scenario, options).unwrap();
+    // A viewer whose connection closes reads its segment again.
+    assert!(report.seek.figures.count > 270 && report.router.viewer_bytes_ratio < 1.1, "{report}");
+    assert_eq!(report.seek.figures.over_2s_count, 0, "{report}");
+}
