@@ -16,12 +16,13 @@ use crate::error::ApiResult;
 
 /// Each table, after those to which it refers, with the columns that order its rows uniquely.
 /// Tables without such columns are small, and are read at once.
-pub(super) const TABLES: [(&str, &str); 44] = [
+pub(super) const TABLES: [(&str, &str); 46] = [
     ("identity", ""),
     ("clock", ""),
     ("lost_intervals", "id"),
     ("revisions", "id"),
     ("titles", "id"),
+    ("title_changes", "title_id, changed_ms"),
     ("search_words", "title_id"),
     ("title_facets", "facet, title_id"),
     ("posters", "title_id"),
@@ -57,6 +58,7 @@ pub(super) const TABLES: [(&str, &str); 44] = [
     ("viewer_aliases", "viewer"),
     ("viewer_joins", "guest, host"),
     ("rental_shares", "token, rental_id"),
+    ("order_shares", "order_id, token"),
     ("receipt_senders", "sender"),
     ("televisions", "code"),
     ("nonces", "nonce"),
@@ -134,6 +136,7 @@ pub(crate) fn export_database(options: &DatabaseOptions, path: &Path) -> anyhow:
 
 /// Connects, and starts the transaction that replaces the database.
 fn begin_import(url: &DatabaseUrl) -> anyhow::Result<(Session, Option<Identity>)> {
+    url.prepare_import();
     let session = Session::connect(url)?;
     let lock_sql = format!("SELECT 1 WHERE pg_try_advisory_lock({INSTANCE_LOCK})");
     // The server notices a closed connection a moment after its process has ended.
@@ -164,6 +167,7 @@ fn complete_import(session: &Session, source: &rusqlite::Connection) -> anyhow::
     let index: u64 =
         source.query_row("SELECT latest_record_index FROM clock", [], |row| row.get(0))?;
     session.query("SELECT setval('record_indices', ? + 1, FALSE)", &[index].into_arguments()?)?;
+    session.start_term()?;
     session.run_batch("COMMIT")?;
     Ok(row_count)
 }
