@@ -145,8 +145,10 @@ impl Directory {
         (known.get_version() > record.get_version()).then_some(known)
     }
 
+    /// Reads the pack's entry, which callers have usually just read. The tab's tree would take several cache misses.
     pub fn is_holder(&self, peer: PeerId, serial: PackSerial) -> bool {
-        self.get_tab(peer).is_some_and(|tab| tab.packs.contains(&serial))
+        let index = self.indices.get(&peer);
+        index.is_some_and(|index| self.packs.list_holders(serial).any(|holder| holder == *index))
     }
 
     pub fn get_exclusion(&self, peer: PeerId, serial: PackSerial) -> Option<Exclusion> {
@@ -509,9 +511,13 @@ impl Directory {
         self.archives.extend(record.is_archive.then_some(peer));
         self.remove_excluded_replicas(index);
         self.detached.remove(&peer);
-        let packs: SerialSet = serials.iter().copied().collect();
         let Some(tab) = &mut self.tabs[index as usize] else { return };
-        // A tab that changes its gateway has the same packs, so their entries stay untouched.
+        tab.detached_at = None;
+        // A tab that changes its gateway lists the same packs, in ascending order.
+        if tab.packs.iter().eq(serials.iter().copied()) {
+            return;
+        }
+        let packs: SerialSet = serials.iter().copied().collect();
         let added_serials = Vec::from_iter(packs.list_difference(&tab.packs));
         self.packs.prefetch(&added_serials);
         for serial in tab.packs.list_difference(&packs) {
@@ -522,7 +528,7 @@ impl Directory {
             self.packs.add_holder(serial, index);
             self.changed_packs.insert(serial);
         }
-        (tab.packs, tab.detached_at) = (packs, None);
+        tab.packs = packs;
     }
 
     fn set_record(&mut self, now: Timestamp, index: TabIndex, record: &TabRecord) {
@@ -737,6 +743,8 @@ mod tests {
                 let mut listed = Vec::from_iter(directory.list_holders(*serial));
                 listed.sort_by_key(|record| record.address.id);
                 assert_eq!(listed, holders);
+                let is_holder = holders.iter().any(|holder| holder.address.id == record.address.id);
+                assert_eq!(directory.is_holder(record.address.id, *serial), is_holder);
                 let replica_count = holders.iter().filter(|record| record.is_counted()).count();
                 assert_eq!(directory.get_pack(*serial).get_replica_count(), replica_count);
                 counts[replica_count.min(4)] += 1;

@@ -250,8 +250,7 @@ impl Destinations {
                     .all(|(_, risk)| 2 * placement.risk.0 > risk.0)
                 && (filter.allows_shared_domain
                     || !directory.has_replica_in(serial, tab.record.domain))
-                // The pack's entry is in the processor's cache, unlike the tab's tree of packs.
-                && !directory.list_holders(serial).any(|holder| holder.address.id == tab.session.peer)
+                && !directory.is_holder(tab.session.peer, serial)
                 && tab.orders.find_pack(serial).is_none()
         };
         let now = scope.now;
