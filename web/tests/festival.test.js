@@ -20,6 +20,7 @@ import {
   openOwnerStudio,
   openTab,
   saveDownload,
+  unlockStudio,
 } from "./support/studio.js";
 import { waitForState } from "./support/volunteer.js";
 import { waitUntil } from "./support/wait.js";
@@ -341,6 +342,7 @@ test("a pass needs each owner's consent, opens its films, and refunds the share 
   ]) {
     await cluster.runCommand("pass", "agree", ids.harbour, pass.id);
     await studio.reload();
+    await unlockStudio(studio);
     await studio.getByRole("row", { name }).getByRole("button", { name: "Leave out" }).click();
     await studio.getByRole("dialog").getByRole("button", { name: "Propose" }).click();
     await studio.getByText("Proposed. Ask the other owners").waitFor();
