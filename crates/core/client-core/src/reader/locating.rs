@@ -224,7 +224,8 @@ impl Reader {
         let is_needed = |serial| located.chunks.iter().any(|chunk| chunk.pack.serial == serial);
         let mut packs = located.packs.iter().filter(|sources| is_needed(sources.serial));
         if packs.any(|sources| sources.holders.is_empty()) && now < active.fails_at {
-            active.locate_at = Some(now + RETRY_INTERVAL);
+            // A longer absence takes a repair. The read's fetch still asks whenever it is starved.
+            active.locate_at = Some(now + RETRY_INTERVAL.max((now - active.started_at) / 2));
             self.endpoint.check_routers(now);
         }
         self.endpoint.add_capability(now, located.capability.clone());

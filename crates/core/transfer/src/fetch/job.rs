@@ -362,9 +362,10 @@ impl Job {
         let is_relay_retried =
             self.is_interactive && role != PathRole::Direct && origin != ReadOrigin::Upstream;
         if is_relay_retried || matches!(reason, RefusalReason::Busy | RefusalReason::Expired) {
-            // A refused hedge says nothing about the paths that the fetch is waiting for.
-            let is_overloaded = reason == RefusalReason::Busy && origin != ReadOrigin::Upstream;
-            let waited = if is_overloaded { now - self.progress_at } else { Duration::ZERO };
+            // A refused hedge says nothing about the paths that the fetch is waiting for. A holder that returns
+            // gets paths of its own, so only those are retried quickly.
+            let is_lasting = origin == ReadOrigin::Holders || (reason == RefusalReason::Busy && origin != ReadOrigin::Upstream);
+            let waited = if is_lasting { now - self.progress_at } else { Duration::ZERO };
             state.paused_until =
                 now + waited.mul_f64(BACKOFF_RATIO).clamp(RETRY_DELAY, MAX_RETRY_DELAY);
             // A near router without a route must not keep the units from a distant one that has one.

@@ -405,7 +405,7 @@ mod tests {
     fn start_pushed_seek(
         (rtt_ms, bytes_per_s): (u64, u64),
         expected_duration_ms: u64,
-        deadline_ms: u64,
+        (deadline_ms, session_rtt_ms): (u64, u64),
     ) -> (Fetcher, TransferMessage) {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
         let units = Vec::from_iter(pack.get_all_blocks().split_aligned(UNIT_BLOCK_COUNT));
@@ -428,7 +428,7 @@ mod tests {
             origin: ReadOrigin::Holders,
             peer: None,
             role: PathRole::Reserve { until: deadline },
-            rtt: 2 * channel.rtt,
+            rtt: Duration::from_millis(session_rtt_ms),
             ..channel.clone()
         };
         let push = Push {
@@ -457,7 +457,7 @@ mod tests {
 
     /// Returns whether an idle channel gets a request `elapsed_ms` into a seek whose push is silent.
     fn is_push_copied(channel: (u64, u64), expected_duration_ms: u64, elapsed_ms: u64) -> bool {
-        let (mut fetcher, _) = start_pushed_seek(channel, expected_duration_ms, 400);
+        let (mut fetcher, _) = start_pushed_seek(channel, expected_duration_ms, (400, 2 * channel.0));
         let mut outbox = Outbox::default();
         fetcher.handle_timeout(Timestamp(1000 * (1000 + elapsed_ms)), &mut outbox);
         matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. }))
@@ -478,9 +478,13 @@ mod tests {
 
     #[test]
     fn late_deadline_of_a_busy_router_does_not_keep_a_channel_idle() {
-        let ((mut fetcher, _), mut outbox) = (start_pushed_seek((2, 10_000_000), 20, 900), Outbox::default());
-        fetcher.handle_timeout(Timestamp(1_400_000), &mut outbox);
-        assert!(matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. })));
+        for session_rtt_ms in [4, 500] {
+            let (mut fetcher, _) = start_pushed_seek((2, 10_000_000), 20, (900, session_rtt_ms));
+            let mut outbox = Outbox::default();
+            fetcher.handle_timeout(Timestamp(1_400_000), &mut outbox);
+            let is_copied = matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. }));
+            assert!(is_copied, "session_rtt_ms {session_rtt_ms}");
+        }
     }
 
     #[test]
@@ -506,7 +510,7 @@ mod tests {
 
     #[test]
     fn push_that_arrives_with_its_reply_does_not_show_a_fast_downlink() {
-        let (mut fetcher, data) = start_pushed_seek((50, 3_000_000), 900, 400);
+        let (mut fetcher, data) = start_pushed_seek((50, 3_000_000), 900, (400, 100));
         fetcher.handle_reply(Timestamp(1_000_000), ConnectionId(2), data, &mut Outbox::default());
         let bytes_per_s = fetcher.downlink.unwrap().get_measured_bytes_per_s().unwrap();
         assert!(bytes_per_s < 1e6, "{bytes_per_s}");

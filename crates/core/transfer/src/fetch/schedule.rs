@@ -222,11 +222,13 @@ impl<'a> Planner<'a> {
             // A silent cache usually waits for its fill, so it keeps its forecast.
             let is_lost = !state.is_live() && state.path.affinity.is_none();
             // No forecast shows that a server waits for its own source. Any pause counts as overdue once
-            // the fetch is late beside an idle downlink, or at its deadline if a push has not started.
+            // the fetch is late beside an idle downlink, or if a push has not started by the deadline. Channels
+            // do not wait beyond the push's own forecast, because a busy router inflates its session's round trip.
             let PlanInput { now, slack_s, late_at, downlink, .. } = self.input;
+            let is_due = slack_s == 0.0 || (self.has_holder_channel && state.held_until <= now);
             let is_late =
                 (late_at <= now && state.path.origin != ReadOrigin::Store && !downlink.is_used())
-                    || (slack_s == 0.0 && state.is_pushed && state.delivered_bytes == 0);
+                    || (is_due && state.is_pushed && state.delivered_bytes == 0);
             let min_s =
                 f64::from(is_late) * SILENCE_WEIGHT * (now - state.progress_at).as_secs_f64();
             for request in &state.queue {

@@ -6,8 +6,8 @@ use std::{
 };
 
 use blindcast_client_core::reader::{ReadMode, ReadOptions, Reader};
-use blindcast_protocol::{Message, locate::LocateMessage};
-use blindcast_sim::{AccessLink, NodeHandle};
+use blindcast_protocol::{Message, locate::LocateMessage, transfer::TransferMessage};
+use blindcast_sim::{AccessLink, Control, NodeHandle};
 
 use crate::fixture::{Cluster, TARGET};
 
@@ -126,4 +126,26 @@ fn playback_with_an_empty_buffer_yields_to_the_seeks_of_others() {
     }
     cluster.world.run_for(Duration::from_millis(100));
     assert_eq!(Vec::from_iter(requests.try_iter().map(|(_, slack)| slack.as_secs())), [0, 2]);
+}
+
+#[test]
+fn read_of_a_pack_without_a_source_sends_fewer_requests_as_it_waits() {
+    let mut cluster = Cluster::start();
+    let viewer = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+    for &tab in &cluster.tabs {
+        cluster.world.control(tab, Control::Stop { is_silent: false });
+    }
+    cluster.world.run_for(Duration::from_secs(20));
+    let (sender, receiver) = mpsc::channel();
+    cluster.world.intercept_sent(viewer.host, move |_, message| match message {
+        Message::Locate(LocateMessage::Locate(_)) => sender.send(true).is_ok(),
+        Message::Transfer(TransferMessage::Read(_)) => sender.send(false).is_ok(),
+        _ => true,
+    });
+    cluster.start_seek(viewer);
+    cluster.world.run_for(Duration::from_secs(2));
+    receiver.try_iter().for_each(drop);
+    cluster.world.run_for(Duration::from_millis(2900));
+    let (locates, reads): (Vec<_>, Vec<_>) = receiver.try_iter().partition(|is_locate| *is_locate);
+    assert!((4..=6).contains(&locates.len()) && reads.len() <= 10, "{}, {}", locates.len(), reads.len());
 }
