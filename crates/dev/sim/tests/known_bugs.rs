@@ -27,12 +27,12 @@ fn seeks_on_long_lossy_paths_meet_their_deadline() {
     assert_eq!(report.seek.figures.over_2s_count, 0, "seeks are late: {report}");
 }
 
-/// late-seeks-in-splits. At 5.5 Mbit/s a seed has one or two late seeks on average.
+/// late-seeks-in-splits. At 8 Mbit/s about every second seed has a late seek, and at 5.5 one in twelve.
 #[test]
 #[should_panic(expected = "seeks are late")]
 fn seeks_meet_their_deadline_under_repeated_router_pauses() {
     for (video_mbit_s, seed) in
-        [5.5, 4.0].into_iter().flat_map(|rate| (1..=8).map(move |seed| (rate, seed)))
+        [8.0, 5.5, 4.0].into_iter().flat_map(|rate| (1..=8).map(move |seed| (rate, seed)))
     {
         let overrides = [format!("seed={seed}"), format!("catalog.video_mbit_s={video_mbit_s:.1}")];
         let report =
