@@ -69,3 +69,9 @@ seeks on average, and seeds 1 to 3 none without the pauses.
 **One silent attempt.** In sweep seed 77400157 (4.2 s) a viewer with one session waited 4 s for its only further attempt. That attempt now gets a second beside it after 1 s, and a peer
 whose only router is degraded hedges as one without a session does (`lost_standby_of_a_large_router_is_replaced_later_and_a_silent_attempt_is_hedged`). The seed already passed
 before that change, with other timings. Seeds 1 to 6 at 5.5 Mbit/s still have late seeks.
+
+**Offers that were repeated late.** In the traced seeks a router had paused within 200 ms of its reply, and the swallowed offers were repeated after 750 ms instead of 500. With that and the
+[other rules for silent routers](../silent-routers.md), seeds 31 to 42 at 5.5 Mbit/s have 1 late seek of 12,000 (2,030 ms), against 3 without them. At 8 Mbit/s two of four seeds have one, of up to 2,104 ms, and two seeds without the pauses none, and the expected failure's 16 runs no longer have one, so it
+now starts with that bitrate. Those seeks receive 3.6 MB, duplicates included. No bound is shown for them.
+
+With another sequence of random draws, `sweep-25001437.toml` had two late seeks of a viewer 235 ms from its only healthy router. In the traced one, a unit waited 1.3 s for a silent cache before it was requested from a holder, to which a channel was open.
