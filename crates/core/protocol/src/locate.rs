@@ -112,7 +112,7 @@ pub enum LocateMessage {
     },
     /// From a router to a cache: fill from this cache of the same lane, or from the router.
     SetParent(Option<CacheParent>),
-    /// From a router to the first cache of a lane.
+    /// From a router to a cache.
     CopyScene(Box<SceneCopy>),
     /// Asks for tabs with which to test whether data channels work.
     FindProbeTargets,
@@ -149,11 +149,11 @@ pub struct CacheParent {
     pub is_playback_only: bool,
 }
 
-/// Has a cache fetch the units of other lanes, so that it and its descendants can serve any unit of a scene.
+/// Has a cache fetch units of a scene from other sources than its parent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SceneCopy {
     pub read: Read,
-    /// The first cache of each lane that has a unit of `read`.
+    /// The first cache of each lane that has a unit of `read`. Without any, the routers send them.
     pub lanes: [Option<Source>; LANE_COUNT],
 }
 

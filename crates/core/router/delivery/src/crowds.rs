@@ -10,7 +10,7 @@ use std::time::Duration;
 use blindcast_format::{BlockRange, PackSerial, PeerId};
 use blindcast_protocol::{
     Priority, Timestamp,
-    locate::{LANE_COUNT, LocateMessage, Located, SceneCopy},
+    locate::{LANE_COUNT, Located, SceneCopy},
     signal::Source,
     transfer::Read,
 };
@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     context::Context,
-    hot::{create_prefetch, send_prefetch},
+    hot::{create_prefetch, send_copy, send_prefetch},
     lane::{LaneRequest, MAX_CHILD_COUNT},
     lanes::Lanes,
     locate::list_spans,
@@ -153,9 +153,7 @@ fn order_fills(
     if !units.is_empty() {
         send_prefetch(context, cache, create_read(&units));
     }
-    if !foreign_units.is_empty()
-        && let Some(connection) = context.network.get_peer_connection(cache)
-    {
+    if !foreign_units.is_empty() {
         let mut copy = SceneCopy { read: create_read(&foreign_units), lanes: *lane_roots };
         for (other_lane, root) in copy.lanes.iter_mut().enumerate() {
             let is_needed = |unit: &BlockRange| {
@@ -163,7 +161,7 @@ fn order_fills(
             };
             root.take_if(|_| !foreign_units.iter().any(is_needed));
         }
-        context.network.send_control(connection, LocateMessage::CopyScene(Box::new(copy)));
+        send_copy(context, cache, copy);
     }
 }
 

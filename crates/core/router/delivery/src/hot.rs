@@ -4,14 +4,20 @@ use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, Revision};
 use blindcast_protocol::{
-    ConnectionId, Priority, RequestId,
-    locate::{LANE_COUNT, Locate, Located, ReadMode, list_block_ranges},
+    ConnectionId, Priority, RequestId, Timestamp,
+    locate::{LANE_COUNT, Locate, LocateMessage, Located, ReadMode, SceneCopy, list_block_ranges},
     signal::Source,
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
 };
-use blindcast_transfer::{Affinity, UNIT_BLOCK_COUNT};
+use blindcast_transfer::{Affinity, Forecast, UNIT_BLOCK_COUNT};
 
-use crate::{Delivery, context::Context, lane::LaneRequest, peer_forecast::MAX_PEER_DURATION};
+use crate::{
+    Delivery,
+    budget::Uplink,
+    context::Context,
+    lane::{LaneRequest, MAX_CHILD_COUNT},
+    peer_forecast::MAX_PEER_DURATION,
+};
 
 /// Lanes may take this fraction of a segment's duration for its playback. The forecast of a fill omits the seeks that
 /// will overtake it (journal/bugs/announced-playback-stalls-on-router-uplink.md).
@@ -103,10 +109,14 @@ impl Delivery {
             .filter_map(|(lane, cache)| Some((lane, (*cache)?)))
             .collect();
         // The caches of a waiting audience have their viewers already, so they all need its scene.
+        let mut direct_count = 0;
         if is_in_demand
             && let Some(all) = self.lanes.start_scene(context.now, locate.root, pack.serial, blocks)
         {
             caches = all;
+            let roots = self.lanes.list_roots(locate.root);
+            direct_count =
+                count_direct_fills(context.now, self.relay.budget.seek_uplink, &request, &roots);
         }
         caches.retain(|(lane, cache)| {
             !lane_units[*lane].is_empty()
@@ -115,17 +125,47 @@ impl Delivery {
         if !caches.is_empty() {
             self.relay.prefetch(context, create_prefetch(pack, &units));
         }
-        for (lane, cache) in caches {
+        let lanes = caches.chunk_by(|left, right| left.0 == right.0);
+        for (index, &(lane, cache)) in lanes.flat_map(|caches| caches.iter().enumerate()) {
             let capability = Some(capability.clone());
-            send_prefetch(
-                context,
-                cache.get_id(),
-                Read { capability, ..create_prefetch(pack, &lane_units[lane]) },
-            );
+            let read = Read { capability, ..create_prefetch(pack, &lane_units[lane]) };
+            if (1..direct_count).contains(&index) {
+                send_copy(context, cache.get_id(), SceneCopy { read, lanes: [None; LANE_COUNT] });
+            } else {
+                send_prefetch(context, cache.get_id(), read);
+            }
         }
         located.complete_lanes =
             self.crowds.prepare_caches(context, &mut self.lanes, &request, blocks, located);
     }
+}
+
+/// Returns how many caches of each lane get the scene of `request` from the router and not from their parents.
+///
+/// That saves them a level of the tree, which takes as long as the slowest of `lane_roots` needs for its children. It
+/// delays the other caches and all seeks, so the backlog of `uplink` may reach only half of that time
+/// (journal/slowest-lane.md).
+fn count_direct_fills(
+    now: Timestamp,
+    uplink: Uplink,
+    request: &LaneRequest,
+    lane_roots: &[Option<Source>],
+) -> usize {
+    let level_durations_s =
+        lane_roots.iter().zip(request.lane_bytes).filter_map(|(root, byte_count)| {
+            let root = root.filter(|_| byte_count > 0)?;
+            let bytes_per_s = root.get_payload_bytes_per_s() as f64 / MAX_CHILD_COUNT as f64;
+            let forecast = Forecast::for_new_connections(
+                root.get_rtt(),
+                2 * root.get_rtt(),
+                (1, true),
+                bytes_per_s,
+            );
+            Some(forecast.predict_arrival_s(byte_count as f64))
+        });
+    let spare_s =
+        level_durations_s.fold(0.0, f64::max) / 2.0 - uplink.get_backlog(now).as_secs_f64();
+    (spare_s / uplink.get_send_duration(request.lane_bytes.iter().sum()).as_secs_f64()) as usize
 }
 
 /// Returns whether the viewer of a hot pack has channels to most of its lanes already.
@@ -146,6 +186,12 @@ pub(crate) fn estimate_bytes_per_s(revision: &Revision) -> u64 {
 pub(crate) fn send_prefetch(context: &mut Context, cache: PeerId, read: Read) {
     let Some(connection) = context.network.get_peer_connection(cache) else { return };
     context.network.send_control(connection, TransferMessage::Prefetch(Box::new(read)));
+}
+
+/// Has a cache fetch blocks from other sources than its parent.
+pub(crate) fn send_copy(context: &mut Context, cache: PeerId, copy: SceneCopy) {
+    let Some(connection) = context.network.get_peer_connection(cache) else { return };
+    context.network.send_control(connection, LocateMessage::CopyScene(Box::new(copy)));
 }
 
 pub(crate) fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {

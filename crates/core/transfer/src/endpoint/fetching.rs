@@ -271,8 +271,11 @@ impl Endpoint {
         let pack = spec.pack;
         // A new channel needs three round trips for a whole unit, so a cold seek reads single blocks.
         if spec.priority == Priority::Seek {
+            // So does a hot one that has fewer units than lanes that serve any of them.
+            let complete_count = sources.complete_lanes.iter().filter(|flag| **flag).count();
+            let has_idle_lanes = spec.units.len() < complete_count;
             let split_unit = |unit: &BlockRange| {
-                let is_split = match sources.is_hot {
+                let is_split = match sources.is_hot && !has_idle_lanes {
                     true => (pushes.iter().flat_map(|(_, push)| &push.units))
                         .filter(|pushed| *pushed != unit)
                         .chain(sources.channel_pushes.iter().map(|push| &push.blocks))

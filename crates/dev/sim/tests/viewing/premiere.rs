@@ -2,12 +2,13 @@
 
 use std::{sync::mpsc, time::Duration};
 
+use blindcast_client_core::reader::Reader;
 use blindcast_protocol::{
     Message, Priority,
     locate::{LANE_COUNT, LocateMessage},
     transfer::{ReadOrigin, TransferMessage},
 };
-use blindcast_sim::{AccessLink, Options, WorldConfig, simulate};
+use blindcast_sim::{AccessLink, NodeHandle, Options, WorldConfig, simulate};
 use blindcast_testkit::{Report, Scenario, evaluator::MAX_STALL_RATIO};
 
 use crate::fixture::Cluster;
@@ -95,6 +96,61 @@ fn caches_copy_a_repeated_scene_from_each_other() {
     assert!(
         fill_count >= 39 * LANE_COUNT as u32 && router_count == 0,
         "{fill_count}, {router_count}"
+    );
+}
+
+/// Returns 110 readers whose lanes are connected. A lane has three caches, and the target has four units.
+fn start_waiting_audience() -> (Cluster, Vec<NodeHandle<Reader>>) {
+    let config =
+        WorldConfig { router_link: AccessLink::for_router(100.0, 0.0), ..WorldConfig::new(1, 1) };
+    let overrides =
+        ["catalog.video_mbit_s=0.35", "catalog.audio_kbit_s=16", "catalog.video_size_cv=0"];
+    let link = AccessLink::new(10.0, 20.0);
+    let mut cluster = Cluster::start_with_tab_links(config, &overrides.map(String::from), 45, link);
+    let readers =
+        Vec::from_iter((0..110).map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false)));
+    cluster.world.run_for(Duration::from_secs(12));
+    (cluster, readers)
+}
+
+#[test]
+fn idle_router_sends_the_first_scene_to_every_cache_of_a_waiting_audience() {
+    let (mut cluster, readers) = start_waiting_audience();
+    let (sender, fill_units) = mpsc::channel();
+    cluster.world.intercept_received(cluster.world.list_routers()[0], move |_, message| {
+        if let Message::Transfer(TransferMessage::Read(read)) = message
+            && read.priority == Priority::Fill
+        {
+            sender.send(read.slices[0]).ok();
+        }
+        true
+    });
+    readers[..2].iter().for_each(|reader| cluster.start_seek(*reader));
+    cluster.world.run_for(Duration::from_millis(200));
+    let fill_units = Vec::from_iter(fill_units.try_iter());
+    let cache_count = fill_units.iter().filter(|unit| **unit == fill_units[0]).count();
+    assert_eq!(cache_count, 3, "{fill_units:?}");
+}
+
+#[test]
+fn short_seek_reads_single_blocks_from_lanes_that_have_copied_its_scene() {
+    let (mut cluster, readers) = start_waiting_audience();
+    let (sender, block_counts) = mpsc::channel();
+    cluster.world.intercept_sent(readers[30].host, move |_, message| {
+        if let Message::Transfer(TransferMessage::Read(read)) = message {
+            sender.send(read.get_block_count()).ok();
+        }
+        true
+    });
+    for &reader in &readers[..=30] {
+        cluster.start_seek(reader);
+        cluster.world.run_for(Duration::from_millis(100));
+    }
+    cluster.finish_seek(readers[30]).unwrap();
+    let block_counts = Vec::from_iter(block_counts.try_iter());
+    assert!(
+        block_counts.len() >= 6 && block_counts.iter().all(|count| *count == 1),
+        "{block_counts:?}"
     );
 }
 
