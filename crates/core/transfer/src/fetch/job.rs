@@ -364,7 +364,8 @@ impl Job {
         if is_relay_retried || matches!(reason, RefusalReason::Busy | RefusalReason::Expired) {
             // A refused hedge says nothing about the paths that the fetch is waiting for. A holder that returns
             // gets paths of its own, so only those are retried quickly.
-            let is_lasting = origin == ReadOrigin::Holders || (reason == RefusalReason::Busy && origin != ReadOrigin::Upstream);
+            let is_lasting = origin == ReadOrigin::Holders
+                || (reason == RefusalReason::Busy && origin != ReadOrigin::Upstream);
             let waited = if is_lasting { now - self.progress_at } else { Duration::ZERO };
             state.paused_until =
                 now + waited.mul_f64(BACKOFF_RATIO).clamp(RETRY_DELAY, MAX_RETRY_DELAY);
@@ -529,8 +530,11 @@ impl Job {
     /// slices while the link stays busy. A delivery releases them, so half of the lag suffices at that time.
     fn is_lagging(&self, now: Timestamp, link: DownlinkLoad) -> bool {
         let received_bytes = (self.report.direct_bytes + self.report.relayed_bytes) as f64;
-        let count_idle_bytes = |time: Timestamp| link.bytes_per_s * (time - self.started_at).as_secs_f64() - received_bytes;
-        count_idle_bytes(now) >= BUFFERED_BYTES || count_idle_bytes(self.progress_at) >= BUFFERED_BYTES / 2.0
+        let count_idle_bytes = |time: Timestamp| {
+            link.bytes_per_s * (time - self.started_at).as_secs_f64() - received_bytes
+        };
+        count_idle_bytes(now) >= BUFFERED_BYTES
+            || count_idle_bytes(self.progress_at) >= BUFFERED_BYTES / 2.0
     }
 
     /// Returns the planned requests that the pacer allows now.

@@ -457,7 +457,8 @@ mod tests {
 
     /// Returns whether an idle channel gets a request `elapsed_ms` into a seek whose push is silent.
     fn is_push_copied(channel: (u64, u64), expected_duration_ms: u64, elapsed_ms: u64) -> bool {
-        let (mut fetcher, _) = start_pushed_seek(channel, expected_duration_ms, (400, 2 * channel.0));
+        let (mut fetcher, _) =
+            start_pushed_seek(channel, expected_duration_ms, (400, 2 * channel.0));
         let mut outbox = Outbox::default();
         fetcher.handle_timeout(Timestamp(1000 * (1000 + elapsed_ms)), &mut outbox);
         matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. }))
@@ -482,7 +483,8 @@ mod tests {
             let (mut fetcher, _) = start_pushed_seek((2, 10_000_000), 20, (900, session_rtt_ms));
             let mut outbox = Outbox::default();
             fetcher.handle_timeout(Timestamp(1_400_000), &mut outbox);
-            let is_copied = matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. }));
+            let is_copied =
+                matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. }));
             assert!(is_copied, "session_rtt_ms {session_rtt_ms}");
         }
     }
@@ -490,7 +492,8 @@ mod tests {
     #[test]
     fn open_channel_copies_the_first_block_of_one_that_opens_much_later() {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 2 * BLOCK_LENGTH };
-        let (units, request) = (Vec::from_iter(pack.get_all_blocks().split(1)), RequestId(u64::MAX));
+        let (units, request) =
+            (Vec::from_iter(pack.get_all_blocks().split(1)), RequestId(u64::MAX));
         let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());
         let spec = FetchSpec { units: units.clone(), ..create_spec(pack, Priority::Seek) };
         let fetch = fetcher.create_job(Timestamp(0), spec, Vec::new());
@@ -498,7 +501,8 @@ mod tests {
             let expected_open_at = Some(Timestamp(1000 * open_ms));
             let path = Path { expected_open_at, ..create_channel(index) };
             let blocks = units[usize::from(index)];
-            let push = ChannelPush { offer: OfferId(index.into()), request, serial: pack.serial, blocks };
+            let push =
+                ChannelPush { offer: OfferId(index.into()), request, serial: pack.serial, blocks };
             fetcher.add_pushing_channel(Timestamp(0), fetch, path, &push);
         }
         fetcher.add_paths(Timestamp(0), fetch, Vec::new(), &mut outbox);
@@ -520,7 +524,8 @@ mod tests {
     fn slow_downlink_limits_the_first_requests_of_many_channels() {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
         let rtt = create_channel(0).rtt;
-        let cases = [(rtt, Priority::Playback), (5 * rtt, Priority::Playback), (5 * rtt, Priority::Seek)];
+        let cases =
+            [(rtt, Priority::Playback), (5 * rtt, Priority::Playback), (5 * rtt, Priority::Seek)];
         let read_counts = cases.map(|(flight_duration, priority)| {
             let spec = create_spec(pack, priority);
             let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());

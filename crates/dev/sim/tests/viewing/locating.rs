@@ -147,5 +147,10 @@ fn read_of_a_pack_without_a_source_sends_fewer_requests_as_it_waits() {
     receiver.try_iter().for_each(drop);
     cluster.world.run_for(Duration::from_millis(2900));
     let (locates, reads): (Vec<_>, Vec<_>) = receiver.try_iter().partition(|is_locate| *is_locate);
-    assert!((4..=6).contains(&locates.len()) && reads.len() <= 10, "{}, {}", locates.len(), reads.len());
+    assert!(
+        (4..=6).contains(&locates.len()) && reads.len() <= 10,
+        "{}, {}",
+        locates.len(),
+        reads.len()
+    );
 }
