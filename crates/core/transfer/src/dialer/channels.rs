@@ -25,8 +25,8 @@ const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Time after the driver has failed to prepare an offer in which no other is prepared.
 const PREPARE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Time from a peer's first handshake in which its offers are not replaced. A browser would construct them on the
-/// threads that run those handshakes. Later it has spare ones (journal/new-viewer-in-chromium.md).
+/// Time from a peer's first handshake in which its offers are not replaced, unless a channel opens. A browser would
+/// construct them on the threads that run those handshakes. Later it has spare ones (journal/new-viewer-in-chromium.md).
 const FIRST_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// A prepared offer that was given to a router is not used elsewhere for this long.
@@ -107,7 +107,7 @@ pub(crate) struct Channels {
     pub(crate) max_incoming_count: usize,
     /// No channel needs attention before this time.
     check_at: Option<Timestamp>,
-    /// No offer is prepared before this time.
+    /// No offer is prepared before this time, which an opening channel ends.
     prepare_at: Timestamp,
     has_dialed: bool,
 }
@@ -505,6 +505,7 @@ impl Channels {
     pub(crate) fn handle_opened(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
         let Some(channel) = self.channels.get_mut(&connection) else { return false };
         self.open_count += usize::from(!channel.is_open);
+        self.prepare_at = self.prepare_at.min(now);
         (channel.is_open, channel.active_at, channel.description) = (true, now, None);
         self.schedule_check(now + self.outgoing_idle_timeout);
         true
@@ -734,10 +735,14 @@ mod tests {
         let (sessions, outbox) = (create_sessions(Role::Client), &mut Outbox::default());
         let mut channels = Channels::new(Role::Client);
         channels.prepare_offers(Timestamp(0), 4, outbox);
-        for (time_ms, expected_count) in [(0, 3), (500, 2), (1000, 4), (1001, 4)] {
+        for (time_ms, is_opened, expected_count) in [(0, false, 3), (200, true, 4), (201, false, 4)]
+        {
             let now = Timestamp(time_ms * 1000);
             let offer = OfferId(channels.list_prepared().next().unwrap().0);
             channels.bind_offer(now, offer, (RouterId(0), PEER), &sessions);
+            if is_opened {
+                channels.handle_opened(now, ConnectionId(offer.0));
+            }
             channels.prepare_offers(now, 4, outbox);
             assert_eq!(channels.list_prepared().count(), expected_count, "time_ms {time_ms}");
         }
