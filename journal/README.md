@@ -98,6 +98,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The round trips of a new viewer](first-seek.md)
 - [The page's start](page-start.md)
 - [The failure of a region](region-failover.md)
+- [The second before a silent router is declared dead](silent-routers.md)
+- [Spreading viewers over the routers](viewer-balance.md)
 - [Caches and pushes for a crowd](crowd-caches.md)
 - [An overload that sustains itself](overload-feedback.md)
 - [A review of paced control messages](overload-review.md)

@@ -34,7 +34,7 @@ together. The first two pairs ran on different commits, with seeds 21 to 23.
 Rule 1 shows only in the second after the failure, in which the cold median fell from 627 to 521 ms, and that of viewers without UDP from 758 to 527. Rule 4 alone cut the late seeks of `router-pauses.toml` at 5.5 Mbit/s from 4 to 0 in the eight
 seeds in which it was found. Rule 3 was not measured alone.
 
-**Costs.** With `cpu_factor = 20` the failure saturates the core threads, and a variant of these rules changed nothing: 659 late seeks before and 653 after, in two seeds. In one seed of a slice of `premiere-30k.toml`, p99s were 1,111 / 1,056 / 1,769
+**Costs.** With `cpu_factor = 20` the failure saturates the core threads, and a variant of these rules changed little: 788 late seeks before and 816 after, in two seeds. In one seed of a slice of `premiere-30k.toml`, p99s were 1,111 / 1,056 / 1,769
 before and 1,125 / 1,015 / 1,826 after, with 10 and 17 late seeks. The traced ones waited for one cache that sent nothing.
 
 ## What failed
