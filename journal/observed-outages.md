@@ -30,6 +30,6 @@ the revision, so the outage survives a restart, and overlaps with an outage of a
 
 - The outage starts at its first observed failure, no longer at the loss of the leader. The time until a sample finds a missing pack is
   compensated only if the leader later confirms the loss.
-- With N rented titles, an outage's start and end are found up to N / 8 s late. On real processes with 60, a pause of all tabs for 40 s
+- With N rented titles, an outage's start and end are found up to N / 8 s late. It is now [repaid from the round's start](bugs/outages-are-undercounted.md). Before that, on real processes with 60, a pause of all tabs for 40 s
   extended each rental by 32 to 41 s, and two pauses of 6 s extended none.
 - An outage of reads that the database refuses waits in memory, so a restart on a full disk loses it.

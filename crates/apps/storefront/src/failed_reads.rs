@@ -2,7 +2,8 @@
 //!
 //! An outage is a run of observed failures. A failed read is repeated until it succeeds, so no
 //! failure is assumed between two checks. Nor is one assumed for another revision: while any read
-//! fails, all titles with running rentals are checked.
+//! fails, all titles with running rentals are checked. That round takes time, so an outage that it finds
+//! is repaid from the first failure of the round, or from its revision's last success if that is later.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +23,8 @@ struct FailureRun {
     /// Each repetition reads this segment, because another could be in an intact pack.
     segment: SegmentIndex,
     start_s: u64,
+    /// The start of the time that an outage repays.
+    repaid_from_s: u64,
     /// The time of the latest question that failed.
     latest_s: u64,
 }
@@ -37,6 +40,8 @@ impl FailureRun {
 pub(crate) struct FailedReads {
     /// The revisions whose latest read has failed.
     runs: BTreeMap<(TitleId, RevisionId), FailureRun>,
+    /// The time of the latest question that has succeeded, for the other revisions.
+    success_times: BTreeMap<(TitleId, RevisionId), u64>,
     /// The times of outages that the database may lack. They outlast their runs.
     unsaved_outages: BTreeMap<(TitleId, RevisionId), Range<u64>>,
 }
@@ -54,7 +59,7 @@ impl FailedReads {
 
     /// Excludes from all runs the time before `time_s`, which has been compensated.
     pub(crate) fn restart_runs(&mut self, time_s: u64) {
-        self.runs.values_mut().for_each(|run| run.start_s = time_s);
+        self.runs.values_mut().for_each(|run| (run.start_s, run.repaid_from_s) = (time_s, time_s));
     }
 
     pub(crate) fn find_segment(&self, key: (TitleId, RevisionId)) -> Option<SegmentIndex> {
@@ -72,17 +77,32 @@ impl FailedReads {
     ) {
         // This also ends the runs of revisions that have gone out of use.
         let title_keys = (title_id, 0)..=(title_id, RevisionId::MAX);
-        let previous = BTreeMap::from_iter(self.runs.extract_if(title_keys, |_, _| true));
+        let previous = BTreeMap::from_iter(self.runs.extract_if(title_keys.clone(), |_, _| true));
+        let success_times =
+            BTreeMap::from_iter(self.success_times.extract_if(title_keys, |_, _| true));
         for &(revision_id, answer) in answers {
             let key = (title_id, revision_id);
-            let (segment, start_s) = match (answer, previous.get(&key)) {
-                (Ok(Answer::Undelivered(_)) | Err(_), Some(run)) => (run.segment, run.start_s),
-                (Ok(Answer::Undelivered(segment)), None) => {
-                    (*segment, silence_start_s.unwrap_or(question_s))
+            let run = match (answer, previous.get(&key)) {
+                (Ok(Answer::Undelivered(_)) | Err(_), Some(run)) => {
+                    FailureRun { latest_s: question_s, ..*run }
                 }
-                _ => continue,
+                (&Ok(Answer::Undelivered(segment)), None) => {
+                    let start_s = silence_start_s.unwrap_or(question_s);
+                    let round_s = self.runs.values().map(|run| run.start_s).fold(start_s, u64::min);
+                    let success_s = success_times.get(&key).copied().unwrap_or(start_s);
+                    let repaid_from_s = round_s.max(success_s).min(start_s);
+                    FailureRun { segment, start_s, repaid_from_s, latest_s: question_s }
+                }
+                (Ok(_), _) => {
+                    self.success_times.insert(key, question_s);
+                    continue;
+                }
+                (Err(_), None) => {
+                    self.success_times.extend(success_times.get(&key).map(|time_s| (key, *time_s)));
+                    continue;
+                }
             };
-            self.runs.insert(key, FailureRun { segment, start_s, latest_s: question_s });
+            self.runs.insert(key, run);
             if let Some(start_s) = self.find_outage_start(key) {
                 self.unsaved_outages.entry(key).or_insert(start_s..question_s).end = question_s;
             }
@@ -98,6 +118,6 @@ impl FailedReads {
     }
 
     pub(crate) fn find_outage_start(&self, key: (TitleId, RevisionId)) -> Option<u64> {
-        self.runs.get(&key).filter(|run| run.is_outage()).map(|run| run.start_s)
+        self.runs.get(&key).filter(|run| run.is_outage()).map(|run| run.repaid_from_s)
     }
 }

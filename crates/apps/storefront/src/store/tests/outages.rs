@@ -69,6 +69,32 @@ fn each_failed_read_is_repeated_until_it_succeeds_and_at_once_until_it_is_an_out
     assert!(status.failed_reads.list_titles().is_empty());
 }
 
+/// Returns the start of the outage of a title that has played at `success_s`, and fails from 130 to
+/// `end_s`. Another has failed since 100.
+fn find_late_outage_start(success_s: u64, end_s: u64) -> Option<u64> {
+    let (failed, mut status) = (Ok(Answer::Undelivered(SegmentIndex(0))), Status::default());
+    status.track_title_check(TITLE_ID, &[(1, &Ok(Answer::Unconfirmed(None)))], success_s);
+    status.track_title_check(TitleId([2; 16]), &[(2, &failed)], 100);
+    for time_s in [130, end_s] {
+        status.track_title_check(TITLE_ID, &[(1, &failed)], time_s);
+    }
+    status.failed_reads.find_unsaved_outage((TITLE_ID, 1)).map(|outage| outage.start)
+}
+
+#[test]
+fn outage_that_a_round_finds_late_is_repaid_from_its_first_failure_or_the_last_success() {
+    assert_eq!(
+        [50, 120].map(|success_s| find_late_outage_start(success_s, 140)),
+        [Some(100), Some(120)]
+    );
+}
+
+#[test]
+#[should_panic = "the outage is not repaid"]
+fn known_bug_outage_that_ends_soon_after_a_round_finds_it_is_not_repaid() {
+    assert!(find_late_outage_start(50, 139).is_some(), "the outage is not repaid");
+}
+
 #[test]
 fn outage_of_reads_compensates_only_the_rentals_of_its_revision() {
     for (end_s, lost_s) in [(40, 30), (2 * PERIOD_S, 190 + OWED_TIME_VALIDITY_S)] {
