@@ -105,10 +105,16 @@ pub(super) struct RateController {
     pub(super) seek_bytes: u64,
     /// Whether repair has requested bytes in the current interval.
     pub(super) has_repair_read: bool,
+    /// The same for viewers.
+    pub(super) has_viewer_read: bool,
+    /// Whether an echo shows the link's queue, and not that of a session's congestion window.
+    pub(super) has_idle_session: bool,
     upward_probe: Option<UpwardProbe>,
     drain: Option<Drain>,
     /// The rate that the link carried beside a standing queue, while the limit is far below it.
     suspected_capacity: Option<f64>,
+    /// No session was idle when that probe began, so it only keeps repair out of the viewers' queue.
+    is_probe_inconclusive: bool,
     /// Seconds since an upward probe met a queue, and since the latest downward probe began.
     upward_probe_age_s: f64,
     downward_probe_age_s: f64,
@@ -129,6 +135,9 @@ impl RateController {
             is_window: false,
             seek_bytes: 0,
             has_repair_read: false,
+            has_viewer_read: false,
+            has_idle_session: false,
+            is_probe_inconclusive: false,
             upward_probe: None,
             drain: None,
             suspected_capacity: None,
@@ -288,15 +297,20 @@ impl RateController {
     /// reader beside other traffic looks the same, but then a lower limit does not drain the queue.
     fn probe_downward(&mut self, interval_s: f64, delivered_rate: f64, is_congested: bool) {
         let has_repair_read = std::mem::take(&mut self.has_repair_read);
+        let has_viewer_read = std::mem::take(&mut self.has_viewer_read);
         self.downward_probe_age_s += interval_s;
         match self.suspected_capacity {
-            Some(capacity) if !is_congested => {
+            Some(_) if self.is_probe_inconclusive && has_viewer_read => {
+                self.downward_probe_age_s = 0.0;
+            }
+            Some(capacity) if !is_congested && !self.is_probe_inconclusive => {
                 (self.capacity, self.congestion_rate) = (capacity, capacity);
                 self.suspected_capacity = None;
             }
             Some(_) if self.downward_probe_age_s >= MAX_DRAIN_S => self.suspected_capacity = None,
             None if is_congested
                 && has_repair_read
+                && (self.has_idle_session || has_viewer_read)
                 && self.queue_s.is_some()
                 && delivered_rate < SATURATION_RATIO * MIN_SHARE * self.capacity
                 && self.downward_probe_age_s >= PROBE_INTERVAL_S =>
@@ -304,6 +318,7 @@ impl RateController {
                 let capacity = delivered_rate.max(MIN_CAPACITY);
                 (self.suspected_capacity, self.downward_probe_age_s) = (Some(capacity), 0.0);
                 self.limit = MIN_SHARE * capacity;
+                self.is_probe_inconclusive = !self.has_idle_session;
             }
             _ => {}
         }

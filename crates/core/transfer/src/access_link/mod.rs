@@ -245,6 +245,7 @@ impl AccessLink {
         }
         let Some([uplink, _]) = &mut self.controllers else { return };
         uplink.has_repair_read |= priority.is_repair();
+        uplink.has_viewer_read |= !priority.is_repair();
         if priority <= Priority::Seek {
             uplink.seek_bytes += byte_count;
         }
@@ -322,7 +323,7 @@ impl AccessLink {
         }
         // An echo behind a slice may wait for the session's congestion window, and not for the link. Only
         // an idle session can show that the uplink is slower than its estimate.
-        controllers[0].has_repair_read &=
+        controllers[0].has_idle_session =
             self.delays.iter().any(|(_, delay)| delay.loaded_until <= now);
         let byte_counts = [
             counters.sent_bytes.saturating_sub(start.sent_bytes),
