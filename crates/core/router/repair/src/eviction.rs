@@ -244,7 +244,10 @@ fn plan_eviction(
         }
     });
     let is_target = |target: &TabRecord| {
-        is_useful(scope, request, target) && !deletions.is_refusing(target.address.id)
+        let own_length = scope.directory.get_pack(*serial).get_length().unwrap_or(0);
+        is_useful(scope, request, target)
+            && (request.1.is_some() || target.max_refill_length >= own_length)
+            && !deletions.is_refusing(target.address.id)
     };
     // Nothing that a holder merely states or refuses lets it be skipped, or two dishonest holders
     // could have the honest one's replica evicted.

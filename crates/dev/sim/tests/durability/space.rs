@@ -175,6 +175,13 @@ fn upload_of_nearly_all_of_the_headroom_is_saved_beside_a_tab_near_its_daily_lim
     assert!(report.failures.is_empty(), "{report}");
 }
 
+/// In these seeds, several coordinators would evict from such a tab for free space that it cannot offer.
+#[test]
+fn tab_near_its_daily_limit_gives_up_no_replicas_for_the_reserve() {
+    let report = run_sweep([20_957, 31_922, 202_422].map(|offset| 4_280_000_000 + offset));
+    assert!(report.failures.is_empty(), "{report}");
+}
+
 #[test]
 fn gaps_that_are_each_too_short_for_an_endangered_pack_are_joined() {
     for router_count in [1, 3] {

@@ -15,7 +15,7 @@ use blindcast_protocol::{
     ConnectionId, PeerAddress, Priority, RouterId,
     mesh::{
         Destination, DirectoryUpdate, Evidence, GatewayLoad, GatewayRequest, Placement,
-        PlacementOutcome, TabRecord, TaskId,
+        PlacementOutcome, Risk, TabRecord, TaskId,
     },
     session::Role,
     storage::{
@@ -236,7 +236,12 @@ impl Gateway {
                 let is_futile = |waiting: PackRef| {
                     !tab.can_receive_after_evictions(copy_count * u64::from(waiting.length))
                 };
-                if condition.waiting_pack.is_some_and(is_futile) {
+                // An eviction for the reserve makes space for a pack like its own.
+                let is_for_reserve = condition.waiting_pack.is_none()
+                    && condition.exclusion.is_none_or(|reason| reason.is_extra())
+                    && scope.directory.get_pack(serial).state != PackState::Retained;
+                let own_pack = is_for_reserve.then(|| scope.catalog.get_pack(serial).to_pack_ref());
+                if condition.waiting_pack.or(own_pack.flatten()).is_some_and(is_futile) {
                     return;
                 }
                 scope.send_to_tab(tab.session, GatewayMessage::Delete { serial, nonce });
@@ -244,7 +249,7 @@ impl Gateway {
                 if scope.directory.get_pack(serial).state == PackState::Retained {
                     tab.inventory.remove_replica(scope, serial);
                 }
-                if let Some(risk) = waiting_risk {
+                if let Some(risk) = waiting_risk.or(is_for_reserve.then(Risk::default)) {
                     self.destinations.reserve_space(scope.now, tab.session.peer, risk);
                 }
             }
