@@ -300,3 +300,16 @@ fn router_copies_the_unit_of_a_working_channel_only_once_the_seek_is_late() {
     });
     assert_eq!(connections, [[ConnectionId(1)], [ROUTER_CONNECTION]]);
 }
+
+#[test]
+fn router_copies_the_unit_of_a_slow_channel_at_once_for_playback() {
+    let distant = Path { rtt: Duration::from_millis(900), ..create_channel(1) };
+    let mut spec =
+        FetchSpec { deadline: Some(NOW), is_interactive: true, ..create_spec(Priority::Playback) };
+    spec.units.truncate(1);
+    let (mut fetcher, mut outbox) = (Fetcher::default(), Outbox::default());
+    let fetch = fetcher.start(NOW, spec, vec![distant], &mut outbox);
+    fetcher.add_paths(NOW, fetch, vec![create_router_path(ReadOrigin::Holders)], &mut outbox);
+    let connections = drain_requests(&mut outbox).into_iter().map(|request| request.0);
+    assert_eq!(Vec::from_iter(connections), [ConnectionId(1), ROUTER_CONNECTION]);
+}

@@ -567,6 +567,7 @@ impl Job {
         let mut requests = plan_requests(PlanInput {
             now,
             config: self.get_config(),
+            is_seek: self.is_seek(),
             units: &self.units,
             paths: &self.paths,
             downlink,

@@ -36,6 +36,7 @@ const LAST_RESORT_S: f64 = f64::MAX;
 pub(super) struct PlanInput<'a> {
     pub(super) now: Timestamp,
     pub(super) config: &'a FetchConfig,
+    pub(super) is_seek: bool,
     pub(super) units: &'a Units,
     pub(super) paths: &'a [PathState],
     pub(super) downlink: DownlinkLoad,
@@ -369,13 +370,14 @@ impl<'a> Planner<'a> {
     }
 
     /// The readers of a hot pack are late together, so a server gets only a few of their hedges. A router reads a
-    /// cold pack from the holders that the channels reach sooner, so it hedges only for a fetch that is late anyway.
+    /// cold pack from the holders that the channels reach sooner, so it hedges only for a seek that is late anyway.
+    /// Playback on a lossy link would stall by then.
     fn can_hedge(&self, candidate: &Candidate) -> bool {
         let path = &candidate.state.path;
         let is_hot_server = path.role != PathRole::Direct && path.origin == ReadOrigin::Upstream;
         let is_detour = path.is_router() && !is_hot_server && self.has_holder_channel;
         self.can_request(candidate, false)
-            && (!is_detour || self.input.late_at <= self.input.now)
+            && (!is_detour || !self.input.is_seek || self.input.late_at <= self.input.now)
             && (!is_hot_server || candidate.planned_count <= self.input.config.min_queue_length)
     }
 
