@@ -81,3 +81,6 @@ At 2% loss they **rose from 12 to 29**, although seeds 1 and 2 had fallen from 2
 only the stalls. In the late seeks at 200 ms, both routers read the same six sessions of the holders, which also carry playback, and their fills request most units twice. Channels deliver from 1.4 s on.
 
 **At 2% loss the main cause was [one channel per holder in playback](../channel-count-and-first-blocks.md)**, which is fixed (`playback_opens_the_channels_that_a_lossy_path_needs`). That entry has what remains.
+
+**With [single blocks and fewer copies](../cold-seek-tail.md)**, late seeks fell from 48 to 24 of 854 at 200 ms, and from 9 to 4 of 500 at 2% loss. The three slowest of a traced run at 2% loss had no UDP. Both of their routers read
+the same six sessions, which loss limits to about 1.4 MB/s together by calculation, and the viewer received 20 to 35% twice. If no viewer has UDP, a third of the seeks are late.
