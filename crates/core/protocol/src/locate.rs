@@ -114,6 +114,10 @@ pub enum LocateMessage {
     SetParent(Option<CacheParent>),
     /// From a router to a cache.
     CopyScene(Box<SceneCopy>),
+    /// From a cache to a router: it has all blocks of that prefetch or copy.
+    SceneCopied {
+        request: RequestId,
+    },
     /// Asks for tabs with which to test whether data channels work.
     FindProbeTargets,
     ProbeTargets(Vec<Source>),

@@ -14,6 +14,9 @@ pub const MAX_SLICE_BLOCK_COUNT: u32 = 128;
 /// Blocks per read, which bounds what one message makes a server queue.
 pub const MAX_READ_BLOCK_COUNT: u32 = 512;
 
+/// The ID of a prefetch whose end the cache does not report with `LocateMessage::SceneCopied`.
+pub const UNREPORTED_PREFETCH: RequestId = RequestId(0);
+
 /// Servers shorten a longer `Read::deadline` to this, so that no read waits until it times out.
 pub const MAX_READ_DEADLINE: Duration = Duration::from_secs(3);
 

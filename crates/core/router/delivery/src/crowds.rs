@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use blindcast_format::{BlockRange, PackSerial, PeerId};
 use blindcast_protocol::{
-    Priority, Timestamp,
+    Priority, RequestId, Timestamp,
     locate::{LANE_COUNT, Located, SceneCopy},
     signal::Source,
-    transfer::Read,
+    transfer::{Read, UNREPORTED_PREFETCH},
 };
 use blindcast_transfer::Affinity;
 use rustc_hash::FxHashMap;
@@ -66,8 +66,18 @@ struct Crowd {
     updated_at: Timestamp,
     /// Of its seeks without a push.
     mean_duration_s: Option<f64>,
-    /// When each prepared cache is expected to hold the whole scene, if it copies it.
-    complete_times: FxHashMap<PeerId, Option<Timestamp>>,
+    /// The ID of the scene's copies, under which caches report them.
+    copy_request: Option<RequestId>,
+    copies: FxHashMap<PeerId, CopyState>,
+}
+
+/// Whether a prepared cache holds the whole scene.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CopyState {
+    Declined,
+    /// A copy yields to all playback, so only the cache can tell when it ends.
+    Ordered,
+    Complete,
 }
 
 impl Crowd {
@@ -113,30 +123,41 @@ impl Crowds {
         crowd.map_or(1.0, |crowd| crowd.rank_seek(duration_s))
     }
 
+    /// Records the report of `cache` that its copy `request` is complete.
+    pub(crate) fn record_copy(&mut self, cache: PeerId, request: RequestId) {
+        let crowd = self.0.values_mut().find(|crowd| crowd.copy_request == Some(request));
+        if let Some(state @ CopyState::Ordered) =
+            crowd.and_then(|crowd| crowd.copies.get_mut(&cache))
+        {
+            *state = CopyState::Complete;
+        }
+    }
+
     pub(crate) fn remove_expired(&mut self, now: Timestamp) {
         self.0.retain(|_, crowd| now - crowd.updated_at < SCENE_TIMEOUT);
     }
 }
 
-/// Returns the time in which the tab `cache` would copy `byte_count` bytes, unless that is too long. Its parent was
-/// recruited earlier, and so is at least as fast.
-fn predict_copy_duration(context: &Context, cache: PeerId, byte_count: f64) -> Option<Duration> {
-    let bytes_per_s = context.directory.get_cache_tab(cache)?.get_payload_bytes_per_s() as f64;
-    let duration = FILL_SETUP_DURATION
-        + Duration::from_secs_f64(MAX_CHILD_COUNT as f64 * byte_count / bytes_per_s);
-    (duration <= MAX_COPY_DURATION).then_some(duration)
+/// Returns whether the tab `cache` would copy `byte_count` bytes within `MAX_COPY_DURATION`. Its parent was recruited
+/// earlier, and so is at least as fast.
+fn can_copy_in_time(context: &Context, cache: PeerId, byte_count: f64) -> bool {
+    context.directory.get_cache_tab(cache).is_some_and(|tab| {
+        let send_s = MAX_CHILD_COUNT as f64 * byte_count / tab.get_payload_bytes_per_s() as f64;
+        FILL_SETUP_DURATION + Duration::from_secs_f64(send_s) <= MAX_COPY_DURATION
+    })
 }
 
 /// Has the cache of `lane` fetch the units of `request` that it lacks: its own if it `is_spare`, and those of the other
-/// lanes if it `is_copying`. The first cache of a lane reads the latter from `lane_roots`, and another one from its parent.
+/// lanes if it has a `copy_request`. The first cache of a lane reads the latter from `lane_roots`, and another one from its parent.
 fn order_fills(
     context: &mut Context,
     (request, located): (&LaneRequest, &Located),
     lane_roots: &[Option<Source>; LANE_COUNT],
     (lane, cache): (usize, PeerId),
-    [is_spare, is_copying]: [bool; 2],
+    (is_spare, copy_request): (bool, Option<RequestId>),
 ) {
-    let create_read = |units: &[BlockRange]| Read {
+    let create_read = |units: &[BlockRange], request_id: Option<RequestId>| Read {
+        request: request_id.unwrap_or(UNREPORTED_PREFETCH),
         priority: Priority::Playback,
         deadline: Some(MAX_COPY_DURATION),
         capability: Some(located.capability.clone()),
@@ -146,15 +167,20 @@ fn order_fills(
         .partition(|unit| Affinity::get_residue(*unit, LANE_COUNT as u32) == lane as u32);
     // An assigned cache is already fetching its own lane.
     units.retain(|_| is_spare);
-    foreign_units.retain(|_| is_copying);
+    foreign_units.retain(|_| copy_request.is_some());
     if lane_roots[lane].is_none_or(|root| root.get_id() != cache) {
         units.append(&mut foreign_units);
     }
     if !units.is_empty() {
-        send_prefetch(context, cache, create_read(&units));
+        send_prefetch(
+            context,
+            cache,
+            create_read(&units, copy_request.filter(|_| foreign_units.is_empty())),
+        );
     }
     if !foreign_units.is_empty() {
-        let mut copy = SceneCopy { read: create_read(&foreign_units), lanes: *lane_roots };
+        let mut copy =
+            SceneCopy { read: create_read(&foreign_units, copy_request), lanes: *lane_roots };
         for (other_lane, root) in copy.lanes.iter_mut().enumerate() {
             let is_needed = |unit: &BlockRange| {
                 Affinity::get_residue(*unit, LANE_COUNT as u32) == other_lane as u32
@@ -190,25 +216,26 @@ impl Crowds {
             let ready_at = now + SPARE_FILL_DURATION;
             caches.extend(lanes.recruit_spare_caches(context, request, viewer_count, ready_at));
         }
+        let copy_request =
+            *crowd.copy_request.get_or_insert_with(|| context.network.allocate_request());
         let lane_roots = lanes.list_roots(request.root);
         let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
         for (index, (lane, cache)) in caches.into_iter().enumerate() {
             let is_spare = index >= assigned_count;
-            if let Some(complete_at) = crowd.complete_times.get(&cache) {
-                complete_lanes[lane] |= !is_spare && complete_at.is_some_and(|at| at <= now);
+            if let Some(state) = crowd.copies.get(&cache) {
+                complete_lanes[lane] |= !is_spare && *state == CopyState::Complete;
                 continue;
             }
-            let Some(root) = lane_roots[lane].filter(|_| lanes.is_cache(cache)) else { continue };
-            // A copy passes through the first cache of its lane, so it ends no sooner than that one's.
-            let mut earliest_time = Some(now);
-            for peer in [root.get_id(), cache] {
-                earliest_time = *crowd.complete_times.entry(peer).or_insert_with(|| {
-                    let duration = predict_copy_duration(context, peer, byte_count);
-                    let time = duration.zip(earliest_time).map(|(delay, at)| at.max(now + delay));
-                    let needs = [is_spare && peer == cache, time.is_some()];
+            // An ancestor without an order would fetch the scene as urgently as playback, in the end from the router.
+            let mut is_copying = true;
+            for peer in lanes.list_fill_path(request.root, lane, cache) {
+                let state = crowd.copies.entry(peer).or_insert_with(|| {
+                    let is_ordered = is_copying && can_copy_in_time(context, peer, byte_count);
+                    let needs = (is_spare && peer == cache, is_ordered.then_some(copy_request));
                     order_fills(context, (request, located), &lane_roots, (lane, peer), needs);
-                    time
+                    if is_ordered { CopyState::Ordered } else { CopyState::Declined }
                 });
+                is_copying = *state != CopyState::Declined;
             }
         }
         complete_lanes

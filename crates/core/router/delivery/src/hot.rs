@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, Revision};
 use blindcast_protocol::{
-    ConnectionId, Priority, RequestId, Timestamp,
+    ConnectionId, Priority, Timestamp,
     locate::{LANE_COUNT, Locate, LocateMessage, Located, ReadMode, SceneCopy, list_block_ranges},
     signal::Source,
-    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
+    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage, UNREPORTED_PREFETCH},
 };
 use blindcast_transfer::{Affinity, Forecast, UNIT_BLOCK_COUNT};
 
@@ -198,7 +198,7 @@ pub(crate) fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
     let slices =
         units.iter().copied().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
     Read {
-        request: RequestId(0),
+        request: UNREPORTED_PREFETCH,
         pack,
         slices,
         priority: Priority::Seek,

@@ -204,6 +204,16 @@ impl Lane {
         self.indices.get(&cache).copied()
     }
 
+    /// Returns the caches of this lane through which the fills of `cache` pass, and `cache` itself last.
+    pub(crate) fn list_fill_path(&self, cache: PeerId) -> Vec<PeerId> {
+        let indices = std::iter::successors(self.find_index(cache), |&index| {
+            self.find_index(self[index].parent?).filter(|parent_index| *parent_index < index)
+        });
+        let mut path = Vec::from_iter(indices.map(|index| self[index].source.get_id()));
+        path.reverse();
+        path
+    }
+
     pub(crate) fn push_cache(&mut self, cache: Cache) {
         self.indices.insert(cache.source.get_id(), self.caches.len());
         self.totals.add_cache(&cache);

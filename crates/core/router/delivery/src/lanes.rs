@@ -410,6 +410,16 @@ impl Lanes {
         std::array::from_fn(|lane| Some(title?.lanes[lane].first()?.source))
     }
 
+    /// See `Lane::list_fill_path`. The path of another router's cache is empty.
+    pub(crate) fn list_fill_path(
+        &self,
+        root: MerkleRoot,
+        lane: usize,
+        cache: PeerId,
+    ) -> Vec<PeerId> {
+        self.titles.get(&root).map_or(Vec::new(), |title| title.lanes[lane].list_fill_path(cache))
+    }
+
     /// Returns every cache of a waiting audience with its lane, if the scene is to be prefetched.
     pub(crate) fn start_scene(
         &mut self,

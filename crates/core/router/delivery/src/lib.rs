@@ -232,6 +232,7 @@ impl Delivery {
                     self.statistics.seek_latency_counts[bucket] += 1;
                     self.statistics.seek_latency_sum_ms += u64::from(latency_ms);
                 }
+                LocateMessage::SceneCopied { request } => self.crowds.record_copy(peer, request),
                 LocateMessage::Share { rtt_ms } => self.lanes.add_sharer(context, peer, rtt_ms),
                 LocateMessage::FindProbeTargets => {
                     self.probe_targets.send_targets(context, connection, peer)

@@ -419,6 +419,9 @@ impl Endpoint {
     fn collect_slice(&mut self, now: Timestamp, fetch: FetchId, slice: VerifiedSlice) {
         if self.proxy.get_fill(fetch).is_some() {
             let fills = self.proxy.handle_slice(fetch, &slice, &mut self.outbox);
+            if !fills.is_empty() {
+                self.report_prefetches();
+            }
             fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
         } else if let Some(active) = self.fetches.get_mut(&fetch) {
             if self.is_caching && active.sources.is_hot {

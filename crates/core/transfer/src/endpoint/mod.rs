@@ -205,6 +205,8 @@ pub struct Endpoint {
     store_reads: StoreReads,
     /// The cache from which this one is filled, if not from a router.
     parent: Option<CacheParent>,
+    /// The prefetches whose end a router awaits, the newest first.
+    reported_prefetches: VecDeque<(ConnectionId, blindcast_protocol::transfer::Read)>,
     fetches: BTreeMap<FetchId, ActiveFetch>,
     faulty_peers: RecentFailures,
     /// The values in the latest events.
@@ -246,6 +248,7 @@ impl Endpoint {
             capabilities: CapabilityStore::default(),
             store_reads: StoreReads::new(),
             parent: None,
+            reported_prefetches: VecDeque::new(),
             fetches: BTreeMap::new(),
             faulty_peers: RecentFailures::default(),
             reported_address: None,
@@ -504,7 +507,7 @@ impl Endpoint {
                 match message {
                     TransferMessage::Read(read) => self.handle_read(now, connection, *read),
                     TransferMessage::Prefetch(read) if router.is_some() => {
-                        self.handle_prefetch(now, *read)
+                        self.handle_prefetch(now, connection, *read)
                     }
                     TransferMessage::Cancel { request } => {
                         self.cancel_reads(connection, Some(request))
@@ -560,7 +563,7 @@ impl Endpoint {
                 self.set_parent(now, parent)
             }
             (Message::Locate(LocateMessage::CopyScene(copy)), Some(_)) => {
-                self.copy_scene(now, *copy)
+                self.copy_scene(now, connection, *copy)
             }
             (Message::Range(RangeMessage::Preconnect(servers)), _)
                 if router.is_some() || self.sessions.is_attempt(connection) =>

@@ -3,8 +3,8 @@
 use blindcast_format::{BLOCK_LENGTH, BlockRange, MAX_CHUNK_LENGTH, Slice};
 use blindcast_protocol::{
     ConnectionId, RequestId, Timestamp,
-    locate::{SceneCopy, TreeRequest},
-    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+    locate::{LocateMessage, SceneCopy, TreeRequest},
+    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage, UNREPORTED_PREFETCH},
 };
 
 use super::{Endpoint, EndpointEvent};
@@ -12,6 +12,9 @@ use crate::{UpstreamRead, store_reads::ReadToken};
 
 /// Concurrent cache fills above which a caching peer replies `Busy`.
 const MAX_FILL_COUNT: usize = 256;
+
+/// Prefetches that wait for their report. One whose fill has failed stays until later ones displace it.
+const MAX_REPORTED_PREFETCH_COUNT: usize = 8;
 
 impl Endpoint {
     /// Sends `slice`, or reports the pack as missing if it is `None`. A cancelled read gets no reply.
@@ -130,23 +133,47 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn handle_prefetch(&mut self, now: Timestamp, read: Read) {
-        if let Some(upstream_read) = self.admit_prefetch(now, read) {
+    pub(super) fn handle_prefetch(&mut self, now: Timestamp, connection: ConnectionId, read: Read) {
+        if let Some(upstream_read) = self.admit_prefetch(now, connection, read) {
             self.start_fill(now, upstream_read);
         }
     }
 
-    pub(super) fn copy_scene(&mut self, now: Timestamp, copy: SceneCopy) {
-        if let Some(upstream_read) = self.admit_prefetch(now, copy.read) {
+    pub(super) fn copy_scene(&mut self, now: Timestamp, connection: ConnectionId, copy: SceneCopy) {
+        if let Some(upstream_read) = self.admit_prefetch(now, connection, copy.read) {
             let deadline = upstream_read.deadline.unwrap_or(now);
             self.fill_from_lanes(now, upstream_read, copy.lanes.to_vec(), deadline);
         }
     }
 
     /// Returns the blocks of `read` that this cache neither has nor fetches.
-    fn admit_prefetch(&mut self, now: Timestamp, read: Read) -> Option<UpstreamRead> {
-        let is_admitted = self.is_serving && self.is_caching && read.is_valid();
-        is_admitted.then(|| self.proxy.handle_read(now, None, read, &mut self.outbox))?
+    fn admit_prefetch(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        read: Read,
+    ) -> Option<UpstreamRead> {
+        if !(self.is_serving && self.is_caching && read.is_valid()) {
+            return None;
+        }
+        if read.request != UNREPORTED_PREFETCH {
+            self.reported_prefetches.truncate(MAX_REPORTED_PREFETCH_COUNT - 1);
+            self.reported_prefetches.push_front((connection, read.clone()));
+            self.report_prefetches();
+        }
+        self.proxy.handle_read(now, None, read, &mut self.outbox)
+    }
+
+    /// Tells the routers which of their prefetches have ended.
+    pub(super) fn report_prefetches(&mut self) {
+        self.reported_prefetches.retain(|(connection, read)| {
+            let is_cached = self.proxy.has_cached(read.pack, &read.slices);
+            if is_cached {
+                let request = read.request;
+                self.outbox.send_control(*connection, LocateMessage::SceneCopied { request });
+            }
+            !is_cached
+        });
     }
 
     pub(super) fn cancel_reads(&mut self, connection: ConnectionId, request: Option<RequestId>) {
