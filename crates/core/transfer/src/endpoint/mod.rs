@@ -27,7 +27,7 @@ use blindcast_protocol::{
     range::RangeMessage,
     session::{Role, SessionMessage},
     signal::{OfferId, PreparedOffer},
-    transfer::{SourceFault, TransferMessage},
+    transfer::{Read, SourceFault, TransferMessage},
 };
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
@@ -206,7 +206,7 @@ pub struct Endpoint {
     /// The cache from which this one is filled, if not from a router.
     parent: Option<CacheParent>,
     /// The prefetches whose end a router awaits, the newest first.
-    reported_prefetches: VecDeque<(ConnectionId, blindcast_protocol::transfer::Read)>,
+    reported_prefetches: VecDeque<(ConnectionId, Read)>,
     fetches: BTreeMap<FetchId, ActiveFetch>,
     faulty_peers: RecentFailures,
     /// The values in the latest events.
