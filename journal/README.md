@@ -49,6 +49,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Measuring the downlink with padding](downlink-probe.md)
 - [Seeks on slow and lossy links: load, hedges and BBR](downlink-load.md)
 - [Channels for playback, first blocks, and an ablation of the scheduler](channel-count-and-first-blocks.md)
+- [The slowest cold seeks](cold-seek-tail.md)
 - [Measuring paths](path-estimator.md)
 - [Limiting a viewer's bytes in flight](downlink-limit.md)
 - [Playback on a 1.5 Mbit/s downlink](slow-downlink.md)

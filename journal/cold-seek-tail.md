@@ -10,7 +10,7 @@ All figures are simulated. Times are ms, and percentiles are means over the seed
 
 ## Problem
 
-The cold p99 was twice to three times its limit. **I expected departed holders and repair on their uplinks.** Neither explained any of about 100 traced seeks, from slices of
+The cold p99 was twice to three times its limit. **I expected departed holders and repair on their uplinks.** Neither explained any of about 80 traced seeks, from slices of
 `internet.toml` and of the population. Their channels opened after 300 to 500 ms, and then waited:
 
 | Cause | Evidence |

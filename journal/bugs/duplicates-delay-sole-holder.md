@@ -70,5 +70,5 @@ The last two were not adopted. In `uplink_estimate.rs` an archive's estimate nev
 archive was then paced at that rate, where a new measurement finds 0.96. Trace that first. The holder should then store its own estimate in `TabConfig::uplink_kbit_s`, which no program sets.
 
 **A remembered estimate, tried again.** If the simulated archive starts with its own last estimate, 19 instead of 88 of 3,344 seeks are late (downtimes of 16.2 to 23.7 s). The others, of 2.0 to 3.3 s, are in runs with
-a downtime of 19.2 s or more, where the arithmetic above allows few or none to be in time. It was not built: the estimate needs a file that archives do not write, and a later measurement that no message can request, since
+a downtime of 19.2 s or more, and by the arithmetic above at least one of the two at 20.2 s must be late. It was not built: the estimate needs a file that archives do not write, and a later measurement that no message can request, since
 a machine may have moved. [Single blocks and fewer copies](../cold-seek-tail.md) do not help: 83 were late before them.

@@ -1,6 +1,6 @@
 # Viewers of a pack without a source loaded its routers
 
-**Found by** a trace of the routers' messages during a reconstruction.
+**Found by** the project's own model-run work on other bugs.
 
 **How it showed** (simulated): A seek to such a pack sent 31 requests for its location and 114 reads before it failed.
 
