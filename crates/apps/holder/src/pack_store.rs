@@ -96,7 +96,10 @@ fn read_record(path: &std::path::Path, plan: &SlicePlan) -> Result<Slice, StoreE
             let mut bytes = vec![0; (range.end - range.start) as usize];
             file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
         };
-        io::Result::Ok((read_range(plan.get_prefix_range())?, read_range(plan.get_payload_range())?))
+        io::Result::Ok((
+            read_range(plan.get_prefix_range())?,
+            read_range(plan.get_payload_range())?,
+        ))
     };
     let (prefix, payload) = read_ranges().map_err(|error| {
         StoreError::Unavailable(anyhow!("cannot read {}: {error}", path.display()))
@@ -620,7 +623,12 @@ impl Store for PackStore {
         self.write_record(pack, record.expect("hashing does not panic").into()).await
     }
 
-    async fn read_slice(&self, pack: PackRef, blocks: BlockRange, priority: Priority) -> Result<Slice, StoreError> {
+    async fn read_slice(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+        priority: Priority,
+    ) -> Result<Slice, StoreError> {
         let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
         let mut read = pin!(self.read_with_outage_check(pack, blocks, priority));
         let result = match timeout(SLOW_READ_DURATION, &mut read).await {

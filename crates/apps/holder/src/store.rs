@@ -178,7 +178,8 @@ async fn answer_read(
             sleep(CANCELLATION_INTERVAL).await;
         }
     };
-    let start_read = || store.read_slice(pack, blocks, token.get_priority().unwrap_or(Priority::Seek));
+    let start_read =
+        || store.read_slice(pack, blocks, token.get_priority().unwrap_or(Priority::Seek));
     let read = async {
         match token.get_priority().filter(|_| store.is_remote()) {
             Some(priority) if priority <= Priority::Seek => preemption.run_seek(start_read()).await,

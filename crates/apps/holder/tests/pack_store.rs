@@ -99,7 +99,8 @@ async fn serves_intact_blocks_of_damaged_record_until_it_is_replaced() {
     for (pack, bytes) in [1, 2].map(create_pack) {
         let result = store.read_slice(pack, BlockRange { start: 4, end: 5 }, Priority::Seek).await;
         assert!(matches!(result, Err(StoreError::Damaged(_))), "{result:?}");
-        let slice = store.read_slice(pack, BlockRange { start: 0, end: 1 }, Priority::Seek).await.unwrap();
+        let slice =
+            store.read_slice(pack, BlockRange { start: 0, end: 1 }, Priority::Seek).await.unwrap();
         assert_eq!(slice.payload.as_bytes(), Some(&bytes.slice(..BLOCK_LENGTH as usize)));
         store.write_pack(pack, bytes).await.unwrap();
         store.read_slice(pack, pack.get_all_blocks(), Priority::Seek).await.unwrap();

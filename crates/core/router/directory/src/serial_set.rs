@@ -40,7 +40,8 @@ impl SerialSet {
         let mut others = other.list_masks().peekable();
         self.list_masks().flat_map(move |SerialMask { index, bits }| {
             while others.next_if(|other| other.index < index).is_some() {}
-            let common_bits = others.next_if(|other| other.index == index).map_or(0, |other| other.bits);
+            let common_bits =
+                others.next_if(|other| other.index == index).map_or(0, |other| other.bits);
             SerialMask { index, bits: bits & !common_bits }.list_serials()
         })
     }
@@ -126,7 +127,9 @@ mod tests {
                 true => assert_eq!(set.insert(serial), model.insert(serial)),
                 false => assert_eq!(set.remove(serial), model.remove(&serial)),
             }
-            let other = BTreeSet::from_iter(model.iter().copied().filter(|_| random.random_bool(0.1)).chain([serial]));
+            let other = BTreeSet::from_iter(
+                model.iter().copied().filter(|_| random.random_bool(0.1)).chain([serial]),
+            );
             let other_set = SerialSet::from_iter(other.iter().copied());
             assert!(set.list_difference(&other_set).eq(model.difference(&other).copied()));
             assert!(other_set.list_difference(&set).eq(other.difference(&model).copied()));

@@ -102,7 +102,12 @@ impl Store for ObservedStore {
         self.store.write_partial_pack(pack, slices).await
     }
 
-    async fn read_slice(&self, pack: PackRef, blocks: BlockRange, priority: Priority) -> Result<Slice, StoreError> {
+    async fn read_slice(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+        priority: Priority,
+    ) -> Result<Slice, StoreError> {
         let behavior = self.get_behavior();
         if behavior == Behavior::Discard {
             // `Missing` would make the tab withdraw the pack.
