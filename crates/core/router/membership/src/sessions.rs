@@ -32,7 +32,7 @@ const BURST_DURATION_S: f64 = 4.0;
 /// Multiple of the client request rate that a tab may send, since it signals for many viewers.
 const TAB_RATE_FACTOR: u32 = 4;
 
-/// Sessions that are told of a changed view in one tick: about 13 Mbit/s with 12 routers.
+/// Sessions that are told of a changed view in one tick: about 6 Mbit/s with 12 routers.
 pub(crate) const VIEW_COUNT_PER_TICK: usize = 700;
 
 /// Idle time after which a gateway pings a tab, per 1,000 sessions, rounded up. A tab notices that

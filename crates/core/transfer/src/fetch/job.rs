@@ -528,8 +528,11 @@ impl Job {
     /// slices while the link stays busy. A delivery releases them, so half of the lag suffices at that time.
     fn is_lagging(&self, now: Timestamp, link: DownlinkLoad) -> bool {
         let received_bytes = (self.report.direct_bytes + self.report.relayed_bytes) as f64;
-        let count_idle_bytes = |time: Timestamp| link.bytes_per_s * (time - self.started_at).as_secs_f64() - received_bytes;
-        count_idle_bytes(now) >= BUFFERED_BYTES || count_idle_bytes(self.progress_at) >= BUFFERED_BYTES / 2.0
+        let count_idle_bytes = |time: Timestamp| {
+            link.bytes_per_s * (time - self.started_at).as_secs_f64() - received_bytes
+        };
+        count_idle_bytes(now) >= BUFFERED_BYTES
+            || count_idle_bytes(self.progress_at) >= BUFFERED_BYTES / 2.0
     }
 
     /// Returns the planned requests that the pacer allows now.

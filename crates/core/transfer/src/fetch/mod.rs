@@ -478,7 +478,8 @@ mod tests {
 
     #[test]
     fn late_deadline_of_a_busy_router_does_not_keep_a_channel_idle() {
-        let ((mut fetcher, _), mut outbox) = (start_pushed_seek((2, 10_000_000), 20, 900), Outbox::default());
+        let ((mut fetcher, _), mut outbox) =
+            (start_pushed_seek((2, 10_000_000), 20, 900), Outbox::default());
         fetcher.handle_timeout(Timestamp(1_400_000), &mut outbox);
         assert!(matches!(outbox.pop(), Some(Output::Send { connection: ConnectionId(1), .. })));
     }
@@ -486,7 +487,8 @@ mod tests {
     #[test]
     fn open_channel_copies_the_first_block_of_one_that_opens_much_later() {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 2 * BLOCK_LENGTH };
-        let (units, request) = (Vec::from_iter(pack.get_all_blocks().split(1)), RequestId(u64::MAX));
+        let (units, request) =
+            (Vec::from_iter(pack.get_all_blocks().split(1)), RequestId(u64::MAX));
         let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());
         let spec = FetchSpec { units: units.clone(), ..create_spec(pack, Priority::Seek) };
         let fetch = fetcher.create_job(Timestamp(0), spec, Vec::new());
@@ -494,7 +496,8 @@ mod tests {
             let expected_open_at = Some(Timestamp(1000 * open_ms));
             let path = Path { expected_open_at, ..create_channel(index) };
             let blocks = units[usize::from(index)];
-            let push = ChannelPush { offer: OfferId(index.into()), request, serial: pack.serial, blocks };
+            let push =
+                ChannelPush { offer: OfferId(index.into()), request, serial: pack.serial, blocks };
             fetcher.add_pushing_channel(Timestamp(0), fetch, path, &push);
         }
         fetcher.add_paths(Timestamp(0), fetch, Vec::new(), &mut outbox);
@@ -516,7 +519,8 @@ mod tests {
     fn slow_downlink_limits_the_first_requests_of_many_channels() {
         let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
         let rtt = create_channel(0).rtt;
-        let cases = [(rtt, Priority::Playback), (5 * rtt, Priority::Playback), (5 * rtt, Priority::Seek)];
+        let cases =
+            [(rtt, Priority::Playback), (5 * rtt, Priority::Playback), (5 * rtt, Priority::Seek)];
         let read_counts = cases.map(|(flight_duration, priority)| {
             let spec = create_spec(pack, priority);
             let (mut fetcher, mut outbox) = (Fetcher::new(true), Outbox::default());

@@ -282,7 +282,9 @@ impl<'a> Planner<'a> {
         let (candidate, byte_count) = (&self.candidates[index], f64::from(unit.get_byte_count()));
         // Flows that overfill a slow link lose packets, and delay the seek that cancels them.
         let PlanInput { downlink, config, .. } = self.input;
-        let is_in_window = requests.is_empty() && candidate.state.path.is_channel() && self.outstanding_bytes < config.min_window_bytes;
+        let is_in_window = requests.is_empty()
+            && candidate.state.path.is_channel()
+            && self.outstanding_bytes < config.min_window_bytes;
         let is_requested = self.can_request(candidate, candidate.is_owner(unit))
             && (is_in_window || !(downlink.is_slow && downlink.is_used()));
         let candidate = &mut self.candidates[index];

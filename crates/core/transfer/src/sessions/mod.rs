@@ -360,7 +360,13 @@ impl Sessions {
         session.distances = Distances::from_view(&view);
         session.routers.clone_from(&view.routers);
         let dead_routers = view.routers.iter().filter(|info| !info.is_live);
-        session.dead_routers = dead_routers.map(|info| info.id).collect();
+        let dead_routers = Vec::from_iter(dead_routers.map(|info| info.id));
+        let has_failure = dead_routers.iter().any(|router| !session.dead_routers.contains(router));
+        session.dead_routers = dead_routers;
+        // This view also has new round trips, for which all peers would move during the failover of others.
+        if has_failure && !is_new_session {
+            self.postpone_moves(now);
+        }
         // Two routers that fail together are probably on the smaller side of a split. Both
         // replacements start at once, so one silent router on the other side causes no delay.
         if let [gateway, standby] = &mut self.sessions[..]

@@ -110,6 +110,26 @@ fn view_update_applies_to_the_routers_of_its_session_s_welcome() {
     assert_eq!(Vec::from_iter(sessions.list().iter().map(|session| session.connection)), [standby]);
 }
 
+#[test]
+fn view_that_reports_a_failure_starts_no_move_to_a_better_standby() {
+    for (has_failure, expected) in [(false, 1), (true, 0)] {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        sessions.proximity.stage = state::Stage::Surveyed;
+        let routers = (0..).zip([0, 0, 20, 0]).map(|(index, rtt_ms)| RouterInfo {
+            id: RouterId(index),
+            url: format!("ws://router{index}"),
+            is_live: index < 3 || !has_failure,
+            stun_address: None,
+            rtt_ms,
+        });
+        let view = ClusterView { routers: routers.collect(), is_degraded: false };
+        let gateway = sessions.sessions[0].connection;
+        sessions.handle_message(START, gateway, SessionMessage::Welcome(view), outbox);
+        assert_eq!(sessions.attempts.len(), expected, "has_failure: {has_failure}");
+    }
+}
+
 /// Returns the attempts that are running 1.5 s after the first router's challenge.
 fn count_attempts_after_challenge(challenge_ms: u64) -> usize {
     let outbox = &mut Outbox::default();
