@@ -116,7 +116,7 @@ fn view_that_reports_a_failure_starts_no_move_to_a_better_standby() {
         let outbox = &mut Outbox::default();
         let mut sessions = establish_sessions(outbox);
         sessions.proximity.stage = state::Stage::Surveyed;
-        let routers = (0..).zip([0, 0, 20, 0]).map(|(index, rtt_ms)| RouterInfo {
+        let routers = (0..).zip([0, 0, 20, 20]).map(|(index, rtt_ms)| RouterInfo {
             id: RouterId(index),
             url: format!("ws://router{index}"),
             is_live: index < 3 || !has_failure,
