@@ -39,11 +39,7 @@ pub(crate) fn plan_channel_pushes(
     let units = (ranges.into_iter().filter(|(pack, _)| pack.serial == sources.serial))
         .flat_map(|(pack, blocks)| list_seek_units(&located.chunks, locate.layout, pack, blocks))
         .flat_map(|unit| unit.split(if sources.is_hot { UNIT_BLOCK_COUNT } else { 1 }))
-        .filter(|unit| {
-            router_pushes
-                .clone()
-                .all(|push| push.units.iter().all(|pushed| pushed.intersect(*unit).is_empty()))
-        });
+        .filter(|unit| router_pushes.clone().all(|push| push.units.iter().all(|pushed| pushed.intersect(*unit).is_empty())));
     let list_offers = |peer: PeerId| {
         let offers = located.forwarded_offers.iter().filter(move |(_, to)| to.id == peer);
         offers.map(|(offer, _)| *offer)

@@ -10,7 +10,7 @@ use blindcast_format::PackRef;
 use blindcast_protocol::{ConnectionId, RouterId, Timestamp, signal::Source, transfer::ReadOrigin};
 use blindcast_transfer::{Affinity, Path, PathRole};
 
-use crate::{budget::EgressBudget, context::Context};
+use crate::context::Context;
 
 /// Carries this router's own reads of its tabs to its proxy, where they merge with other routers'.
 pub(crate) const LOOPBACK: ConnectionId = ConnectionId(0);
@@ -141,29 +141,6 @@ pub(crate) fn is_mesh_cheap(context: &Context) -> bool {
 pub(crate) fn reserve_mesh_paths(deadline: Timestamp, paths: &mut [Path]) {
     for path in paths.iter_mut().filter(|path| path.role == PathRole::Relay) {
         path.role = PathRole::Reserve { until: deadline };
-    }
-}
-
-/// Reserves each path through a busy router until the price of that router's uplink, if this one has a session with
-/// a holder (journal/second-hop.md).
-pub(crate) fn price_mesh_paths(context: &Context, budget: &EgressBudget, paths: &mut [Path]) {
-    if !paths.iter().any(|path| path.role == PathRole::Direct) {
-        return;
-    }
-    for (router, [uplink, _]) in &budget.remote_uplinks {
-        let backlog = uplink.get_backlog(context.now);
-        if backlog.is_zero() {
-            continue;
-        }
-        let connection = context.network.routers.get_router_connection(*router);
-        let priced_until = context.now + budget.get_relay_deadline(backlog);
-        for path in paths.iter_mut().filter(|path| Some(path.connection) == connection) {
-            let until = match path.role {
-                PathRole::Reserve { until } => until.max(priced_until),
-                _ => priced_until,
-            };
-            path.role = PathRole::Reserve { until };
-        }
     }
 }
 

@@ -105,8 +105,7 @@ impl TitleLanes {
             let caches = &self.lanes[share.lane];
             let totals = caches.get_totals();
             let load_ratio = share.lane_count as f64 / LANE_COUNT as f64;
-            let playback_bytes_per_s =
-                totals.viewer_count as f64 * request.playback_bytes_per_s as f64;
+            let playback_bytes_per_s = totals.viewer_count as f64 * request.playback_bytes_per_s as f64;
             if !request.is_seek
                 && (totals.payload_bytes_per_s as f64)
                     < load_ratio * request.holder_bytes_per_s.min(playback_bytes_per_s)
@@ -271,11 +270,7 @@ impl Lanes {
                     if let Some(index) = find_cache(now, caches, request, Some(slack)) {
                         return Some(index);
                     }
-                    caches.push_cache(self.allocate_cache(
-                        context,
-                        request,
-                        &mut title.idle_peers,
-                    )?);
+                    caches.push_cache(self.allocate_cache(context, request, &mut title.idle_peers)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
                     assign_parents(context, caches, false);
@@ -349,8 +344,7 @@ impl Lanes {
         for CacheShare { lane, cache_index, byte_count, .. } in shares {
             if let Some(index) = cache_index {
                 let byte_count = if uses_lanes { byte_count } else { 0.0 };
-                title.lanes[lane]
-                    .update_cache(index, |cache| cache.record_read(now, request, byte_count));
+                title.lanes[lane].update_cache(index, |cache| cache.record_read(now, request, byte_count));
             }
         }
         self.titles.insert(request.root, title);
@@ -449,7 +443,12 @@ impl Lanes {
     }
 
     /// Updates the caches' addresses and rates, and retires those that left this router.
-    fn refresh_caches(&mut self, context: &Context, request: &LaneRequest, caches: &mut Lane) {
+    fn refresh_caches(
+        &mut self,
+        context: &Context,
+        request: &LaneRequest,
+        caches: &mut Lane,
+    ) {
         caches.retain_caches(|cache| {
             let id = cache.source.get_id();
             let tab = context.directory.get_cache_tab(id);
@@ -565,9 +564,7 @@ impl Lanes {
 
     /// Returns the title and the number of caches of each revision that has lanes.
     pub(crate) fn count_caches(&self) -> impl Iterator<Item = (TitleId, usize)> {
-        self.titles
-            .values()
-            .map(|title| (title.title_id, title.lanes.iter().map(|caches| caches.len()).sum()))
+        self.titles.values().map(|title| (title.title_id, title.lanes.iter().map(|caches| caches.len()).sum()))
     }
 }
 

@@ -14,9 +14,7 @@ use crate::{
     archive_budget::ArchiveBudget,
     budget::EgressBudget,
     context::Context,
-    holder_paths::{
-        LOOPBACK, build_paths, is_mesh_cheap, list_holders, price_mesh_paths, reserve_mesh_paths,
-    },
+    holder_paths::{LOOPBACK, build_paths, is_mesh_cheap, list_holders, reserve_mesh_paths},
 };
 
 /// A fill that makes no progress for this long fails. Its reader usually cancels it earlier.
@@ -157,9 +155,6 @@ impl Relay {
                     upstream.deadline.unwrap_or(context.now + MAX_READ_DEADLINE),
                     &mut paths,
                 );
-            }
-            if origin == ReadOrigin::Holders {
-                price_mesh_paths(context, &self.budget, &mut paths);
             }
             let spec = upstream.to_fetch_spec();
             let fetch = self.fetcher.start(context.now, spec, paths, &mut self.outbox);

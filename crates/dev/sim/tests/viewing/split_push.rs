@@ -6,7 +6,7 @@ use blindcast_client_core::reader::Reader;
 use blindcast_protocol::{
     Message,
     locate::LocateMessage,
-    transfer::{Probe, ReadOrigin, TransferMessage},
+    transfer::{Probe, TransferMessage},
 };
 use blindcast_sim::{AccessLink, NodeHandle};
 
@@ -78,36 +78,4 @@ fn seek_meets_p4_if_the_standby_never_pushes() {
         assert!(dropped.try_recv().is_ok());
         assert!(latency < Duration::from_secs(2), "is_relay_only {is_relay_only}: {latency:?}");
     }
-}
-
-/// Returns the blocks that routers request from each other for one seek, if each reports `backlog`.
-fn count_blocks_between_routers(backlog: Duration) -> u32 {
-    let mut cluster = Cluster::start_with_overrides(3, &["catalog.video_mbit_s=2".into()]);
-    let reader = start_idle_viewer(&mut cluster, true);
-    let (sender, block_counts) = mpsc::channel();
-    for router in cluster.world.list_routers() {
-        let sender = sender.clone();
-        cluster.world.intercept_sent(router, move |_, message| {
-            match message {
-                Message::Locate(LocateMessage::EgressLoad(load)) => load.backlog = backlog,
-                Message::Transfer(TransferMessage::Read(read))
-                    if matches!(read.origin, ReadOrigin::Relay(_)) =>
-                {
-                    sender.send(read.get_block_count()).unwrap()
-                }
-                _ => {}
-            }
-            true
-        });
-    }
-    cluster.world.run_for(Duration::from_millis(2100));
-    cluster.start_seek(reader);
-    cluster.finish_seek(reader).unwrap();
-    block_counts.try_iter().sum()
-}
-
-#[test]
-fn router_reads_its_own_holders_and_not_through_busy_routers() {
-    let [idle, busy] = [0, 1].map(Duration::from_secs).map(count_blocks_between_routers);
-    assert!(idle >= 10 && busy == 0, "{idle}, {busy}");
 }
