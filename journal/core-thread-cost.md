@@ -127,3 +127,42 @@ With `--segment-count 240`, Navalia's 4 million packs are on 6,667 tabs and two 
 In one run, repair alone took 38% of the core thread, 1,000 viewers/s had a locate p99 of 184 ms, and the routers peaked at 1,686 and 2,374 MiB. The longest steps were
 254 ms (a message of the kind `other`), 85 ms (a tick), 45 ms (a mesh batch) and 36 ms (a tab's departure), so **repair can still delay a seek**. On four cores for
 everything, the tabs never finished registering, with either allocator, and each router grew to 3.6 GiB. [Slices](core-thread-slices.md) have since bounded those steps.
+
+## The third round: lanes, signatures and encoding
+
+A profile of a saturated core thread, built without LTO, had 30% in `Lanes::assign`, 17% in encoding and 14% in signing. Each change leaves every byte and
+every choice as it was, and the report of `premiere-slice.toml` is identical.
+
+| Change | Share of the profile before, and after |
+| --- | --- |
+| A lane keeps its caches' indices, sums and slot counts, so playback makes no pass over them, and a seek one without divisions | 30%, 11% |
+| Messages are encoded into a `Vec` directly. `postcard::to_extend` made a call for each byte of a hash | 17%, 8% |
+| Native programs sign with AWS-LC | 14%, 6% |
+
+The second profile was at 500 viewers/s per router and not saturated, so these shares overstate the gains. In two profiles of repair alone, a signature took about 31 and 16 µs.
+
+| Option | Verdict |
+| --- | --- |
+| An ordered set of each lane's caches | Not built. The order depends on the time, so each read, also of playback, would make about 12 tree operations per lane. That is more than a pass over 280 caches |
+| The best of a few random caches | Not built. It changes which cache a crowd gets |
+| Signing on the workers | Not built. The capability is inside the encoded message, whose length the queues need |
+
+### Result
+
+The command of `router-costs.toml`, whose first burst has 2,500 viewers/s per router, on an idle 32-core EPYC VM with thin LTO. The versions alternated. The
+host withheld 0.2 and 0.4 s from the old runs, and 7.3, 0.8 and 5.4 s from the new ones.
+
+| | 31b6f433 | d21097db |
+| --- | --- | --- |
+| `locate_seek` in µs | 94, 93 | 72, 70, 74 |
+| `locate_playback` | 90, 96 | 39, 44, 48 |
+| `receive` | 2.9, 3.0 | 3.3, 3.2, 3.4 |
+| `send` | 3.2, 3.2 | 3.3, 2.7, 3.1 |
+| Mean use of the core thread | 0.85, 0.89 | 0.77, 0.70, 0.78 |
+| Unanswered of 25,000 | 5,676, 2,722 | 4,761, 0, 2,721 |
+| Locate p99 in ms | Timeout | Timeout, 261, timeout |
+
+So 2,500 a second is now at the ceiling, and not safely below it. In the undisturbed run a viewer cost about 0.37 ms, against the bound of 0.04. The
+driver's 86 messages are 59% of that, and no function in them has over 7%. One slab entry per connection is still the next step.
+
+`router-costs.toml` keeps the older, higher costs. Another table changes the timing of every simulator test, and that was not checked.

@@ -68,3 +68,36 @@ The changes were measured only together, because the old version does not reach 
 - A change of the routers reads every task once, and the first complete view after a loss reads the pack table once.
 - An archive lists its packs again after each change of its gateway, and they are not backed meanwhile. Repair then starts third replicas for some seconds.
   About 25 challenges failed during that listing, probably the archive's own, whose replies follow its inventory.
+
+## The second round: cheaper copies and registrations
+
+The same benchmark without an archive, on six cores of a machine whose load varied between 30 and 120. The routers of 31b6f433 ordered 2,230 copies a second with 35% of the core thread:
+157 µs each, against 165 before. So the fixes since then cost nothing in total, but one had added a long step.
+
+| Change | Share of the core thread before, and after |
+| --- | --- |
+| [Signing with AWS-LC](core-thread-cost.md#the-third-round-lanes-signatures-and-encoding) | 20%, 10% |
+| `is_holder` reads the pack's entry, not the tab's tree. The figures are for the choice of a destination | 11%, 7% |
+| The headroom's sample passed over all packs of 256 tabs, in one tick of about 25 ms each second. It now passes over about 65,000 replicas | 5.8%, 2.5% |
+| A registration is compared with the known packs in one pass. The figures are for all directory updates while tabs were being rebalanced | 22%, 11% |
+| One with the same packs rebuilds nothing | Not measured |
+
+The totals were 148 to 160 µs per copy afterwards, but those runs also rebalanced tabs and scanned, on a busier machine. Relative to the unchanged functions, a copy
+costs about a quarter less. No run on idle cores has confirmed that, or repeated the p99 at 1,000 viewers a second.
+
+### Fewer copies while seeks wait
+
+I let a gateway advertise 64 copies per tick instead of 256 while its STUN delay showed that seeks were queuing. With that rule off and on in alternate bursts of 700 viewers a
+second, the p99 was 331, 362, 140 and 632 ms against 723, 231, 120 and 124, and repair hardly slowed. The signal is the shortest wait in 100 ms, and repair's
+bursts delay only some seeks in each tick. The six cores were saturated too, so the figures are mostly noise. The rule costs durability and showed no gain, so it was dropped.
+
+### Registrations can sustain an overload
+
+To saturate the core threads and not the machine, I pinned those of both routers to one core. In the third burst of 300 viewers a second a seek waited 1.1 s. No later viewer was answered, the counted tabs fell
+from 6,667 to 620, and the routers had not recovered when the run ended 70 s later. That happened in one run, which has no profile.
+
+In a second such run both routers were stopped for 2 s, with 10 viewers a second. They recovered after about 25 s, and meanwhile spent over half of their time on
+registrations. So the likely cause is that tabs whose pings are late change their gateway, and their registrations delay further pings.
+
+Registrations should wait behind pings and sessions, as locate requests do. That is not built. It needs a bound on the waiting inventories, the tab's later messages must wait with them, and
+the other routers must keep the tab meanwhile. `sim` cannot show the fault, because it charges a registration 8.5 µs whatever its length.

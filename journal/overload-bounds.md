@@ -66,6 +66,35 @@ each burst, and no function dominated: a fifth was the allocator, 10% copying an
 The simulator did show the closed sessions, but no scenario sent more than 64 MiB of seeks to one holder. It cannot show the
 store's backlog, because its stores answer at once. Unit tests of the endpoint cover that.
 
-## Not done
+## The common limit
 
-A directory store runs the admitted reads in their order of arrival, not by priority. An edge's range connections have no common limit.
+An edge trusted its range connections, so [nothing bounded them together](bugs/edge-queue-has-no-common-limit.md). A router's fixed 384 MiB was in turn
+[too low for a fast uplink](bugs/slow-viewers-fill-router-queue.md). Range connections are now never trusted, and a server's limit is at least what it sends in 2 s.
+
+| Option | Why not, or why |
+| --- | --- |
+| Count only the memory that no cache shares | Not built. The queue cannot see when a cache evicts a slice |
+| Hold locate requests while the queue is half full | Not built. Three connections that stop reading would then delay every seek |
+| The larger of 384 MiB and 2 s of the uplink | Chosen. A peer's rate does not count, because it may be unlimited |
+
+`crates/dev/sim/tests/slow-viewers.toml`, simulated with large units:
+
+| Viewers | Figure | Before | Now |
+| --- | --- | --- | --- |
+| 270, seeds 11 to 13 | p99 in ms | 2,222, 2,249, 2,190 | 1,475, 1,477, 1,476 |
+| | Over 2 s | 19, 17, 15 | 0 |
+| | The router's bytes over the viewers' | 160 to 163% | 100% |
+| 2,700, one seed | Failed seeks | 1,491 | 101 |
+| | The router's bytes over the viewers' | 302% | 141% |
+
+The 2,700 need 9 s of the uplink, and the other 2,599 finished within 8.9 s each. Connections still close in that run. On real processes that were short of CPU, 174 of the 270
+were late before and 39 now, at 168% and 100%.
+
+## The disk
+
+A directory's reads ran in their order of arrival. Now each is due 0.5 s later than one of the next higher priority, and a disk thread takes the one that is due
+first. Strict priorities were not built: a repair read could time out behind seeks, and its intact record would be reported. Only a unit test shows the order, and no slow disk was measured.
+
+That thread now also builds the path, copies the pack's tree and verifies the slice, which the network thread did for each slice. In one pair of profiles of
+the 100 seeks, the network thread took 4.9 s before and 1.8 s now, but `perf` lost some samples of the second. The kernel's counters for a first burst on six saturated cores show far less: 2.7 s before, and 2.5, 2.6
+and 2.2 s now. The script's 100 viewers need more idle cores than there were, so whether it holds is unknown.

@@ -8,6 +8,9 @@ Cause: the limit of 64 MiB of unsent data closed trusted connections too, and no
 Fix: a trusted connection refuses reads as busy from 16 MiB, and drops its least urgent data instead of closing. See [the
 design](../overload-bounds.md).
 
+The script's limit of 2.4 s was still missed. A directory's slices are now [read and verified on the disk threads](../overload-bounds.md#the-disk), but
+the script has not run on idle cores since.
+
 Cost: a refused read is repeated after at least 150 ms.
 
 Tests: `refuses_reads_of_a_trusted_session_only_behind_data_of_their_priority`, and
