@@ -9,4 +9,4 @@
 **Partly fixed:** Copies waited until the seek lagged the link by 128 KB, because a retransmission may hold back that much. At the time of a delivery, 64 KB now suffice. The two seeks fell from 2,127 and 2,694 ms to 1,827 and 2,306.
 Another seed got a late seek, whose reply took 446 ms, so the count did not change. With 32 KB, 4 were late.
 
-**Test:** `seeks_that_interrupt_playback_are_in_time_on_the_slowest_link` failed without that rule.
+**Tests:** `seeks_that_interrupt_playback_are_in_time_on_the_slowest_link` failed without that rule. The same with other seeds is expected to fail: on a later commit, 5 of 1,475 seeks were late, in 4 of 30 seeds.

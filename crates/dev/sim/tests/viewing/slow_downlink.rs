@@ -102,3 +102,12 @@ fn small_film_plays_on_a_still_slower_link_with_and_without_channels() {
         ]);
     }
 }
+
+/// slow-links-seek-late. About one seed in ten has a late seek.
+#[test]
+#[should_panic(expected = "P4")]
+fn seeks_that_interrupt_playback_are_in_time_on_the_slowest_link_with_any_seed() {
+    for seed in [13, 27, 24, 28].into_iter().chain(100..170) {
+        assert_slowest_link_keeps_promises(&["loads.0.viewer_count=12", &format!("seed={seed}")]);
+    }
+}
