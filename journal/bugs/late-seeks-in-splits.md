@@ -72,6 +72,6 @@ before that change, with other timings. Seeds 1 to 6 at 5.5 Mbit/s still have la
 
 **Offers that were repeated late.** In the traced seeks a router had paused within 200 ms of its reply, and the swallowed offers were repeated after 750 ms instead of 500. With that and the
 [other rules for silent routers](../silent-routers.md), seeds 31 to 42 at 5.5 Mbit/s have 1 late seek of 12,000 (2,030 ms), against 3 without them. At 8 Mbit/s two of four seeds have one, of up to 2,104 ms, and two seeds without the pauses none, and the expected failure's 16 runs no longer have one, so it
-now starts with that bitrate. Those seeks receive 3.6 MB, duplicates included. No bound is shown for them.
+now starts at 10 Mbit/s, where seed 2 has seven, and none without the pauses. The late seeks at 8 Mbit/s receive 3.6 MB, duplicates included. No bound is shown for them.
 
 With another sequence of random draws, `sweep-25001437.toml` had two late seeks of a viewer 235 ms from its only healthy router. In the traced one, a unit waited 1.3 s for a silent cache before it was requested from a holder, to which a channel was open.

@@ -27,14 +27,18 @@ fn seeks_on_long_lossy_paths_meet_their_deadline() {
     assert_eq!(report.seek.figures.over_2s_count, 0, "seeks are late: {report}");
 }
 
-/// late-seeks-in-splits. At 8 Mbit/s about every second seed has a late seek, and at 5.5 one in twelve.
+/// late-seeks-in-splits. The first case has several late seeks, and none without the pauses. At 5.5 Mbit/s one seed
+/// in twelve has one.
 #[test]
 #[should_panic(expected = "seeks are late")]
 fn seeks_meet_their_deadline_under_repeated_router_pauses() {
-    for (video_mbit_s, seed) in
-        [8.0, 5.5, 4.0].into_iter().flat_map(|rate| (1..=8).map(move |seed| (rate, seed)))
-    {
-        let overrides = [format!("seed={seed}"), format!("catalog.video_mbit_s={video_mbit_s:.1}")];
+    let cases = [5.5, 4.0].into_iter().flat_map(|rate| (1..=8).map(move |seed| (rate, 10, seed)));
+    for (video_mbit_s, title_count, seed) in [(10.0, 6, 2), (8.0, 10, 3)].into_iter().chain(cases) {
+        let overrides = [
+            format!("seed={seed}"),
+            format!("catalog.video_mbit_s={video_mbit_s:.1}"),
+            format!("catalog.title_count={title_count}"),
+        ];
         let report =
             run_scenario(include_str!("router-pauses.toml"), &overrides, Options::default());
         assert_eq!(report.seek.figures.over_2s_count, 0, "seeks are late: {report}");
