@@ -148,6 +148,11 @@ impl Sessions {
         self.delivered_at = now;
         let sessions = self.sessions.iter_mut().filter(|session| session.connection == connection);
         sessions.for_each(|session| session.record_slice(now));
+        // A viewer that reads through its only router needs a second path now, in case that router is slow.
+        let is_only_session = matches!(&self.sessions[..], [only] if only.connection == connection);
+        if is_only_session && self.role == Role::Client && now < self.standby_at {
+            (self.standby_at, self.connect_at) = (now, Some(now));
+        }
     }
 
     pub(crate) fn record_load(&mut self, now: Timestamp, router: RouterId, load: RouterLoad) {

@@ -22,8 +22,8 @@ fn start_readers(cluster: &mut Cluster, count: usize) -> Vec<NodeHandle<Reader>>
 }
 
 /// Gives the reader the reply margin of a large router, which also delays a new standby.
-fn start_reader_of_large_routers(cluster: &mut Cluster) -> NodeHandle<Reader> {
-    let reader = start_readers(cluster, 1)[0];
+fn start_reader_of_large_routers(cluster: &mut Cluster, is_relay_only: bool) -> NodeHandle<Reader> {
+    let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), is_relay_only);
     let mut margin = Some(SessionMessage::ReplyMargin(Duration::from_secs(1)));
     cluster.world.intercept_received(reader.host, move |_, message| {
         if let Some(margin) = margin.take_if(|_| matches!(message, Message::Clocks(_))) {
@@ -84,7 +84,7 @@ fn seek_asks_a_third_router_if_one_is_silent_and_the_other_answers_only_pings() 
     for is_death_reported in [false, true] {
         let mut cluster = Cluster::start_with_routers(4);
         let hosts = cluster.world.list_routers();
-        let reader = start_reader_of_large_routers(&mut cluster);
+        let reader = start_reader_of_large_routers(&mut cluster, false);
         let routers = list_routers(&mut cluster, reader);
         let [slow, silent] = [0, 1].map(|index| hosts[usize::from(routers[index].0)]);
         cluster.world.intercept_sent(slow, move |_, message| match message {
@@ -104,7 +104,7 @@ fn seek_asks_a_third_router_if_one_is_silent_and_the_other_answers_only_pings() 
 fn seek_leaves_two_silent_routers_before_their_reply_margin_ends() {
     let mut cluster = Cluster::start_with_routers(5);
     let (hosts, reader) =
-        (cluster.world.list_routers(), start_reader_of_large_routers(&mut cluster));
+        (cluster.world.list_routers(), start_reader_of_large_routers(&mut cluster, false));
     for router in list_routers(&mut cluster, reader) {
         cluster.world.control(hosts[usize::from(router.0)], Control::Pause);
     }
@@ -112,6 +112,28 @@ fn seek_leaves_two_silent_routers_before_their_reply_margin_ends() {
     cluster.start_seek(reader);
     let latency = cluster.finish_seek(reader).unwrap();
     assert!(latency.as_millis() < 800, "{latency:?}");
+}
+
+#[test]
+fn relayed_seek_leaves_a_slow_gateway_after_the_loss_of_its_standby() {
+    for is_standby_silent in [false, true] {
+        let router_link = AccessLink::for_router(20.0, 0.0);
+        let config = WorldConfig { router_link, ..WorldConfig::new(1, 4) };
+        let overrides = ["catalog.video_mbit_s=4".into(), "catalog.video_size_cv=0".into()];
+        let mut cluster = Cluster::start_world(config, &overrides);
+        let reader = start_reader_of_large_routers(&mut cluster, true);
+        let (hosts, routers) = (cluster.world.list_routers(), list_routers(&mut cluster, reader));
+        let [gateway, standby] = [0, 1].map(|index| hosts[usize::from(routers[index].0)]);
+        let cycle = DutyCycle { run_ms: 2, stop_ms: 45 };
+        cluster.world.control(gateway, Control::SetDutyCycle(Some(cycle)));
+        if is_standby_silent {
+            cluster.world.control(standby, Control::Pause);
+        }
+        cluster.world.run_for(Duration::from_millis(600));
+        cluster.start_seek(reader);
+        let latency = cluster.finish_seek(reader).unwrap();
+        assert!(latency.as_secs() < 2, "is_standby_silent {is_standby_silent}: {latency:?}");
+    }
 }
 
 #[test]
