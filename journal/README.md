@@ -102,6 +102,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The second before a silent router is declared dead](silent-routers.md)
 - [Spreading viewers over the routers](viewer-balance.md)
 - [Caches and pushes for a crowd](crowd-caches.md)
+- [The tail of a premiere's seeks: the slowest lane, and the first scene](slowest-lane.md)
+- [Playback that routers relay: attempts that changed nothing](relayed-playback.md)
 - [An overload that sustains itself](overload-feedback.md)
 - [A review of paced control messages](overload-review.md)
 - [Pacing a browser's data channels](browser-pacing.md)

@@ -72,6 +72,8 @@ retire healthy caches, which was not measured.
 
 **[The range endpoint](../range-endpoint.md)** adds no uplink to a router. With it and without edges, 5 of 12 seeds (1, 5, 8, 47 and 100 to 107) still stall for over 1%, the worst for 3.2%.
 
+**[Playing relayed segments while they arrive](../relayed-playback.md)**, with true deadlines, did not help either. Fills and hedges are a small part of the uplink.
+
 **Tests.** `viewer_with_many_failed_peers_gets_only_open_caches_from_a_sole_router` covers that. The earlier changes have
 `seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` (simulated; 11 late seeks without the fix), and a unit test in `budget.rs`.
 `viewers_behind_symmetric_nats_use_channels_with_one_router` covers the reachability test.
