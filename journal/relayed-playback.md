@@ -13,7 +13,7 @@ I counted the blocks that peers received from routers. This is seed 1 of a short
 
 | Mbit/s | | Could peers have sent it? |
 | --- | --- | --- |
-| Premiere viewers without UDP, who need 103 | 81 to 98, of which 7 to 11 twice | No |
+| Premiere viewers without UDP, who need 103 | 81 to 98, of which 3 to 10 twice | No |
 | Cold viewers without UDP | 15 to 20 | No |
 | Pushes to other cold viewers | 65 to 80 | Yes, later |
 | Fills of the lanes | 9 to 14 | No. It is one copy, at up to twice the bitrate while buffers grow |
