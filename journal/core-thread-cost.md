@@ -162,7 +162,7 @@ host withheld 0.2 and 0.4 s from the old runs, and 7.3, 0.8 and 5.4 s from the n
 | Unanswered of 25,000 | 5,676, 2,722 | 4,761, 0, 2,721 |
 | Locate p99 in ms | Timeout | Timeout, 261, timeout |
 
-So 2,500 a second is now at the ceiling, and not safely below it. In the undisturbed run a viewer cost about 0.37 ms, against the bound of 0.04. The
-driver's 86 messages are 59% of that, and no function in them has over 7%. One slab entry per connection is still the next step.
+So 2,500 a second is now at the ceiling, and not safely below it. In the undisturbed run a viewer cost about 0.46 ms with the meter's clock readings, against the bound of 0.04. The
+driver's 80 or so messages are over half of that. One slab entry per connection is still the next step.
 
 `router-costs.toml` keeps the older, higher costs. Another table changes the timing of every simulator test, and that was not checked.

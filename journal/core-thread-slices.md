@@ -79,7 +79,7 @@ The same benchmark without an archive, on six cores of a machine whose load vari
 | [Signing with AWS-LC](core-thread-cost.md#the-third-round-lanes-signatures-and-encoding) | 20%, 10% |
 | `is_holder` reads the pack's entry, not the tab's tree. The figures are for the choice of a destination | 11%, 7% |
 | The headroom's sample passed over all packs of 256 tabs, in one tick of about 25 ms each second. It now passes over about 65,000 replicas | 5.8%, 2.5% |
-| A registration is compared with the known packs in one pass. The figures are for all directory updates while tabs were being rebalanced | 22%, 11% |
+| A registration is compared with the known packs in one pass. The figures are for all directory updates in two runs that rebalanced tabs, perhaps at different rates | 22%, 11% |
 | One with the same packs rebuilds nothing | Not measured |
 
 The totals were 148 to 160 µs per copy afterwards, but those runs also rebalanced tabs and scanned, on a busier machine. Relative to the unchanged functions, a copy

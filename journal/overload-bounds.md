@@ -96,5 +96,5 @@ A directory's reads ran in their order of arrival. Now each is due 0.5 s later t
 first. Strict priorities were not built: a repair read could time out behind seeks, and its intact record would be reported. Only a unit test shows the order, and no slow disk was measured.
 
 That thread now also builds the path, copies the pack's tree and verifies the slice, which the network thread did for each slice. In one pair of profiles of
-the 100 seeks, the network thread took 4.9 s before and 1.8 s now, but `perf` lost some samples of the second. The kernel's counters for a first burst on six saturated cores show far less: 2.7 s before, and 2.5, 2.6
-and 2.2 s now. The script's 100 viewers need more idle cores than there were, so whether it holds is unknown.
+the 100 seeks, the network thread took 4.9 s before and 1.8 s now, but `perf` lost some samples of the second. The kernel's counters for a first burst on six saturated cores show far less: 2.7 and 3.0 s before, and 2.2
+to 2.6 s in five runs now. The script's 100 viewers need more idle cores than there were, so whether it holds is unknown.

@@ -1,6 +1,6 @@
 # An edge had no limit on the unsent data of all viewers
 
-Found by a model's review of the queues between a viewer and a disk. Viewers that stopped reading could each hold 64 MiB for 30 s.
+Found while listing the queues between a viewer and a disk. Viewers that stopped reading could each hold 64 MiB for 30 s.
 
 Cause: the driver asked the node whether it trusts a range connection, and an edge had the default answer, which is yes.
 
