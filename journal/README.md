@@ -105,6 +105,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The tail of a premiere's seeks: the slowest lane, and the first scene](slowest-lane.md)
 - [Playback that routers relay: attempts that changed nothing](relayed-playback.md)
 - [An overload that sustains itself](overload-feedback.md)
+- [What fills a router's uplink](router-uplink-bytes.md)
+- [The second hop of cold blocks](second-hop.md)
 - [A review of paced control messages](overload-review.md)
 - [Pacing a browser's data channels](browser-pacing.md)
 - [Rebalancing sessions](session-rebalancing.md)

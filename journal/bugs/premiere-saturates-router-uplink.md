@@ -74,6 +74,9 @@ retire healthy caches, which was not measured.
 
 **[Playing relayed segments while they arrive](../relayed-playback.md)**, with true deadlines, did not help either. Fills and hedges are a small part of the uplink.
 
+**[Fewer control bytes](../router-uplink-bytes.md)** lowered those viewers' stalls from 7-11% to 0.2-2% in a simulated quarter of `population-silent-faults.toml`. At real rates control messages are only an eighth of
+the bytes, and a sixth of `premiere-30k.toml` still stalls for about 20%. Pricing the [second hop of cold blocks](../second-hop.md) freed 2% of the uplinks, and was not adopted.
+
 **Tests.** `viewer_with_many_failed_peers_gets_only_open_caches_from_a_sole_router` covers that. The earlier changes have
 `seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` (simulated; 11 late seeks without the fix), and a unit test in `budget.rs`.
 `viewers_behind_symmetric_nats_use_channels_with_one_router` covers the reachability test.
