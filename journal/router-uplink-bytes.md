@@ -77,7 +77,7 @@ A cold p99 there is the third to fifth slowest seek. Change 4 also lowers the co
 In the runs that are not short, the servers' share of the bytes rose by at most 0.9 points.
 
 **The cost** is that of change 2: at a busy router, a long header comes a round trip later, and new viewers' median rises by 25 to 50 ms. The player's page does not pay that, because it connects without its ticket anyway.
-Each session also keeps its router's list of addresses, about 1 kB in the peer.
+A viewer that opens a title while its gateway is silent gets the header from its standby two round trips and 500 ms later than before. Each session also keeps its router's list of addresses, about 1 kB in the peer.
 
 ## What failed or was not built
 
