@@ -49,6 +49,7 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Measuring the downlink with padding](downlink-probe.md)
 - [Seeks on slow and lossy links: load, hedges and BBR](downlink-load.md)
 - [Channels for playback, first blocks, and an ablation of the scheduler](channel-count-and-first-blocks.md)
+- [The slowest cold seeks](cold-seek-tail.md)
 - [Measuring paths](path-estimator.md)
 - [Limiting a viewer's bytes in flight](downlink-limit.md)
 - [Playback on a 1.5 Mbit/s downlink](slow-downlink.md)
@@ -101,7 +102,11 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [The second before a silent router is declared dead](silent-routers.md)
 - [Spreading viewers over the routers](viewer-balance.md)
 - [Caches and pushes for a crowd](crowd-caches.md)
+- [The tail of a premiere's seeks: the slowest lane, and the first scene](slowest-lane.md)
+- [Playback that routers relay: attempts that changed nothing](relayed-playback.md)
 - [An overload that sustains itself](overload-feedback.md)
+- [What fills a router's uplink](router-uplink-bytes.md)
+- [The second hop of cold blocks](second-hop.md)
 - [A review of paced control messages](overload-review.md)
 - [Pacing a browser's data channels](browser-pacing.md)
 - [Rebalancing sessions](session-rebalancing.md)
