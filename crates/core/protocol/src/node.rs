@@ -122,7 +122,7 @@ pub enum Output {
         early_open: Option<Box<EarlyOpen>>,
     },
     /// Sends a binding request to each `host:port` of `addresses` at once. Until it is closed, `connection` is
-    /// described with the public addresses in their answers.
+    /// described once the requests have left, and then with the public addresses in their answers.
     ProbeStunServers {
         connection: ConnectionId,
         addresses: Vec<String>,

@@ -44,9 +44,13 @@ pub(crate) const STALL_BACKLOG: Duration = Duration::from_millis(600);
 /// otherwise deny the uplink to seeks whose holders are far away, and which need little of it.
 const MAX_PRICED_PLAYBACK_BACKLOG: Duration = Duration::from_millis(400);
 
-/// Backlog at which a crowd gets no push. Its seeks can fill any uplink, so a longer queue would serve no more of
-/// them, and would delay all others (journal/crowd-caches.md).
+/// Backlog at which a crowd's average seek gets no push. Such seeks can fill any uplink, so a longer queue would serve no
+/// more of them, and would delay all others (journal/crowd-caches.md).
 const MAX_CROWD_BACKLOG: Duration = Duration::from_millis(60);
+
+/// The same for its slowest seeks, which are few, and which one burst of fills must not exclude. It leaves half of
+/// `STALL_BACKLOG` (journal/new-viewer-round-trips.md).
+const MAX_SLOW_SEEK_BACKLOG: Duration = Duration::from_millis(300);
 
 /// The playback of cold packs may take this fraction of an overloaded uplink ahead of other playback.
 const PROTECTED_SHARE_DIVISOR: u64 = 3;
@@ -258,16 +262,20 @@ impl EgressBudget {
             / headroom.max(1e-6)
     }
 
-    /// Returns `get_price` for a push of `duration`, behind the backlogs of `uplink` and of `seek_uplink`.
+    /// Returns `get_price` for a push of `duration`, behind the backlogs of `uplink` and of `seek_uplink`. A seek of a
+    /// crowd has a `crowd_factor`, which is below 1 if it is slower than the others.
     pub(crate) fn get_push_price(
         &self,
         [total_backlog, seek_backlog]: [Duration; 2],
         duration: Duration,
-        is_in_crowd: bool,
+        crowd_factor: Option<f64>,
     ) -> f64 {
         let backlog = total_backlog.min(MAX_PRICED_PLAYBACK_BACKLOG).max(seek_backlog);
-        let headroom = 1.0 - backlog.div_duration_f64(MAX_CROWD_BACKLOG);
-        self.get_price(backlog + duration / 2) / if is_in_crowd { headroom.max(1e-6) } else { 1.0 }
+        let price = self.get_price(backlog + duration / 2);
+        let Some(factor) = crowd_factor else { return price };
+        let max_backlog =
+            MAX_CROWD_BACKLOG.div_f64(factor).clamp(MAX_CROWD_BACKLOG, MAX_SLOW_SEEK_BACKLOG);
+        factor * price / (1.0 - backlog.div_duration_f64(max_backlog)).max(1e-6)
     }
 
     /// Returns `Located::seek_deadline` for a viewer that opens new channels.
@@ -289,6 +297,18 @@ mod tests {
         budget.uplink.reserve_bytes(now, 450_000);
         budget.set_sent_control_bytes(675_000);
         assert_eq!(budget.uplink.get_backlog(now + duration), duration / 2);
+    }
+
+    #[test]
+    fn only_slow_seeks_of_a_crowd_afford_a_moderate_backlog() {
+        let budget = EgressBudget::new(0.2, 1_000_000);
+        let is_affordable = |backlog_ms, factor| {
+            let backlogs = [Duration::from_millis(backlog_ms), Duration::ZERO];
+            budget.get_push_price(backlogs, Duration::ZERO, Some(factor)) < 10.0
+        };
+        let actual = [(30, 1.0), (150, 1.0), (150, 0.15), (300, 0.01)]
+            .map(|(backlog_ms, factor)| is_affordable(backlog_ms, factor));
+        assert_eq!(actual, [true, false, true, false]);
     }
 
     #[test]
