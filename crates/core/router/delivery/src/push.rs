@@ -60,6 +60,8 @@ struct PushSender {
     uplink: Uplink,
     /// Also has the playback that is due, which the push delays.
     total_backlog: Duration,
+    /// Has only seeks and fills, behind which the seeks of other titles wait.
+    seek_backlog: Duration,
     /// Of its blocks on an idle uplink, from the reply.
     forecast: Forecast,
     assigned_bytes: f64,
@@ -69,7 +71,7 @@ impl PushSender {
     /// `holders` are empty if the router has the blocks in memory.
     fn new(
         context: &Context,
-        (router, [total, uplink]): (RouterId, [Uplink; 2]),
+        (router, [total, uplink, seeks]): (RouterId, [Uplink; 3]),
         viewer: ViewerPath,
         holders: &[Source],
     ) -> Self {
@@ -92,6 +94,7 @@ impl PushSender {
             router,
             uplink,
             total_backlog: total.get_backlog(context.now),
+            seek_backlog: seeks.get_backlog(context.now),
             forecast,
             assigned_bytes: 0.0,
         }
@@ -275,7 +278,7 @@ impl Delivery {
         // A viewer with lanes has near caches, so its push also yields to the playback that fills them.
         let has_lanes = sources.is_hot && !locate.lanes.is_empty();
         let select_queues =
-            |[total, seeks]: [Uplink; 2]| [total, if has_lanes { total } else { seeks }];
+            |[total, seeks]: [Uplink; 2]| [total, if has_lanes { total } else { seeks }, seeks];
         let own =
             (context.network.get_router_id(), select_queues([budget.uplink, budget.seek_uplink]));
         let own = PushSender::new(context, own, viewer, get_holders(is_cached || sources.is_hot));
@@ -325,7 +328,7 @@ impl Delivery {
             prefix.arrival_s =
                 reply_s + transfer_s.max(prefix.byte_count / viewer.downlink_bytes_per_s);
             let own_duration = sender.uplink.get_send_duration(sender.assigned_bytes as u64);
-            let backlogs = [sender.total_backlog, backlog];
+            let backlogs = [sender.total_backlog, backlog, sender.seek_backlog];
             prefix.price +=
                 length * self.relay.budget.get_push_price(backlogs, own_duration, crowd_factor);
             routers.push(sender.router);
