@@ -1,4 +1,4 @@
-# Two dishonest holders can have the honest replica evicted (a limit)
+# Two dishonest holders can have the honest replica evicted (open)
 
 **Found by** an independent model-run audit, from reading.
 

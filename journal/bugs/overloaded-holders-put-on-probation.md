@@ -9,6 +9,4 @@
 **Fix.** Each slice that the tab sends to its gateway renews the timeout of the audit that decides on probation, for up to 20 s. A dishonest tab can postpone its probation by that
 long. Sending the audit as a control message failed, because a read of that priority is invalid.
 
-**Not changed.** Repair from slowed holders is still paced by their old uplinks, if something else starts it.
-
 **Test.** `hot_seeks_do_not_put_slowed_holders_on_probation` (simulated), which failed before.

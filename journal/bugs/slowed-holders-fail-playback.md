@@ -33,5 +33,16 @@ unchanged, so any repair from slowed holders beside playback may still fail read
 **Attempt that was not kept.** The downward probe started on any read, and paced viewers to half of the delivered rate. On its own, that had no failed
 request in three runs. It would also slow seeks for 3 of every 10 s beside a household's upload, which was not measured.
 
-**Two further attempts** for `repair-fails-playback`, whose expected failure is `repair_from_slowed_holders_leaves_their_uplinks_to_playback`. In simulation, playback waits for 9 to 20 s beside repair from two such holders, and for up to 6 s without it.
-Keeping the downward probe on while viewers read changed no latency, and neither did starting it without an idle session. So that probe does not act in this case, and why was not traced. Both were removed.
+**`repair-fails-playback`, the rest.** The downward probe needs an idle session, because an echo behind relayed blocks may wait for a congestion window. Viewers' relayed reads load the sessions, so it did not start
+while they waited. Beside viewers it now starts without one. It then lasts while they read, lowers only repair's limit, and never the capacity.
+
+| Variant (simulated; two segments from two holders of 4 Mbit/s that believe in 1 Gbit/s) | Latency |
+| --- | --- |
+| The holders know their uplinks | 4.0 to 4.2 s |
+| Before | 10.7 to 14.8 s |
+| The probe lasts while viewers read | The same: it had not started |
+| It also starts without an idle session, and may lower the capacity | 5.4 to 8.1 s. Rejected: a distant router's window would lower a correct estimate |
+| It leaves the capacity | 5.0 to 7.9 s |
+
+The first test overstated the uplink in the registration. Such a tab never starts pacing, so both attempts seemed to do nothing. No read failed in any of these runs, and none was repeated on real processes.
+The cost is slower repair from a holder whose sessions all queue behind viewers. The test is `repair_from_slowed_holders_leaves_their_uplinks_to_playback`.

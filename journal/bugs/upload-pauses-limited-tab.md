@@ -18,7 +18,7 @@ its replicas of the upload and of other films need space on the others. The swee
 
 **Cost:** Up to a quarter of a low limit takes no copies. The headroom omits a tab that takes none, but is never negative for that reason.
 
-**Remaining** as `limited-tab-gives-up-replicas`: in that seed, 4280202422, such a tab ended with three replicas fewer after a repair, where the sweep allows two.
+That seed had [another cause](limited-tab-gives-up-replicas.md).
 Viewers can use up a tab's volume at any time too, so a pause remains a departure that the headroom does not foresee.
 
 **Test:** `upload_of_nearly_all_of_the_headroom_is_saved_beside_a_tab_near_its_daily_limit` (simulated).

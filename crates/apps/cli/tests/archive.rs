@@ -301,6 +301,11 @@ fn check_night(environment: &[(&str, &str)]) {
     }
     let second_archive = ChildGuard(archive.create_restart_command().spawn().unwrap());
     wait_for_tab_counts(&cluster, "archive_count", 2);
+    let list_archives = || cluster.run_command(&["archives", "list"])["archives"].take();
+    wait_until("both archives have enrolled", || !list_archives()[1].is_null());
+    for archive in list_archives().as_array().unwrap() {
+        cluster.run_command(&["archives", "approve", archive["key"].as_str().unwrap()]);
+    }
     let save_file = |name: &str, length: usize| {
         let mut content = vec![0; length];
         blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut content);
