@@ -98,6 +98,8 @@ under the names that the [known issues](../docs/known-issues.md) use.
 - [Not multiplying requests to slow routers](slow-routers.md)
 - [The round trips of a new viewer](first-seek.md)
 - [The page's start](page-start.md)
+- [A new viewer's round trips, and who gets a push](new-viewer-round-trips.md)
+- [A new viewer in Chromium](new-viewer-in-chromium.md)
 - [The failure of a region](region-failover.md)
 - [The second before a silent router is declared dead](silent-routers.md)
 - [Spreading viewers over the routers](viewer-balance.md)

@@ -53,6 +53,23 @@ picture behind its button. Allowing peers at every click was rejected without a 
 The page's start still costs time where segments are small. In a simulated third of `population-internet.toml`, new viewers take 634 / 1,140 ms with the key, and
 496 / 844 without. The 305 Chromiums were not run again, so the page's use of these calls in a crowd is not measured. No model was changed for the first two causes.
 
+## The second run
+
+At f1166f62, which has the page's fix and [the fix of its probe](new-viewer-in-chromium.md), but neither the delayed replacement of offers nor the [new DTLS roles](new-viewer-round-trips.md). The same scenario ran once without a fault, with 10 browsers
+per machine instead of 14 to 20: 120 volunteers on 12 machines, and 200 viewers on 20. So the machines changed as well as the code, and the run cannot divide the gain between them. Cells are p50 / p90 / the slowest, in ms.
+
+| Viewers | Count | From the navigation or the seek | From the open title | Over 2 s |
+| --- | --- | --- | --- | --- |
+| Connected | 130 | 632 / 928 / 1,379 | | 0 |
+| New | 70 | 1,149 / 1,692 / 3,529 | 703 / 1,066 / 2,195 | 4 |
+| New, on the 16 machines that lost under 20% of their CPU to the hypervisor | 56 | 1,084 / 1,382 / 1,587 | 678 / 949 / 1,178 | 0 |
+| New, on the other four | 14 | 1,832 / 3,022 / 3,529 | 1,052 / 1,987 / 2,195 | 4 |
+
+No seek failed, and 0.3 to 0.5% of the playback stalled. Routers sent 71% of the connected viewers' bytes and 82% of the new ones'. Peers served 26 of the 70 new viewers, against none before.
+
+**The four late viewers waited for their machines.** They ran on two, of which the hypervisor took 28 to 35% during those seeks, and which were 4 to 10% idle. Their titles opened after 1.0 to 1.4 s, against a median of 0.4. The routers' replies took 0.3 to
+0.9 s, against 0.2, and 0.3 to 0.8 s more passed between the reader's last byte and the page's measure. All four got the whole segment from routers. The page has no finer trace, so a slow computer may be as late.
+
 ## What went wrong in the procedure
 
 - With host names from `/etc/hosts`, every volunteer had an unknown NAT, no data channel opened, and an upload of 200 MB took over 150 s. IP addresses
