@@ -69,3 +69,5 @@ The premiere's two loads in `internet.toml` had a p99 of 751 and 1,081 before, a
 - **A downlink of 5 Mbit/s** that gets no push idles until 450 ms, and then needs 330 ms for a large segment.
 - **A router without a local holder underestimates its push**, with 560 to 660 ms for 240, and so pushes half of a seek while it is idle.
 - **Lanes that wait for fills look like a slow downlink.** In a slice of the population, 30 to 60% of the premiere's playback on links of 20 and 50 Mbit/s assumed about 300 kB/s.
+- **Across regions the holders are distant.** A sixth of `premiere-30k.toml` had a cold p99 of 1,377 in one run of 191 seeks, with these changes. The six slowest had 1.3 to 2.6 MB, and four of them a holder
+  over 200 ms away. Two of them ended with 2 and 9 blocks that an idle router had left to channels, which opened 130 to 280 ms after the viewer's forecast. Pushing such a remainder was not tried.
