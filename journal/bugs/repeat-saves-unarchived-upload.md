@@ -8,6 +8,6 @@
 
 **Fix:** The catalog records a root that is committed beside an archive, and an upload that reports it as saved removes the record with its lease.
 
-**Cost:** One row for each title whose upload is unfinished. If that last request is lost, a check of the film fails while the required archive is missing.
+**Cost:** One row for each revision whose upload is unfinished. If that last request is lost, a check of the film fails while the required archive is missing.
 
 **Test:** `upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive` (simulated).

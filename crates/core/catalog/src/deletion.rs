@@ -128,10 +128,10 @@ impl<T: WriteTables> Transaction<'_, T> {
         for root in &record.revisions {
             numbers.extend(self.tables.get::<RevisionNumbers>(root)?);
             self.tables.remove::<RevisionNumbers>(root)?;
+            self.tables.remove::<UnconfirmedRoots>(&(title, *root))?;
             self.changes.push(Change::RevisionRemoved(*root));
         }
         self.tables.remove::<Titles>(&title)?;
-        self.tables.remove::<UnconfirmedRoots>(&title)?;
         self.tables.remove::<OwnerTitles>(&(record.owner, title))?;
         self.counters.totals.title_count -= 1;
         Ok(numbers)

@@ -227,6 +227,6 @@ define_tables! {
     ApprovedArchives, approved_archives: PublicKey => ();
     /// The accepted signers of checkpoints. The value is true for that of the latest `cluster_secret`.
     CheckpointKeys, checkpoint_keys: PublicKey => bool;
-    /// A title's latest root, from its commit beside an archive until an upload reports it as saved.
-    UnconfirmedRoots, unconfirmed_roots: TitleId => MerkleRoot;
+    /// Each root from its commit beside an archive until an upload reports it as saved.
+    UnconfirmedRoots, unconfirmed_roots: (TitleId, MerkleRoot) => ();
 }

@@ -129,7 +129,7 @@ impl<T: WriteTables> Transaction<'_, T> {
             self.insert_revision(revision, added_bytes)?;
             let archives = self.tables.list_all::<Archives>()?;
             if has_version(self.tables, 6)? && archives.iter().any(|(_, row)| !row.is_retired) {
-                self.tables.insert::<UnconfirmedRoots>(title, root)?;
+                self.tables.insert::<UnconfirmedRoots>((title, root), ())?;
             }
         }
         Ok(Outcome::Committed { root, is_new })
@@ -140,10 +140,8 @@ impl<T: WriteTables> Transaction<'_, T> {
         scope @ (_, title): (PublicKey, TitleId),
         root: MerkleRoot,
     ) -> StorageResult<()> {
-        if self.tables.get::<OwnerTitles>(&scope)?.is_some()
-            && self.tables.get::<UnconfirmedRoots>(&title)? == Some(root)
-        {
-            self.tables.remove::<UnconfirmedRoots>(&title)?;
+        if self.tables.get::<OwnerTitles>(&scope)?.is_some() {
+            self.tables.remove::<UnconfirmedRoots>(&(title, root))?;
         }
         Ok(())
     }

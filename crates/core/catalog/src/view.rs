@@ -97,8 +97,8 @@ pub trait CatalogView: Send + Sync {
     fn has_ticket_note(&self, title: TitleId, ticket: TicketId) -> bool;
     /// Returns the condition of `Command::IfTitleVersion`.
     fn get_title_version(&self, owner: PublicKey, title: TitleId) -> u64;
-    /// Returns the revision of `title` whose upload has not seen it on an archive, if it has one.
-    fn get_unconfirmed_root(&self, title: TitleId) -> Option<MerkleRoot>;
+    /// Returns the revisions of `title` that no upload has seen on an archive.
+    fn list_unconfirmed_roots(&self, title: TitleId) -> Vec<MerkleRoot>;
     /// Returns the fingerprints of `Command::RecordRepair`.
     fn list_repair_sources(&self, title: TitleId) -> Result<Vec<Fingerprint>, AccessError>;
     /// Returns true also after a storage failure.
@@ -313,8 +313,9 @@ impl<S: TableSource> CatalogView for S {
         self.read(|tables| tables.get::<TitleVersions>(&(owner, title))).flatten().unwrap_or(0)
     }
 
-    fn get_unconfirmed_root(&self, title: TitleId) -> Option<MerkleRoot> {
-        self.read(|tables| tables.get::<UnconfirmedRoots>(&title))?
+    fn list_unconfirmed_roots(&self, title: TitleId) -> Vec<MerkleRoot> {
+        let rows = self.read(|tables| tables.list_prefix::<UnconfirmedRoots, _, _>(title));
+        rows.into_iter().flatten().map(|(root, ())| root).collect()
     }
 
     fn list_repair_sources(&self, title: TitleId) -> Result<Vec<Fingerprint>, AccessError> {

@@ -346,9 +346,9 @@ pub struct UploadContext {
     pub repair_sources: Vec<Fingerprint>,
     /// The enrolled archives.
     pub archives: Vec<PublicKey>,
-    /// If the cluster requires an archive and has none: the revision that no upload has reported as
-    /// saved since its commit beside one, and the error for an upload with that result.
-    pub archive_refusal: Option<(MerkleRoot, RequestError)>,
+    /// If the cluster requires an archive and has none: the revisions that no upload has reported as
+    /// saved since their commits beside one, and the error for an upload with such a result.
+    pub archive_refusal: Option<(Vec<MerkleRoot>, RequestError)>,
     /// One of `archives` that is offline, and so may have the packs that no online node has.
     pub offline_archive: Option<PublicKey>,
     pub target_pack_length: u32,

@@ -115,6 +115,27 @@ fn upload_is_not_reported_as_saved_after_the_retirement_of_its_required_archive(
 }
 
 #[test]
+fn two_revisions_and_their_repeats_fail_after_the_retirement_of_their_required_archive() {
+    let config = WorldConfig { requires_archive: true, ..WorldConfig::new(1, 3) };
+    let mut cluster = Cluster::start_in_world(config, 6, 64 << 20);
+    cluster.world.commit(Command::RaiseSchemaVersion { version: SCHEMA_VERSION }).unwrap();
+    enroll_archive(&mut cluster);
+    let (films, mut uploaders) = ([Film::default(), Film::change_segments(&[1])], Vec::new());
+    for film in &films {
+        uploaders.push(cluster.start_upload(film));
+        cluster.world.run_for(Duration::from_secs(20));
+    }
+    assert_eq!(cluster.list_roots().len(), 2);
+    cluster.world.commit(Command::RetireArchive { key: get_archive_key() }).unwrap();
+    let mut outcomes = Vec::from_iter(uploaders.into_iter().map(|id| cluster.finish_upload(id)));
+    outcomes.extend(films.iter().map(|film| cluster.upload_with(film, |_| {})));
+    for outcome in outcomes {
+        let error = outcome.result.unwrap_err().to_string();
+        assert!(error.contains("no archive node"), "{error}");
+    }
+}
+
+#[test]
 fn stalled_upload_names_the_offline_archive_at_any_time_after_a_lease_renewal() {
     let (mut cluster, film) = (Cluster::start(3), Film::default());
     enroll_archive(&mut cluster);

@@ -115,7 +115,7 @@ pub struct Uploader {
     /// The enrolled archives at the latest lookup.
     archives: Vec<PublicKey>,
     /// See `UploadContext::archive_refusal`.
-    archive_refusal: Option<(MerkleRoot, RequestError)>,
+    archive_refusal: Option<(Vec<MerkleRoot>, RequestError)>,
     offline_archive: Option<PublicKey>,
     losses: Losses,
     healed_pack_count: usize,

@@ -186,8 +186,8 @@ impl Uploader {
                 Stage::Affirming(revision),
             ) => {
                 // A revision that was saved once is only checked and repaired, which needs no archive.
-                if let Some((root, refusal)) = self.archive_refusal.take()
-                    && root == revision.get_root()
+                if let Some((roots, refusal)) = self.archive_refusal.take()
+                    && roots.contains(&revision.get_root())
                     && !has_archive
                 {
                     return Err(refusal.into());

@@ -126,8 +126,17 @@ pub(super) fn plan_action(
                 let status = context.catalog.get_pack(pack.serial);
                 matches!(status, PackStatus::Live(live) if !live.is_saved)
             };
+            // The revision may reuse the packs of uploads that never reached an archive.
+            let is_latest_unconfirmed = || {
+                let title = revision.get_header().get_title_id();
+                let latest =
+                    context.catalog.get_title(title).and_then(|mut row| row.revisions.pop());
+                latest.is_some_and(|root| {
+                    context.catalog.list_unconfirmed_roots(title).contains(&root)
+                })
+            };
             if let Err(refusal) = query::check_required_archive(context)
-                && revision.list_all_packs().any(is_unsaved)
+                && (revision.list_all_packs().any(is_unsaved) || is_latest_unconfirmed())
             {
                 return Err(refusal);
             }

@@ -120,8 +120,8 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         return Err(RequestError::NoSpace);
     }
     let target_pack_length = capacity.recommended_pack_length;
-    let archive_refusal =
-        context.catalog.get_unconfirmed_root(title).zip(check_required_archive(context).err());
+    let archive_refusal = (check_required_archive(context).err())
+        .map(|refusal| (context.catalog.list_unconfirmed_roots(title), refusal));
     let offline_archive = context.storage.find_offline_archive(context.catalog);
     let free_quota_bytes = member.quota_bytes.saturating_sub(sum_saved_bytes(context, key));
     plan_query(move |catalog| {
