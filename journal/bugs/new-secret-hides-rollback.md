@@ -7,9 +7,9 @@ served the revoked link.
 
 **Cause.** Routers accepted only checkpoints under their current secret.
 
-**Fix.** The log names the checkpoints' key. A leader with a new secret keeps the former key only if a rollback is possible, and the first
-checkpoint that the operator gives up removes it. Accepting every former key would let the thief of a secret stop delivery after each confirmation.
+**Fix.** The log names the checkpoints' key. Former keys stay accepted until the operator gives up a checkpoint.
+Accepting them for good would let the thief of a secret stop delivery after each confirmation.
 
-**Cost.** If a leaked secret is replaced during a reboot of most voters, its thief can stop delivery once, until `routers confirm`.
+**Cost.** The thief of a replaced secret can stop delivery once, until `routers confirm`.
 
-**Test.** `checkpoint_under_the_former_secret_counts_after_a_possible_rollback_until_one_is_discarded`.
+**Test.** `checkpoint_under_a_former_secret_counts_until_one_is_discarded`.

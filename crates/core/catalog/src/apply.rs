@@ -215,9 +215,7 @@ impl<T: WriteTables> Transaction<'_, T> {
                 self.set_conflict_v4(key, is_conflicting)?;
             }
             Command::RecordSigningKey { key } => self.record_signing_key(key)?,
-            Command::SetCheckpointKey { key, is_rollback_possible } => {
-                self.set_checkpoint_key(key, is_rollback_possible)?;
-            }
+            Command::SetCheckpointKey { key } => self.set_checkpoint_key(key)?,
             Command::RecordComparison { node, conflict } => {
                 self.record_comparison(node, conflict)?
             }

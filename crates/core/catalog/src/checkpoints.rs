@@ -60,16 +60,9 @@ impl<T: WriteTables> Transaction<'_, T> {
         self.tables.insert::<CheckpointExclusion>((), time)
     }
 
-    pub(crate) fn set_checkpoint_key(
-        &mut self,
-        key: PublicKey,
-        is_rollback_possible: bool,
-    ) -> StorageResult<()> {
-        for (former, is_latest) in self.tables.list_all::<CheckpointKeys>()? {
-            match is_latest && is_rollback_possible {
-                true => self.tables.insert::<CheckpointKeys>(former, false)?,
-                false => self.tables.remove::<CheckpointKeys>(&former)?,
-            }
+    pub(crate) fn set_checkpoint_key(&mut self, key: PublicKey) -> StorageResult<()> {
+        for (former, _) in self.tables.list_all::<CheckpointKeys>()? {
+            self.tables.insert::<CheckpointKeys>(former, false)?;
         }
         self.tables.insert::<CheckpointKeys>(key, true)
     }

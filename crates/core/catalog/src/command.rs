@@ -345,11 +345,10 @@ pub enum Command {
         key: PublicKey,
         is_approved: bool,
     },
-    /// Follows `BeginTerm` under a new `cluster_secret`. If a rollback is possible, tabs may know a
-    /// lost withdrawal under the former key, which is then accepted until the operator gives one up.
+    /// Follows `BeginTerm` under a new `cluster_secret`. Tabs may know a lost withdrawal under a
+    /// former key, so those stay accepted until the operator gives up a checkpoint.
     SetCheckpointKey {
         key: PublicKey,
-        is_rollback_possible: bool,
     },
     /// `Release` by an upload that reports revision `root` of `title` as saved.
     ReleaseSaved {

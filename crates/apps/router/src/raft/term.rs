@@ -55,7 +55,7 @@ impl Replica {
             }
             let key = derive_checkpoint_key(self.config.cluster_secret.as_bytes()).get_public_key();
             if self.store.catalog.get_version().tables.get::<CheckpointKeys>(&key)? != Some(true) {
-                commands.push(Command::SetCheckpointKey { key, is_rollback_possible });
+                commands.push(Command::SetCheckpointKey { key });
             }
             if is_rollback_possible {
                 let probes = self.rpc.probe_all_routers(&self.config.router_urls).await;

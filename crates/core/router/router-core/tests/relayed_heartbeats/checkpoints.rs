@@ -232,29 +232,27 @@ fn tab_cannot_invent_a_checkpoint() {
 }
 
 #[test]
-fn checkpoint_under_the_former_secret_counts_after_a_possible_rollback_until_one_is_discarded() {
-    for is_rollback_possible in [true, false] {
-        let (mut split, checkpoint) = Split::start_after_revocation();
-        let former_key = derive_checkpoint_key(&create_config(1).cluster_secret);
-        let key = former_key.get_public_key();
-        split.apply_at(1, 3, Command::SetCheckpointKey { key, is_rollback_possible: false });
-        let config = RouterConfig { history: 5, cluster_secret: [9; 32], ..create_config(1) };
-        let key = derive_checkpoint_key(&config.cluster_secret).get_public_key();
+fn checkpoint_under_a_former_secret_counts_until_one_is_discarded() {
+    let (mut split, checkpoint) = Split::start_after_revocation();
+    let former_key = derive_checkpoint_key(&create_config(1).cluster_secret);
+    split.apply_at(1, 3, Command::SetCheckpointKey { key: former_key.get_public_key() });
+    for (term_id, cluster_secret) in [(2, [8; 32]), (3, [9; 32])] {
+        let config = RouterConfig { history: 5, cluster_secret, ..create_config(1) };
         split.routers[1] = Router::new(config, split.catalogs[1].clone(), START);
         let address = Ipv4Addr::LOCALHOST.into();
         open_session_as(Role::Tab, &mut split.routers[1], START, CARRIER, address);
-        split.begin_term(1, 2);
+        split.begin_term(1, term_id);
         split.present_checkpoint(&checkpoint);
-        split.apply_at(1, 4, Command::SetCheckpointKey { key, is_rollback_possible });
+        let key = derive_checkpoint_key(&cluster_secret).get_public_key();
+        split.apply_at(1, 2 + term_id, Command::SetCheckpointKey { key });
         split.run_tick(1);
-        assert_eq!(split.is_contradicted(), is_rollback_possible);
-
-        split.apply_at(1, 5, Command::DiscardCheckpoint(*checkpoint.get_unverified()));
-        let forged = Checkpoint { time: WallTime(u64::MAX), ..*checkpoint.get_unverified() };
-        split.present_checkpoint(&former_key.sign(forged));
-        split.run_tick(1);
-        assert!(!split.is_contradicted());
+        assert!(split.is_contradicted(), "term_id={term_id}");
     }
+    split.apply_at(1, 6, Command::DiscardCheckpoint(*checkpoint.get_unverified()));
+    let forged = Checkpoint { time: WallTime(u64::MAX), ..*checkpoint.get_unverified() };
+    split.present_checkpoint(&former_key.sign(forged));
+    split.run_tick(1);
+    assert!(!split.is_contradicted());
 }
 
 #[test]
