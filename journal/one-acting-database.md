@@ -66,8 +66,8 @@ The periodic comparison is back, but it can only move an instance to a higher te
 The order of the comparison matters. The other host must accept writes *before* the own one commits. The other way round, an ordinary failover
 between the two steps discards the promoted standby. A primary that waits for its only synchronous standby commits nothing, so that case stays a failover.
 
-A former primary has every commit that its standby had, so a server of the previous term that lacks one is a restored base backup, and is accepted.
-A backup that lacks none is byte for byte a former primary. No query tells them apart: a crash also empties unlogged tables and statistics, and `backup_label.old` needs a superuser.
+A former primary has every commit that its standby had, so a server of the previous term that lacked one was first accepted as a restored base backup.
+That [lost a purchase](bugs/restore-makes-former-primary-a-backup.md) in an independent test, and was removed: a former primary with an old disk looks the same. Such a restore needs the operator's statement.
 
 **Costs.** Promoting a standby before the primary is stopped is an outage until the operator runs one statement, if an instance has seen both. Each instance opens a connection to each other host every 2 s.
 A failover from a stalled primary took 6.1 s, and 10.0 s with a silent name server, in one run each on a debug build.

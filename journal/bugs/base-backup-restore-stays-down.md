@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [returned-primary-splits-storefront](returned-primary-splits-storefront.md) refuses a lower timeline.
 
-**Fix.** A server that lacks commits which the promoted standby had is no former primary, and neither is one at the current primary's address. `storefront-restore` accepts any host. A backup that lacks no such commit [cannot be told apart](../one-acting-database.md#terms), and now needs one statement and no restart.
+**Fix.** In part. A server at the current primary's address is accepted, `storefront-restore` accepts any host, and one statement replaces the restart of every instance. Accepting a server that lacks commits of the failover was built, and [undone](restore-makes-former-primary-a-backup.md).
 
-**Cost.** Two columns.
+**Cost.** None.
 
-**Test.** `chooses_the_only_host_that_can_have_every_rental`, and its script, whose backup now precedes the failover by 7 s. `--last-moment` has the original timing.
+**Test.** Its script, which is expected to fail.

@@ -3,8 +3,6 @@
 
 After a failover, both servers are lost. The operator restores the night's `pg_basebackup`, which predates the failover.
 If the storefront does not serve, the operator tries `storefront-restore`.
---last-moment: the backup has every commit that the standby got, so it equals a former primary. The storefront may refuse it, and
-must then serve without a restart after the statement that its error names.
 --control: no failover precedes the loss.
 """
 from failover_support import *
@@ -14,8 +12,6 @@ def check_promise(cluster, title, primary, standby):
     viewer, base_backup = buy_film(cluster, title), cluster.directory / "base-backup"
     primary.run_program("pg_basebackup", "--host=127.0.0.1", f"--port={primary.port}", "--username=blindcast",
                         "--checkpoint=fast", "--no-sync", f"--pgdata={base_backup}")
-    is_last_moment = "--last-moment" in sys.argv
-    time.sleep(0 if is_last_moment else 7)
     if not IS_CONTROL:
         primary.kill_server()
         standby.promote_standby()
@@ -27,8 +23,6 @@ def check_promise(cluster, title, primary, standby):
     shutil.rmtree(primary.directory)
     base_backup.rename(primary.directory)
     primary.start_server()
-    if is_last_moment and not wait_for_health(10):
-        primary.query_value("UPDATE" + get_health()[1].split("UPDATE")[1].splitlines()[0].removesuffix("."))
     if wait_until(lambda: viewer.get_access(title)["link"], 20):
         return True, f"the rental plays; {cluster.get_statement()['lost_intervals']}"
     health = get_health()

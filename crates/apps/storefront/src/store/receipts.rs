@@ -140,6 +140,12 @@ impl Store<'_> {
     /// Returns the viewer's due receipt, unless another instance is sending it or its address has
     /// had too many.
     pub(crate) fn start_receipt(&self, viewer: ViewerId) -> ApiResult<Option<Receipt>> {
+        if self.get_latest_interval_id()? > 0 {
+            let sql = "SELECT sender FROM receipt_addresses WHERE viewer = ?";
+            for sender in self.query_rows(sql, [viewer.0], |row| row.get(0).map(ViewerId))? {
+                self.recover_address(sender)?;
+            }
+        }
         let sql =
             "UPDATE receipt_addresses SET retry_at = ?2 + ?3 WHERE viewer = ?1 AND retry_at <= ?2
             RETURNING address, language, sender, given_at";

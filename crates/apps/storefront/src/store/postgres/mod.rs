@@ -80,7 +80,7 @@ const SERIALIZABLE: &str = "SERIALIZABLE";
 /// Takes the transaction's snapshot.
 const START_SQL: &str =
     "SELECT floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint, catalog_version, version,
-        tableoid::bigint, term, former_term, former_sequence
+        tableoid::bigint, term
     FROM schema_version";
 
 /// What a transaction reads when it begins.
@@ -113,8 +113,7 @@ impl Session {
         let row = row.ok_or_else(|| ApiError::Storage("it has no schema version".into()))?;
         // Another release may have migrated the tables since this connection was opened.
         check_version(row.get(2)?)?;
-        let term =
-            Term { term: row.get(4)?, former_term: row.get(5)?, former_sequence: row.get(6)? };
+        let term = Term { term: row.get(4)? };
         Ok(Start { now_ms: row.get(0)?, catalog_tag: row.get(1)?, table_id: row.get(3)?, term })
     }
 

@@ -23,7 +23,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
     session::convert_error,
-    terms::{DISCARDED_TERM, HostState, Term, TermRecord, format_state_sql},
+    terms::{ADD_TERM_SQL, DISCARDED_TERM, HostState, Term, TermRecord, format_state_sql},
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -303,7 +303,7 @@ impl Servers {
                 continue;
             }
             let sql = format!(
-                "UPDATE schema_version SET term = {DISCARDED_TERM} WHERE term = {}",
+                "{ADD_TERM_SQL}; UPDATE schema_version SET term = {DISCARDED_TERM} WHERE term = {}",
                 state.term.term
             );
             limit_duration(async { client.batch_execute(&sql).await.map_err(convert_error) })

@@ -24,6 +24,10 @@ const FILE_NAME: &str = "postgres-timeline-v1.json";
 
 pub(super) const DISCARDED_TERM: i64 = -1;
 
+/// Precedes each write of the term by anything but an instance of that host, which may have schema version 7.
+pub(super) const ADD_TERM_SQL: &str =
+    "ALTER TABLE schema_version ADD IF NOT EXISTS term BIGINT NOT NULL DEFAULT 0";
+
 const LATEST_RENTAL_SQL: &str =
     "coalesce((SELECT created_at * 1000 FROM rentals ORDER BY id DESC LIMIT 1), 0)";
 
@@ -32,21 +36,17 @@ pub(super) fn format_state_sql() -> String {
     format!(
         "SELECT (to_jsonb(schema_version) || jsonb_build_object(
             'server_start', pg_postmaster_start_time(), 'sold_at_ms', {LATEST_RENTAL_SQL},
-            'sequence', (SELECT loss_sequence FROM clock),
             'is_used', coalesce(to_jsonb(schema_version) ->> 'origin' = {ORIGIN_SQL}, TRUE)))::text
         FROM schema_version"
     )
 }
 
-/// The columns of `schema_version` that describe its term.
+/// The column of `schema_version` that has its term.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct Term {
     /// The Unix time in milliseconds of its start, unless a clock has been wrong.
     pub(super) term: i64,
-    pub(super) former_term: i64,
-    /// The `clock.loss_sequence` up to which it has the commits of `former_term`.
-    pub(super) former_sequence: i64,
 }
 
 /// What a host that accepts writes has stored. One without tables has the default.
@@ -62,7 +62,6 @@ pub(super) struct HostState {
     /// False if it has been promoted or restored from a dump since an instance last used it.
     is_used: bool,
     sold_at_ms: i64,
-    sequence: i64,
 }
 
 impl HostState {
@@ -112,7 +111,7 @@ impl TermRecord {
     /// Returns the statement that starts a term, unless the host has been discarded since its choice.
     pub(super) fn format_start_sql(&self) -> String {
         format!(
-            "UPDATE schema_version SET former_term = term, former_sequence = (SELECT loss_sequence FROM clock),
+            "UPDATE schema_version SET
                 term = 1 + greatest(term, {}, {LATEST_RENTAL_SQL}, floor(extract(epoch FROM clock_timestamp()) * 1000))
             WHERE term != {DISCARDED_TERM} OR {}",
             self.latest.term, self.is_importing
@@ -140,12 +139,9 @@ impl TermRecord {
         Ok(())
     }
 
-    /// Returns whether `host` has been left by a failover and has booted again. Such a server has all that
-    /// its standby had. Any other data of an earlier term is a promotion or a restore by the operator.
+    /// A restored base backup of an earlier term counts too, because it may be a former primary's old disk.
     fn is_former_primary(&self, host: &HostState) -> bool {
-        let Term { term, former_term, former_sequence } = self.latest;
-        let is_backup = host.term.term == former_term && host.sequence < former_sequence;
-        host.term.term < term && host.is_used && host.name != self.host_name && !is_backup
+        host.term.term < self.latest.term && host.is_used && host.name != self.host_name
     }
 
     /// Returns the index of the one of `hosts` to use, which must not be empty.
@@ -158,7 +154,7 @@ impl TermRecord {
         let refuse = |cause| {
             Err(ApiError::Storage(format!(
                 "{cause}. To use one host's data and give up the others', run there: \
-                 UPDATE schema_version SET term = greatest({next_term}, extract(epoch FROM now()) * 1000)"
+                 {ADD_TERM_SQL}; UPDATE schema_version SET term = greatest({next_term}, extract(epoch FROM now()) * 1000)"
             )))
         };
         let Some((index, best)) = candidates.max_by_key(|(_, host)| host.get_rank()) else {
@@ -187,8 +183,8 @@ mod tests {
     use super::*;
 
     fn create_host(name: &str, term: i64, is_used: bool, sold_at_ms: i64) -> HostState {
-        let (name, term) = (name.to_owned(), Term { term, ..Term::default() });
-        HostState { server_start: name.clone(), name, term, is_used, sold_at_ms, sequence: 50 }
+        let (name, term) = (name.to_owned(), Term { term });
+        HostState { server_start: name.clone(), name, term, is_used, sold_at_ms }
     }
 
     #[test]
@@ -201,23 +197,21 @@ mod tests {
         let discarded = create_host("c", DISCARDED_TERM, false, 250);
         let seller = create_host("a", 100, true, 201);
         let alias = HostState { name: "c".into(), ..current.clone() };
-        let backup = HostState { sequence: 49, ..former.clone() };
-        let first_primary = HostState { sequence: 9, ..create_host("a", 1, true, 0) };
+        let first_primary = create_host("a", 1, true, 0);
         let restored = HostState { name: "b".into(), ..former.clone() };
         let informed = TermRecord {
-            latest: Term { term: 200, former_term: 100, former_sequence: 50 },
+            latest: Term { term: 200 },
             host_name: "b".into(),
             ..TermRecord::default()
         };
         let (stale, conflict) = (Err("former primary"), Err("both accept writes"));
         // The hosts that answer, and the choices of an instance that has used `current` and of a new one.
-        let cases: [(&[&HostState], _); 12] = [
+        let cases: [(&[&HostState], _); 11] = [
             (&[&former, &current], [Ok(1), Ok(1)]),
             (&[&promoted, &current], [Ok(1), Ok(1)]),
             (&[&former, &promoted], [Ok(1), Ok(1)]),
             (&[&alias, &current], [Ok(0), Ok(0)]),
             (&[&sibling], [Ok(0), Ok(0)]),
-            (&[&backup], [Ok(0), Ok(0)]),
             (&[&restored], [Ok(0), Ok(0)]),
             (&[&former], [stale, Ok(0)]),
             (&[&first_primary], [stale, Ok(0)]),

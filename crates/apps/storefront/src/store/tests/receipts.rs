@@ -529,3 +529,17 @@ fn known_bug_link_of_schema_version_7_outlives_a_correction_before_the_migration
         "the mistyped address's link opens a later rental"
     );
 }
+
+#[test]
+fn restore_mails_no_former_address_that_the_backup_has_from_before_the_purchase() {
+    let fixture = Fixture::new();
+    fixture.give_address(VIEWER, "anna@example.org");
+    let payment = fixture.create_order("film").unwrap();
+    fixture.save_backup();
+    fixture.transact(|store| store.settle_order(&payment));
+    fixture.mail_link(VIEWER, "anna@example.org");
+    fixture.mail_link(VIEWER, "ana@example.org");
+    let fixture = fixture.restore_with_markers(0);
+    fixture.transact(|store| store.settle_order(&payment));
+    assert!(fixture.start_receipts(0).is_empty());
+}

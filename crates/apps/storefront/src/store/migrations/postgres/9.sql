@@ -79,9 +79,9 @@ ALTER TABLE pass_films ADD consent_changed_ms BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE schema_version ADD origin TEXT;
 
 -- See `postgres/terms.rs`. A former primary that the migration has not reached has the term 0.
-ALTER TABLE schema_version ADD term BIGINT NOT NULL DEFAULT 0,
-    ADD former_term BIGINT NOT NULL DEFAULT 0, ADD former_sequence BIGINT NOT NULL DEFAULT 0;
-UPDATE schema_version SET term = 1;
+-- The term follows the latest rental, so that such a host has not outlasted it.
+ALTER TABLE schema_version ADD IF NOT EXISTS term BIGINT NOT NULL DEFAULT 0;
+UPDATE schema_version SET term = greatest(term, 1, (SELECT max(created_at) * 1000 + 1 FROM rentals)) WHERE term >= 0;
 
 ALTER TABLE rentals ADD shortening_s BIGINT NOT NULL DEFAULT 0;
 
