@@ -56,7 +56,9 @@ pub(super) fn describe_socket(
     Description { ufrag, password, fingerprint, role, is_socket_shared, candidates }.encode()
 }
 
-pub(super) fn parse_description(description: &SessionDescription) -> Option<(Socket, Families)> {
+pub(super) fn parse_description(
+    description: &SessionDescription,
+) -> Option<(Socket, Families, DtlsRole)> {
     let description = Description::decode(description).ok()?;
     let (host, incarnation, connection) = postcard::from_bytes(&description.fingerprint).ok()?;
     let mut families = Families::default();
@@ -69,6 +71,7 @@ pub(super) fn parse_description(description: &SessionDescription) -> Option<(Soc
     Some((
         Socket { host: ActorId(host), incarnation, connection: ConnectionId(connection) },
         families,
+        description.role,
     ))
 }
 

@@ -72,6 +72,8 @@ struct Connection {
     kind: ConnectionKind,
     remote: Option<Socket>,
     remote_families: Families,
+    /// The remote description names the role of the DTLS client.
+    is_remote_dtls_client: bool,
     send_stream: Option<Box<SendStream>>,
     /// The server's end of a connection to a range endpoint.
     /// Set while the workers serve the connection.
@@ -308,6 +310,7 @@ impl Connection {
             kind,
             remote: None,
             remote_families: Families::default(),
+            is_remote_dtls_client: false,
             send_stream: None,
             served_kind: None,
             is_open: false,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_protocol::{ConnectionId, Input, signal::SessionDescription, upgrade::EarlyOpen};
 use blindcast_testkit::network::{Flow, Nat};
-use blindcast_transport::ConnectionKind;
+use blindcast_transport::{ConnectionKind, DtlsRole};
 use rand::RngExt;
 
 use super::{
@@ -140,8 +140,9 @@ impl Interface {
         self.defer(context, context.now + CHANNEL_FAILURE_TIMEOUT, id, Deferred::ConnectTimeout);
         let connection =
             self.connections.get_mut(&id).filter(|connection| connection.send_stream.is_none())?;
-        let (remote, families) = parse_description(description)?;
+        let (remote, families, role) = parse_description(description)?;
         (connection.remote, connection.remote_families) = (Some(remote), families);
+        connection.is_remote_dtls_client = role == DtlsRole::Client;
         connection.remote
     }
 
@@ -217,8 +218,11 @@ impl Interface {
             self.create_send_stream(connection, caller);
         let is_lossy = !self.modem.rng.random_bool(delivery_ratio.powi(CHANNEL_SETUP_PACKET_COUNT));
         // A NAT that filters drops the answerer's checks until the offerer has sent its own.
+        // An offerer that is the DTLS client starts only after its own check, whatever its NAT.
+        let is_offerer_first = caller.access_link.nat > Nat::Open
+            || self.connections[&connection].is_remote_dtls_client;
         let round_trip_count = CHANNEL_SETUP_ROUND_TRIPS
-            + u32::from(caller.access_link.nat > Nat::Open)
+            + u32::from(is_offerer_first)
             + u32::from(is_lossy) * CHANNEL_SETUP_LOSS_ROUND_TRIPS;
         let queue_delay = caller.queue_delay
             + self.modem.get_round_trip_delay(context.now, ConnectionKind::DataChannel);
