@@ -71,10 +71,10 @@ All figures are simulated, in ms. "Population" is `population-silent-faults.toml
 The last row's seeds had p99s of 984, 1,014 and 1,020 before, and 916, 899 and 904 after. The row above it, with the two before that, left the premiere unchanged on seeds 11 and 12 (1,557 and 1,577): its routers' backlog is mostly beyond 300 ms.
 Alone, it took a quarter of the population on all 12 routers from 816 / 916 to 727 / 900 at p90 / p99 (seed 21). The last row itself gave the premiere 1,544 against 1,493 on seed 11, with a p90 of 1,141 against 1,168, and was not run on the quarter.
 
-## The simulator's handshake is too short for open viewers
+## The simulator's handshake was too short for open viewers
 
-`complete_handshake` charges an offerer behind an open NAT three round trips, and opens the answerer's end first. As the DTLS client it needs four, like any other. So `sim` is one P too fast on channels with a first block for a quarter of the viewers, and it shows
-none of the gain above, which it had assumed all along. Commit dc4d23f4 corrects that, and the simulator's tests of viewing and of scenarios passed with it. It was reverted, because the published figures were measured without it.
+`complete_handshake` charged an offerer behind an open NAT three round trips, and opened the answerer's end first. As the DTLS client it needs four, like any other. So `sim` was one P too fast on channels with a first block for a quarter of the viewers, and it showed
+none of the gain above, which it had assumed all along. That is corrected. The simulated figures above, and those of earlier entries, precede the correction.
 
 ## Not built
 
