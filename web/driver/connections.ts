@@ -27,6 +27,7 @@ export class Connections {
   #stunAddresses: string[] = [];
   #isChannelTransferable?: boolean;
   #constructedCount = 0;
+  #isClosed = false;
   #listener?: ConnectionListener;
 
   setListener(listener: ConnectionListener): void {
@@ -112,7 +113,9 @@ export class Connections {
     this.#active.delete(id);
   }
 
+  /** Also refuses later connections, because requests of a terminated worker can still be queued. */
   closeAll(): void {
+    this.#isClosed = true;
     clearTimeout(this.#constructionTimer);
     this.#unused.splice(0).forEach((connection) => connection.close());
     [...this.#active.keys()].forEach((id) => {
@@ -155,6 +158,9 @@ export class Connections {
   }
 
   #constructConnection(): RTCPeerConnection {
+    if (this.#isClosed) {
+      throw new Error("the peer connections are closed");
+    }
     if (++this.#constructedCount % CONNECTIONS_PER_COLLECTION === 0) {
       requestGarbageCollection();
     }
