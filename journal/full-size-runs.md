@@ -56,3 +56,60 @@ routers 16 48 21 10 3 4 2 7 17 1 3 19
 tabs    3 27 18 23 8 7 5 20 2 9 14 15 6 1 10 21 1 14 1 3 58 14 3 7 19 17 5 7 11 2 14 3 17 9 9 8 4 13 6 35 15 8 2 4 2 7 3 23 12 1 5 9 1 1 2 6 4 11 17 14 7 11 0 1 13 2 18 0 2 2 13 36 3 2 3 46 3 4 14 8
 clients 25 8 13 10 12 13 12 24 12 15 15 4 8 35 7 2 13 10 12 27 7 15 13 16 8 18 15 1 12 28 31 8 4 35 21 20 35 27 12 10 33 20 16 2 15 2 3 8
 ```
+
+## After the work on speed
+
+These runs used 408e8e26 without link-time optimization, on another set of machines. **Those were worse:** 44 were starved in the first run against 15, so the two sections do not compare cleanly.
+
+| `population-silent-faults.toml` | Cold (6,126) | Connected (10,000) | New (5,000) |
+| --- | --- | --- | --- |
+| The limit, p50 / p99 | 148 / 347 | 108 / 220 | 210 / 367 |
+| The target, p99 | 700 | 700 | 1,000 |
+| **All machines** | **234 / 447 / 803 / 6,756** | **327 / 707 / 2,700 / 7,706** | **660 / 1,027 / 3,169 / 9,394** |
+| Over 2 s | 7 | 156 | 95 |
+| Without the 12 starved clients' machines | 229 / 435 / 737 / 1,609 | 288 / 603 / 998 / 4,165 | 640 / 914 / 1,240 / 2,390 |
+| Over 2 s | 0 | 5 | 2 |
+| Stalls of viewers without UDP | 0.3% | 9.8% | 5.8% |
+| Open | 0 | 0 | 130 / 225 / 659 / 3,043 |
+| Locate | 48 / 80 / 217 / 2,033 | 63 / 153 / 612 / 4,547 | 92 / 181 / 607 / 2,430 |
+| First byte | 80 / 133 / 274 / 1,199 | 113 / 223 / 688 / 2,956 | 300 / 435 / 855 / 2,974 |
+| The other bytes | 105 / 254 / 476 / 4,981 | 123 / 376 / 1,530 / 5,058 | 155 / 313 / 1,355 / 7,876 |
+
+| In the burst, median / maximum of the machines | Computing, % | Stolen, % | Idle, % | Sending, Mbit/s | Disk busy, % |
+| --- | --- | --- | --- | --- | --- |
+| Routers | 30 / 34; the core thread 34 to 46 | 11 / 45 | 57 / 76 | 92 / 94 of 100 | 0 / 1 |
+| Tabs' machines | 42 / 60 | 15 / 63 | 37 / 61 | 122 / 179 | 0 / 2 |
+| Clients' machines | 39 / 51 | 11 / 64 | 44 / 68 | 16 / 19 | 0 / 0 |
+
+No seek failed, and no chunk was lost or wrong. **Every target is missed, and the run does not show the gains of the simulated slices,** which had about 590 / 650 / 1,030.
+
+- **251 of the 258 late seeks were on starved clients' machines.** The 30 slowest were all on one that lost 64% of its CPU time.
+- **The routers' control messages fell from 421 to 237 MB in the burst,** as [simulated](router-uplink-bytes.md). But blocks at the priority of seeks rose from 415 to 569 MB, so the uplinks stayed full, and the median backlog reached 690 ms.
+  New viewers' seeks took 182 MB from routers instead of 77: 28 kB each on healthy machines, against 15 before, and 60 kB on starved ones. Duplicates rose from 5.2 to 7.6% on healthy machines.
+- **Starved routers now get less load.** The two that lost 44 and 45% answered 494 and 783 seeks, and the other nine 826 to 2,043.
+
+## Three silent routers
+
+`population-three-silent.toml` ran on the same machines, of which 42 were starved.
+
+| | Cold | Connected | New |
+| --- | --- | --- | --- |
+| **All machines** | **241 / 488 / 1,157 / 3,281** | **341 / 717 / 1,422 / 4,499** | **779 / 1,249 / 2,090 / 3,061** |
+| Over 2 s | 4 | 31 | 66 |
+| Without the 11 starved clients' machines: p99, and over 2 s | 1,142, 4 | 1,348, 22 | 1,978, 38 |
+| Stalls of viewers without UDP | 0.7% | 33% | 24% |
+
+No seek failed, nothing was lost or wrong, and parity restored 16 chunks. **The next limit is again the uplinks:** the backlog in replies reached its cap of 1 s four seconds after the failure, and stayed there for the rest of the burst,
+while the core threads were 42 to 60% busy. The nine routers answered 394 to 3,081 seeks. Four of them were starved, and those answered 394 to 1,817.
+
+The stolen share of each machine in these two runs, in percent:
+
+```text
+routers 25 22 1 9 13 7 45 1 2 44 1 24
+tabs    15 13 26 28 24 5 31 1 63 11 27 11 2 54 25 43 0 3 25 12 3 5 52 3 4 40 49 22 28 13 10 9 27 41 13 7 31 20 17 16 6 40 15 9 2 10 3 16 0 1 46 1 26 9 1 20 13 37 2 33 16 29 4 32 15 28 15 32 42 21 10 3 8 13 43 51 31 26 15 14
+clients 1 3 9 49 3 9 1 10 8 34 1 23 11 10 18 5 22 11 8 16 60 5 1 23 7 9 54 8 0 13 19 8 2 22 52 10 12 2 1 9 58 64 20 27 36 29 35 47
+
+routers 35 13 2 18 26 13 39 2 14 5 27 16
+tabs    20 22 33 42 28 11 1 10 4 69 8 38 7 37 19 15 2 1 7 15 6 15 32 2 6 39 16 30 49 17 5 8 2 28 17 23 6 20 24 13 2 17 6 12 3 8 61 2 2 0 57 0 42 22 1 15 31 16 33 25 55 27 8 3 33 40 7 29 50 56 5 7 15 4 44 35 16 9 6 26
+clients 32 4 11 17 24 11 21 4 1 16 8 18 10 5 7 1 13 29 8 15 45 6 4 15 5 7 38 24 2 36 22 32 5 3 31 33 6 0 12 24 34 33 0 6 13 17 17 31
+```
