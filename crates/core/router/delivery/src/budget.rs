@@ -44,13 +44,9 @@ pub(crate) const STALL_BACKLOG: Duration = Duration::from_millis(600);
 /// otherwise deny the uplink to seeks whose holders are far away, and which need little of it.
 const MAX_PRICED_PLAYBACK_BACKLOG: Duration = Duration::from_millis(400);
 
-/// Backlog at which a crowd's average seek gets no push. Such seeks can fill any uplink, so a longer queue would serve no
-/// more of them, and would delay all others (journal/crowd-caches.md).
+/// Backlog at which a crowd gets no push. Its seeks can fill any uplink, so a longer queue would serve no more of
+/// them, and would delay all others (journal/crowd-caches.md).
 const MAX_CROWD_BACKLOG: Duration = Duration::from_millis(60);
-
-/// The same for its slowest seeks, if the excess is playback, which delays no seek. It leaves half of
-/// `STALL_BACKLOG` (journal/new-viewer-round-trips.md).
-const MAX_SLOW_SEEK_BACKLOG: Duration = Duration::from_millis(300);
 
 /// The playback of cold packs may take this fraction of an overloaded uplink ahead of other playback.
 const PROTECTED_SHARE_DIVISOR: u64 = 3;
@@ -262,22 +258,16 @@ impl EgressBudget {
             / headroom.max(1e-6)
     }
 
-    /// Returns `get_price` for a push of `duration`, given the backlogs of `uplink`, of the reads to which the push yields,
-    /// and of `seek_uplink`. A seek of a crowd has a `crowd_factor`, which is below 1 if it is slower than the others.
+    /// Returns `get_price` for a push of `duration`, behind the backlogs of `uplink` and of `seek_uplink`.
     pub(crate) fn get_push_price(
         &self,
-        [total_backlog, preceding_backlog, seek_backlog]: [Duration; 3],
+        [total_backlog, seek_backlog]: [Duration; 2],
         duration: Duration,
-        crowd_factor: Option<f64>,
+        is_in_crowd: bool,
     ) -> f64 {
-        let backlog = total_backlog.min(MAX_PRICED_PLAYBACK_BACKLOG).max(preceding_backlog);
-        let price = self.get_price(backlog + duration / 2);
-        let Some(factor) = crowd_factor else { return price };
-        let max_backlog =
-            MAX_CROWD_BACKLOG.div_f64(factor).clamp(MAX_CROWD_BACKLOG, MAX_SLOW_SEEK_BACKLOG);
-        let usage = (backlog.div_duration_f64(max_backlog))
-            .max(seek_backlog.div_duration_f64(MAX_CROWD_BACKLOG));
-        factor * price / (1.0 - usage).max(1e-6)
+        let backlog = total_backlog.min(MAX_PRICED_PLAYBACK_BACKLOG).max(seek_backlog);
+        let headroom = 1.0 - backlog.div_duration_f64(MAX_CROWD_BACKLOG);
+        self.get_price(backlog + duration / 2) / if is_in_crowd { headroom.max(1e-6) } else { 1.0 }
     }
 
     /// Returns `Located::seek_deadline` for a viewer that opens new channels.
@@ -299,22 +289,6 @@ mod tests {
         budget.uplink.reserve_bytes(now, 450_000);
         budget.set_sent_control_bytes(675_000);
         assert_eq!(budget.uplink.get_backlog(now + duration), duration / 2);
-    }
-
-    #[test]
-    fn only_slow_seeks_of_a_crowd_afford_a_backlog_of_playback() {
-        let budget = EgressBudget::new(0.2, 1_000_000);
-        for (backlogs_ms, factor, expected) in [
-            ([30, 30, 0], 1.0, true),
-            ([150, 150, 0], 1.0, false),
-            ([150, 150, 0], 0.15, true),
-            ([150, 150, 60], 0.15, false),
-            ([300, 300, 0], 0.01, false),
-        ] {
-            let backlogs = backlogs_ms.map(Duration::from_millis);
-            let price = budget.get_push_price(backlogs, Duration::ZERO, Some(factor));
-            assert_eq!(price < 10.0, expected, "{backlogs_ms:?}, {factor}: {price}");
-        }
     }
 
     #[test]

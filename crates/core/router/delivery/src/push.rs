@@ -60,8 +60,6 @@ struct PushSender {
     uplink: Uplink,
     /// Also has the playback that is due, which the push delays.
     total_backlog: Duration,
-    /// Has only seeks and fills, behind which the seeks of other titles wait.
-    seek_backlog: Duration,
     /// Of its blocks on an idle uplink, from the reply.
     forecast: Forecast,
     assigned_bytes: f64,
@@ -71,7 +69,7 @@ impl PushSender {
     /// `holders` are empty if the router has the blocks in memory.
     fn new(
         context: &Context,
-        (router, [total, uplink, seeks]): (RouterId, [Uplink; 3]),
+        (router, [total, uplink]): (RouterId, [Uplink; 2]),
         viewer: ViewerPath,
         holders: &[Source],
     ) -> Self {
@@ -94,7 +92,6 @@ impl PushSender {
             router,
             uplink,
             total_backlog: total.get_backlog(context.now),
-            seek_backlog: seeks.get_backlog(context.now),
             forecast,
             assigned_bytes: 0.0,
         }
@@ -171,6 +168,14 @@ impl Delivery {
             unit_lists.iter().all(|(pack, units)| self.relay.proxy.has_cached(*pack, units));
         let senders = self.list_senders(context, locate, path, sources, is_cached, total_bytes);
         let is_in_crowd = self.crowds.has_crowd(located);
+        let (routers, mut prefixes) =
+            self.assign_units(context.now, locate, path, &senders, &lengths, is_in_crowd);
+
+        let share = (f64::from(locate.urgent_percent.unwrap_or(0)) / 100.0).max(FIRST_FRAME_SHARE);
+        let start_bytes =
+            if total_bytes <= MIN_START_BYTES { total_bytes } else { share * total_bytes };
+        let start_count =
+            prefixes.partition_point(|prefix| prefix.byte_count < start_bytes).min(routers.len());
         let duration_ms = located.chunks.iter().map(|chunk| chunk.leaf.duration_ms).max();
         let media_duration = Duration::from_millis(duration_ms.unwrap_or(0).into());
         let nat = context.network.get_nat(connection);
@@ -182,6 +187,7 @@ impl Delivery {
         let peers = alternatives.min_by(|left, right| {
             left.predict_arrival_s(total_bytes).total_cmp(&right.predict_arrival_s(total_bytes))
         });
+        let mut pushed_count = routers.len();
         // A small rendition costs a fraction of what its viewer reads next, so it is declined only once a crowd's
         // seeks exceed the uplink even at that size.
         let title_bytes_per_s = context
@@ -192,19 +198,9 @@ impl Delivery {
             <= MAX_SMALL_SHARE * title_bytes_per_s as f64 * media_duration.as_secs_f64();
         let is_stalling = self.relay.budget.uplink.get_backlog(context.now) > STALL_BACKLOG;
         let is_declinable = !is_small || (is_in_crowd && is_stalling);
-        let alternative = peers.filter(|_| is_declinable);
-        let crowd_factor = (alternative.filter(|_| is_in_crowd))
-            .map(|peers| self.crowds.rank_seek(located, peers.predict_arrival_s(total_bytes)));
-        let (routers, prefixes) =
-            self.assign_units(context.now, locate, path, &senders, &lengths, crowd_factor);
-
-        let share = (f64::from(locate.urgent_percent.unwrap_or(0)) / 100.0).max(FIRST_FRAME_SHARE);
-        let start_bytes =
-            if total_bytes <= MIN_START_BYTES { total_bytes } else { share * total_bytes };
-        let start_count =
-            prefixes.partition_point(|prefix| prefix.byte_count < start_bytes).min(routers.len());
-        let mut pushed_count = routers.len();
-        if let Some(peers) = alternative {
+        if let Some(peers) = peers.filter(|_| is_declinable) {
+            let factor = self.crowds.rank_seek(located, peers.predict_arrival_s(total_bytes));
+            prefixes.iter_mut().for_each(|prefix| prefix.price *= factor);
             let (elapsed, start) = (locate.elapsed.min(MAX_READ_DEADLINE), prefixes[start_count]);
             let cost = SeekCost { peers, elapsed, total_bytes, start, media_duration };
             pushed_count = cost.choose_prefix(&prefixes);
@@ -278,7 +274,7 @@ impl Delivery {
         // A viewer with lanes has near caches, so its push also yields to the playback that fills them.
         let has_lanes = sources.is_hot && !locate.lanes.is_empty();
         let select_queues =
-            |[total, seeks]: [Uplink; 2]| [total, if has_lanes { total } else { seeks }, seeks];
+            |[total, seeks]: [Uplink; 2]| [total, if has_lanes { total } else { seeks }];
         let own =
             (context.network.get_router_id(), select_queues([budget.uplink, budget.seek_uplink]));
         let own = PushSender::new(context, own, viewer, get_holders(is_cached || sources.is_hot));
@@ -306,7 +302,7 @@ impl Delivery {
         viewer: ViewerPath,
         senders: &[PushSender],
         lengths: &[f64],
-        crowd_factor: Option<f64>,
+        is_in_crowd: bool,
     ) -> (Vec<RouterId>, Vec<Prefix>) {
         let mut senders = senders.to_vec();
         let reply_s = (locate.elapsed.min(MAX_READ_DEADLINE) + viewer.rtt).as_secs_f64();
@@ -328,9 +324,9 @@ impl Delivery {
             prefix.arrival_s =
                 reply_s + transfer_s.max(prefix.byte_count / viewer.downlink_bytes_per_s);
             let own_duration = sender.uplink.get_send_duration(sender.assigned_bytes as u64);
-            let backlogs = [sender.total_backlog, backlog, sender.seek_backlog];
+            let backlogs = [sender.total_backlog, backlog];
             prefix.price +=
-                length * self.relay.budget.get_push_price(backlogs, own_duration, crowd_factor);
+                length * self.relay.budget.get_push_price(backlogs, own_duration, is_in_crowd);
             routers.push(sender.router);
             prefixes.push(prefix);
         }
