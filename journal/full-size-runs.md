@@ -113,3 +113,38 @@ routers 35 13 2 18 26 13 39 2 14 5 27 16
 tabs    20 22 33 42 28 11 1 10 4 69 8 38 7 37 19 15 2 1 7 15 6 15 32 2 6 39 16 30 49 17 5 8 2 28 17 23 6 20 24 13 2 17 6 12 3 8 61 2 2 0 57 0 42 22 1 15 31 16 33 25 55 27 8 3 33 40 7 29 50 56 5 7 15 4 44 35 16 9 6 26
 clients 32 4 11 17 24 11 21 4 1 16 8 18 10 5 7 1 13 29 8 15 45 6 4 15 5 7 38 24 2 36 22 32 5 3 31 33 6 0 12 24 34 33 0 6 13 17 17 31
 ```
+
+## Without the pushes behind playback
+
+A third run on those machines repeated `population-silent-faults.toml` without one change, which let a crowd's slowest seeks be pushed behind 300 ms of playback. 34 machines were starved. **That change is undone, so these are the current figures.**
+
+| | Cold | Connected | New |
+| --- | --- | --- | --- |
+| **All machines** | **251 / 451 / 691 / 4,364** | **286 / 571 / 1,480 / 6,248** | **645 / 993 / 2,081 / 6,074** |
+| Over 2 s | 4 | 55 | 57 |
+| **Without the 11 starved clients' machines** | **247 / 442 / 633 / 989** | **262 / 514 / 793 / 1,881** | **625 / 899 / 1,307 / 1,898** |
+| Over 2 s | 0 | 0 | 0 |
+| That p99 over the limit | 1.8 | 3.6 | 3.6 |
+| Stalls of viewers without UDP | 1.7% | 0.25% | 0.12% |
+| Open | 0 | 0 | 127 / 196 / 348 / 2,292 |
+| Locate | 49 / 87 / 192 / 1,592 | 59 / 102 / 216 / 1,409 | 90 / 171 / 319 / 2,569 |
+| First byte | 81 / 135 / 271 / 1,641 | 104 / 185 / 396 / 3,721 | 302 / 443 / 871 / 1,863 |
+| The other bytes | 114 / 262 / 426 / 2,515 | 116 / 315 / 1,011 / 3,923 | 137 / 279 / 874 / 3,535 |
+
+In the burst, the median router computed for 30% of the time and sent 92 Mbit/s, the median tabs' machine 44% and 130, and the median clients' machine 40% and 16. Disks were at most 3% busy. No seek failed, and nothing was lost or wrong.
+The median backlog stayed between 50 and 140 ms. The eleven routers answered 603 to 2,069 seeks, and the one with the fewest had lost 42% of its CPU time. All 116 late seeks were on starved clients' machines.
+
+The change had gained 96 ms at the new viewers' p99 in simulation, and 67 here. It was undone because the run with it stalled the premiere's viewers without UDP for 6 to 10%. One run each cannot exclude the machines as the cause:
+new viewers on healthy machines took 28 kB each from routers in both. The run with three silent routers had the change, and was not repeated.
+
+```text
+routers 8 19 5 34 26 11 42 1 9 3 5 24
+tabs    5 49 4 30 19 20 8 5 28 3 8 33 1 12 8 19 4 12 3 9 1 24 7 33 2 26 7 8 15 1 10 0 1 13 10 1 2 15 38 3 16 58 36 5 19 11 58 4 0 0 13 1 30 55 0 27 31 7 14 7 12 40 1 5 45 11 4 11 13 49 1 9 5 4 46 34 38 9 5 0
+clients 3 18 17 13 3 13 17 6 4 10 3 4 11 15 19 8 24 26 8 4 56 25 24 57 24 7 11 11 8 29 39 1 1 6 55 38 3 31 16 10 18 26 0 5 4 1 4 43
+```
+
+## What stands in the way
+
+- **New viewers' round trips.** At the median, 520 of their 645 ms pass before the first byte: the session, the locate and [a channel's handshake](new-viewer-round-trips.md). Only a push avoids the handshake.
+- **The routers' uplinks.** They still send 92 of 100 Mbit/s, so more pushes take their bytes from viewers without UDP. At real rates [control messages are 13%](router-uplink-bytes.md#what-stands-in-the-way), and little is left to cut.
+- **The machines.** A quarter of them lost over a quarter of their CPU time, which decides the p99 of all seeks and slows the peers of healthy viewers too.

@@ -68,7 +68,8 @@ All figures are simulated, in ms. "Population" is `population-silent-faults.toml
 | The limit of 60 ms grows with the rank, up to 300 | Population, 11 to 13 | 980 to 888 | In `crowd.toml` cold titles play after 167 ms instead of 123 |
 | **The same, but seeks and fills still may not exceed 60 ms** | Population, 11 to 13 | **1,001 to 905; p90 873 to 718** | Servers' share 8.5 to 8.8%. Cold and connected viewers and `crowd.toml` do not change |
 
-The last row's seeds had p99s of 984, 1,014 and 1,020 before, and 916, 899 and 904 after. The row above it, with the two before that, left the premiere unchanged on seeds 11 and 12 (1,557 and 1,577): its routers' backlog is mostly beyond 300 ms.
+The last row (bd4177b3 and 23464fdc) was adopted, and undone after [two runs on 140 machines](full-size-runs.md#without-the-pushes-behind-playback).
+Its seeds had p99s of 984, 1,014 and 1,020 before, and 916, 899 and 904 after. The row above it, with the two before that, left the premiere unchanged on seeds 11 and 12 (1,557 and 1,577): its routers' backlog is mostly beyond 300 ms.
 Alone, it took a quarter of the population on all 12 routers from 816 / 916 to 727 / 900 at p90 / p99 (seed 21). The last row itself gave the premiere 1,544 against 1,493 on seed 11, with a p90 of 1,141 against 1,168, and was not run on the quarter.
 
 ## The simulator's handshake was too short for open viewers
